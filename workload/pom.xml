@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.nearwatch</groupId>
+    <artifactId>nearwatch</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>nearwatch-workload</artifactId>
+  <description>The seeded traffic generator.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+  </dependencies>
+</project>
