@@ -1,0 +1,159 @@
+package org.nearwatch.workload;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * A growing buffer of NDJSON lines as {@code POST /v1/batch} takes them.
+ *
+ * <p>Post {@code n} has the id {@code <prefix>p<n>}, and subscription {@code n} the key {@code
+ * <prefix>s<n>}, so that a retry is safe. Every string written is ASCII that needs no escaping,
+ * which is why no JSON library stands in this hot path.
+ */
+public final class BatchLines {
+  private static final int LONGEST_LINE = 1024;
+
+  private final String prefix;
+  private byte[] bytes;
+  private int size;
+
+  /** Makes an empty buffer for about {@code lines} lines, whose ids and keys start with a prefix. */
+  public BatchLines(String prefix, int lines) {
+    if (prefix.length() > 64 || !isPlain(prefix)) {
+      throw new IllegalArgumentException("an id prefix must be at most 64 letters, digits, '-' or '_', got " + prefix);
+    }
+    this.prefix = prefix;
+    bytes = new byte[LONGEST_LINE + lines * 210];
+  }
+
+  /** Adds a post, with its words as {@code text} and some {@code data}: about 200 bytes. */
+  public BatchLines post(Post post) {
+    begin("post").ascii(",\"id\":\"").ascii(prefix).ascii("p").digits(post.number(), 1).ascii("\"");
+    place(post.latE7(), post.lonE7()).ascii(",\"text\":\"").words(post.words(), " ");
+    return ascii("\",\"data\":").data(post.number()).ascii("}\n");
+  }
+
+  /** Adds a subscribe. */
+  public BatchLines subscribe(Subscription subscription) {
+    return subscribe("key", subscription);
+  }
+
+  private BatchLines subscribe(String nameField, Subscription subscription) {
+    begin("subscribe").name(nameField, "s", subscription.number());
+    place(subscription.latE7(), subscription.lonE7()).keywords(subscription.words());
+    return ascii(",\"k\":").digits(subscription.k(), 1).ascii("}\n");
+  }
+
+  /** Adds an unsubscribe of an id that the server issued. */
+  public BatchLines unsubscribe(String id) {
+    return begin("unsubscribe").ascii(",\"id\":\"").ascii(id).ascii("\"}\n");
+  }
+
+  BatchLines postWithKeywords(Post post) {
+    begin("post").name("id", "p", post.number());
+    return place(post.latE7(), post.lonE7()).keywords(post.words()).ascii("}\n");
+  }
+
+  BatchLines subscribeAsRef(Subscription subscription) {
+    return subscribe("ref", subscription);
+  }
+
+  BatchLines unsubscribeRef(long number) {
+    return begin("unsubscribe").name("ref", "s", number).ascii("}\n");
+  }
+
+  BatchLines mark(String name) {
+    return begin("mark").ascii(",\"name\":\"").ascii(name).ascii("\"}\n");
+  }
+
+  /** Returns the {@code data} of a post, as JSON. */
+  public static String dataOf(long number) {
+    return new BatchLines("", 0).data(number).toString();
+  }
+
+  /** Returns the buffer itself, of which the first {@link #size} bytes are filled. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  /** Returns the number of bytes written. */
+  public int size() {
+    return size;
+  }
+
+  /** Empties the buffer. */
+  public void clear() {
+    size = 0;
+  }
+
+  @Override
+  public String toString() {
+    return new String(bytes, 0, size, StandardCharsets.US_ASCII);
+  }
+
+  private static boolean isPlain(String text) {
+    return text.chars().allMatch(c -> c < 128 && (Character.isLetterOrDigit(c) || c == '-' || c == '_'));
+  }
+
+  private BatchLines begin(String op) {
+    if (bytes.length - size < LONGEST_LINE) {
+      bytes = Arrays.copyOf(bytes, 2 * bytes.length);
+    }
+    return ascii("{\"op\":\"").ascii(op).ascii("\"");
+  }
+
+  private BatchLines name(String field, String letter, long number) {
+    ascii(",\"").ascii(field).ascii("\":\"").ascii(prefix).ascii(letter);
+    return digits(number, 1).ascii("\"");
+  }
+
+  private BatchLines data(long number) {
+    var dice = new Dice(0, Dice.Purpose.DATA, number);
+    ascii("{\"price\":").digits(dice.between(1, 9_999), 1);
+    ascii(",\"seller\":\"u").digits(dice.below(40_000_000), 8);
+    return ascii("\",\"photo\":\"/i/").digits(dice.bits() >>> 12, 16).ascii(".jpg\"}");
+  }
+
+  private BatchLines place(int latE7, int lonE7) {
+    return ascii(",\"lat\":").degrees(latE7).ascii(",\"lon\":").degrees(lonE7);
+  }
+
+  private BatchLines degrees(int e7) {
+    int magnitude = Math.abs(e7);
+    ascii(e7 < 0 ? "-" : "").digits(magnitude / 10_000_000, 1);
+    return ascii(".").digits(magnitude % 10_000_000, 7);
+  }
+
+  private BatchLines keywords(int[] words) {
+    return ascii(",\"keywords\":[\"").words(words, "\",\"").ascii("\"]");
+  }
+
+  private BatchLines words(int[] words, String separator) {
+    for (int i = 0; i < words.length; i++) {
+      ascii(i == 0 ? "" : separator);
+      size = Spelling.write(words[i], bytes, size);
+    }
+    return this;
+  }
+
+  private BatchLines digits(long value, int atLeast) {
+    int length = 1;
+    for (long rest = value / 10; rest > 0; rest /= 10) {
+      length++;
+    }
+    int start = size;
+    size += Math.max(length, atLeast);
+    long rest = value;
+    for (int i = size - 1; i >= start; i--, rest /= 10) {
+      bytes[i] = (byte) ('0' + rest % 10);
+    }
+    return this;
+  }
+
+  private BatchLines ascii(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      bytes[size++] = (byte) text.charAt(i);
+    }
+    return this;
+  }
+}

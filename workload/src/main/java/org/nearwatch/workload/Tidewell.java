@@ -1,0 +1,88 @@
+package org.nearwatch.workload;
+
+/**
+ * The generator. Each item is a pure function of the options, its number and its time; {@link
+ * Schedule} has the numbering. Safe for use by many threads.
+ */
+public final class Tidewell {
+  private final WorkloadOptions options;
+  private final Atlas atlas;
+  private final Vocabulary vocabulary;
+  private final Schedule schedule;
+
+  /** Makes a generator, or throws {@link IllegalArgumentException} naming a bad option. */
+  public Tidewell(WorkloadOptions options) {
+    options.validate();
+    this.options = options;
+    atlas = new Atlas(options);
+    vocabulary = new Vocabulary(options);
+    schedule = new Schedule(options);
+  }
+
+  /** Returns the options, which must not be changed any more. */
+  public WorkloadOptions options() {
+    return options;
+  }
+
+  /** Returns the map. */
+  public Atlas atlas() {
+    return atlas;
+  }
+
+  /** Returns the timetable. */
+  public Schedule schedule() {
+    return schedule;
+  }
+
+  /** Returns a post as it is at its scheduled time. */
+  public Post post(long number) {
+    return post(number, schedule.secondsOfPost(number));
+  }
+
+  /** Returns a post as it would be at a time of the caller's choosing, which is at least 0. */
+  public Post post(long number, double seconds) {
+    var dice = new Dice(options.seed, Dice.Purpose.POST, number);
+    boolean hot = dice.chance(options.hotspotShare);
+    int city = hot ? atlas.hotspotCity(seconds) : atlas.drawCity(dice, seconds);
+    Place place = hot ? atlas.roundHotspot(city, dice) : atlas.inCity(city, dice);
+    int count = dice.between(options.minPostWords, options.maxPostWords);
+    int[] words = vocabulary.draw(count, imposedWord(seconds, dice), city, seconds, dice);
+    return new Post(number, place.latE7(), place.lonE7(), words);
+  }
+
+  private int imposedWord(double seconds, Dice dice) {
+    if (dice.chance(schedule.inBurst(seconds) ? options.burstWordShare : options.commonWordShare)) {
+      return Vocabulary.BUSIEST_WORD;
+    }
+    return seconds >= options.wakeAt ? vocabulary.maybeDormant(dice) : Vocabulary.NO_WORD;
+  }
+
+  /** Returns a subscription: a loaded one, a newcomer or one of the surge, as its number says. */
+  public Subscription subscription(long number) {
+    var dice = new Dice(options.seed, Dice.Purpose.SUBSCRIPTION, number);
+    int k = dice.between(1, options.maxK);
+    if (number >= Schedule.FIRST_SURGE_SUBSCRIPTION) {
+      return inCrowd(number, k, dice);
+    }
+    double seconds = schedule.secondsOfSubscription(number);
+    int city = atlas.drawCity(dice, seconds);
+    Place place = atlas.inCity(city, dice);
+    int count = dice.between(1, options.maxKeywords);
+    int[] words = vocabulary.draw(count, vocabulary.maybeDormant(dice), city, seconds, dice);
+    return new Subscription(number, place.latE7(), place.lonE7(), words, k);
+  }
+
+  /** Returns the surge's {@code index}-th subscription, from 0. */
+  public Subscription surgeSubscription(long index) {
+    return subscription(Schedule.FIRST_SURGE_SUBSCRIPTION + index);
+  }
+
+  private Subscription inCrowd(long number, int k, Dice dice) {
+    int crowd = (int) ((number - Schedule.FIRST_SURGE_SUBSCRIPTION) % options.surgeCrowds);
+    int city = atlas.crowdCity(crowd);
+    boolean pinned = options.surgeShape == WorkloadOptions.SurgeShape.PIN;
+    Place place = pinned ? atlas.center(city) : atlas.inCrowd(city, dice);
+    int[] words = pinned ? new int[] {Vocabulary.BUSIEST_WORD} : vocabulary.drawForCrowd(dice);
+    return new Subscription(number, place.latE7(), place.lonE7(), words, k);
+  }
+}
