@@ -51,7 +51,8 @@ public final class Atlas {
 
   /** Returns the city of one of a surge's crowds; each has a different one. */
   public int crowdCity(int crowd) {
-    return drawCongruent(new Dice(options.seed, Dice.Purpose.CROWD, crowd), crowd, options.surgeCrowds);
+    return drawCongruent(
+        new Dice(options.seed, Dice.Purpose.CROWD, crowd), crowd, options.surgeCrowds);
   }
 
   private int drawCongruent(Dice dice, int remainder, int modulus) {
@@ -75,8 +76,10 @@ public final class Atlas {
   }
 
   private double wakefulness(int city, double seconds) {
-    double westward = (options.east - center(city).lon()) / Math.max(1e-9, options.east - options.west);
-    double crest = (1 + StrictMath.cos(2 * Math.PI * (seconds / options.waveSeconds - westward))) / 2;
+    double westward =
+        (options.east - center(city).lon()) / Math.max(1e-9, options.east - options.west);
+    double crest =
+        (1 + StrictMath.cos(2 * Math.PI * (seconds / options.waveSeconds - westward))) / 2;
     return WAVE_TROUGH + (1 - WAVE_TROUGH) * crest * crest;
   }
 
@@ -85,12 +88,18 @@ public final class Atlas {
       return anywhere(dice);
     }
     City chosen = cities[city];
-    return scatter(chosen.center(), chosen.sigmaDegrees(), chosen.sigmaDegrees() * chosen.lonStretch(), true, dice);
+    return scatter(
+        chosen.center(),
+        chosen.sigmaDegrees(),
+        chosen.sigmaDegrees() * chosen.lonStretch(),
+        true,
+        dice);
   }
 
   Place roundHotspot(int city, Dice dice) {
     double spread = options.hotspotSpread;
-    return scatter(center(city), HOTSPOT_LAT_SIGMA * spread, HOTSPOT_LON_SIGMA * spread, true, dice);
+    return scatter(
+        center(city), HOTSPOT_LAT_SIGMA * spread, HOTSPOT_LON_SIGMA * spread, true, dice);
   }
 
   Place inCrowd(int city, Dice dice) {
@@ -105,7 +114,8 @@ public final class Atlas {
   }
 
   /** Draws from a disc, and for a Gaussian stretches that by Marsaglia's polar method. */
-  private static Place scatter(Place center, double latScale, double lonScale, boolean gaussian, Dice dice) {
+  private static Place scatter(
+      Place center, double latScale, double lonScale, boolean gaussian, Dice dice) {
     double north;
     double east;
     double square;
@@ -115,6 +125,7 @@ public final class Atlas {
       square = north * north + east * east;
     } while (square >= 1 || square == 0);
     double stretch = gaussian ? Math.sqrt(-2 * StrictMath.log(square) / square) : 1;
-    return Place.ofDegrees(center.lat() + north * stretch * latScale, center.lon() + east * stretch * lonScale);
+    return Place.ofDegrees(
+        center.lat() + north * stretch * latScale, center.lon() + east * stretch * lonScale);
   }
 }

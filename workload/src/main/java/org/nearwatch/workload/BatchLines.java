@@ -17,10 +17,13 @@ public final class BatchLines {
   private byte[] bytes;
   private int size;
 
-  /** Makes an empty buffer for about {@code lines} lines, whose ids and keys start with a prefix. */
+  /**
+   * Makes an empty buffer for about {@code lines} lines, whose ids and keys start with a prefix.
+   */
   public BatchLines(String prefix, int lines) {
     if (prefix.length() > 64 || !isPlain(prefix)) {
-      throw new IllegalArgumentException("an id prefix must be at most 64 letters, digits, '-' or '_', got " + prefix);
+      throw new IllegalArgumentException(
+          "an id prefix must be at most 64 letters, digits, '-' or '_', got " + prefix);
     }
     this.prefix = prefix;
     bytes = new byte[LONGEST_LINE + lines * 210];
@@ -92,7 +95,8 @@ public final class BatchLines {
   }
 
   private static boolean isPlain(String text) {
-    return text.chars().allMatch(c -> c < 128 && (Character.isLetterOrDigit(c) || c == '-' || c == '_'));
+    return text.chars()
+        .allMatch(c -> c < 128 && (Character.isLetterOrDigit(c) || c == '-' || c == '_'));
   }
 
   private BatchLines begin(String op) {

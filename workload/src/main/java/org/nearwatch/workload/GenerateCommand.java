@@ -22,8 +22,10 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     sortOptions = false,
     description = {
-      "Write the seeded tidewell workload as NDJSON: the loading of the subscriptions, then some seconds of traffic.",
-      "The lines are those that POST /v1/batch takes. Unsubscribes are left out, since they need the ids that a server issues; --refs keeps them."
+      "Write the seeded tidewell workload as NDJSON: the loading of the subscriptions, then some"
+          + " seconds of traffic.",
+      "The lines are those that POST /v1/batch takes. Unsubscribes are left out, since they need"
+          + " the ids that a server issues; --refs keeps them."
     })
 public final class GenerateCommand implements Callable<Integer> {
   private static final int FLUSH_BYTES = 64 * 1024;
@@ -34,7 +36,9 @@ public final class GenerateCommand implements Callable<Integer> {
   @Option(
       names = "--refs",
       description =
-          "Write for a replaying tool instead: a subscribe has a \"ref\" that its unsubscribe repeats, a post has its words as \"keywords\", and a line {\"op\":\"mark\",\"name\":\"loaded\"} ends the loading.")
+          "Write for a replaying tool instead: a subscribe has a \"ref\" that its unsubscribe"
+              + " repeats, a post has its words as \"keywords\", and a line"
+              + " {\"op\":\"mark\",\"name\":\"loaded\"} ends the loading.")
   boolean refs;
 
   @Option(names = "--id-prefix", description = "Starts every id and key, to tell runs apart.")
@@ -59,7 +63,8 @@ public final class GenerateCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }
     // System.out would swallow the error of a closed pipe, and generate on for nobody.
-    try (OutputStream stream = out == null ? new FileOutputStream(FileDescriptor.out) : Files.newOutputStream(out)) {
+    try (OutputStream stream =
+        out == null ? new FileOutputStream(FileDescriptor.out) : Files.newOutputStream(out)) {
       var sink = new LineSink(lines, stream);
       script.load(sink);
       if (refs) {

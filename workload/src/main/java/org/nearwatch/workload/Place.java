@@ -4,7 +4,8 @@ package org.nearwatch.workload;
 public record Place(int latE7, int lonE7) {
   static Place ofDegrees(double lat, double lon) {
     double wrapped = lon - 360 * Math.rint(lon / 360);
-    return new Place((int) Math.round(Math.clamp(lat, -90, 90) * 1e7), (int) Math.round(wrapped * 1e7));
+    return new Place(
+        (int) Math.round(Math.clamp(lat, -90, 90) * 1e7), (int) Math.round(wrapped * 1e7));
   }
 
   /** Returns the latitude in degrees. */

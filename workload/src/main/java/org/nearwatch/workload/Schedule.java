@@ -49,7 +49,9 @@ public final class Schedule {
       return (double) number / options.postRate;
     }
     double inBurst = Math.min(sinceBurst, burstSeconds * options.burstRate);
-    return options.burstAt + inBurst / options.burstRate + (sinceBurst - inBurst) / options.postRate;
+    return options.burstAt
+        + inBurst / options.burstRate
+        + (sinceBurst - inBurst) / options.postRate;
   }
 
   /** Tells whether a time is in the burst. */
@@ -74,7 +76,8 @@ public final class Schedule {
 
   /** Counts the surge's subscribes due before a time. */
   public long surgeArrivalsBefore(double seconds) {
-    return count(surgeSize() * Math.clamp((seconds - options.surgeAt) / options.surgeSeconds, 0, 1));
+    return count(
+        surgeSize() * Math.clamp((seconds - options.surgeAt) / options.surgeSeconds, 0, 1));
   }
 
   /** Counts the surge's unsubscribes due before a time. They go in order of arrival. */

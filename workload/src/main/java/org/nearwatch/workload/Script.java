@@ -42,10 +42,19 @@ public final class Script {
   public void play(long fromMillis, long toMillis, Sink sink) {
     long loaded = tidewell.options().subscriptions;
     for (long millis = fromMillis; millis < toMillis; millis++) {
-      due(millis, schedule::newcomersBefore, n -> sink.subscribe(tidewell.subscription(loaded + n)));
+      due(
+          millis,
+          schedule::newcomersBefore,
+          n -> sink.subscribe(tidewell.subscription(loaded + n)));
       due(millis, schedule::newcomersBefore, sink::unsubscribe);
-      due(millis, schedule::surgeArrivalsBefore, n -> sink.subscribe(tidewell.surgeSubscription(n)));
-      due(millis, schedule::surgeDeparturesBefore, n -> sink.unsubscribe(FIRST_SURGE_SUBSCRIPTION + n));
+      due(
+          millis,
+          schedule::surgeArrivalsBefore,
+          n -> sink.subscribe(tidewell.surgeSubscription(n)));
+      due(
+          millis,
+          schedule::surgeDeparturesBefore,
+          n -> sink.unsubscribe(FIRST_SURGE_SUBSCRIPTION + n));
       due(millis, schedule::postsBefore, n -> sink.post(tidewell.post(n)));
     }
   }

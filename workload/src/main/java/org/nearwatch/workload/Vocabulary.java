@@ -1,8 +1,8 @@
 package org.nearwatch.workload;
 
 /**
- * Chooses words. Numbers below {@code words} are the standing vocabulary, busiest first; the dormant
- * words follow, and after them the ever-new ones.
+ * Chooses words. Numbers below {@code words} are the standing vocabulary, busiest first; the
+ * dormant words follow, and after them the ever-new ones.
  */
 final class Vocabulary {
   static final int BUSIEST_WORD = 0;

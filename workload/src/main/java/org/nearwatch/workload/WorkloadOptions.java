@@ -38,37 +38,63 @@ public final class WorkloadOptions {
   @Option(names = "--cities", description = "Cities; city i has weight 1/i (${DEFAULT-VALUE}).")
   public int cities = 500;
 
-  @Option(names = "--city-spread", description = "Scales each city's Gaussian spread of 3 + 12/sqrt(i) km (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--city-spread",
+      description = "Scales each city's Gaussian spread of 3 + 12/sqrt(i) km (${DEFAULT-VALUE}).")
   public double citySpread = 1;
 
-  @Option(names = "--anywhere-share", description = "Share of items placed anywhere on the map (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--anywhere-share",
+      description = "Share of items placed anywhere on the map (${DEFAULT-VALUE}).")
   public double anywhereShare = 0.05;
 
-  @Option(names = "--wave-seconds", description = "Period of a wave of activity from east to west; 0 for none (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--wave-seconds",
+      description =
+          "Period of a wave of activity from east to west; 0 for none (${DEFAULT-VALUE}).")
   public double waveSeconds = 0;
 
   @Option(names = "--words", description = "Size of the vocabulary (${DEFAULT-VALUE}).")
   public int words = 200_000;
 
-  @Option(names = "--word-offset", description = "Word i has weight 1/(i + offset); 0 gives 1/i (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--word-offset",
+      description = "Word i has weight 1/(i + offset); 0 gives 1/i (${DEFAULT-VALUE}).")
   public int wordOffset = 10;
 
-  @Option(names = "--local-word-share", description = "Share of words drawn by a ranking that is the city's own (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--local-word-share",
+      description = "Share of words drawn by a ranking that is the city's own (${DEFAULT-VALUE}).")
   public double localWordShare = 0;
 
-  @Option(names = "--common-word-share", description = "Share of posts made to carry the busiest word (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--common-word-share",
+      description = "Share of posts made to carry the busiest word (${DEFAULT-VALUE}).")
   public double commonWordShare = 0;
 
-  @Option(names = "--new-word-share", description = "Share of words drawn from a vocabulary that is replaced every ten seconds (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--new-word-share",
+      description =
+          "Share of words drawn from a vocabulary that is replaced every ten seconds"
+              + " (${DEFAULT-VALUE}).")
   public double newWordShare = 0;
 
-  @Option(names = "--dormant-words", description = "Extra words that are subscribed to, but not posted until they wake (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--dormant-words",
+      description =
+          "Extra words that are subscribed to, but not posted until they wake (${DEFAULT-VALUE}).")
   public int dormantWords = 0;
 
-  @Option(names = "--dormant-share", description = "Share of subscriptions, and after waking of posts, with a dormant word (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--dormant-share",
+      description =
+          "Share of subscriptions, and after waking of posts, with a dormant word"
+              + " (${DEFAULT-VALUE}).")
   public double dormantShare = 0.05;
 
-  @Option(names = "--wake-at", description = "Seconds after loading at which dormant words wake (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--wake-at",
+      description = "Seconds after loading at which dormant words wake (${DEFAULT-VALUE}).")
   public double wakeAt = 60;
 
   @Option(names = "--post-rate", description = "Posts a second (${DEFAULT-VALUE}).")
@@ -83,37 +109,59 @@ public final class WorkloadOptions {
   @Option(names = "--subscriptions", description = "Subscriptions loaded first (${DEFAULT-VALUE}).")
   public long subscriptions = 1_000_000;
 
-  @Option(names = "--max-keywords", description = "Most keywords in a subscription (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--max-keywords",
+      description = "Most keywords in a subscription (${DEFAULT-VALUE}).")
   public int maxKeywords = 5;
 
   @Option(names = "--max-k", description = "Greatest k of a subscription (${DEFAULT-VALUE}).")
   public int maxK = 20;
 
-  @Option(names = "--load-rate", description = "Subscribes a second offered while loading (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--load-rate",
+      description = "Subscribes a second offered while loading (${DEFAULT-VALUE}).")
   public int loadRate = 200_000;
 
-  @Option(names = "--load-post-rate", description = "Posts a second while loading (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--load-post-rate",
+      description = "Posts a second while loading (${DEFAULT-VALUE}).")
   public int loadPostRate = 6_000;
 
-  @Option(names = "--churn", description = "Subscribes a second after loading, and as many unsubscribes (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--churn",
+      description =
+          "Subscribes a second after loading, and as many unsubscribes (${DEFAULT-VALUE}).")
   public int churn = 2_500;
 
-  @Option(names = "--hotspot-share", description = "Share of posts round one city (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--hotspot-share",
+      description = "Share of posts round one city (${DEFAULT-VALUE}).")
   public double hotspotShare = 0.3;
 
-  @Option(names = "--hotspot-spread", description = "Scales the hotspot's Gaussian spread of 0.15 by 0.2 degrees (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--hotspot-spread",
+      description =
+          "Scales the hotspot's Gaussian spread of 0.15 by 0.2 degrees (${DEFAULT-VALUE}).")
   public double hotspotSpread = 1;
 
-  @Option(names = "--hotspot-seconds", description = "Time between the hotspot's jumps; 0 holds it still (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--hotspot-seconds",
+      description = "Time between the hotspot's jumps; 0 holds it still (${DEFAULT-VALUE}).")
   public double hotspotSeconds = 60;
 
-  @Option(names = "--hotspot-flips", description = "Make the hotspot go back and forth between two cities.")
+  @Option(
+      names = "--hotspot-flips",
+      description = "Make the hotspot go back and forth between two cities.")
   public boolean hotspotFlips = false;
 
-  @Option(names = "--surge", description = "Subscriptions in each crowd of a surge; 0 for none (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--surge",
+      description = "Subscriptions in each crowd of a surge; 0 for none (${DEFAULT-VALUE}).")
   public int surge = 0;
 
-  @Option(names = "--surge-at", description = "Seconds after loading at which the surge begins (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--surge-at",
+      description = "Seconds after loading at which the surge begins (${DEFAULT-VALUE}).")
   public double surgeAt = 60;
 
   @Option(names = "--surge-seconds", description = "Time over which it arrives (${DEFAULT-VALUE}).")
@@ -122,25 +170,40 @@ public final class WorkloadOptions {
   @Option(names = "--surge-meters", description = "Radius of a crowd (${DEFAULT-VALUE}).")
   public double surgeMeters = 300;
 
-  @Option(names = "--surge-shape", converter = ShapeConverter.class, description = "spot, or pin for one exact point and one word (spot).")
+  @Option(
+      names = "--surge-shape",
+      converter = ShapeConverter.class,
+      description = "spot, or pin for one exact point and one word (spot).")
   public SurgeShape surgeShape = SurgeShape.SPOT;
 
-  @Option(names = "--surge-crowds", description = "Crowds that arrive at once, in different cities (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--surge-crowds",
+      description = "Crowds that arrive at once, in different cities (${DEFAULT-VALUE}).")
   public int surgeCrowds = 1;
 
-  @Option(names = "--surge-stays", description = "Seconds from the last arrival until all leave within one second; 0 for never (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--surge-stays",
+      description =
+          "Seconds from the last arrival until all leave within one second; 0 for never"
+              + " (${DEFAULT-VALUE}).")
   public double surgeStays = 0;
 
-  @Option(names = "--burst-rate", description = "Posts a second during a burst; 0 for none (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--burst-rate",
+      description = "Posts a second during a burst; 0 for none (${DEFAULT-VALUE}).")
   public int burstRate = 0;
 
-  @Option(names = "--burst-at", description = "Seconds after loading at which the burst begins (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--burst-at",
+      description = "Seconds after loading at which the burst begins (${DEFAULT-VALUE}).")
   public double burstAt = 60;
 
   @Option(names = "--burst-seconds", description = "Its length (${DEFAULT-VALUE}).")
   public double burstSeconds = 10;
 
-  @Option(names = "--burst-word-share", description = "Share of its posts made to carry the busiest word (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--burst-word-share",
+      description = "Share of its posts made to carry the busiest word (${DEFAULT-VALUE}).")
   public double burstWordShare = 0.8;
 
   /** Returns the customer's size: 40 million subscriptions, 60,000 posts a second and a surge. */
@@ -198,7 +261,8 @@ public final class WorkloadOptions {
   public static void require(String option, double value, double least, double most) {
     if (!(value >= least && value <= most)) {
       throw new IllegalArgumentException(
-          "%s must be between %s and %s, got %s".formatted(option, plain(least), plain(most), plain(value)));
+          "%s must be between %s and %s, got %s"
+              .formatted(option, plain(least), plain(most), plain(value)));
     }
   }
 

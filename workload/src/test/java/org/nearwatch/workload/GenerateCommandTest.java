@@ -19,7 +19,8 @@ class GenerateCommandTest {
     Path file = dir.resolve("out.ndjson");
     var arguments = new ArrayList<>(List.of(options.split(" ")));
     arguments.add("--out=" + file);
-    assertThat(new CommandLine(new GenerateCommand()).execute(arguments.toArray(String[]::new))).isZero();
+    assertThat(new CommandLine(new GenerateCommand()).execute(arguments.toArray(String[]::new)))
+        .isZero();
     var lines = new ArrayList<JsonNode>();
     var json = new ObjectMapper();
     for (String line : Files.readAllLines(file)) {
@@ -30,7 +31,8 @@ class GenerateCommandTest {
 
   @Test
   void aPostIsAbout200BytesOfJsonThatHoldsTheGeneratedValues(@TempDir Path dir) throws IOException {
-    List<JsonNode> lines = generate(dir, "--subscriptions=0 --churn=0 --post-rate=1000 --seconds=1");
+    List<JsonNode> lines =
+        generate(dir, "--subscriptions=0 --churn=0 --post-rate=1000 --seconds=1");
     var options = new WorkloadOptions();
     options.postRate = 1000;
     var tidewell = new Tidewell(options);
@@ -49,8 +51,11 @@ class GenerateCommandTest {
   void everyUnsubscribeNamesALiveRef(@TempDir Path dir) throws IOException {
     var live = new HashSet<String>();
     int marks = 0;
-    for (JsonNode line : generate(dir,
-        "--refs --subscriptions=100 --churn=100 --post-rate=10 --seconds=5 --surge=50 --surge-at=1 --surge-seconds=1 --surge-stays=1")) {
+    for (JsonNode line :
+        generate(
+            dir,
+            "--refs --subscriptions=100 --churn=100 --post-rate=10 --seconds=5 --surge=50"
+                + " --surge-at=1 --surge-seconds=1 --surge-stays=1")) {
       switch (line.get("op").asText()) {
         case "subscribe" -> assertThat(live.add(line.get("ref").asText())).isTrue();
         case "unsubscribe" -> assertThat(live.remove(line.get("ref").asText())).isTrue();

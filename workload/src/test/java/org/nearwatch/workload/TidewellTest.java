@@ -34,7 +34,8 @@ class TidewellTest {
     Tidewell used = with(_ -> {});
     Post unrelated = used.post(5);
     assertThat(used.post(77)).usingRecursiveComparison().isEqualTo(with(_ -> {}).post(77));
-    assertThat(used.post(77).latE7()).isNotIn(unrelated.latE7(), with(o -> o.seed = 2).post(77).latE7());
+    assertThat(used.post(77).latE7())
+        .isNotIn(unrelated.latE7(), with(o -> o.seed = 2).post(77).latE7());
   }
 
   @Test
@@ -66,10 +67,12 @@ class TidewellTest {
     Tidewell tidewell = with(o -> o.citySpread = 100);
     Atlas atlas = tidewell.atlas();
     int city = atlas.hotspotCity(61);
-    double near = share(n -> {
-      Post post = tidewell.post(n, 61);
-      return atlas.inHotspot(city, post.latE7(), post.lonE7());
-    });
+    double near =
+        share(
+            n -> {
+              Post post = tidewell.post(n, 61);
+              return atlas.inHotspot(city, post.latE7(), post.lonE7());
+            });
     assertThat(near).isCloseTo(0.3 * (1 - Math.exp(-2)), within(0.01));
     for (int jump = 0; jump < 100; jump++) {
       assertThat(atlas.hotspotCity(60.0 * jump + 60)).isNotEqualTo(atlas.hotspotCity(60.0 * jump));
@@ -79,23 +82,28 @@ class TidewellTest {
   @Test
   void aFlippingHotspotVisitsTwoCities() {
     Atlas atlas = with(o -> o.hotspotFlips = true).atlas();
-    assertThat(IntStream.range(0, 20).map(jump -> atlas.hotspotCity(60.0 * jump)).distinct()).hasSize(2);
+    assertThat(IntStream.range(0, 20).map(jump -> atlas.hotspotCity(60.0 * jump)).distinct())
+        .hasSize(2);
   }
 
   @Test
   void dormantWordsAreSubscribedToButNotPostedUntilTheyWake() {
     Tidewell tidewell = with(o -> o.dormantWords = 1);
-    assertThat(share(n -> has(tidewell.subscription(n).words(), 200_000))).isCloseTo(0.05, within(0.01));
+    assertThat(share(n -> has(tidewell.subscription(n).words(), 200_000)))
+        .isCloseTo(0.05, within(0.01));
     assertThat(share(n -> has(tidewell.post(n, 59).words(), 200_000))).isZero();
-    assertThat(share(n -> has(tidewell.post(n, 60).words(), 200_000))).isCloseTo(0.05, within(0.01));
+    assertThat(share(n -> has(tidewell.post(n, 60).words(), 200_000)))
+        .isCloseTo(0.05, within(0.01));
   }
 
   @Test
   void aWaveMovesPostsFromEastToWest() {
-    Tidewell tidewell = with(o -> {
-      o.waveSeconds = 100;
-      o.hotspotShare = 0;
-    });
+    Tidewell tidewell =
+        with(
+            o -> {
+              o.waveSeconds = 100;
+              o.hotspotShare = 0;
+            });
     assertThat(share(n -> tidewell.post(n, 25).lonE7() > -955_000_000)).isGreaterThan(0.6);
     assertThat(share(n -> tidewell.post(n, 75).lonE7() > -955_000_000)).isLessThan(0.4);
   }
@@ -107,7 +115,8 @@ class TidewellTest {
     long first = schedule.postsBefore(60);
     assertThat(schedule.postsBefore(71) - first).isEqualTo(6_020_000);
     for (double seconds : new double[] {0, 59, 65, 70, 99}) {
-      assertThat(schedule.secondsOfPost(schedule.postsBefore(seconds))).isCloseTo(seconds, within(1e-4));
+      assertThat(schedule.secondsOfPost(schedule.postsBefore(seconds)))
+          .isCloseTo(seconds, within(1e-4));
     }
     assertThat(share(n -> has(tidewell.post(first + n).words(), 0))).isCloseTo(0.81, within(0.01));
   }
@@ -121,15 +130,19 @@ class TidewellTest {
       assertThat(Math.abs(member.latE7() - center.latE7()) / 1e7 * 111_195).isLessThan(301);
       assertThat(Arrays.stream(member.words())).hasSizeBetween(1, 3).allMatch(word -> word < 10);
     }
-    Tidewell pins = with(o -> {
-      o.surgeShape = WorkloadOptions.SurgeShape.PIN;
-      o.surgeCrowds = 2;
-    });
-    assertThat(IntStream.range(0, 100).map(i -> pins.surgeSubscription(i).latE7()).distinct()).hasSize(2);
+    Tidewell pins =
+        with(
+            o -> {
+              o.surgeShape = WorkloadOptions.SurgeShape.PIN;
+              o.surgeCrowds = 2;
+            });
+    assertThat(IntStream.range(0, 100).map(i -> pins.surgeSubscription(i).latE7()).distinct())
+        .hasSize(2);
   }
 
   @Test
   void aBadOptionIsNamedWithItsRule() {
-    assertThatThrownBy(() -> with(o -> o.maxK = 50)).hasMessage("--max-k must be between 1 and 20, got 50");
+    assertThatThrownBy(() -> with(o -> o.maxK = 50))
+        .hasMessage("--max-k must be between 1 and 20, got 50");
   }
 }
