@@ -1,0 +1,95 @@
+package org.nearwatch.core.cluster;
+
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * What a node says of itself.
+ *
+ * @param ready it is caught up and can do its job
+ * @param leader it leads the log, or is the acting planner
+ * @param position how far it has followed the feed
+ * @param durablePosition a matcher needs no feed at or before this position to restart
+ * @param liveGroups the groups of which a matcher has a caught-up copy
+ * @param figures numbers for operators; the names of running totals end in {@code _total}
+ */
+public record NodeStatus(
+    NodeSpec node,
+    boolean ready,
+    boolean leader,
+    long position,
+    long durablePosition,
+    int[] liveGroups,
+    SortedMap<String, Double> figures) {
+
+  public void write(WireWriter out) {
+    node.write(out);
+    out.bool(ready).bool(leader).varint(position).varint(durablePosition);
+    out.ints(liveGroups, liveGroups.length).varint(figures.size());
+    figures.forEach((name, value) -> out.string(name).f64(value));
+  }
+
+  public static NodeStatus read(WireReader in) {
+    Builder status = new Builder(NodeSpec.read(in)).ready(in.bool()).leader(in.bool());
+    status.position(in.varlong()).durablePosition(in.varlong()).liveGroups(in.ints());
+    for (int left = in.count(9); left > 0; left--) {
+      status.figure(in.string(), in.f64());
+    }
+    return status.build();
+  }
+
+  /** Gathers a status from a node's parts. */
+  public static final class Builder {
+    private final NodeSpec node;
+    private final SortedMap<String, Double> figures = new TreeMap<>();
+    private boolean ready;
+    private boolean leader;
+    private long position;
+    private long durablePosition;
+    private int[] liveGroups = new int[0];
+
+    public Builder(NodeSpec node) {
+      this.node = node;
+    }
+
+    public Builder ready(boolean value) {
+      ready = value;
+      return this;
+    }
+
+    public Builder leader(boolean value) {
+      leader = value;
+      return this;
+    }
+
+    public Builder position(long value) {
+      position = value;
+      return this;
+    }
+
+    public Builder durablePosition(long value) {
+      durablePosition = value;
+      return this;
+    }
+
+    public Builder liveGroups(int[] value) {
+      liveGroups = value;
+      return this;
+    }
+
+    public Builder figure(String name, double value) {
+      figures.put(name, value);
+      return this;
+    }
+
+    public Builder figure(String name, long value) {
+      return figure(name, (double) value);
+    }
+
+    public NodeStatus build() {
+      return new NodeStatus(node, ready, leader, position, durablePosition, liveGroups, figures);
+    }
+  }
+}

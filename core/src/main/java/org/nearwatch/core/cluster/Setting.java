@@ -1,0 +1,66 @@
+package org.nearwatch.core.cluster;
+
+import java.util.Arrays;
+import java.util.Locale;
+
+/** One tunable number, with its default and its range. */
+public enum Setting {
+  /** How long the log's leader gathers writes into one tick. */
+  TICK_MILLIS(10, 1, 500),
+
+  /** Live copies of each group. */
+  COPIES(2, 1, 3),
+
+  /** How much of the newest feed is kept even when no checkpoint needs it. */
+  RETENTION_BYTES(1L << 30, 0, Long.MAX_VALUE),
+
+  /** For how many positions a post's id or a subscribe's key is remembered. */
+  RETRY_WINDOW_POSITIONS(16_000_000, 1, 1 << 28),
+
+  /** How often a copy is checkpointed while the feed moves. */
+  CHECKPOINT_MILLIS(90_000, 10, 3_600_000),
+
+  /** The size at which a group is split whatever its load. */
+  GROUP_SUBSCRIPTIONS(60_000, 2, 10_000_000),
+
+  /** The free space below which a log node refuses writes. */
+  DISK_RESERVE_BYTES(256L << 20, 0, Long.MAX_VALUE);
+
+  private final long defaultValue;
+  private final long least;
+  private final long most;
+
+  Setting(long defaultValue, long least, long most) {
+    this.defaultValue = defaultValue;
+    this.least = least;
+    this.most = most;
+  }
+
+  public long defaultValue() {
+    return defaultValue;
+  }
+
+  /** The name that users see. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  public static Setting labelled(String label) {
+    for (Setting setting : values()) {
+      if (setting.label().equals(label)) {
+        return setting;
+      }
+    }
+    throw new IllegalArgumentException(
+        "no setting is called \"%s\"; there are %s"
+            .formatted(label, Arrays.stream(values()).map(Setting::label).toList()));
+  }
+
+  long checked(long value) {
+    if (value < least || value > most) {
+      throw new IllegalArgumentException(
+          "%s must be from %d to %d, got %d".formatted(label(), least, most, value));
+    }
+    return value;
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * Places on the sphere. {@link org.nearwatch.core.geo.Sphere} is the one exact measure; {@link
+ * org.nearwatch.core.geo.Box} is a filter that rounds outward.
+ */
+@NullMarked
+package org.nearwatch.core.geo;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,41 @@
+package org.nearwatch.core.io;
+
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/** Where a node listens for other nodes. */
+public record Address(String host, int port) {
+  public Address {
+    if (host.isBlank() || port < 1 || port > 65_535) {
+      throw new IllegalArgumentException(
+          "an address needs a host and a port from 1 to 65535, got " + host + ":" + port);
+    }
+  }
+
+  /** Reads {@code host:port}. */
+  public static Address parse(String text) {
+    int colon = text.lastIndexOf(':');
+    if (colon < 0 || !text.substring(colon + 1).matches("\\d{1,5}")) {
+      throw new IllegalArgumentException("an address must be host:port, got " + text);
+    }
+    return new Address(text.substring(0, colon), Integer.parseInt(text.substring(colon + 1)));
+  }
+
+  public void write(WireWriter out) {
+    out.string(host).u16(port);
+  }
+
+  public static Address read(WireReader in) {
+    try {
+      return new Address(in.string(), in.u16());
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException("an address lacks its host or port");
+    }
+  }
+
+  @Override
+  public String toString() {
+    return host + ":" + port;
+  }
+}

@@ -1,0 +1,51 @@
+package org.nearwatch.core.io;
+
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The one thread on which a node's logic runs. Only {@link #execute} and the clocks may be called
+ * from another. An exception that escapes a task stops the node.
+ */
+public interface Loop extends Executor {
+  /** A pending timer. */
+  interface Timer {
+    void cancel();
+  }
+
+  /** Blocking work for {@link #offload}. It must touch no state that the loop changes. */
+  interface Work<T> {
+    T call() throws IOException;
+  }
+
+  /** A clock that never goes back. Only differences mean anything. */
+  long nowNanos();
+
+  default long nowMillis() {
+    return Math.floorDiv(nowNanos(), 1_000_000);
+  }
+
+  /** The time of day, which may jump. No answer may depend on it. */
+  long wallMillis();
+
+  /** The processor time that the loop's thread has used. Costs about a microsecond. */
+  long cpuNanos();
+
+  /** Cryptographically strong in production, seeded in a simulation. */
+  RandomGenerator random();
+
+  /** Runs the task after those already waiting. */
+  @Override
+  void execute(Runnable task);
+
+  /** Runs the task after a delay. With 0, links are served first: use that to slice long work. */
+  Timer schedule(long delayMillis, Runnable task);
+
+  /** Runs the task again and again, a period after each run ends. */
+  Timer every(long periodMillis, Runnable task);
+
+  /** Runs work on another thread, in no set order with other work, then calls back on the loop. */
+  <T> void offload(Work<T> work, Consumer<T> done, Consumer<IOException> failed);
+}

@@ -1,0 +1,18 @@
+package org.nearwatch.core.io;
+
+import java.util.function.Function;
+import org.nearwatch.core.wire.Format;
+
+/**
+ * Links between nodes. A service is named by the {@link Format} of its messages, and a link to a
+ * service or version that the other side lacks is refused.
+ */
+public interface Network {
+  /**
+   * Starts to connect. The handler hears {@code onOpen} or {@code onClosed} later, never at once.
+   */
+  Link connect(Address address, Format service, LinkHandler handler);
+
+  /** Accepts links. The acceptor gives each its handler, whose {@code onOpen} is then called. */
+  void serve(Format service, Function<Link, LinkHandler> acceptor);
+}

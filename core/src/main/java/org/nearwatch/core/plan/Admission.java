@@ -1,0 +1,81 @@
+package org.nearwatch.core.plan;
+
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.record.Terms;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * Gives each new subscription its anchor and lane. It is part of the log's replicated state: the
+ * same calls in the same order give the same answers on every log node.
+ */
+public final class Admission {
+  private static final int COUNTERS = 1 << 14;
+  private static final int SAMPLE_ONE_IN = 8;
+  private static final long HALVE_EVERY_POSITIONS = 1 << 21;
+
+  private final int[] mentions;
+  private long halvings;
+
+  public Admission() {
+    this(new int[COUNTERS], 0);
+  }
+
+  private Admission(int[] mentions, long halvings) {
+    this.mentions = mentions;
+    this.halvings = halvings;
+  }
+
+  /** Called before each entry's records, with the leader's time of day, which may jump. */
+  public void beginTick(long wallMillis) {}
+
+  /** Called for each post that takes a position. */
+  public void observePost(long position, byte[] data, int at) {
+    if (position / HALVE_EVERY_POSITIONS > halvings) {
+      halvings = position / HALVE_EVERY_POSITIONS;
+      for (int i = 0; i < COUNTERS; i++) {
+        mentions[i] >>= 1;
+      }
+    }
+    if (Terms.mix(position) % SAMPLE_ONE_IN != 0) {
+      return;
+    }
+    int to = Records.wordsTo(data, at);
+    for (int start = Records.wordsFrom(data, at); start < to; ) {
+      int end = Terms.wordEnd(data, start, to);
+      int slot = Terms.ofWord(data, start, end) & (COUNTERS - 1);
+      mentions[slot] = Math.min(mentions[slot] + 1, Integer.MAX_VALUE - 1);
+      start = end + 1;
+    }
+  }
+
+  /** The key of the subscribe that takes {@code position}. The plan must have a lane. */
+  public SubscriptionKey admit(Plan plan, long position, byte[] data, int at) {
+    int anchor = 0;
+    int to = Records.wordsTo(data, at);
+    for (int start = Records.wordsFrom(data, at); start < to; ) {
+      int end = Terms.fieldEnd(data, start, to);
+      int term = Terms.ofKeyword(data, start, end);
+      if (anchor == 0 || mentions[term & (COUNTERS - 1)] > mentions[anchor & (COUNTERS - 1)]) {
+        anchor = term;
+      }
+      start = end + 1;
+    }
+    return new SubscriptionKey(
+        position, Records.latE7(data, at), Records.lonE7(data, at), anchor, 0);
+  }
+
+  public void write(WireWriter out) {
+    out.ints(mentions, COUNTERS).varint(halvings);
+  }
+
+  public static Admission read(WireReader in) {
+    int[] mentions = in.ints();
+    if (mentions.length != COUNTERS) {
+      throw new MalformedException("the admission state has the wrong size");
+    }
+    return new Admission(mentions, in.varlong());
+  }
+}

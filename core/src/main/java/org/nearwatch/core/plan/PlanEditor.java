@@ -1,0 +1,203 @@
+package org.nearwatch.core.plan;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.plan.Plan.RejectedException;
+
+/** Applies one change to a copy of a plan, and holds every step to the plan's invariants. */
+final class PlanEditor {
+  private static final int EVENTS_KEPT = 64;
+  private static final int MAX_LANES = 1 << 16;
+
+  private final Plan base;
+  private final long position;
+  private final List<Branch> lanes;
+  private final SortedMap<Integer, Group> groups;
+  private final SortedMap<String, Member> members;
+  private final List<Plan.Event> events;
+  private final Map<Integer, Step.SplitGroup> splits = new HashMap<>();
+  private final Map<Integer, Step.MergeGroups> mergesByLow = new HashMap<>();
+  private int nextGroupId;
+  private int copies;
+  private boolean paused;
+  private String planner;
+  private long moves;
+
+  PlanEditor(Plan base, long position) {
+    this.base = base;
+    this.position = position;
+    lanes = new ArrayList<>(base.lanes());
+    groups = new TreeMap<>(base.groups());
+    members = new TreeMap<>(base.members());
+    events = new ArrayList<>(base.events());
+    nextGroupId = base.nextGroupId();
+    copies = base.copies();
+    paused = base.paused();
+    planner = base.planner();
+    moves = base.moves();
+  }
+
+  Plan apply(PlanChange change) throws RejectedException {
+    require(change.base() == base.version(), "the plan has changed since");
+    for (Step step : change.steps()) {
+      apply(step);
+    }
+    if (!splits.isEmpty() || !mergesByLow.isEmpty()) {
+      for (int lane = 0; lane < lanes.size(); lane++) {
+        lanes.set(lane, regrow(lanes.get(lane), 0));
+      }
+    }
+    require(mergesByLow.isEmpty(), "only sibling leaves can merge");
+    return new Plan(
+        base.version() + 1,
+        position,
+        List.copyOf(lanes),
+        Collections.unmodifiableSortedMap(groups),
+        Collections.unmodifiableSortedMap(members),
+        nextGroupId,
+        copies,
+        paused,
+        planner,
+        moves,
+        List.copyOf(events.subList(Math.max(0, events.size() - EVENTS_KEPT), events.size())));
+  }
+
+  private void apply(Step step) throws RejectedException {
+    switch (step) {
+      case Step.PutMember(Member member) -> {
+        Member old = members.put(member.name(), member);
+        require(old == null || old.node().role() == member.node().role(), "a role cannot change");
+      }
+      case Step.RemoveMember(String name) -> {
+        require(
+            groups.values().stream().allMatch(group -> group.holder(name) == null),
+            name + " still holds copies");
+        members.remove(name);
+      }
+      case Step.AddLane lane -> addLane(lane);
+      case Step.SplitGroup split -> split(split);
+      case Step.MergeGroups merge -> merge(merge);
+      case Step.AddCopy(int id, String matcher, String reason) -> {
+        Group group = group(id);
+        require(group.holder(matcher) == null, matcher + " already holds group " + id);
+        List<Group.Holder> holders = new ArrayList<>(group.holders());
+        holders.add(holder(matcher));
+        groups.put(id, group.withHolders(holders));
+        note("copy group " + id + " to " + matcher, reason);
+      }
+      case Step.DropCopy(int id, String matcher, boolean endsMove) -> {
+        Group group = group(id);
+        List<Group.Holder> holders = new ArrayList<>(group.holders());
+        require(holders.remove(group.holder(matcher)), matcher + " does not hold group " + id);
+        require(!holders.isEmpty(), "group " + id + " would have no copy");
+        groups.put(id, group.withHolders(holders));
+        moves += endsMove ? 1 : 0;
+      }
+      case Step.SetPaused(boolean value) -> paused = value;
+      case Step.SetCopies(int value) -> copies = value;
+      case Step.SetPlanner(String name) -> planner = name;
+    }
+  }
+
+  private void addLane(Step.AddLane lane) throws RejectedException {
+    List<Integer> ids = lane.root().groups();
+    require(ids.size() == lane.holders().size(), "each leaf needs its holders");
+    require(lanes.size() < MAX_LANES, "there are too many lanes");
+    for (int i = 0; i < ids.size(); i++) {
+      create(ids.get(i), List.of(), lane.holders().get(i));
+    }
+    lanes.add(lane.root());
+  }
+
+  private void split(Step.SplitGroup split) throws RejectedException {
+    Group parent = retire(split.group());
+    List<Integer> children = split.into().groups();
+    require(children.size() > 1, "a split needs two or more groups");
+    for (int child : children) {
+      create(child, List.of(parent.id()), parent.matchers());
+    }
+    splits.put(parent.id(), split);
+    note("split group " + parent.id() + " into " + children, split.reason());
+  }
+
+  private void merge(Step.MergeGroups merge) throws RejectedException {
+    Group low = retire(merge.low());
+    Group high = retire(merge.high());
+    require(
+        Set.copyOf(low.matchers()).equals(Set.copyOf(high.matchers())),
+        "groups merge only on the same matchers");
+    create(merge.merged(), List.of(low.id(), high.id()), low.matchers());
+    mergesByLow.put(low.id(), merge);
+    note(
+        "merge groups " + low.id() + " and " + high.id() + " into " + merge.merged(),
+        merge.reason());
+  }
+
+  private Group retire(int id) throws RejectedException {
+    Group group = group(id);
+    require(group.bornAt() < position, "group " + id + " is new in this change");
+    groups.remove(id);
+    return group;
+  }
+
+  private void create(int id, List<Integer> parents, List<String> matchers)
+      throws RejectedException {
+    require(id >= nextGroupId && id < Integer.MAX_VALUE, "group id " + id + " is not new");
+    require(
+        !matchers.isEmpty() && Set.copyOf(matchers).size() == matchers.size(),
+        "a group needs distinct holders");
+    List<Group.Holder> holders = new ArrayList<>();
+    for (String matcher : matchers) {
+      holders.add(holder(matcher));
+    }
+    groups.put(id, new Group(id, position, parents, List.copyOf(holders)));
+    nextGroupId = id + 1;
+  }
+
+  private Branch regrow(Branch branch, int depth) throws RejectedException {
+    require(depth <= Branch.MAX_DEPTH, "the plan would be too deep");
+    if (!(branch instanceof Branch.Fork(Split split, Branch low, Branch high))) {
+      Step.SplitGroup step = splits.get(((Branch.Leaf) branch).group());
+      return step == null ? branch : regrow(step.into(), depth);
+    }
+    if (low instanceof Branch.Leaf(int lowId) && high instanceof Branch.Leaf(int highId)) {
+      Step.MergeGroups step = mergesByLow.get(lowId);
+      if (step != null && step.high() == highId) {
+        mergesByLow.remove(lowId);
+        return new Branch.Leaf(step.merged());
+      }
+    }
+    return new Branch.Fork(split, regrow(low, depth + 1), regrow(high, depth + 1));
+  }
+
+  private Group group(int id) throws RejectedException {
+    Group group = groups.get(id);
+    if (group == null) {
+      throw new RejectedException("there is no group " + id);
+    }
+    return group;
+  }
+
+  private Group.Holder holder(String matcher) throws RejectedException {
+    Member member = members.get(matcher);
+    require(member != null && member.node().role() == Role.MATCHER, matcher + " is no matcher");
+    return new Group.Holder(matcher, position);
+  }
+
+  private void note(String action, String reason) {
+    events.add(new Plan.Event(position, action, reason));
+  }
+
+  private static void require(boolean rule, String otherwise) throws RejectedException {
+    if (!rule) {
+      throw new RejectedException(otherwise);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package org.nearwatch.core.plan;
+
+import java.util.List;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/** One edit of the plan. New groups take ids from {@link Plan#nextGroupId} up, in order. */
+public sealed interface Step {
+  /** Adds a member, or replaces the one of that name. */
+  record PutMember(Member member) implements Step {}
+
+  /** Forgets a member that holds no copy. */
+  record RemoveMember(String name) implements Step {}
+
+  /** Adds the next lane, of empty groups. The lists of holders follow the leaves, low to high. */
+  record AddLane(Branch root, List<List<String>> holders) implements Step {}
+
+  /** Retires a group, and makes the leaves of {@code into}, two or more, on the same matchers. */
+  record SplitGroup(int group, Branch into, String reason) implements Step {}
+
+  /** Retires two sibling leaves that have the same holders, and makes one there. */
+  record MergeGroups(int low, int high, int merged, String reason) implements Step {}
+
+  record AddCopy(int group, String matcher, String reason) implements Step {}
+
+  /** Drops a copy, but never the last. It counts as a finished migration if {@code endsMove}. */
+  record DropCopy(int group, String matcher, boolean endsMove) implements Step {}
+
+  /** While paused the planner repairs, but does not tune. */
+  record SetPaused(boolean paused) implements Step {}
+
+  /** How many copies each group can have with the matchers that there are. */
+  record SetCopies(int copies) implements Step {}
+
+  /** Names the acting planner. */
+  record SetPlanner(String name) implements Step {}
+
+  /** Whether this step ends the life of a group. */
+  default boolean retires(int group) {
+    return (this instanceof SplitGroup split && split.group() == group)
+        || (this instanceof MergeGroups merge && (merge.low() == group || merge.high() == group));
+  }
+
+  default void write(WireWriter out) {
+    switch (this) {
+      case PutMember(Member member) -> member.write(out.u8(0));
+      case RemoveMember(String name) -> out.u8(1).string(name);
+      case AddLane(Branch root, List<List<String>> holders) -> {
+        root.write(out.u8(2));
+        out.list(holders, (names, _) -> out.list(names, (name, _) -> out.string(name)));
+      }
+      case SplitGroup(int group, Branch into, String reason) -> {
+        into.write(out.u8(3).varint(group));
+        out.string(reason);
+      }
+      case MergeGroups(int low, int high, int merged, String reason) ->
+          out.u8(4).varint(low).varint(high).varint(merged).string(reason);
+      case AddCopy(int group, String matcher, String reason) ->
+          out.u8(5).varint(group).string(matcher).string(reason);
+      case DropCopy(int group, String matcher, boolean endsMove) ->
+          out.u8(6).varint(group).string(matcher).bool(endsMove);
+      case SetPaused(boolean paused) -> out.u8(7).bool(paused);
+      case SetCopies(int copies) -> out.u8(8).varint(copies);
+      case SetPlanner(String name) -> out.u8(9).string(name);
+    }
+  }
+
+  static Step read(WireReader in) {
+    return switch (in.u8()) {
+      case 0 -> new PutMember(Member.read(in));
+      case 1 -> new RemoveMember(in.string());
+      case 2 -> new AddLane(Branch.read(in), in.list(_ -> in.list(WireReader::string)));
+      case 3 -> new SplitGroup(in.varint(), Branch.read(in), in.string());
+      case 4 -> new MergeGroups(in.varint(), in.varint(), in.varint(), in.string());
+      case 5 -> new AddCopy(in.varint(), in.string(), in.string());
+      case 6 -> new DropCopy(in.varint(), in.string(), in.bool());
+      case 7 -> new SetPaused(in.bool());
+      case 8 -> new SetCopies(in.varint());
+      case 9 -> new SetPlanner(in.string());
+      default -> throw new MalformedException("unknown kind of plan step");
+    };
+  }
+}

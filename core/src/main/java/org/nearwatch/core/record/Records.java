@@ -1,0 +1,154 @@
+package org.nearwatch.core.record;
+
+import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.wire.Bytes;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * The layouts of the feed's records. A record's length and position are kept outside it.
+ *
+ * <pre>
+ *                0     1    5    9       13    15     19
+ *   post         kind  lat  lon  wordsLength:2  words  body
+ *   subscribe    kind  lat  lon  anchor  lane  group  k:1  wordsLength:2  words  body
+ *   unsubscribe  kind  lat  lon  anchor  lane  group  subscription's position:8
+ *   plan         kind  a PlanChange
+ * </pre>
+ *
+ * <p>The log fills in a subscribe's anchor and lane, and the group of both it and an unsubscribe.
+ * The words are as {@link Terms} describes. Only gateways read a body. The accessors take the
+ * record's offset, and trust a record that {@link #check} has passed.
+ */
+public final class Records {
+  public static final byte POST = 1;
+  public static final byte SUBSCRIBE = 2;
+  public static final byte UNSUBSCRIBE = 3;
+  public static final byte PLAN = 4;
+
+  public static final int MAX_K = 20;
+  public static final int MAX_KEYWORDS = 5;
+  public static final int MAX_WORDS_BYTES = 0xffff;
+
+  private static final int LAT = 1;
+  private static final int LON = 5;
+  private static final int ANCHOR = 9;
+  private static final int LANE = 13;
+  private static final int GROUP = 15;
+  private static final int K = 19;
+  private static final int TARGET = 19;
+  private static final int POST_WORDS = 11;
+  private static final int SUBSCRIBE_WORDS = 22;
+  private static final int UNSUBSCRIBE_LENGTH = 27;
+
+  private Records() {}
+
+  public static byte[] post(int latE7, int lonE7, byte[] words, byte[] body) {
+    WireWriter out = new WireWriter(POST_WORDS + words.length + body.length);
+    return finish(out.u8(POST).i32(latE7).i32(lonE7), words, body);
+  }
+
+  public static byte[] subscribe(int latE7, int lonE7, int k, byte[] keywords, byte[] body) {
+    WireWriter out = new WireWriter(SUBSCRIBE_WORDS + keywords.length + body.length);
+    out.u8(SUBSCRIBE).i32(latE7).i32(lonE7).i32(0).u16(0).i32(0).u8(k);
+    return finish(out, keywords, body);
+  }
+
+  public static byte[] unsubscribe(SubscriptionKey key) {
+    WireWriter out = new WireWriter(UNSUBSCRIBE_LENGTH);
+    out.u8(UNSUBSCRIBE).i32(key.latE7()).i32(key.lonE7()).i32(key.anchor()).u16(key.lane());
+    return out.i32(0).i64(key.position()).array();
+  }
+
+  private static byte[] finish(WireWriter out, byte[] words, byte[] body) {
+    if (words.length > MAX_WORDS_BYTES) {
+      throw new IllegalArgumentException(words.length + " bytes of words do not fit in a record");
+    }
+    return out.u16(words.length).raw(words, 0, words.length).raw(body, 0, body.length).array();
+  }
+
+  /** Writes the log's decisions into a subscribe or an unsubscribe. */
+  public static void stamp(byte[] data, int at, int anchor, int lane, int group) {
+    Bytes.setInt(data, at + ANCHOR, anchor);
+    Bytes.setU16(data, at + LANE, lane);
+    Bytes.setInt(data, at + GROUP, group);
+  }
+
+  public static byte kind(byte[] data, int at) {
+    return data[at];
+  }
+
+  public static int latE7(byte[] data, int at) {
+    return Bytes.getInt(data, at + LAT);
+  }
+
+  public static int lonE7(byte[] data, int at) {
+    return Bytes.getInt(data, at + LON);
+  }
+
+  public static int group(byte[] data, int at) {
+    return Bytes.getInt(data, at + GROUP);
+  }
+
+  public static int k(byte[] data, int at) {
+    return data[at + K];
+  }
+
+  /** The position of the subscription that an unsubscribe ends. */
+  public static long target(byte[] data, int at) {
+    return Bytes.getLong(data, at + TARGET);
+  }
+
+  /**
+   * The key of a subscribe at {@code position}, or of the subscription that an unsubscribe ends.
+   */
+  public static SubscriptionKey key(byte[] data, int at, long position) {
+    return new SubscriptionKey(
+        data[at] == UNSUBSCRIBE ? target(data, at) : position,
+        latE7(data, at),
+        lonE7(data, at),
+        Bytes.getInt(data, at + ANCHOR),
+        Bytes.getU16(data, at + LANE));
+  }
+
+  public static int wordsFrom(byte[] data, int at) {
+    return at + (data[at] == POST ? POST_WORDS : SUBSCRIBE_WORDS);
+  }
+
+  /** The end of the words. The body runs from here to the end of the record. */
+  public static int wordsTo(byte[] data, int at) {
+    int from = wordsFrom(data, at);
+    return from + Bytes.getU16(data, from - 2);
+  }
+
+  /** Throws {@link MalformedException} unless the bytes are a post, subscribe or unsubscribe. */
+  public static void check(byte[] data, int at, int length) {
+    boolean sound =
+        switch (length == 0 ? 0 : data[at]) {
+          case POST -> length >= POST_WORDS && wordsTo(data, at) <= at + length;
+          case SUBSCRIBE ->
+              length >= SUBSCRIBE_WORDS
+                  && wordsTo(data, at) <= at + length
+                  && k(data, at) >= 1
+                  && k(data, at) <= MAX_K
+                  && areKeywords(data, wordsFrom(data, at), wordsTo(data, at));
+          case UNSUBSCRIBE -> length == UNSUBSCRIBE_LENGTH;
+          default -> false;
+        };
+    if (!sound || !Sphere.isPlace(latE7(data, at), lonE7(data, at))) {
+      throw new MalformedException("a record of " + length + " bytes breaks its layout");
+    }
+  }
+
+  private static boolean areKeywords(byte[] data, int from, int to) {
+    int count = 0;
+    for (int start = from; start <= to; count++) {
+      int end = Terms.fieldEnd(data, start, to);
+      if (end == start) {
+        return false;
+      }
+      start = end + 1;
+    }
+    return count <= MAX_KEYWORDS;
+  }
+}

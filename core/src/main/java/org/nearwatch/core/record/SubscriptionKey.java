@@ -1,0 +1,21 @@
+package org.nearwatch.core.record;
+
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * All that never changes in a subscription and that the plan may look at. Its id seals just this.
+ *
+ * @param position where it was made, which also identifies it
+ * @param anchor the term of its busiest keyword at admission
+ * @param lane 0, or the branch of the plan into which a surge dealt it; below 65,536
+ */
+public record SubscriptionKey(long position, int latE7, int lonE7, int anchor, int lane) {
+  public void write(WireWriter out) {
+    out.varint(position).i32(latE7).i32(lonE7).i32(anchor).u16(lane);
+  }
+
+  public static SubscriptionKey read(WireReader in) {
+    return new SubscriptionKey(in.varlong(), in.i32(), in.i32(), in.i32(), in.u16());
+  }
+}

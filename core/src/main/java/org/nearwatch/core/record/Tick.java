@@ -1,0 +1,70 @@
+package org.nearwatch.core.record;
+
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * A run of the feed that was committed at once. Its records take the positions after {@link
+ * #startPosition} up to {@code endPosition}. A plan record is a tick of its own. A heartbeat has no
+ * records, and repeats the number and end of the tick before it.
+ *
+ * @param number counts the ticks that have records, from 1
+ * @param wallMillis the leader's time of day, for figures only
+ * @param data from {@code from} for {@code length} bytes: each record, after its length as a varint
+ */
+public record Tick(
+    long number, long endPosition, long wallMillis, int count, byte[] data, int from, int length) {
+
+  /** Receives records in order. */
+  public interface Visitor {
+    void visit(long position, byte[] data, int at, int length);
+  }
+
+  public static Tick heartbeat(long number, long position, long wallMillis) {
+    return new Tick(number, position, wallMillis, 0, new byte[0], 0, 0);
+  }
+
+  /** The position just before the first record. */
+  public long startPosition() {
+    return endPosition - count;
+  }
+
+  public boolean isHeartbeat() {
+    return count == 0;
+  }
+
+  public boolean isPlan() {
+    if (count != 1) {
+      return false;
+    }
+    WireReader in = new WireReader(data, from, length);
+    return in.varint() > 0 && in.u8() == Records.PLAN;
+  }
+
+  public void forEach(Visitor visitor) {
+    WireReader in = new WireReader(data, from, length);
+    for (long position = startPosition() + 1; position <= endPosition; position++) {
+      int size = in.varint();
+      visitor.visit(position, data, in.skip(size), size);
+    }
+  }
+
+  public void write(WireWriter out) {
+    out.varint(number).varint(endPosition).varint(wallMillis).varint(count);
+    out.bytes(data, from, length);
+  }
+
+  /** The tick shares the reader's array. */
+  public static Tick read(WireReader in) {
+    long number = in.varlong();
+    long endPosition = in.varlong();
+    long wallMillis = in.varlong();
+    int count = in.varint();
+    int length = in.varint();
+    if (count > length || count > endPosition) {
+      throw new MalformedException("a tick cannot hold " + count + " records");
+    }
+    return new Tick(number, endPosition, wallMillis, count, in.array(), in.skip(length), length);
+  }
+}

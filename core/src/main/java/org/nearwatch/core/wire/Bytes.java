@@ -1,0 +1,50 @@
+package org.nearwatch.core.wire;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
+
+/** Little-endian numbers at fixed offsets in a byte array. */
+public final class Bytes {
+  private static final VarHandle SHORT = view(short[].class);
+  private static final VarHandle INT = view(int[].class);
+  private static final VarHandle LONG = view(long[].class);
+
+  private Bytes() {}
+
+  private static VarHandle view(Class<?> type) {
+    return MethodHandles.byteArrayViewVarHandle(type, ByteOrder.LITTLE_ENDIAN);
+  }
+
+  public static int getU16(byte[] data, int at) {
+    return (short) SHORT.get(data, at) & 0xffff;
+  }
+
+  public static int getInt(byte[] data, int at) {
+    return (int) INT.get(data, at);
+  }
+
+  public static long getLong(byte[] data, int at) {
+    return (long) LONG.get(data, at);
+  }
+
+  public static void setU16(byte[] data, int at, int value) {
+    SHORT.set(data, at, (short) value);
+  }
+
+  public static void setInt(byte[] data, int at, int value) {
+    INT.set(data, at, value);
+  }
+
+  public static void setLong(byte[] data, int at, long value) {
+    LONG.set(data, at, value);
+  }
+
+  /** The CRC-32C of a range. */
+  public static int checksum(byte[] data, int at, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(data, at, length);
+    return (int) crc.getValue();
+  }
+}
