@@ -1,0 +1,119 @@
+package org.nearwatch.testkit;
+
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.wire.Format;
+
+/** Links with seeded delays. A cut holds messages back, as TCP would, until the link times out. */
+public final class SimNetwork {
+  private static final long SWEEP_MILLIS = 500;
+
+  private record Path(Address from, Address to) {}
+
+  private final SimWorld world;
+  private final Set<Path> cuts = new HashSet<>();
+  private final Set<SimLink> links = new LinkedHashSet<>();
+  private long slowestNanos = 2 * SimWorld.MILLIS;
+
+  SimNetwork(SimWorld world) {
+    this.world = world;
+    world.after(SWEEP_MILLIS, this::sweep);
+  }
+
+  /** Each message takes up to this long. */
+  public void setSlowestMillis(long millis) {
+    slowestNanos = millis * SimWorld.MILLIS;
+  }
+
+  /** Stops what {@code from} sends to {@code to}. */
+  public void cutOneWay(Address from, Address to) {
+    cuts.add(new Path(from, to));
+  }
+
+  public void cut(Address a, Address b) {
+    cutOneWay(a, b);
+    cutOneWay(b, a);
+  }
+
+  public void heal() {
+    cuts.clear();
+    retryAll();
+  }
+
+  /** Breaks every link of a node at once, losing what was in flight. */
+  public void resetLinks(Address address) {
+    for (SimLink link : List.copyOf(links)) {
+      if (link.touches(address)) {
+        link.fail();
+      }
+    }
+  }
+
+  public boolean isCut(Address from, Address to) {
+    return !cuts.isEmpty() && cuts.contains(new Path(from, to));
+  }
+
+  long delayNanos() {
+    return 50_000 + world.random().nextLong(slowestNanos + 1);
+  }
+
+  Link connect(SimProcess caller, Address address, Format service, LinkHandler handler) {
+    SimLink link = new SimLink(world, caller, address);
+    link.listen(handler);
+    links.add(link);
+    world.afterNanos(delayNanos(), () -> knock(link, caller, address, service));
+    return link;
+  }
+
+  private void knock(SimLink link, SimProcess caller, Address address, Format service) {
+    if (!links.contains(link)) {
+      return;
+    }
+    SimNode node = world.find(address);
+    SimProcess callee = node == null ? null : node.process();
+    if (isCut(caller.address(), address)
+        || isCut(address, caller.address())
+        || (callee != null && !callee.isAwake())) {
+      world.after(200, () -> knock(link, caller, address, service));
+      return;
+    }
+    Function<Link, LinkHandler> acceptor = callee == null ? null : callee.acceptor(service);
+    if (callee == null || acceptor == null) {
+      link.fail();
+      return;
+    }
+    SimLink accepted = new SimLink(world, callee, caller.address());
+    links.add(accepted);
+    link.join(accepted);
+    callee.run(() -> accepted.accept(acceptor));
+  }
+
+  void forget(SimLink link) {
+    links.remove(link);
+  }
+
+  void ended(SimProcess process, boolean closesLinks) {
+    for (SimLink link : List.copyOf(links)) {
+      if (link.belongsTo(process)) {
+        link.abandon(closesLinks);
+      }
+    }
+  }
+
+  void retryAll() {
+    List.copyOf(links).forEach(SimLink::poll);
+  }
+
+  private void sweep() {
+    for (SimLink link : List.copyOf(links)) {
+      link.checkSilence();
+    }
+    world.after(SWEEP_MILLIS, this::sweep);
+  }
+}

@@ -1,0 +1,89 @@
+package org.nearwatch.testkit;
+
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+
+/** A place for a process: its address and its disk, which outlive each run of it. */
+public final class SimNode {
+  private final SimWorld world;
+  private final Address address;
+  private SimDisk disk = new SimDisk();
+  private @Nullable SimProcess process;
+  private long clockOffsetMillis;
+
+  SimNode(SimWorld world, Address address) {
+    this.world = world;
+    this.address = address;
+  }
+
+  public Address address() {
+    return address;
+  }
+
+  public SimDisk disk() {
+    return disk;
+  }
+
+  /** Puts in another disk, such as an empty one or an old copy, while the node is down. */
+  public void replaceDisk(SimDisk replacement) {
+    requireDown();
+    disk = replacement;
+  }
+
+  /** Starts a new process. Build the node's logic on the result. */
+  public Env boot() {
+    requireDown();
+    process = new SimProcess(world, this);
+    return new Env(process, process, disk);
+  }
+
+  public boolean isRunning() {
+    return process != null;
+  }
+
+  /** Ends the process. Its links close, and the disk keeps all that was written. */
+  public void kill() {
+    end(true);
+  }
+
+  /** Ends the process. Its links fall silent, and the disk loses some of what was not synced. */
+  public void cutPower() {
+    end(false);
+    disk.losePower(world.random());
+  }
+
+  /** Freezes or wakes the process, if there is one. */
+  public void setPaused(boolean paused) {
+    if (process != null) {
+      process.setPaused(paused);
+      world.network().retryAll();
+    }
+  }
+
+  public void jumpWallClock(long byMillis) {
+    clockOffsetMillis += byMillis;
+  }
+
+  long clockOffsetMillis() {
+    return clockOffsetMillis;
+  }
+
+  @Nullable SimProcess process() {
+    return process;
+  }
+
+  private void end(boolean closesLinks) {
+    if (process != null) {
+      process.end();
+      world.network().ended(process, closesLinks);
+      process = null;
+    }
+  }
+
+  private void requireDown() {
+    if (process != null) {
+      throw new IllegalStateException(address + " is running");
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package org.nearwatch.testkit;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.io.Network;
+import org.nearwatch.core.wire.Format;
+
+/** One run of a node. Its tasks wait while it is paused, and vanish when it ends. */
+final class SimProcess implements Loop, Network {
+  private static final long EPOCH_MILLIS = 1_800_000_000_000L;
+  private static final long CPU_NANOS_A_READING = 20_000;
+
+  private final SimWorld world;
+  private final SimNode node;
+  private final RandomGenerator random;
+  private final Map<Format, Function<Link, LinkHandler>> services = new HashMap<>();
+  private final Queue<Runnable> held = new ArrayDeque<>();
+  private boolean paused;
+  private boolean ended;
+  private long cpuNanos;
+
+  SimProcess(SimWorld world, SimNode node) {
+    this.world = world;
+    this.node = node;
+    random = world.random().split();
+  }
+
+  Address address() {
+    return node.address();
+  }
+
+  boolean isAwake() {
+    return !paused && !ended;
+  }
+
+  void setPaused(boolean value) {
+    paused = value;
+    execute(() -> {});
+  }
+
+  void end() {
+    ended = true;
+    held.clear();
+  }
+
+  @Nullable Function<Link, LinkHandler> acceptor(Format service) {
+    return services.get(service);
+  }
+
+  /** Runs a task now, after any that a pause has held back. */
+  void run(Runnable task) {
+    if (!ended) {
+      held.add(task);
+    }
+    while (isAwake() && !held.isEmpty()) {
+      held.remove().run();
+    }
+  }
+
+  @Override
+  public long nowNanos() {
+    return world.nowNanos();
+  }
+
+  @Override
+  public long wallMillis() {
+    return EPOCH_MILLIS + world.nowMillis() + node.clockOffsetMillis();
+  }
+
+  /** Tasks take no simulated time, so each reading counts as a little work. */
+  @Override
+  public long cpuNanos() {
+    cpuNanos += CPU_NANOS_A_READING;
+    return cpuNanos;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    world.afterNanos(0, () -> run(task));
+  }
+
+  @Override
+  public Timer schedule(long delayMillis, Runnable task) {
+    return new SimTimer(delayMillis, false, task).arm();
+  }
+
+  @Override
+  public Timer every(long periodMillis, Runnable task) {
+    return new SimTimer(periodMillis, true, task).arm();
+  }
+
+  @Override
+  public <T> void offload(Work<T> work, Consumer<T> done, Consumer<IOException> failed) {
+    afterDisk(
+        () -> {
+          try {
+            T result = work.call();
+            afterDisk(() -> done.accept(result));
+          } catch (IOException e) {
+            afterDisk(() -> failed.accept(e));
+          }
+        });
+  }
+
+  private void afterDisk(Runnable task) {
+    long delay = 1 + world.random().nextLong(node.disk().slowestMillis() * SimWorld.MILLIS);
+    world.afterNanos(delay, () -> run(task));
+  }
+
+  @Override
+  public Link connect(Address address, Format service, LinkHandler handler) {
+    return world.network().connect(this, address, service, handler);
+  }
+
+  @Override
+  public void serve(Format service, Function<Link, LinkHandler> acceptor) {
+    services.put(service, acceptor);
+  }
+
+  private final class SimTimer implements Timer {
+    private final long delayMillis;
+    private final boolean repeats;
+    private final Runnable task;
+    private boolean cancelled;
+
+    SimTimer(long delayMillis, boolean repeats, Runnable task) {
+      this.delayMillis = Math.max(0, delayMillis);
+      this.repeats = repeats;
+      this.task = task;
+    }
+
+    SimTimer arm() {
+      long lateNanos = 1 + world.random().nextLong(200_000);
+      world.afterNanos(delayMillis * SimWorld.MILLIS + lateNanos, () -> run(this::fire));
+      return this;
+    }
+
+    private void fire() {
+      if (!cancelled) {
+        task.run();
+      }
+      if (repeats && !cancelled) {
+        arm();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      cancelled = true;
+    }
+  }
+}
