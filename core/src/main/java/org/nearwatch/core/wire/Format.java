@@ -25,9 +25,13 @@ public record Format(String name, int version) {
     }
     int found = in.varint();
     if (found != version) {
-      throw new UnknownVersionException(
-          "%s version %d is unknown: this release reads version %d"
-              .formatted(name, found, version));
+      throw new UnknownVersionException(unknownVersion(found));
     }
+  }
+
+  /** The words in which another version is refused. */
+  public String unknownVersion(int found) {
+    return "%s version %d is unknown: this release reads version %d"
+        .formatted(name, found, version);
   }
 }

@@ -1,0 +1,119 @@
+package org.nearwatch.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.security.SecureRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.nearwatch.core.io.Loop;
+
+/** A {@link Loop} on one Netty event loop, with a few threads for the disk. */
+final class EventLoopAdapter implements Loop {
+  private static final int DISK_THREADS = 4;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("loop"), NioIoHandler.newFactory());
+  private final EventLoop loop = group.next();
+  private final ExecutorService diskThreads =
+      Executors.newFixedThreadPool(DISK_THREADS, new DefaultThreadFactory("disk", true));
+  private final RandomGenerator random = new SecureRandom();
+  private final long originNanos = System.nanoTime();
+  private final Consumer<Throwable> fatal;
+
+  EventLoopAdapter(Consumer<Throwable> fatal) {
+    this.fatal = fatal;
+  }
+
+  EventLoop netty() {
+    return loop;
+  }
+
+  void fail(Throwable cause) {
+    fatal.accept(cause);
+  }
+
+  @Override
+  public long nowNanos() {
+    return System.nanoTime() - originNanos;
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public long cpuNanos() {
+    return THREADS.getCurrentThreadCpuTime();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (!loop.isShuttingDown()) {
+      loop.execute(guarded(task));
+    }
+  }
+
+  @Override
+  public Timer schedule(long delayMillis, Runnable task) {
+    return timer(loop.schedule(guarded(task), delayMillis, MILLISECONDS));
+  }
+
+  @Override
+  public Timer every(long periodMillis, Runnable task) {
+    return timer(
+        loop.scheduleWithFixedDelay(guarded(task), periodMillis, periodMillis, MILLISECONDS));
+  }
+
+  @Override
+  public <T> void offload(Work<T> work, Consumer<T> done, Consumer<IOException> failed) {
+    diskThreads.execute(
+        guarded(
+            () -> {
+              try {
+                T result = work.call();
+                execute(() -> done.accept(result));
+              } catch (IOException e) {
+                execute(() -> failed.accept(e));
+              }
+            }));
+  }
+
+  void close() {
+    group.shutdownGracefully(0, 1000, MILLISECONDS).syncUninterruptibly();
+    diskThreads.close();
+  }
+
+  private static Timer timer(Future<?> future) {
+    return () -> future.cancel(false);
+  }
+
+  /** Netty would log an exception and carry on, on top of a broken invariant. */
+  private Runnable guarded(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (RuntimeException | Error e) {
+        fatal.accept(e);
+      }
+    };
+  }
+}

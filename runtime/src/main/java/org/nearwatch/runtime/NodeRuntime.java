@@ -1,0 +1,48 @@
+package org.nearwatch.runtime;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Keys;
+import org.nearwatch.core.io.Env;
+
+/** The loop, network and disk of one node. */
+public final class NodeRuntime implements AutoCloseable {
+  private final EventLoopAdapter loop;
+  private final TcpNetwork network;
+  private final FolderDisk disk;
+
+  /**
+   * Locks the folder. With keys, every link is mutual TLS.
+   *
+   * @param fatal hears any exception that escapes the node's logic, and must stop the node
+   */
+  public NodeRuntime(Path folder, @Nullable Keys keys, Consumer<Throwable> fatal)
+      throws IOException {
+    LinkSecurity security = keys == null ? null : new LinkSecurity(keys);
+    disk = new FolderDisk(folder);
+    loop = new EventLoopAdapter(fatal);
+    network = new TcpNetwork(loop, security);
+  }
+
+  /** Builds the node's logic on its loop. */
+  public <T> T start(Function<Env, T> logic) {
+    return CompletableFuture.supplyAsync(() -> logic.apply(new Env(loop, network, disk)), loop)
+        .join();
+  }
+
+  /** Starts to accept links for the services that the logic has registered. */
+  public void listen(InetSocketAddress address) throws IOException {
+    network.listen(address);
+  }
+
+  @Override
+  public void close() throws IOException {
+    loop.close();
+    disk.close();
+  }
+}

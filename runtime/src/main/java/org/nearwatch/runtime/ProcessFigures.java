@@ -1,0 +1,68 @@
+package org.nearwatch.runtime;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.nio.file.Path;
+import org.nearwatch.core.cluster.Node;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.io.Loop;
+
+/** Adds the figures that every process has to a role's own. */
+public final class ProcessFigures implements Node {
+  private static final long PROBE_MILLIS = 20;
+  private static final long STALL_MILLIS = 50;
+
+  private final OperatingSystemMXBean system =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private final Node role;
+  private final Loop loop;
+  private final Path folder;
+  private long probedAtMillis;
+  private long stalls;
+  private long stalledMillis;
+
+  public ProcessFigures(Node role, Loop loop, Path folder) {
+    this.role = role;
+    this.loop = loop;
+    this.folder = folder;
+    probedAtMillis = loop.nowMillis();
+    loop.every(PROBE_MILLIS, this::probe);
+  }
+
+  private void probe() {
+    long lateMillis = loop.nowMillis() - probedAtMillis - PROBE_MILLIS;
+    probedAtMillis = loop.nowMillis();
+    if (lateMillis > STALL_MILLIS) {
+      stalls++;
+      stalledMillis += lateMillis;
+    }
+  }
+
+  @Override
+  public void report(NodeStatus.Builder status) {
+    role.report(status);
+    long pausedMillis =
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .filter(collector -> !collector.getName().contains("Cycles"))
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum();
+    long heapBytes =
+        ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getType() == MemoryType.HEAP && !pool.getName().contains("Eden"))
+            .map(MemoryPoolMXBean::getUsage)
+            .mapToLong(usage -> usage.getUsed())
+            .sum();
+    status
+        .figure("cpu_seconds", system.getProcessCpuTime() / 1e9)
+        .figure("loop_cpu_seconds_total", loop.cpuNanos() / 1e9)
+        .figure("loop_stalls_total", stalls)
+        .figure("loop_stalled_seconds_total", stalledMillis / 1e3)
+        .figure("gc_pause_seconds_total", pausedMillis / 1e3)
+        .figure("heap_bytes", heapBytes)
+        .figure("heap_limit_bytes", Runtime.getRuntime().maxMemory())
+        .figure("disk_free_bytes", folder.toFile().getUsableSpace());
+  }
+}

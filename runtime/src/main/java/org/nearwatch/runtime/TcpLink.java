@@ -1,0 +1,233 @@
+package org.nearwatch.runtime;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One end of a link. The dialler's first frame names the service and its version. The answer is a
+ * string: empty to accept, or the reason for refusing. An empty frame only keeps the link alive.
+ */
+final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link {
+  static final int PULSE_MILLIS = 1000;
+
+  private static final int GREETING_BYTES = 512;
+  private static final Logger LOG = LoggerFactory.getLogger(TcpLink.class);
+  private static final LinkHandler DEAF = (_, _) -> {};
+
+  private final EventLoopAdapter loop;
+  private final FrameAssembler frames = new FrameAssembler();
+  private final Map<Format, Function<Link, LinkHandler>> services;
+  private final @Nullable Format wanted;
+  private LinkHandler handler;
+  private @Nullable Channel channel;
+  private boolean open;
+  private boolean closed;
+  private boolean sentSincePulse;
+
+  /** Silence is counted in pulses, not time, so that this node's own stall closes nothing. */
+  private int silentPulses;
+
+  private TcpLink(
+      EventLoopAdapter loop,
+      Map<Format, Function<Link, LinkHandler>> services,
+      @Nullable Format wanted,
+      LinkHandler handler) {
+    this.loop = loop;
+    this.services = services;
+    this.wanted = wanted;
+    this.handler = handler;
+  }
+
+  static TcpLink dialled(EventLoopAdapter loop, Format service, LinkHandler handler) {
+    return new TcpLink(loop, Map.of(), service, handler);
+  }
+
+  static TcpLink accepted(
+      EventLoopAdapter loop, Map<Format, Function<Link, LinkHandler>> services) {
+    return new TcpLink(loop, services, null, DEAF);
+  }
+
+  @Override
+  public void send(byte[] data, int from, int length) {
+    if (length < 1 || length > MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException("a message cannot have " + length + " bytes");
+    }
+    if (isOpen()) {
+      write(data, from, length);
+    }
+  }
+
+  private void write(WireWriter frame) {
+    write(frame.array(), 0, frame.size());
+  }
+
+  private void write(byte[] data, int from, int length) {
+    if (channel == null) {
+      return;
+    }
+    ByteBuf frame = channel.alloc().ioBuffer(Integer.BYTES + length);
+    channel.writeAndFlush(frame.writeIntLE(length).writeBytes(data, from, length));
+    sentSincePulse = true;
+    if (channel.isActive() && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+      LOG.warn("closing the link to {}: too much is unsent", channel.remoteAddress());
+      fail();
+    }
+  }
+
+  @Override
+  public boolean isOpen() {
+    return open && !closed;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public boolean isWritable() {
+    return isOpen() && channel != null && channel.isWritable();
+  }
+
+  @Override
+  public void close() {
+    handler = DEAF;
+    closed = true;
+    if (channel != null && open) {
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    } else {
+      fail();
+    }
+  }
+
+  /** Closes at once, and tells the handler in a later task. */
+  void fail() {
+    if (!closed) {
+      closed = true;
+      loop.execute(() -> handler.onClosed(this));
+    }
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  void pulse() {
+    if (++silentPulses > SILENCE_MILLIS / PULSE_MILLIS) {
+      fail();
+    } else if (isOpen() && !sentSincePulse) {
+      write(new WireWriter(0));
+    }
+    sentSincePulse = false;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    channel = context.channel();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (wanted != null) {
+      write(wanted.write(new WireWriter()));
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+    while (!closed && in.isReadable()) {
+      if (open) {
+        silentPulses = 0;
+      }
+      byte[] frame = frames.next(in, open ? MAX_MESSAGE_BYTES : GREETING_BYTES);
+      if (frame == null || frame.length == 0) {
+        continue;
+      }
+      if (open) {
+        handler.onMessage(this, new WireReader(frame));
+      } else if (wanted == null) {
+        greet(new WireReader(frame));
+      } else {
+        hearAnswer(new WireReader(frame).string());
+      }
+    }
+  }
+
+  private void greet(WireReader greeting) {
+    Format asked = new Format(greeting.string(), greeting.varint());
+    Function<Link, LinkHandler> acceptor = services.get(asked);
+    open = true;
+    if (acceptor == null) {
+      write(new WireWriter().string(refusal(asked)));
+      close();
+      return;
+    }
+    write(new WireWriter().string(""));
+    LinkHandler accepted = acceptor.apply(this);
+    if (!closed) {
+      handler = accepted;
+      handler.onOpen(this);
+    }
+  }
+
+  private String refusal(Format asked) {
+    return services.keySet().stream()
+        .filter(known -> known.name().equals(asked.name()))
+        .map(known -> known.unknownVersion(asked.version()))
+        .findAny()
+        .orElse("the node does not serve that");
+  }
+
+  private void hearAnswer(String refusal) {
+    if (refusal.isEmpty()) {
+      open = true;
+      handler.onOpen(this);
+    } else {
+      LOG.warn("{} refused {}: {}", channel, wanted, refusal.replaceAll("\\p{Cntrl}", " "));
+      fail();
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (isWritable()) {
+      loop.execute(
+          () -> {
+            if (isWritable()) {
+              handler.onWritable(this);
+            }
+          });
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    fail();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    switch (cause) {
+      case IOException _ -> LOG.debug("the link {} broke", channel, cause);
+      case MalformedException _, DecoderException _ ->
+          LOG.warn("closing the link {}: {}", channel, cause.getMessage());
+      default -> loop.fail(cause);
+    }
+    fail();
+  }
+}

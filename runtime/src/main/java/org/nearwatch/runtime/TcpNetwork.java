@@ -1,0 +1,119 @@
+package org.nearwatch.runtime;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.io.Network;
+import org.nearwatch.core.wire.Format;
+
+/** A {@link Network} with one TCP connection for each link, all on the node's loop. */
+final class TcpNetwork implements Network {
+  private static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(Link.WRITABLE_BYTES / 2, Link.WRITABLE_BYTES);
+
+  private final EventLoopAdapter loop;
+  private final @Nullable LinkSecurity security;
+  private final Map<Format, Function<Link, LinkHandler>> services = new HashMap<>();
+  private final Set<TcpLink> links = new HashSet<>();
+
+  TcpNetwork(EventLoopAdapter loop, @Nullable LinkSecurity security) {
+    this.loop = loop;
+    this.security = security;
+    loop.every(TcpLink.PULSE_MILLIS, () -> List.copyOf(links).forEach(TcpLink::pulse));
+  }
+
+  void listen(InetSocketAddress address) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loop.netty())
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    attach(channel, TcpLink.accepted(loop, services));
+                    if (security != null) {
+                      security.secureAccepted(channel);
+                    }
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
+          bound.cause());
+    }
+  }
+
+  @Override
+  public Link connect(Address address, Format service, LinkHandler handler) {
+    TcpLink link = TcpLink.dialled(loop, service, handler);
+    // A name server can be slow, so the name is looked up off the loop.
+    loop.offload(
+        () -> new InetSocketAddress(address.host(), address.port()),
+        resolved -> dial(resolved, link),
+        _ -> link.fail());
+    return link;
+  }
+
+  private void dial(InetSocketAddress address, TcpLink link) {
+    if (address.isUnresolved() || link.isClosed()) {
+      link.fail();
+      return;
+    }
+    new Bootstrap()
+        .group(loop.netty())
+        .channel(NioSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .handler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                attach(channel, link);
+                if (security != null) {
+                  security.secureDialled(channel);
+                }
+              }
+            })
+        .connect(address)
+        .addListener(
+            connected -> {
+              if (!connected.isSuccess()) {
+                link.fail();
+              }
+            });
+  }
+
+  private void attach(Channel channel, TcpLink link) {
+    channel.config().setWriteBufferWaterMark(WATER_MARK);
+    channel.pipeline().addLast(link);
+    links.add(link);
+    channel.closeFuture().addListener(_ -> links.remove(link));
+  }
+
+  @Override
+  public void serve(Format service, Function<Link, LinkHandler> acceptor) {
+    services.put(service, acceptor);
+  }
+}

@@ -1,0 +1,150 @@
+package org.nearwatch.runtime;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nearwatch.core.cluster.Keys;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+class NodeRuntimeTest {
+  private static final Format ECHO = new Format("echo", 1);
+  private static final String LONG_TEXT = "x".repeat(3_000_000);
+
+  @TempDir Path folder;
+  private final List<NodeRuntime> runtimes = new ArrayList<>();
+  private final BlockingQueue<Throwable> fatal = new LinkedBlockingQueue<>();
+
+  @AfterEach
+  void stop() throws IOException {
+    for (NodeRuntime runtime : runtimes) {
+      runtime.close();
+    }
+  }
+
+  @Test
+  void aLinkCarriesWholeMessages() throws Exception {
+    assertThat(call(echo(null), null, ECHO)).isEqualTo(LONG_TEXT);
+  }
+
+  @Test
+  void anUnknownVersionIsRefused() throws Exception {
+    assertThat(call(echo(null), null, new Format("echo", 2))).isEqualTo("closed");
+  }
+
+  @Test
+  void withKeysOnlyThisClustersNodesGetIn() throws Exception {
+    Keys keys = KeyMaker.make(folder.resolve("keys"), List.of("localhost"));
+    Address server = echo(keys);
+    assertThat(call(server, keys, ECHO)).isEqualTo(LONG_TEXT);
+    assertThat(call(server, null, ECHO)).isEqualTo("closed");
+
+    Keys other = KeyMaker.make(folder.resolve("other"), List.of("localhost"));
+    Files.copy(keys.authority(), other.authority(), StandardCopyOption.REPLACE_EXISTING);
+    assertThat(call(server, other, ECHO)).as("another cluster's node").isEqualTo("closed");
+
+    Files.copy(keys.apiCertificate(), other.nodeCertificate(), StandardCopyOption.REPLACE_EXISTING);
+    Files.copy(keys.apiKey(), other.nodeKey(), StandardCopyOption.REPLACE_EXISTING);
+    assertThat(call(server, other, ECHO)).as("the API's key as a caller").isEqualTo("closed");
+    assertThat(call(echo(other), keys, ECHO)).as("the API's key as a server").isEqualTo("closed");
+    assertThat(fatal).isEmpty();
+  }
+
+  @Test
+  void strayBytesCloseTheLinkAndSpareTheNode() throws Exception {
+    Address server = echo(null);
+    try (Socket socket = new Socket(server.host(), server.port())) {
+      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+    assertThat(call(server, null, ECHO)).isEqualTo(LONG_TEXT);
+    assertThat(fatal).isEmpty();
+  }
+
+  @Test
+  void aBrokenInvariantStopsTheNode() throws Exception {
+    runtime(null)
+        .start(Env::loop)
+        .execute(
+            () -> {
+              throw new IllegalStateException("broken");
+            });
+    assertThat(fatal.poll(30, SECONDS)).hasMessage("broken");
+  }
+
+  @Test
+  void filesAreReplacedWhole() throws Exception {
+    Disk disk = runtime(null).start(Env::disk);
+    disk.writeAtomically("state", new byte[3_000_000], 3_000_000);
+    disk.writeAtomically("state", new byte[] {1, 2, 3}, 2);
+    assertThat(disk.list()).containsExactly("state");
+    assertThat(disk.readAll("state")).containsExactly(1, 2);
+    assertThatThrownBy(() -> disk.open("state").read(1, new byte[2], 0, 2))
+        .isInstanceOf(IOException.class);
+  }
+
+  private NodeRuntime runtime(Keys keys) throws IOException {
+    runtimes.add(new NodeRuntime(folder.resolve("node-" + runtimes.size()), keys, fatal::add));
+    return runtimes.getLast();
+  }
+
+  private Address echo(Keys keys) throws IOException {
+    NodeRuntime runtime = runtime(keys);
+    runtime
+        .start(Env::network)
+        .serve(ECHO, _ -> (link, in) -> link.send(new WireWriter().string(in.string())));
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    int port;
+    try (ServerSocket free = new ServerSocket(0, 1, loopback)) {
+      port = free.getLocalPort();
+    }
+    runtime.listen(new InetSocketAddress(loopback, port));
+    return new Address(loopback.getHostAddress(), port);
+  }
+
+  private String call(Address server, Keys keys, Format service) throws Exception {
+    BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+    LinkHandler caller =
+        new LinkHandler() {
+          @Override
+          public void onOpen(Link link) {
+            link.send(new WireWriter().string(LONG_TEXT));
+          }
+
+          @Override
+          public void onMessage(Link link, WireReader message) {
+            heard.add(message.string());
+          }
+
+          @Override
+          public void onClosed(Link link) {
+            heard.add("closed");
+          }
+        };
+    runtime(keys).start(env -> env.network().connect(server, service, caller));
+    return heard.poll(30, SECONDS);
+  }
+}
