@@ -140,7 +140,8 @@ public final class Records {
     }
   }
 
-  private static boolean areKeywords(byte[] data, int from, int to) {
+  /** Whether the bytes are one to five keywords, none of them empty. */
+  public static boolean areKeywords(byte[] data, int from, int to) {
     int count = 0;
     for (int start = from; start <= to; count++) {
       int end = Terms.fieldEnd(data, start, to);

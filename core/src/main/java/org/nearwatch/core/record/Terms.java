@@ -29,6 +29,12 @@ public final class Terms {
 
   /** The term under which a keyword is filed and routed: that of its first longest word. */
   public static int ofKeyword(byte[] data, int from, int to) {
+    int word = longestWord(data, from, to);
+    return ofWord(data, word, wordEnd(data, word, to));
+  }
+
+  /** Where the keyword's first longest word starts. */
+  public static int longestWord(byte[] data, int from, int to) {
     int bestFrom = from;
     int bestTo = from;
     for (int start = from; start < to; ) {
@@ -39,7 +45,7 @@ public final class Terms {
       }
       start = end + 1;
     }
-    return ofWord(data, bestFrom, bestTo);
+    return bestFrom;
   }
 
   public static int ofKeyword(String folded) {

@@ -1,0 +1,150 @@
+package org.nearwatch.engine;
+
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * A hash table from 32-bit keys to {@link Arena} addresses, in which a key may repeat.
+ *
+ * <p>Key and address share one long, so a look-up costs one cache line, which a caller can {@link
+ * #warm} ahead of time. The table grows and shrinks with its content. Slots are valid until the
+ * next {@link #add} or {@link #remove}.
+ */
+final class AddressTable {
+  interface Visitor {
+    void visit(int key, int address);
+  }
+
+  static final int ABSENT = -1;
+
+  private static final int MIN_SLOTS = 4;
+
+  private long[] slots;
+  private int size;
+
+  @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
+  private long warmed;
+
+  AddressTable(int expected) {
+    slots = new long[Math.max(MIN_SLOTS, expected + expected / 2 + 1)];
+  }
+
+  int size() {
+    return size;
+  }
+
+  int slots() {
+    return slots.length;
+  }
+
+  /** Does for the keys' slots what {@link Arena#warm} does for blocks. */
+  void warm(int[] keys, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += slots[home(keys[i])];
+    }
+    warmed = sum;
+  }
+
+  /** The first slot with this key, or {@link #ABSENT}. */
+  int find(int key) {
+    return findFrom(key, home(key));
+  }
+
+  /** The next slot with this key after one that was found, or {@link #ABSENT}. */
+  int findNext(int key, int slot) {
+    return findFrom(key, after(slot));
+  }
+
+  /** The first address under this key, or {@link Arena#NONE}. */
+  int get(int key) {
+    int slot = find(key);
+    return slot == ABSENT ? Arena.NONE : address(slot);
+  }
+
+  int key(int slot) {
+    return (int) (slots[slot] >>> 32);
+  }
+
+  /** The slot's address, or {@link Arena#NONE} if it is vacant. */
+  int address(int slot) {
+    return (int) slots[slot];
+  }
+
+  void setAddress(int slot, int address) {
+    slots[slot] = entry(key(slot), address);
+  }
+
+  void add(int key, int address) {
+    if (4L * ++size > 3L * slots.length) {
+      resize();
+    }
+    place(entry(key, address));
+  }
+
+  void remove(int slot) {
+    // Close the gap with each later entry of the cluster whose home is not between gap and entry.
+    int gap = slot;
+    for (int next = after(gap); slots[next] != 0; next = after(next)) {
+      int home = home(key(next));
+      if (gap < next ? (home <= gap || home > next) : (home <= gap && home > next)) {
+        slots[gap] = slots[next];
+        gap = next;
+      }
+    }
+    slots[gap] = 0;
+    if (5L * --size < slots.length && slots.length > MIN_SLOTS) {
+      resize();
+    }
+  }
+
+  void forEach(Visitor visitor) {
+    for (int slot = 0; slot < slots.length; slot++) {
+      if (slots[slot] != 0) {
+        visitor.visit(key(slot), address(slot));
+      }
+    }
+  }
+
+  long bytes() {
+    return 8L * slots.length;
+  }
+
+  private int findFrom(int key, int slot) {
+    for (; slots[slot] != 0; slot = after(slot)) {
+      if (key(slot) == key) {
+        return slot;
+      }
+    }
+    return ABSENT;
+  }
+
+  private void resize() {
+    long[] old = slots;
+    slots = new long[Math.max(MIN_SLOTS, 2 * size)];
+    for (long entry : old) {
+      if (entry != 0) {
+        place(entry);
+      }
+    }
+  }
+
+  private void place(long entry) {
+    int slot = home((int) (entry >>> 32));
+    while (slots[slot] != 0) {
+      slot = after(slot);
+    }
+    slots[slot] = entry;
+  }
+
+  private int home(int key) {
+    return (int) ((Integer.toUnsignedLong(HashCommon.murmurHash3(key)) * slots.length) >>> 32);
+  }
+
+  int after(int slot) {
+    return slot + 1 == slots.length ? 0 : slot + 1;
+  }
+
+  private static long entry(int key, int address) {
+    return (long) key << 32 | address;
+  }
+}

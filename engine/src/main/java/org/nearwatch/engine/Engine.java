@@ -1,0 +1,325 @@
+package org.nearwatch.engine;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * One copy of one group: its subscriptions and their exact results, as of the last record applied.
+ *
+ * <p>A subscription is named by the position of its subscribe record, and a result is a list of
+ * post positions; the engine holds no bodies. It is confined to one thread at a time, and may be
+ * handed from one to another. No callback may apply records to the engine that calls it.
+ */
+public final class Engine {
+  /** What {@link #result} gives for a subscription that is not here. */
+  public static final int UNKNOWN = -1;
+
+  /** The two engines of a {@link #split}. */
+  public record Halves(Engine matching, Engine rest) {}
+
+  private final Tuning tuning;
+  private final Judge judge = new Judge();
+  private final Summaries summaries = new Summaries();
+  private Store store;
+  private long lastPosition;
+  private long postsProbed;
+  private long arrivals;
+
+  /** An empty engine. */
+  public Engine() {
+    this(Tuning.DEFAULT);
+  }
+
+  public Engine(Tuning tuning) {
+    this(tuning, new Store(tuning.scan(), 0), 0);
+  }
+
+  private Engine(Tuning tuning, Store store, long lastPosition) {
+    this.tuning = tuning;
+    this.store = store;
+    this.lastPosition = lastPosition;
+  }
+
+  /**
+   * Applies the records {@code picks[0]} to {@code picks[count - 1]} of a batch, which may span any
+   * number of ticks. Calls {@link RecordBatch#keep} for each post that a result now holds, and for
+   * some that one held on the way. An unsubscribe of an unknown subscription does nothing.
+   *
+   * @throws IllegalStateException unless positions rise, within the call and from the last one
+   */
+  public void apply(RecordBatch batch, int[] picks, int count) {
+    // Subscribes and unsubscribes go first. That changes no result: the judge keeps earlier posts
+    // from a newcomer, and nobody can read the result of one that has left.
+    boolean departures = false;
+    for (int i = 0; i < count; i++) {
+      int pick = picks[i];
+      advanceTo(batch.position(pick));
+      switch (batch.kind(pick)) {
+        case Records.POST -> postsProbed++;
+        case Records.SUBSCRIBE -> subscribe(batch, pick);
+        case Records.UNSUBSCRIBE ->
+            departures |= unsubscribe(Records.target(batch.array(pick), batch.offset(pick)));
+        default -> {}
+      }
+    }
+    if (departures && store.isWasteful()) {
+      compact();
+    }
+    if (count == 0 || store.size() == 0) {
+      return;
+    }
+    Push push = new Push(batch, store, judge, summaries, tuning);
+    for (int i = 0; i < count; i++) {
+      if (batch.kind(picks[i]) == Records.POST) {
+        push.add(picks[i]);
+      }
+    }
+    push.finish();
+  }
+
+  /** Applies every record of a batch. */
+  public void apply(RecordBatch batch) {
+    apply(batch, IntStream.range(0, batch.size()).toArray(), batch.size());
+  }
+
+  private void advanceTo(long position) {
+    if (position <= lastPosition || position >= Results.POSITION_LIMIT) {
+      throw new IllegalStateException(
+          "an engine got position %d after %d".formatted(position, lastPosition));
+    }
+    lastPosition = position;
+  }
+
+  private void subscribe(RecordBatch batch, int pick) {
+    byte[] data = batch.array(pick);
+    int at = batch.offset(pick);
+    int record =
+        store.create(
+            Records.key(data, at, batch.position(pick)),
+            Records.k(data, at),
+            data,
+            Records.wordsFrom(data, at),
+            Records.wordsTo(data, at),
+            batch.vector(pick),
+            3 * pick);
+    store.file(record);
+    summaries.noteTerms(page(record), Arena.at(record));
+    arrivals++;
+  }
+
+  private boolean unsubscribe(long position) {
+    int record = store.subscriptions.find(position);
+    if (record == Arena.NONE) {
+      return false;
+    }
+    judge.changes.note(page(record), Arena.at(record));
+    summaries.noteTerms(page(record), Arena.at(record));
+    store.remove(record);
+    return true;
+  }
+
+  private void compact() {
+    Store old = store;
+    store = new Store(tuning.scan(), old.size());
+    WireWriter scratch = new WireWriter();
+    old.subscriptions.forEach(
+        record -> {
+          int copy = store.copy(old, record, scratch);
+          for (int flag = Subscriptions.WATCHED; flag <= Subscriptions.CHANGED; flag <<= 1) {
+            boolean on =
+                Subscriptions.has(old.subscriptions.arena.page(record), Arena.at(record), flag);
+            Subscriptions.set(page(copy), Arena.at(copy), flag, on);
+          }
+        });
+    summaries.noteAll(store);
+  }
+
+  /**
+   * Writes a result's post positions, nearest first, and returns how many, or {@link #UNKNOWN}.
+   *
+   * @param out has room for {@link Records#MAX_K}
+   */
+  public int result(long subscription, long[] out) {
+    int record = store.subscriptions.find(subscription);
+    return record == Arena.NONE
+        ? UNKNOWN
+        : Subscriptions.copyResult(page(record), Arena.at(record), out, 0);
+  }
+
+  public boolean contains(long subscription) {
+    return store.subscriptions.find(subscription) != Arena.NONE;
+  }
+
+  /**
+   * Starts or stops reporting a subscription to {@link #drainChanged}, and returns whether it is
+   * here. Snapshots, splits and merges do not carry this.
+   */
+  public boolean setWatched(long subscription, boolean on) {
+    int record = store.subscriptions.find(subscription);
+    if (record != Arena.NONE) {
+      Subscriptions.set(page(record), Arena.at(record), Subscriptions.WATCHED, on);
+    }
+    return record != Arena.NONE;
+  }
+
+  /**
+   * Names, once each, the watched subscriptions that changed or ended since the last drain. The
+   * sink may call {@link #result} and {@link #setWatched}.
+   */
+  public void drainChanged(LongConsumer sink) {
+    judge.changes.drain(store.subscriptions, sink);
+  }
+
+  /**
+   * Gives every term, with a box round its subscriptions' circles. From the first call on, the
+   * caller must {@link #drainNarrowings} now and then.
+   */
+  public void summarize(SummarySink sink) {
+    summaries.summarize(store, sink);
+  }
+
+  /**
+   * Gives the present box of every term of the subscriptions that came or went since the last
+   * drain, and of the terms whose widest circles have shrunk much. If there has been no summary
+   * yet, it gives a full one.
+   */
+  public void drainNarrowings(SummarySink sink) {
+    summaries.drain(store, sink);
+  }
+
+  public void forEachSubscription(Consumer<SubscriptionView> visitor) {
+    visit(0, size(), visitor);
+  }
+
+  /** Visits {@code limit} distinct subscriptions drawn at random, or all if there are fewer. */
+  public void sample(int limit, RandomGenerator random, Consumer<SubscriptionView> visitor) {
+    visit(random.nextInt(store.subscriptions.byPosition.slots()), Math.min(limit, size()), visitor);
+  }
+
+  private void visit(int firstSlot, int count, Consumer<SubscriptionView> visitor) {
+    SubscriptionView view = new SubscriptionView(store.subscriptions);
+    store.subscriptions.forEach(firstSlot, count, record -> visitor.accept(view.moveTo(record)));
+  }
+
+  /**
+   * A fresh array with the position of every subscription and of every post in a result. It is in
+   * no order and has repeats, so that the caller can sort it on another thread.
+   */
+  public long[] referencedPositions() {
+    long[] positions = new long[store.subscriptions.referenceLimit()];
+    int[] count = {0};
+    store.subscriptions.forEach(
+        record -> {
+          positions[count[0]++] = Subscriptions.position(page(record), Arena.at(record));
+          count[0] += Subscriptions.copyResult(page(record), Arena.at(record), positions, count[0]);
+        });
+    return count[0] == positions.length ? positions : Arrays.copyOf(positions, count[0]);
+  }
+
+  /**
+   * Appends a snapshot, which has a version but no checksum. It is normally shorter than {@link
+   * #bytes}, so a writer of that capacity need not grow.
+   */
+  public void write(WireWriter out) {
+    new Snapshot(store, lastPosition).write(out);
+  }
+
+  /**
+   * Reads one snapshot, on any thread, and leaves the reader just past it.
+   *
+   * @throws MalformedException if it is none; memory taken until then is in proportion to the input
+   */
+  public static Engine read(WireReader in) {
+    Snapshot snapshot = Snapshot.read(in, Tuning.DEFAULT.scan());
+    return new Engine(Tuning.DEFAULT, snapshot.store(), snapshot.lastPosition());
+  }
+
+  /** Copies the subscriptions into two new engines, and leaves this one as it is. */
+  public Halves split(Predicate<SubscriptionKey> test) {
+    IntArrayList matching = new IntArrayList();
+    IntArrayList rest = new IntArrayList();
+    store.subscriptions.forEach(
+        record ->
+            (test.test(Subscriptions.key(page(record), Arena.at(record))) ? matching : rest)
+                .add(record));
+    return new Halves(copyOf(matching), copyOf(rest));
+  }
+
+  private Engine copyOf(IntArrayList records) {
+    Store copy = new Store(tuning.scan(), records.size());
+    WireWriter scratch = new WireWriter();
+    records.forEach((int record) -> copy.copy(store, record, scratch));
+    return new Engine(tuning, copy, lastPosition);
+  }
+
+  /**
+   * Copies two engines that stand at the same place in the feed into a new one, and leaves them as
+   * they are.
+   *
+   * @throws IllegalStateException if they share a subscription
+   */
+  public static Engine merge(Engine one, Engine other) {
+    Store merged = new Store(one.tuning.scan(), one.size() + other.size());
+    WireWriter scratch = new WireWriter();
+    one.store.subscriptions.forEach(record -> merged.copy(one.store, record, scratch));
+    other.store.subscriptions.forEach(
+        record -> {
+          long position = Subscriptions.position(other.page(record), Arena.at(record));
+          if (one.contains(position)) {
+            throw new IllegalStateException("subscription " + position + " is in two groups");
+          }
+          merged.copy(other.store, record, scratch);
+        });
+    return new Engine(one.tuning, merged, Math.max(one.lastPosition, other.lastPosition));
+  }
+
+  /** The number of subscriptions. */
+  public int size() {
+    return store.size();
+  }
+
+  /** The number of distinct terms. */
+  public int termCount() {
+    return store.index.lists.size();
+  }
+
+  /** The heap that the subscriptions, results and index hold, spare room included. */
+  public long bytes() {
+    return store.bytes();
+  }
+
+  /** Posts applied. This and the other totals start at 0 in each new engine. */
+  public long postsProbed() {
+    return postsProbed;
+  }
+
+  /** Pairs of post and subscription that were put to the exact test. */
+  public long candidates() {
+    return judge.candidates;
+  }
+
+  /** Times that a post entered a result. */
+  public long insertions() {
+    return judge.insertions;
+  }
+
+  /** Subscribes applied. */
+  public long arrivals() {
+    return arrivals;
+  }
+
+  private byte[] page(int record) {
+    return store.subscriptions.arena.page(record);
+  }
+}

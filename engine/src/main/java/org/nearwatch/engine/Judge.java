@@ -1,0 +1,74 @@
+package org.nearwatch.engine;
+
+import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Terms;
+
+/** The exact test, and the only way into a result. It also counts the work. */
+final class Judge {
+  /** The post entered the result. */
+  static final int TAKEN = 0;
+
+  /** It is no nearer than the worst of a full result; nor is any later post from its place. */
+  static final int TOO_FAR = 1;
+
+  /** It is in the result already, is older than the subscription, or mentions no keyword. */
+  static final int UNFIT = 2;
+
+  final Changes changes = new Changes();
+  long candidates;
+  long insertions;
+
+  /**
+   * Offers a post to the subscription at {@code page[at]}.
+   *
+   * @param hasListWord whether the post has the very word of the list that led here
+   */
+  int offer(byte[] page, int at, RecordBatch batch, int post, boolean hasListWord) {
+    candidates++;
+    double[] vector = batch.vector(post);
+    double rank =
+        Sphere.rank(
+            Subscriptions.part(page, at, 0) - vector[3 * post],
+            Subscriptions.part(page, at, 1) - vector[3 * post + 1],
+            Subscriptions.part(page, at, 2) - vector[3 * post + 2]);
+    long position = batch.position(post);
+    long key = Results.key(rank, position);
+    int worst = at + Subscriptions.RESULTS;
+    if (Results.compare(page, worst, key, position) <= 0) {
+      return TOO_FAR;
+    }
+    boolean spelled = Subscriptions.has(page, at, Subscriptions.SPELLED);
+    if (position < Subscriptions.position(page, at)
+        || !(spelled ? mentions(batch, post, page, at) : hasListWord)) {
+      return UNFIT;
+    }
+    int k = Subscriptions.k(page, at);
+    int filled = Math.min(k, Subscriptions.filled(page, at) + 1);
+    int end = worst + k * Results.ENTRY_BYTES;
+    if (!Results.insert(page, end - filled * Results.ENTRY_BYTES, end, key, position)) {
+      return UNFIT;
+    }
+    Subscriptions.setFilled(page, at, filled);
+    insertions++;
+    batch.keep(post);
+    changes.note(page, at);
+    return TAKEN;
+  }
+
+  private static boolean mentions(RecordBatch batch, int post, byte[] page, int at) {
+    byte[] words = batch.array(post);
+    int from = Records.wordsFrom(words, batch.offset(post));
+    int to = Records.wordsTo(words, batch.offset(post));
+    int start = Subscriptions.keywordsFrom(page, at);
+    int last = start + Subscriptions.keywordsLength(page, at);
+    for (int end; start < last; start = end + 1) {
+      end = Terms.fieldEnd(page, start, last);
+      if (Terms.mentions(words, from, to, page, start, end)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,230 @@
+package org.nearwatch.engine;
+
+import java.util.function.IntConsumer;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.wire.Bytes;
+
+/**
+ * One block of bytes for each subscription, found by position. Its address is called a record.
+ *
+ * <pre>
+ *  0 x, y, z: doubles    24 position    32 k    33 filled    34 flags    35 term count
+ * 36 the k {@link Results}
+ *    latitude, longitude, anchor: ints    lane: u16    terms: ints
+ *    keywords, after their length as a u16                             only if SPELLED
+ * </pre>
+ *
+ * <p>All that it takes to turn a post away lies in the first 50 bytes.
+ */
+final class Subscriptions {
+  /**
+   * The record has its own keywords, because one is a phrase or shares its term with another word.
+   * Otherwise each keyword is just the word that its term's list keeps.
+   */
+  static final int SPELLED = 1;
+
+  static final int WATCHED = 2;
+
+  /** It is waiting in the queue of changes. */
+  static final int CHANGED = 4;
+
+  private static final int POSITION = 24;
+  private static final int K = 32;
+  private static final int FILLED = 33;
+  private static final int FLAGS = 34;
+  private static final int TERM_COUNT = 35;
+  static final int RESULTS = 36;
+
+  // From the end of the results.
+  private static final int LAT = 0;
+  private static final int LON = 4;
+  private static final int ANCHOR = 8;
+  private static final int LANE = 12;
+  private static final int TERMS = 14;
+
+  final Arena arena = new Arena();
+  final AddressTable byPosition;
+  private int referenceLimit;
+
+  Subscriptions(int expected) {
+    byPosition = new AddressTable(expected);
+  }
+
+  /** The record, or {@link Arena#NONE}. */
+  int find(long position) {
+    int slot = slotOf(position);
+    return slot == AddressTable.ABSENT ? Arena.NONE : byPosition.address(slot);
+  }
+
+  /**
+   * Adds a record with an empty result. The caller fills in its vector, terms and keywords.
+   *
+   * @param spelledBytes the length of its keywords if it is {@link #SPELLED}, or else 0
+   */
+  int add(SubscriptionKey key, int k, int termCount, int spelledBytes) {
+    int record = arena.allocate(bytes(k, termCount, spelledBytes));
+    byte[] page = arena.page(record);
+    int at = Arena.at(record);
+    Bytes.setLong(page, at + POSITION, key.position());
+    page[at + K] = (byte) k;
+    page[at + FILLED] = 0;
+    page[at + FLAGS] = (byte) (spelledBytes > 0 ? SPELLED : 0);
+    page[at + TERM_COUNT] = (byte) termCount;
+    Results.clear(page, at + RESULTS, k);
+    int tail = resultsEnd(page, at);
+    Bytes.setInt(page, tail + LAT, key.latE7());
+    Bytes.setInt(page, tail + LON, key.lonE7());
+    Bytes.setInt(page, tail + ANCHOR, key.anchor());
+    Bytes.setU16(page, tail + LANE, key.lane());
+    if (spelledBytes > 0) {
+      Bytes.setU16(page, keywordsFrom(page, at) - 2, spelledBytes);
+    }
+    byPosition.add(Long.hashCode(key.position()), record);
+    referenceLimit += 1 + k;
+    return record;
+  }
+
+  void remove(int record) {
+    byte[] page = arena.page(record);
+    int at = Arena.at(record);
+    byPosition.remove(slotOf(position(page, at)));
+    int spelledBytes = has(page, at, SPELLED) ? keywordsLength(page, at) : 0;
+    referenceLimit -= 1 + k(page, at);
+    arena.free(record, bytes(k(page, at), termCount(page, at), spelledBytes));
+  }
+
+  /** The number of subscriptions and of the posts that their results would hold when full. */
+  int referenceLimit() {
+    return referenceLimit;
+  }
+
+  /** Visits every record, in an order that has nothing to do with their content. */
+  void forEach(IntConsumer visitor) {
+    forEach(0, byPosition.size(), visitor);
+  }
+
+  /** Visits {@code count} records in that order, from a slot of {@link #byPosition} onward. */
+  void forEach(int firstSlot, int count, IntConsumer visitor) {
+    int[] records = new int[Math.min(count, 32)];
+    for (int slot = firstSlot, left = count; left > 0; left -= records.length) {
+      int taken = 0;
+      for (; taken < Math.min(left, records.length); slot = byPosition.after(slot)) {
+        records[taken] = byPosition.address(slot);
+        taken += records[taken] == Arena.NONE ? 0 : 1;
+      }
+      arena.warm(records, taken, 5);
+      for (int i = 0; i < taken; i++) {
+        visitor.accept(records[i]);
+      }
+    }
+  }
+
+  private int slotOf(long position) {
+    int hash = Long.hashCode(position);
+    int slot = byPosition.find(hash);
+    while (slot != AddressTable.ABSENT) {
+      int record = byPosition.address(slot);
+      if (position(arena.page(record), Arena.at(record)) == position) {
+        break;
+      }
+      slot = byPosition.findNext(hash, slot);
+    }
+    return slot;
+  }
+
+  private static int bytes(int k, int termCount, int spelledBytes) {
+    int spelling = spelledBytes > 0 ? 2 + spelledBytes : 0;
+    return RESULTS + k * Results.ENTRY_BYTES + TERMS + 4 * termCount + spelling;
+  }
+
+  /** A part of the unit vector: 0 for x, 1 for y, 2 for z. */
+  static double part(byte[] page, int at, int axis) {
+    return Double.longBitsToDouble(Bytes.getLong(page, at + 8 * axis));
+  }
+
+  static void setPart(byte[] page, int at, int axis, double part) {
+    Bytes.setLong(page, at + 8 * axis, Double.doubleToRawLongBits(part));
+  }
+
+  static long position(byte[] page, int at) {
+    return Bytes.getLong(page, at + POSITION);
+  }
+
+  static int k(byte[] page, int at) {
+    return page[at + K];
+  }
+
+  static int filled(byte[] page, int at) {
+    return page[at + FILLED];
+  }
+
+  static void setFilled(byte[] page, int at, int filled) {
+    page[at + FILLED] = (byte) filled;
+  }
+
+  static boolean has(byte[] page, int at, int flag) {
+    return (page[at + FLAGS] & flag) != 0;
+  }
+
+  static void set(byte[] page, int at, int flag, boolean on) {
+    page[at + FLAGS] = (byte) (on ? page[at + FLAGS] | flag : page[at + FLAGS] & ~flag);
+  }
+
+  /** The rank of the worst entry, which is infinite while one is vacant. */
+  static double bound(byte[] page, int at) {
+    return Results.rank(page, at + RESULTS);
+  }
+
+  static int resultsEnd(byte[] page, int at) {
+    return at + RESULTS + k(page, at) * Results.ENTRY_BYTES;
+  }
+
+  /** Copies the posts' positions, nearest first, and returns how many there are. */
+  static int copyResult(byte[] page, int at, long[] out, int outAt) {
+    int filled = filled(page, at);
+    int entry = resultsEnd(page, at);
+    for (int i = 0; i < filled; i++) {
+      entry -= Results.ENTRY_BYTES;
+      out[outAt + i] = Results.position(page, entry);
+    }
+    return filled;
+  }
+
+  static int latE7(byte[] page, int at) {
+    return Bytes.getInt(page, resultsEnd(page, at) + LAT);
+  }
+
+  static int lonE7(byte[] page, int at) {
+    return Bytes.getInt(page, resultsEnd(page, at) + LON);
+  }
+
+  static SubscriptionKey key(byte[] page, int at) {
+    int tail = resultsEnd(page, at);
+    return new SubscriptionKey(
+        position(page, at),
+        latE7(page, at),
+        lonE7(page, at),
+        Bytes.getInt(page, tail + ANCHOR),
+        Bytes.getU16(page, tail + LANE));
+  }
+
+  static int termCount(byte[] page, int at) {
+    return page[at + TERM_COUNT];
+  }
+
+  static int term(byte[] page, int at, int index) {
+    return Bytes.getInt(page, resultsEnd(page, at) + TERMS + 4 * index);
+  }
+
+  static void setTerm(byte[] page, int at, int index, int term) {
+    Bytes.setInt(page, resultsEnd(page, at) + TERMS + 4 * index, term);
+  }
+
+  static int keywordsFrom(byte[] page, int at) {
+    return resultsEnd(page, at) + TERMS + 4 * termCount(page, at) + 2;
+  }
+
+  static int keywordsLength(byte[] page, int at) {
+    return Bytes.getU16(page, keywordsFrom(page, at) - 2);
+  }
+}

@@ -1,0 +1,190 @@
+package org.nearwatch.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.statistics.Statistics;
+import org.nearwatch.core.geo.Box;
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.record.Terms;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.engine.Event.Post;
+import org.nearwatch.engine.Event.Subscribe;
+
+class EnginePropertiesTest {
+  @Property(tries = 200)
+  void pushPullAndTheScalarTwinAllGiveTheBruteForcesResults(
+      @ForAll(supplier = World.Awkward.class) World world) {
+    Engine push = new Engine(new Tuning(true, Tuning.NEVER_PULL));
+    Engine pull = new Engine(new Tuning(false, 0));
+    Engine usual = new Engine();
+    BruteForce truth = new BruteForce();
+    boolean tie = false;
+    for (List<Event> events : world.batches()) {
+      truth.apply(events);
+      for (Engine engine : List.of(push, pull, usual)) {
+        engine.apply(Event.batch(events));
+        if (world.maxBatch() > 10 || events.getFirst().position() % 64 == 0) {
+          truth.check(engine);
+          tie = tie || truth.live.keySet().stream().anyMatch(s -> hasTie(truth.matches(s)));
+        }
+      }
+    }
+    List.of(push, pull, usual).forEach(truth::check);
+    cover("a tie in a result", tie);
+    cover("pulling spared work", usual.candidates() < push.candidates());
+  }
+
+  private static boolean hasTie(List<BruteForce.Match> matches) {
+    return matches.stream().map(BruteForce.Match::rank).distinct().count() < matches.size();
+  }
+
+  private static void cover(String label, boolean seen) {
+    Statistics.label(label).collect(seen).coverage(c -> c.check(true).count(n -> n >= 5));
+  }
+
+  @Property(tries = 80)
+  void resultsSurviveSnapshotsSplitsAndMerges(@ForAll(supplier = World.Awkward.class) World world) {
+    Predicate<SubscriptionKey> left = key -> (key.lonE7() + key.lane()) % 2 == 0;
+    Engine engine = new Engine();
+    BruteForce truth = new BruteForce();
+    List<List<Event>> batches = world.batches();
+    int run = Math.ceilDiv(batches.size(), 8);
+    for (int from = 0; from < batches.size(); from += run) {
+      Engine.Halves halves = engine.split(left);
+      truth.check(engine);
+      Engine one = reread(halves.matching());
+      Engine other = halves.rest();
+      for (List<Event> events : batches.subList(from, Math.min(batches.size(), from + run))) {
+        truth.apply(events);
+        applyPicked(one, events, left);
+        applyPicked(other, events, left.negate());
+      }
+      truth.check(one, other);
+      engine = reread(Engine.merge(one, other));
+      engine.forEachSubscription(
+          view -> {
+            Subscribe subscribe = truth.live.get(view.position());
+            assertThat(view.key()).isEqualTo(subscribe.key());
+            assertThat(view.bound()).isEqualTo(truth.bound(view.position()));
+          });
+    }
+    truth.check(engine);
+  }
+
+  private static void applyPicked(
+      Engine engine, List<Event> events, Predicate<SubscriptionKey> own) {
+    int[] picks = new int[events.size()];
+    int count = 0;
+    for (int i = 0; i < events.size(); i++) {
+      if (!(events.get(i) instanceof Subscribe subscribe) || own.test(subscribe.key())) {
+        picks[count++] = i;
+      }
+    }
+    engine.apply(Event.batch(events), picks, count);
+  }
+
+  private static Engine reread(Engine engine) {
+    WireWriter out = new WireWriter();
+    engine.write(out);
+    WireReader in = new WireReader(out.toBytes());
+    Engine copy = Engine.read(in);
+    assertThat(in.hasMore()).isFalse();
+    return copy;
+  }
+
+  /** A router in small: it widens for subscribes, narrows when told, and forwards by box. */
+  @Property(tries = 150)
+  void summariesNeverMiss(@ForAll(supplier = World.Awkward.class) World world) {
+    Engine engine = new Engine();
+    BruteForce truth = new BruteForce();
+    Map<Integer, Long> boxes = new HashMap<>();
+    engine.summarize(boxes::put);
+    boolean heldBack = false;
+    for (List<Event> events : world.batches()) {
+      List<Event> forwarded = new ArrayList<>();
+      Set<Integer> widened = new HashSet<>();
+      for (Event event : events) {
+        if (event instanceof Subscribe subscribe) {
+          subscribe.keywords().forEach(keyword -> widened.add(Terms.ofKeyword(keyword)));
+          widened.forEach(term -> boxes.put(term, Box.EVERYWHERE));
+        }
+        if (!(event instanceof Post post) || passes(post, boxes)) {
+          forwarded.add(event);
+        } else {
+          heldBack |= !widened.isEmpty();
+        }
+      }
+      truth.apply(events);
+      engine.apply(Event.batch(forwarded));
+      engine.drainNarrowings(
+          (term, box) -> {
+            widened.remove(term);
+            boxes.put(term, box);
+          });
+      assertThat(widened).as("newcomers' terms that were not narrowed").isEmpty();
+      if (events.getFirst().position() % 16 == 0) {
+        truth.check(engine);
+        boxes.clear();
+        engine.summarize(boxes::put);
+      }
+    }
+    truth.check(engine);
+    cover("a post held back", heldBack);
+  }
+
+  private static boolean passes(Post post, Map<Integer, Long> boxes) {
+    return Arrays.stream(String.join(" ", post.fields()).split(" ", -1))
+        .map(word -> boxes.getOrDefault(Terms.ofKeyword(word), Box.EMPTY))
+        .anyMatch(box -> Box.contains(box, post.place().latE7(), post.place().lonE7()));
+  }
+
+  @Property(tries = 60)
+  void everyChangeIsReportedAndEveryPostInAResultIsKept(
+      @ForAll(supplier = World.Awkward.class) World world) {
+    Engine engine = new Engine();
+    BruteForce truth = new BruteForce();
+    Map<Long, List<Long>> watched = new HashMap<>();
+    Set<Long> stored = new HashSet<>();
+    for (List<Event> events : world.batches()) {
+      RecordBatch batch = Event.batch(events);
+      engine.apply(batch);
+      truth.apply(events);
+
+      Set<Long> expected = new TreeSet<>(watched.keySet());
+      expected.removeIf(s -> truth.live.containsKey(s) && truth.result(s).equals(watched.get(s)));
+      List<Long> reported = new ArrayList<>();
+      engine.drainChanged(reported::add);
+      assertThat(reported.stream().sorted().toList()).isEqualTo(List.copyOf(expected));
+      watched.keySet().retainAll(truth.live.keySet());
+      watched.replaceAll((s, _) -> truth.result(s));
+
+      for (int i = 0; i < batch.size(); i++) {
+        long position = batch.position(i);
+        if (batch.isKept(i) || events.get(i) instanceof Subscribe) {
+          stored.add(position);
+        }
+        if (position % 5 == 0 && engine.setWatched(position, true)) {
+          watched.put(position, truth.result(position));
+        }
+      }
+    }
+    List<Long> referenced = new ArrayList<>(truth.live.keySet());
+    truth.live.keySet().forEach(s -> referenced.addAll(truth.result(s)));
+    assertThat(Arrays.stream(engine.referencedPositions()).sorted().boxed().toList())
+        .isEqualTo(referenced.stream().sorted().toList());
+    assertThat(stored.containsAll(referenced)).isTrue();
+  }
+}

@@ -1,0 +1,50 @@
+package org.nearwatch.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscriptionKey;
+
+/** A record of the feed, as a test states it. */
+sealed interface Event {
+  long position();
+
+  record Place(int latE7, int lonE7) {}
+
+  record Post(long position, Place place, List<String> fields) implements Event {}
+
+  record Subscribe(long position, Place place, int k, List<String> keywords) implements Event {
+    SubscriptionKey key() {
+      return new SubscriptionKey(position, place.latE7, place.lonE7, -k, (int) position & 0xffff);
+    }
+  }
+
+  record Unsubscribe(long position, long target) implements Event {}
+
+  static RecordBatch batch(List<? extends Event> events) {
+    RecordBatch batch = new RecordBatch();
+    events.forEach(event -> batch.add(event.position(), encode(event)));
+    return batch;
+  }
+
+  private static byte[] encode(Event event) {
+    byte[] body = "body".getBytes(UTF_8);
+    return switch (event) {
+      case Post(long _, Place place, List<String> fields) ->
+          Records.post(place.latE7, place.lonE7, words(fields), body);
+      case Subscribe s -> {
+        byte[] record =
+            Records.subscribe(s.place.latE7, s.place.lonE7, s.k, words(s.keywords), body);
+        Records.stamp(record, 0, s.key().anchor(), s.key().lane(), 7);
+        yield record;
+      }
+      case Unsubscribe u -> Records.unsubscribe(new SubscriptionKey(u.target, 0, 0, 0, 0));
+    };
+  }
+
+  private static byte[] words(List<String> fields) {
+    return String.join("\n", fields).getBytes(UTF_8);
+  }
+}
