@@ -1,0 +1,38 @@
+package org.nearwatch.delivery;
+
+import org.nearwatch.core.cluster.NodeStatus;
+
+/** What a gateway's side of delivery holds, against its limits, and what it has done. */
+final class ClientTally {
+  final Limits limits;
+  int watches;
+  int reads;
+  long unsentBytes;
+  long keptBytes;
+
+  /** Results and holds that came from matchers. */
+  long changes;
+
+  long events;
+  long switches;
+  long parkings;
+
+  ClientTally(Limits limits) {
+    this.limits = limits;
+  }
+
+  boolean isShortOfMemory() {
+    return unsentBytes > limits.unsentBytes();
+  }
+
+  void report(NodeStatus.Builder status) {
+    status.figure("watches", watches);
+    status.figure("reads_waiting", reads);
+    status.figure("unsent_result_bytes", unsentBytes);
+    status.figure("kept_result_bytes", keptBytes);
+    status.figure("changes_received_total", changes);
+    status.figure("events_sent_total", events);
+    status.figure("copy_switches_total", switches);
+    status.figure("streams_parked_total", parkings);
+  }
+}

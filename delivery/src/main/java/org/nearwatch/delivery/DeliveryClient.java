@@ -1,0 +1,145 @@
+package org.nearwatch.delivery;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.record.SubscriptionKey;
+
+/**
+ * Reads and watches subscriptions, wherever their groups are. Confined to one loop. No callback or
+ * sink is ever called from inside the call that passed it in.
+ */
+public final class DeliveryClient {
+  /** The shortest interval between progress events. */
+  public static final int PROGRESS_MILLIS = 50;
+
+  private static final int REVIEW_MILLIS = 100;
+
+  /** The client asks matchers to pace their crowds beyond either of these. */
+  private static final int BUSY_CHANGES_A_REVIEW = 2500;
+
+  private static final int BUSY_BACKLOG_MILLIS = 100;
+  private static final int BUSY_MEMORY_REVIEWS = 30;
+
+  private final Loop loop;
+  private final ClientTally tally;
+  private final Directory directory;
+  private final Pump pump;
+  private final Loop.Timer reviews;
+  private long changesReviewed;
+  private int busyReviews;
+
+  /**
+   * A client with the default limits.
+   *
+   * @param seat this client's number; clients with consecutive numbers prefer different copies
+   */
+  public DeliveryClient(Env env, int seat) {
+    this(env, seat, Limits.DEFAULT);
+  }
+
+  /** A client that holds no more than {@code limits}. */
+  public DeliveryClient(Env env, int seat, Limits limits) {
+    loop = env.loop();
+    tally = new ClientTally(limits);
+    directory = new Directory(env, seat, tally);
+    pump = new Pump(loop);
+    reviews = loop.every(REVIEW_MILLIS, this::review);
+  }
+
+  /** Takes a newer plan. An older one is ignored. */
+  public void follow(Plan plan) {
+    directory.follow(plan);
+  }
+
+  /** The highest position that any matcher has reported. */
+  public long position() {
+    return directory.highest();
+  }
+
+  /** How many of the plan's groups have no copy on offer, and so cannot be read. */
+  public int groupsWithoutCopy() {
+    return directory.groupsWithoutCopy();
+  }
+
+  /** Reads a result at or past both {@code minPosition} and the key's own position. */
+  public void read(
+      SubscriptionKey key, long minPosition, long timeoutNanos, Consumer<ReadOutcome> callback) {
+    if (tally.reads >= tally.limits.reads()) {
+      String reason = tally.reads + " reads are waiting on this gateway, which is its limit";
+      loop.execute(() -> callback.accept(new ReadOutcome.Unavailable(reason)));
+      return;
+    }
+    long timeoutMillis = Math.max(0, Math.ceilDiv(timeoutNanos, 1_000_000));
+    directory.attach(new Read(key, minPosition, timeoutMillis, loop, tally, callback));
+  }
+
+  /** Whether a stream of this many subscriptions fits under the limit. */
+  public boolean hasRoomFor(int subscriptions) {
+    return subscriptions <= tally.limits.watches() - tally.watches;
+  }
+
+  /**
+   * Starts a stream whose first event is at or past {@code minPosition}. Ask {@link #hasRoomFor}
+   * first, to refuse before answering: a stream that does not fit hears only {@link
+   * EventSink#refused}.
+   *
+   * @param keys kept, so not to be changed; null stands for an id that was never issued
+   * @param delta whether a result leaves out the bodies that the one before it had
+   * @param progressMillis the wanted time between progress events, at least {@link
+   *     #PROGRESS_MILLIS}
+   */
+  public WatchStream watch(
+      List<? extends @Nullable SubscriptionKey> keys,
+      long minPosition,
+      boolean delta,
+      int progressMillis,
+      EventSink sink) {
+    boolean fits = hasRoomFor(keys.size());
+    WatchStream stream =
+        new WatchStream(
+            fits ? keys : List.of(),
+            minPosition,
+            delta,
+            Math.max(PROGRESS_MILLIS, progressMillis),
+            sink,
+            directory,
+            tally,
+            loop.nowMillis());
+    if (fits) {
+      pump.add(stream);
+    } else {
+      String reason =
+          "this gateway watches %d subscriptions, and %d more would pass its limit of %d"
+              .formatted(tally.watches, keys.size(), tally.limits.watches());
+      loop.execute(() -> stream.refuse(reason));
+    }
+    return stream;
+  }
+
+  public void report(NodeStatus.Builder status) {
+    tally.report(status);
+    status.figure("streams", pump.streams());
+    status.figure("groups_without_copy", directory.groupsWithoutCopy());
+  }
+
+  /** Closes every stream and link. Reads in progress run out of time. */
+  public void close() {
+    reviews.cancel();
+    pump.close();
+    directory.close();
+  }
+
+  private void review() {
+    boolean busy =
+        tally.changes - changesReviewed > BUSY_CHANGES_A_REVIEW
+            || pump.backloggedMillis() > BUSY_BACKLOG_MILLIS;
+    changesReviewed = tally.changes;
+    busyReviews = busy ? BUSY_MEMORY_REVIEWS : Math.max(0, busyReviews - 1);
+    directory.review(busyReviews > 0);
+  }
+}

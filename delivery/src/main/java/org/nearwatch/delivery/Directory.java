@@ -1,0 +1,116 @@
+package org.nearwatch.delivery;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.Plan;
+
+/**
+ * Finds each subscription's {@link Source} by the plan, and keeps a link to every matcher.
+ *
+ * <p>The plan may be older or newer than the matchers' own. A group covers the same keys all its
+ * life and never reports past its retirement, so asking the wrong generation only means waiting.
+ */
+final class Directory {
+  /** No group has this id. Its source keeps keys whose lane the plan does not have yet. */
+  private static final int NOWHERE = 0;
+
+  private final Env env;
+  private final int seat;
+  private final ClientTally tally;
+  private final PostCache posts = new PostCache();
+  private final Map<String, MatcherLink> links = new TreeMap<>();
+  private final Int2ObjectMap<Source> sources = new Int2ObjectLinkedOpenHashMap<>();
+  private Plan plan = Plan.EMPTY;
+  private long highest;
+
+  Directory(Env env, int seat, ClientTally tally) {
+    this.env = env;
+    this.seat = seat;
+    this.tally = tally;
+  }
+
+  /** The highest position that any copy has reported. */
+  long highest() {
+    return highest;
+  }
+
+  void reached(long position) {
+    highest = Math.max(highest, position);
+  }
+
+  Source source(int group) {
+    Source source = sources.get(group);
+    if (source == null) {
+      source = new Source(group, tally);
+      sources.put(group, source);
+    }
+    return source;
+  }
+
+  void attach(Interest interest) {
+    Group group = plan.locate(interest.key);
+    source(group == null ? NOWHERE : group.id()).add(interest);
+  }
+
+  /** How many of the plan's groups cannot be read just now. */
+  int groupsWithoutCopy() {
+    return (int) plan.groups().keySet().stream().filter(id -> !source(id).hasCopies()).count();
+  }
+
+  void follow(Plan next) {
+    if (next.version() <= plan.version()) {
+      return;
+    }
+    plan = next;
+    relink();
+    for (Group group : plan.groups().values()) {
+      List<Group.Holder> holders = group.holders();
+      if (!holders.isEmpty()) {
+        int turn = Math.floorMod(group.id() + seat, holders.size());
+        source(group.id()).preferred = holders.get(turn).matcher();
+      }
+    }
+    List<Interest> homeless = new ArrayList<>();
+    for (Source source : List.copyOf(sources.values())) {
+      if (!plan.groups().containsKey(source.group)) {
+        homeless.addAll(source.evict());
+        if (!source.hasCopies()) {
+          sources.remove(source.group);
+        }
+      }
+    }
+    homeless.forEach(this::attach);
+  }
+
+  void review(boolean busy) {
+    links.values().forEach(link -> link.review(busy));
+    sources.values().forEach(Source::review);
+  }
+
+  void close() {
+    links.values().forEach(MatcherLink::close);
+    links.clear();
+  }
+
+  private void relink() {
+    for (MatcherLink link : List.copyOf(links.values())) {
+      Member member = plan.members().get(link.name);
+      if (member == null || !member.node().address().equals(link.address)) {
+        links.remove(link.name);
+        link.close();
+      }
+    }
+    for (Member member : plan.withRole(Role.MATCHER)) {
+      links.computeIfAbsent(
+          member.name(), _ -> new MatcherLink(env, member.node(), this, posts, tally));
+    }
+  }
+}

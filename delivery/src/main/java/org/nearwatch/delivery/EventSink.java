@@ -1,0 +1,46 @@
+package org.nearwatch.delivery;
+
+import java.util.List;
+
+/**
+ * Where one stream's events go. Every call comes on the client's loop, never from inside {@link
+ * DeliveryClient#watch}, and positions never fall from one call to the next. A subscription is
+ * named by its index in the list that was watched. The sink may close its stream from any call.
+ */
+public interface EventSink {
+  /** Why nothing more comes for a subscription. */
+  enum Ending {
+    UNSUBSCRIBED,
+    UNKNOWN
+  }
+
+  /**
+   * The exact result as of {@code position}. Neither argument may be changed or kept.
+   *
+   * @param order the positions of the result's posts, nearest first
+   * @param matches those posts in the same order; on a delta stream, only the ones that this
+   *     subscription's previous event lacked
+   */
+  void result(int index, long position, long[] order, List<Post> matches);
+
+  /** The last event of one subscription. */
+  void end(int index, long position, Ending reason);
+
+  /** Every subscription has had an event, and its latest is still exact as of this position. */
+  void progress(long position);
+
+  /** Ends a run of events: send them now. */
+  void flush();
+
+  /**
+   * Whether the reader has room for another event, counting what is not flushed yet. It is asked
+   * before each event, and every few milliseconds while it is false.
+   */
+  boolean isWritable();
+
+  /** Every subscription has ended and all is flushed. No call follows. */
+  void finished();
+
+  /** The stream was given up for want of room, and the reader should return. No call follows. */
+  void refused(String reason);
+}

@@ -1,0 +1,42 @@
+package org.nearwatch.delivery;
+
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.SubscriptionKey;
+
+/** A gateway's read or watch of one subscription. It follows its group from copy to copy. */
+abstract sealed class Interest permits Read, Watch {
+  final SubscriptionKey key;
+  @Nullable Source source;
+
+  /** Its place in the source's list. */
+  int slot;
+
+  /** Its name on the link to the source's copy, while the source has one. */
+  long id;
+
+  Interest(SubscriptionKey key) {
+    this.key = key;
+  }
+
+  /** Sends the request to a copy. */
+  abstract void ask(RemoteCopy copy);
+
+  /** The copy that was asked will say no more. It had reported {@code position}. */
+  abstract void interrupted(long position);
+
+  abstract void gone(Step step);
+
+  /** The matcher has no room for the request. */
+  abstract void refused(String reason);
+
+  void joined(Source joined) {}
+
+  void left(Source left) {}
+
+  /** Withdraws the request, if there is one. */
+  final void detach() {
+    if (source != null) {
+      source.remove(this);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package org.nearwatch.delivery;
+
+import org.nearwatch.core.wire.Format;
+
+/**
+ * The messages between a gateway and a matcher. Each is a run of entries: a kind byte, then
+ * varints. The gateway names each request with an id that it never uses again on that link, and the
+ * matcher names each copy with such a serial, so a late message can never be misread.
+ *
+ * <pre>
+ * to the matcher
+ *   WATCH     id serial subscription floor known   answer at or past floor, then on each change
+ *   WATCH_ALL id serial subscription floor         the same, with every body each time
+ *   READ      id serial subscription floor         answer once
+ *   FORGET    id
+ *   BUSY      0 or 1                               whether to pace crowds sooner
+ *
+ * to the gateway
+ *   COPIES    count (serial group)*                all that the matcher now offers
+ *   POSITIONS highest (highest - position)*        in the order of COPIES
+ *   STEP      tick position (position - previous)  applies to the entries after it in this frame
+ *   RESULT    id count mask body*                  mask has a bit for each rank that is new
+ *   HOLD      id                                   changed after previous; a RESULT will follow
+ *   FOUND     id subscribe count mask body*        the answer to a READ
+ *   GONE      id
+ *   FULL      id                                   the matcher has no room for the request
+ *
+ *   body      0 position record, or n for the nth body of this frame
+ * </pre>
+ *
+ * <p>POSITIONS promises that each change up to there, of each watch that has been answered, was
+ * either sent or announced by a HOLD.
+ */
+final class Protocol {
+  static final Format SERVICE = new Format("nearwatch-delivery", 1);
+
+  static final int WATCH = 1;
+  static final int WATCH_ALL = 2;
+  static final int READ = 3;
+  static final int FORGET = 4;
+  static final int BUSY = 5;
+
+  static final int COPIES = 16;
+  static final int POSITIONS = 17;
+  static final int STEP = 18;
+  static final int RESULT = 19;
+  static final int HOLD = 20;
+  static final int FOUND = 21;
+  static final int GONE = 22;
+  static final int FULL = 23;
+
+  /** A message is sent once it has this many bytes, which bounds the time to decode one. */
+  static final int FRAME_BYTES = 64 << 10;
+
+  /** The least time between the frames of a link that has requests. */
+  static final int FRAME_MILLIS = 25;
+
+  /** The time between the frames of a link that has nothing to say. */
+  static final int HEARTBEAT_MILLIS = 150;
+
+  private Protocol() {}
+}

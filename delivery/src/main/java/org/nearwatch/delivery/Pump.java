@@ -1,0 +1,96 @@
+package org.nearwatch.delivery;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.nearwatch.core.io.Loop;
+
+/**
+ * Gives the streams their turns. Light streams go first; crowds and wide streams share what is
+ * left, and are sure of some. A stream chooses its events only when its turn comes, so the busier
+ * the gateway, the more results are skipped and the less there is to do.
+ */
+final class Pump {
+  static final int PASS_MILLIS = 10;
+
+  private static final int EVENTS_A_TURN = 256;
+
+  /** Work on light streams, in events, after which a bulk stream gets a turn regardless. */
+  private static final int LIGHT_RUN = 256;
+
+  /** A turn's write to the socket costs about as much as this many events. */
+  private static final int TURN_COST = 4;
+
+  private final Loop loop;
+  private final Slicer slicer;
+  private final Loop.Timer timer;
+  private final List<WatchStream> streams = new ArrayList<>();
+  private final Queue<WatchStream> light = new ArrayDeque<>();
+  private final Queue<WatchStream> bulk = new ArrayDeque<>();
+  private int lightWork;
+  private long emptyMillis;
+
+  Pump(Loop loop) {
+    this.loop = loop;
+    slicer = new Slicer(loop, this::turn, () -> {});
+    timer = loop.every(PASS_MILLIS, this::pass);
+    emptyMillis = loop.nowMillis();
+  }
+
+  int streams() {
+    return streams.size();
+  }
+
+  /** How long there have been streams waiting for a turn. */
+  long backloggedMillis() {
+    return light.isEmpty() && bulk.isEmpty() ? 0 : loop.nowMillis() - emptyMillis;
+  }
+
+  void add(WatchStream stream) {
+    streams.add(stream);
+    enqueue(stream, loop.nowMillis());
+  }
+
+  void close() {
+    timer.cancel();
+    streams.forEach(WatchStream::close);
+    streams.clear();
+  }
+
+  private void pass() {
+    long now = loop.nowMillis();
+    streams.removeIf(WatchStream::isClosed);
+    for (int i = 0; i < streams.size(); i++) {
+      WatchStream stream = streams.get(i);
+      if (!stream.queued && stream.wantsService(now)) {
+        enqueue(stream, now);
+      }
+    }
+  }
+
+  private void enqueue(WatchStream stream, long nowMillis) {
+    if (light.isEmpty() && bulk.isEmpty()) {
+      emptyMillis = nowMillis;
+    }
+    stream.queued = true;
+    (stream.isBulk(nowMillis) ? bulk : light).add(stream);
+    slicer.wake();
+  }
+
+  private int turn() {
+    boolean bulkTurn = light.isEmpty() || (lightWork >= LIGHT_RUN && !bulk.isEmpty());
+    WatchStream stream = (bulkTurn ? bulk : light).poll();
+    if (stream == null) {
+      return 0;
+    }
+    long now = loop.nowMillis();
+    int work = TURN_COST + (stream.isClosed() ? 0 : stream.serve(EVENTS_A_TURN, now));
+    lightWork = bulkTurn ? 0 : Math.min(LIGHT_RUN, lightWork + work);
+    stream.queued = stream.wantsMore();
+    if (stream.queued) {
+      bulk.add(stream);
+    }
+    return work;
+  }
+}

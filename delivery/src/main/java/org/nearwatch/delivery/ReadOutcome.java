@@ -1,0 +1,21 @@
+package org.nearwatch.delivery;
+
+import java.util.List;
+
+/** How a read of one subscription ended. */
+public sealed interface ReadOutcome {
+  /**
+   * The exact result as of {@code position}.
+   *
+   * @param subscribe the subscribe record, as in the feed
+   * @param matches nearest first
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Handed over once, and never compared.
+  record Found(long position, byte[] subscribe, List<Post> matches) implements ReadOutcome {}
+
+  /** It was unsubscribed at or before {@code position}. */
+  record Gone(long position) implements ReadOutcome {}
+
+  /** No copy could answer in time, or too many reads are waiting; worth retrying. */
+  record Unavailable(String reason) implements ReadOutcome {}
+}

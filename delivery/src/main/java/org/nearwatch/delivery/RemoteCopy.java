@@ -1,0 +1,49 @@
+package org.nearwatch.delivery;
+
+/**
+ * What a gateway knows of one matcher's copy of a group.
+ *
+ * <p>Time is counted in the gateway's own reviews, not by a clock, so a gateway that was itself
+ * paused blames no one.
+ */
+final class RemoteCopy {
+  /** A copy lags when it takes this many reviews to reach where the best copy was. */
+  private static final int LAGGING_REVIEWS = 5;
+
+  final MatcherLink link;
+  final int serial;
+  final Source source;
+  long position;
+
+  private long mark;
+  private int reviewsSinceMark;
+  private boolean lagging;
+  private int soundReviews;
+
+  RemoteCopy(MatcherLink link, int serial, Source source) {
+    this.link = link;
+    this.serial = serial;
+    this.source = source;
+  }
+
+  /** Compares it with the best position that any copy of the group has reported. */
+  void review(long best) {
+    if (position >= mark) {
+      lagging = reviewsSinceMark >= LAGGING_REVIEWS;
+      mark = best;
+      reviewsSinceMark = 0;
+    } else if (reviewsSinceMark < LAGGING_REVIEWS) {
+      lagging |= ++reviewsSinceMark == LAGGING_REVIEWS;
+    }
+    soundReviews = isSound() ? Math.min(soundReviews + 1, Short.MAX_VALUE) : 0;
+  }
+
+  boolean isSound() {
+    return !lagging && !link.isSilent();
+  }
+
+  /** Whether it has kept up for this many reviews, beyond those that it takes to tell. */
+  boolean hasBeenSoundFor(int reviews) {
+    return soundReviews > LAGGING_REVIEWS + reviews;
+  }
+}

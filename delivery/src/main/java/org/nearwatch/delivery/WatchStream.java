@@ -1,0 +1,345 @@
+package org.nearwatch.delivery;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.SubscriptionKey;
+
+/**
+ * One reader's stream of events. Confined to the client's loop.
+ *
+ * <p>Positions never fall, because a version is chosen only once every copy that the stream uses
+ * has reported its position, and a copy is asked for nothing before the stream's own. A group with
+ * no copy holds back progress, but not the other groups' results.
+ *
+ * <p>Watches are started a window at a time, and the window moves as their events are sent. So a
+ * wide stream or a slow reader never has more than a window of first results in memory.
+ */
+public final class WatchStream {
+  private static final int FIRST_WINDOW = 256;
+  private static final int WIDEST_WINDOW = 4096;
+  private static final int WINDOW_WHEN_SHORT = 32;
+
+  /** The least time between batches of results, for an ordinary stream and for one in a crowd. */
+  private static final int BATCH_MILLIS = 15;
+
+  private static final int CROWD_BATCH_MILLIS = 100;
+  private static final int CROWD_MEMORY_MILLIS = 2000;
+
+  /** Progress may come this much early if it can share a write with results. */
+  private static final int EARLY_MILLIS = 25;
+
+  private static final int RESTING_PROGRESS_MILLIS = 4000;
+  private static final int STALLED_MILLIS = 1000;
+  private static final int BULK_EVENTS = 256;
+  private static final long NONE = -1;
+
+  /** Stands in for an id that was never issued. No matcher is asked about it. */
+  private static final SubscriptionKey UNKNOWN = new SubscriptionKey(0, 0, 0, 0, 0);
+
+  final boolean delta;
+  final Backlog backlog;
+
+  /** It is in one of the pump's queues. */
+  boolean queued;
+
+  private final Directory directory;
+  private final ClientTally tally;
+  private final EventSink sink;
+  private final List<? extends @Nullable SubscriptionKey> keys;
+  private final int progressMillis;
+  private final @Nullable Watch[] watches;
+  private final BitSet unstarted = new BitSet();
+  private final List<Source> sources = new ArrayList<>();
+  private final Int2IntOpenHashMap watchesByGroup = new Int2IntOpenHashMap(2);
+  private final List<Post> matches = new ArrayList<>();
+
+  /** Watches start in turn from here, so that parking cannot starve the later ones. */
+  private int cursor;
+
+  private int live;
+  private int starting;
+  private int window = FIRST_WINDOW;
+  private long lastProgress = NONE;
+
+  /** The progress that belongs to the batch, and how many of its versions go first. */
+  private long batchProgress = NONE;
+
+  private int beforeProgress;
+  private long progressedMillis;
+  private long lookMillis;
+  private long movedMillis;
+  private long crowdMillis;
+  private boolean inCrowd;
+  private boolean stuck;
+  private boolean closed;
+
+  WatchStream(
+      List<? extends @Nullable SubscriptionKey> keys,
+      long minPosition,
+      boolean delta,
+      int progressMillis,
+      EventSink sink,
+      Directory directory,
+      ClientTally tally,
+      long nowMillis) {
+    this.keys = keys;
+    this.delta = delta;
+    this.progressMillis = progressMillis;
+    this.sink = sink;
+    this.directory = directory;
+    this.tally = tally;
+    backlog = new Backlog(Math.max(1, minPosition), tally);
+    live = keys.size();
+    watches = new Watch[live];
+    unstarted.set(0, live);
+    tally.watches += live;
+    progressedMillis = nowMillis - progressMillis;
+    lookMillis = nowMillis;
+    movedMillis = nowMillis;
+    crowdMillis = nowMillis;
+  }
+
+  /** Ends the stream and frees all that it holds. The sink hears nothing more. */
+  public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    backlog.clear(_ -> {});
+    for (Watch watch : watches) {
+      if (watch != null) {
+        watch.detach();
+        replaceSent(watch, null);
+      }
+    }
+    tally.watches -= live;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Whether its work should give way to that of lighter streams. */
+  boolean isBulk(long nowMillis) {
+    return nowMillis < crowdMillis || starting > FIRST_WINDOW || backlog.batchLeft() > BULK_EVENTS;
+  }
+
+  /** A cheap test, made for every stream every few milliseconds. */
+  boolean wantsService(long nowMillis) {
+    if (inCrowd) {
+      inCrowd = false;
+      crowdMillis = nowMillis + CROWD_MEMORY_MILLIS;
+    }
+    if (backlog.bytes() == 0) {
+      movedMillis = nowMillis;
+    } else if (tally.isShortOfMemory()
+        && nowMillis - movedMillis > STALLED_MILLIS
+        && (stuck || !sink.isWritable())) {
+      park();
+    }
+    boolean mayHaveNews =
+        nowMillis >= lookMillis
+            && (backlog.earliest() <= directory.highest()
+                || isProgressDue(directory.highest(), nowMillis, Pump.PASS_MILLIS / 2));
+    return (mayHaveNews || hasUrgentWork()) && sink.isWritable();
+  }
+
+  /** Whether another turn at once would get more done. */
+  boolean wantsMore() {
+    return !closed && hasUrgentWork() && sink.isWritable();
+  }
+
+  /** Sends up to {@code most} events, starts up to as many watches, and says how many of both. */
+  int serve(int most, long nowMillis) {
+    if (!hasBatch() && nowMillis >= lookMillis) {
+      chooseBatch(nowMillis);
+    }
+    int work = 0;
+    while (work < most && !closed && hasBatch() && sink.isWritable()) {
+      sendNext(nowMillis);
+      work++;
+    }
+    if (work > 0 && !closed) {
+      tally.events += work;
+      sink.flush();
+    }
+    if (live == 0 && !closed) {
+      close();
+      sink.finished();
+    }
+    for (int left = most; left > 0 && !closed && canStart(); left--, work++) {
+      int index = unstarted.nextSetBit(cursor);
+      cursor = index >= 0 ? index : unstarted.nextSetBit(0);
+      start(cursor);
+    }
+    return work;
+  }
+
+  void refuse(String reason) {
+    if (!closed) {
+      close();
+      sink.refused(reason);
+    }
+  }
+
+  void noteCrowd() {
+    inCrowd = true;
+  }
+
+  void joined(Source source) {
+    if (watchesByGroup.addTo(source.group, 1) == 0) {
+      sources.add(source);
+    }
+  }
+
+  void left(Source source) {
+    if (!closed && watchesByGroup.addTo(source.group, -1) == 1) {
+      watchesByGroup.remove(source.group);
+      sources.remove(source);
+    }
+  }
+
+  /** Frees a watch's place in the window. */
+  void started(Watch watch) {
+    if (watch.starting) {
+      watch.starting = false;
+      starting--;
+      window = Math.min(WIDEST_WINDOW, window + 2);
+    }
+  }
+
+  private boolean hasBatch() {
+    return backlog.batchLeft() > 0 || batchProgress != NONE;
+  }
+
+  private boolean hasUrgentWork() {
+    return hasBatch() || canStart() || live == 0;
+  }
+
+  private boolean canStart() {
+    return !unstarted.isEmpty()
+        && starting < (tally.isShortOfMemory() ? WINDOW_WHEN_SHORT : window);
+  }
+
+  private boolean isProgressDue(long position, long nowMillis, int earlyMillis) {
+    return position > lastProgress
+        ? nowMillis - progressedMillis >= progressMillis - earlyMillis
+        : nowMillis - progressedMillis >= Math.max(progressMillis, RESTING_PROGRESS_MILLIS);
+  }
+
+  /** The position that all the copies in use have reported. */
+  private long limit() {
+    long limit = directory.highest();
+    for (int i = 0; i < sources.size(); i++) {
+      RemoteCopy copy = sources.get(i).copy();
+      if (copy != null) {
+        limit = Math.min(limit, copy.position);
+      }
+    }
+    return limit;
+  }
+
+  private void chooseBatch(long nowMillis) {
+    long limit = limit();
+    stuck = backlog.earliest() > limit;
+    int early = stuck ? Pump.PASS_MILLIS / 2 : EARLY_MILLIS;
+    if (unstarted.isEmpty() && isProgressDue(limit, nowMillis, early)) {
+      long meeting = backlog.meeting(backlog.position(), limit);
+      if (meeting >= backlog.position() && isProgressDue(meeting, nowMillis, early)) {
+        backlog.choose(meeting);
+        backlog.pass(meeting);
+        batchProgress = meeting;
+        beforeProgress = backlog.batchLeft();
+      }
+    }
+    backlog.choose(limit);
+    if (hasBatch() || nowMillis < crowdMillis) {
+      lookMillis = nowMillis + (nowMillis < crowdMillis ? CROWD_BATCH_MILLIS : BATCH_MILLIS);
+    }
+  }
+
+  private void sendNext(long nowMillis) {
+    if (batchProgress != NONE && beforeProgress == 0) {
+      lastProgress = batchProgress;
+      batchProgress = NONE;
+      progressedMillis = nowMillis;
+      sink.progress(lastProgress);
+      return;
+    }
+    beforeProgress--;
+    Version version = backlog.take();
+    if (backlog.batchLeft() == 0) {
+      movedMillis = nowMillis;
+    }
+    Watch watch = version.watch;
+    started(watch);
+    if (version.ending == null) {
+      sendResult(watch, version);
+    } else {
+      replaceSent(watch, null);
+      watches[watch.index] = null;
+      live--;
+      tally.watches--;
+      sink.end(watch.index, version.at, version.ending);
+    }
+  }
+
+  private void sendResult(Watch watch, Version version) {
+    long sentAt = delta && watch.sent != null ? watch.sent.at : 0;
+    for (int rank = 0; rank < version.order.length; rank++) {
+      if (version.order[rank] > sentAt) {
+        matches.add(Objects.requireNonNull(version.posts[rank]));
+      }
+    }
+    boolean overBudget = tally.keptBytes + version.bytes > tally.limits.keptBytes();
+    if (!delta && !watch.forgetful && overBudget) {
+      watch.becomeForgetful();
+    }
+    if (delta || watch.forgetful) {
+      version.dropPosts();
+    }
+    replaceSent(watch, version);
+    sink.result(watch.index, version.at, version.order, matches);
+    matches.clear();
+  }
+
+  private void replaceSent(Watch watch, @Nullable Version version) {
+    tally.keptBytes += version == null ? 0 : version.bytes;
+    tally.keptBytes -= watch.sent == null ? 0 : watch.sent.bytes;
+    watch.sent = version;
+  }
+
+  private void start(int index) {
+    unstarted.clear(index);
+    SubscriptionKey key = keys.get(index);
+    Watch watch = watches[index];
+    if (watch == null) {
+      watch = new Watch(this, index, key == null ? UNKNOWN : key);
+      watches[index] = watch;
+    }
+    watch.starting = true;
+    starting++;
+    if (key == null) {
+      watch.end(new Step(0, 0, backlog.position()), EventSink.Ending.UNKNOWN);
+    } else {
+      directory.attach(watch);
+    }
+  }
+
+  /** Drops all that is unsent. Those watches start again when the reader has room. */
+  private void park() {
+    tally.parkings++;
+    batchProgress = NONE;
+    backlog.clear(
+        watch -> {
+          started(watch);
+          watch.rewind();
+          unstarted.set(watch.index);
+        });
+    window = WINDOW_WHEN_SHORT;
+  }
+}
