@@ -161,11 +161,11 @@ final class GatewayLink implements LinkHandler {
 
   /** Ends the frame with the copies' positions. Never call it while a step is being reported. */
   void sendFrame(Collection<ServedCopy> copies, int version, long steps, long nowMillis) {
-    if (version != copiesVersion) {
-      frame.copies(copies);
-      copiesVersion = version;
-    }
     if (!isCongested()) {
+      if (version != copiesVersion) {
+        frame.copies(copies);
+        copiesVersion = version;
+      }
       frame.positions(copies);
       frame.send();
       sentSteps = steps;
