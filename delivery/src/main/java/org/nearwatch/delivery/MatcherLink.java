@@ -116,12 +116,14 @@ final class MatcherLink implements LinkHandler {
         }
         case Protocol.GONE -> {
           Step at = step();
-          if (asked.remove(in.varlong()) instanceof Interest interest) {
+          Interest interest = asked.remove(in.varlong());
+          if (interest != null) {
             interest.gone(at);
           }
         }
         case Protocol.FULL -> {
-          if (asked.remove(in.varlong()) instanceof Interest interest) {
+          Interest interest = asked.remove(in.varlong());
+          if (interest != null) {
             interest.refused("matcher %s serves as many watches as it may".formatted(name));
           }
         }
