@@ -23,6 +23,9 @@ public enum Setting {
   /** The size at which a group is split whatever its load. */
   GROUP_SUBSCRIPTIONS(60_000, 2, 10_000_000),
 
+  /** How much of the newest feed a router keeps in memory, for routes that are a little behind. */
+  ROUTER_RING_BYTES(64L << 20, 0, 1L << 34),
+
   /** The free space below which a log node refuses writes. */
   DISK_RESERVE_BYTES(256L << 20, 0, Long.MAX_VALUE);
 

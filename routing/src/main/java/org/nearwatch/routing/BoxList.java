@@ -1,0 +1,166 @@
+package org.nearwatch.routing;
+
+import static jdk.incubator.vector.VectorOperators.ULE;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorSpecies;
+import org.nearwatch.core.geo.Box;
+
+/**
+ * The boxes that routes have for one term, in no order, held in one bare {@code short[]}.
+ *
+ * <pre>
+ *   size | south x capacity | height x capacity | west ... | width ... | route ...
+ * </pre>
+ *
+ * <p>A list of {@link #BLOCK} slots or more has a whole number of blocks and is scanned by vectors.
+ * Its spare slots hold {@link Box#EMPTY}, so the scan needs no tail. Shorter lists are scanned one
+ * box at a time. A method that returns a list may have moved it.
+ */
+final class BoxList {
+  private static final int BLOCK = 32;
+  private static final int COLUMNS = 5;
+  private static final VectorSpecies<Short> SPECIES =
+      ShortVector.SPECIES_PREFERRED.length() <= BLOCK
+          ? ShortVector.SPECIES_PREFERRED
+          : ShortVector.SPECIES_512;
+
+  /** The list of no boxes. It has no slots, so it is never written to. */
+  static final short[] NONE = new short[1];
+
+  private BoxList() {}
+
+  static int size(short[] list) {
+    return list[0] & 0xffff;
+  }
+
+  private static int capacity(short[] list) {
+    return list.length / COLUMNS;
+  }
+
+  /** Writes the routes whose boxes contain the cell to {@code hits}, and returns their number. */
+  static int scan(short[] list, int row, int column, int[] hits) {
+    int size = size(list);
+    int capacity = capacity(list);
+    int routes = 1 + 4 * capacity;
+    int found = 0;
+    if (capacity < BLOCK) {
+      for (int slot = 0; slot < size; slot++) {
+        if (Box.containsCell(box(list, slot), row, column)) {
+          hits[found++] = list[routes + slot] & 0xffff;
+        }
+      }
+      return found;
+    }
+    ShortVector rows = ShortVector.broadcast(SPECIES, (short) row);
+    ShortVector columns = ShortVector.broadcast(SPECIES, (short) column);
+    for (int slot = 0; slot < size; slot += SPECIES.length()) {
+      ShortVector south = ShortVector.fromArray(SPECIES, list, 1 + slot);
+      ShortVector height = ShortVector.fromArray(SPECIES, list, 1 + capacity + slot);
+      ShortVector west = ShortVector.fromArray(SPECIES, list, 1 + 2 * capacity + slot);
+      ShortVector width = ShortVector.fromArray(SPECIES, list, 1 + 3 * capacity + slot);
+      long inside =
+          rows.sub(south).compare(ULE, height).and(columns.sub(west).compare(ULE, width)).toLong();
+      for (; inside != 0; inside &= inside - 1) {
+        hits[found++] = list[routes + slot + Long.numberOfTrailingZeros(inside)] & 0xffff;
+      }
+    }
+    return found;
+  }
+
+  /** The slot of a route's box, or -1. */
+  static int find(short[] list, int route) {
+    int size = size(list);
+    int capacity = capacity(list);
+    int routes = 1 + 4 * capacity;
+    if (capacity < BLOCK) {
+      for (int slot = 0; slot < size; slot++) {
+        if (list[routes + slot] == (short) route) {
+          return slot;
+        }
+      }
+      return -1;
+    }
+    for (int slot = 0; slot < size; slot += SPECIES.length()) {
+      long same = ShortVector.fromArray(SPECIES, list, routes + slot).eq((short) route).toLong();
+      if (same != 0) {
+        int first = slot + Long.numberOfTrailingZeros(same);
+        return first < size ? first : -1;
+      }
+    }
+    return -1;
+  }
+
+  static long box(short[] list, int slot) {
+    int capacity = capacity(list);
+    return Box.of(
+        list[1 + slot] & 0xffff,
+        list[1 + capacity + slot] & 0xffff,
+        list[1 + 2 * capacity + slot] & 0xffff,
+        list[1 + 3 * capacity + slot] & 0xffff);
+  }
+
+  static void set(short[] list, int slot, long box) {
+    int capacity = capacity(list);
+    list[1 + slot] = (short) Box.south(box);
+    list[1 + capacity + slot] = (short) Box.height(box);
+    list[1 + 2 * capacity + slot] = (short) Box.west(box);
+    list[1 + 3 * capacity + slot] = (short) Box.width(box);
+  }
+
+  static short[] add(short[] list, int route, long box) {
+    int size = size(list);
+    short[] roomy = size < capacity(list) ? list : resized(list, size + 1);
+    set(roomy, size, box);
+    roomy[1 + 4 * capacity(roomy) + size] = (short) route;
+    roomy[0]++;
+    return roomy;
+  }
+
+  static short[] remove(short[] list, int slot) {
+    fillFromEnd(list, slot);
+    return trimmed(list);
+  }
+
+  static short[] removeAll(short[] list, BitSet routes) {
+    int from = 1 + 4 * capacity(list);
+    for (int slot = size(list) - 1; slot >= 0; slot--) {
+      if (routes.get(list[from + slot] & 0xffff)) {
+        fillFromEnd(list, slot);
+      }
+    }
+    return trimmed(list);
+  }
+
+  private static void fillFromEnd(short[] list, int slot) {
+    int last = size(list) - 1;
+    int capacity = capacity(list);
+    for (int column = 1; column < list.length; column += capacity) {
+      list[column + slot] = list[column + last];
+    }
+    set(list, last, Box.EMPTY);
+    list[0]--;
+  }
+
+  private static short[] trimmed(short[] list) {
+    int size = size(list);
+    return size == 0 ? NONE : size < capacity(list) / 3 ? resized(list, size) : list;
+  }
+
+  private static short[] resized(short[] list, int least) {
+    int wanted = least + least / 8 + 1;
+    int capacity =
+        wanted <= BLOCK / 4
+            ? Integer.highestOneBit(2 * wanted - 1)
+            : Math.ceilDiv(wanted, BLOCK) * BLOCK;
+    short[] moved = new short[1 + COLUMNS * capacity];
+    Arrays.fill(moved, 1, 1 + capacity, (short) Box.south(Box.EMPTY));
+    moved[0] = list[0];
+    for (int column = 0; column < COLUMNS; column++) {
+      System.arraycopy(list, 1 + column * capacity(list), moved, 1 + column * capacity, size(list));
+    }
+    return moved;
+  }
+}

@@ -1,0 +1,127 @@
+package org.nearwatch.routing;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.Plan;
+
+/**
+ * Decides which router a matcher uses: the planned one if it has the feed, otherwise any that does.
+ *
+ * <p>Changing routers costs a copy of every summary, so a silent one is kept while another is
+ * tried, and is left only for one that has shown newer or equal feed for a while. An election in
+ * the log silences all routers at once, and so moves nobody.
+ */
+final class RouterChoice {
+  private static final long SILENCE_MILLIS = 600;
+  private static final long PROOF_MILLIS = 200;
+  private static final long RETURN_PROOF_MILLIS = 1000;
+  private static final long TRIAL_SILENCE_MILLIS = 1000;
+  private static final long TRIAL_MILLIS = 4000;
+  private static final long RETURN_EVERY_MILLIS = 1000;
+  private static final int RETURN_LAG_TICKS = 20;
+
+  private final ClusterSpec cluster;
+  private final String matcher;
+  private final Function<Address, RouterLink> dial;
+  private @Nullable Address planned;
+  private List<Address> routers = List.of();
+  private @Nullable RouterLink current;
+  private @Nullable RouterLink trial;
+  private int turn;
+  private long returnAtMillis = Long.MIN_VALUE;
+
+  RouterChoice(ClusterSpec cluster, String matcher, Function<Address, RouterLink> dial) {
+    this.cluster = cluster;
+    this.matcher = matcher;
+    this.dial = dial;
+    follow(Plan.EMPTY);
+  }
+
+  /** Each matcher has its own order of fall-backs, so that a lost router's work is spread. */
+  void follow(Plan plan) {
+    SortedMap<String, Address> byName = new TreeMap<>();
+    for (NodeSpec node : cluster.withRole(Role.ROUTER)) {
+      byName.put(node.name(), node.address());
+    }
+    plan.withRole(Role.ROUTER).forEach(each -> byName.put(each.name(), each.node().address()));
+    Member self = plan.members().get(matcher);
+    planned = self == null ? null : byName.remove(self.upstream());
+    List<Address> order = new ArrayList<>(byName.values());
+    Collections.rotate(order, matcher.hashCode());
+    if (planned != null) {
+      order.addFirst(planned);
+    }
+    routers = order;
+  }
+
+  @Nullable RouterLink current() {
+    return current;
+  }
+
+  static boolean isFailing(@Nullable RouterLink link, long now) {
+    return link == null || link.isClosed() || now - link.heardAtMillis >= SILENCE_MILLIS;
+  }
+
+  /** May change {@link #current}. The link that it replaces is the caller's to close. */
+  void review(long now) {
+    boolean failing = isFailing(current, now);
+    if (trial != null && isHopeless(trial, failing, now)) {
+      trial.close();
+      trial = null;
+      returnAtMillis = now + RETURN_EVERY_MILLIS;
+    }
+    if (!failing) {
+      turn = 0;
+    }
+    if (trial == null) {
+      Address next = failing ? nextInTurn() : now >= returnAtMillis ? wantedInstead() : null;
+      trial = next == null ? null : dial.apply(next);
+    } else if (isBetter(trial, failing, now)) {
+      current = trial;
+      trial = null;
+    }
+  }
+
+  private @Nullable Address wantedInstead() {
+    return current != null && current.address.equals(planned) ? null : planned;
+  }
+
+  private @Nullable Address nextInTurn() {
+    List<Address> order = new ArrayList<>(routers);
+    if (current != null && order.remove(current.address)) {
+      order.add(current.address);
+    }
+    return order.isEmpty() ? null : order.get(Math.floorMod(turn++, order.size()));
+  }
+
+  private boolean isHopeless(RouterLink tried, boolean failing, long now) {
+    return tried.isClosed()
+        || now - tried.heardAtMillis >= TRIAL_SILENCE_MILLIS
+        || now - tried.dialledAtMillis >= TRIAL_MILLIS
+        || (!failing && !tried.address.equals(wantedInstead()));
+  }
+
+  private boolean isBetter(RouterLink tried, boolean failing, long now) {
+    if (!tried.hasSpoken() || isFailing(tried, now)) {
+      return false;
+    }
+    if (current == null || current.isClosed()) {
+      return true;
+    }
+    long proven = tried.heardAtMillis - tried.firstHeardAtMillis;
+    return failing
+        ? proven >= PROOF_MILLIS && tried.newestPosition >= current.newestPosition
+        : proven >= RETURN_PROOF_MILLIS
+            && tried.newestTick + RETURN_LAG_TICKS >= current.newestTick;
+  }
+}

@@ -1,0 +1,229 @@
+package org.nearwatch.routing;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.geo.Box;
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
+
+/**
+ * Decides which routes get which records. It has no I/O, and is confined to one thread.
+ *
+ * <p>Each route stands at a position of its own. {@link #route} moves some of them, which stand
+ * together, over the next stretch of the feed, and leaves the others alone.
+ *
+ * <p>Nothing is missed, because radii only shrink: an old summary is merely too wide. The one thing
+ * that needs a wider summary is a subscribe, and the table meets that in feed order, before the
+ * next post. {@code RouteSummary} has the rules that keep a late narrowing from undoing it.
+ */
+public final class SummaryTable {
+  /** Hears each (route, record) once, in the order of the records. */
+  public interface Picks {
+    void pick(int route, int record);
+  }
+
+  private static final int IDLE = Integer.MAX_VALUE;
+
+  private final TermBoxes boxes = new TermBoxes();
+  private final Newcomers newcomers;
+  private final Int2ObjectOpenHashMap<List<RouteSummary>> byGroup = new Int2ObjectOpenHashMap<>();
+  private @Nullable RouteSummary[] routes = new RouteSummary[0];
+
+  /** For each route of the current pass, the last record that it was given. Otherwise IDLE. */
+  private int[] lastPick = new int[0];
+
+  private int[] hits = new int[0];
+
+  public SummaryTable(Narrowing narrowing) {
+    newcomers = new Newcomers(narrowing);
+    byGroup.defaultReturnValue(new ArrayList<>());
+  }
+
+  /** Whether there is no id left for another route. */
+  public boolean isFull() {
+    return boxes.isFull();
+  }
+
+  /** Opens a route with an empty summary, and returns its id: a small number, reused in time. */
+  public int open(int group, long position) {
+    RouteSummary route = new RouteSummary(boxes, group, position);
+    if (route.id >= routes.length) {
+      int before = routes.length;
+      routes = Arrays.copyOf(routes, 2 * route.id + 16);
+      hits = new int[routes.length];
+      lastPick = Arrays.copyOf(lastPick, routes.length);
+      Arrays.fill(lastPick, before, routes.length, IDLE);
+    }
+    routes[route.id] = route;
+    byGroup.computeIfAbsent(group, _ -> new ArrayList<>(1)).add(route);
+    return route.id;
+  }
+
+  /** Adds to a route's opening summary. Give each term once, before the route first moves. */
+  public void summarize(int route, int term, long box) {
+    boxes.add(get(route).id, term, box);
+  }
+
+  /**
+   * Offers a box that covers the route's subscriptions of a term as they were at {@code stamp}.
+   *
+   * @return false, having changed nothing, if the stamp is ahead of the route, where the box would
+   *     be too narrow, or behind an earlier stamp
+   */
+  public boolean narrow(int route, long stamp, int term, long box) {
+    RouteSummary summary = get(route);
+    if (!summary.accept(stamp)) {
+      return false;
+    }
+    summary.narrow(stamp, term, box, newcomers.follows(summary, term));
+    return true;
+  }
+
+  /**
+   * Declares that each term of each subscribe through {@code stamp} has had a narrowing since.
+   *
+   * @return false, having changed nothing, for a stamp that {@link #narrow} would refuse
+   */
+  public boolean settle(int route, long stamp) {
+    RouteSummary summary = get(route);
+    if (!summary.accept(stamp)) {
+      return false;
+    }
+    summary.settledThrough = stamp;
+    return true;
+  }
+
+  /** Closes a route. {@link #sweep} frees its memory. */
+  public void close(int route) {
+    RouteSummary summary = get(route);
+    routes[route] = null;
+    List<RouteSummary> copies = byGroup.get(summary.group);
+    copies.remove(summary);
+    if (copies.isEmpty()) {
+      byGroup.remove(summary.group);
+    }
+    newcomers.close(summary);
+    boxes.close(route);
+  }
+
+  /** Frees a slice of what closed routes left behind, and returns whether more is left. */
+  public boolean sweep() {
+    return boxes.sweep();
+  }
+
+  /** Moves every open route over the batch. */
+  public void route(RecordBatch batch, Picks picks) {
+    IntList all = new IntArrayList();
+    for (RouteSummary route : routes) {
+      if (route != null) {
+        all.add(route.id);
+      }
+    }
+    if (batch.size() > 0) {
+      route(batch, batch.position(batch.size() - 1), all, picks);
+    }
+  }
+
+  /**
+   * Moves some routes to {@code endPosition}.
+   *
+   * @param batch all the posts, subscribes and unsubscribes between the routes and the end
+   */
+  public void route(RecordBatch batch, long endPosition, IntList moving, Picks picks) {
+    long first = batch.size() == 0 ? endPosition : batch.position(0);
+    for (int i = 0; i < moving.size(); i++) {
+      RouteSummary route = get(moving.getInt(i));
+      if (route.position >= first) {
+        throw new IllegalStateException(
+            "a route of group %d at %d was offered %d"
+                .formatted(route.group, route.position, first));
+      }
+      newcomers.expire(route);
+      route.position = endPosition;
+      lastPick[route.id] = -1;
+    }
+    for (int record = 0; record < batch.size(); record++) {
+      if (batch.kind(record) == Records.POST) {
+        routePost(batch, record, picks);
+      } else {
+        routeChange(batch, record, picks);
+      }
+    }
+    for (int i = 0; i < moving.size(); i++) {
+      lastPick[moving.getInt(i)] = IDLE;
+    }
+  }
+
+  private void routePost(RecordBatch batch, int post, Picks picks) {
+    int row = Box.row(batch.latE7(post));
+    int column = Box.column(batch.lonE7(post));
+    for (int t = batch.firstTerm(post); t < batch.firstTerm(post + 1); t++) {
+      int term = batch.term(t);
+      int found = BoxList.scan(boxes.list(term), row, column, hits);
+      for (int i = 0; i < found; i++) {
+        pick(hits[i], post, picks);
+      }
+      List<Newcomers.Keyword> followed = newcomers.of(term);
+      for (int i = 0; i < followed.size(); i++) {
+        Newcomers.Keyword keyword = followed.get(i);
+        int route = keyword.route.id;
+        if (lastPick[route] != IDLE && keyword.newcomer.offer(batch, post, keyword.words)) {
+          pick(route, post, picks);
+        }
+      }
+    }
+  }
+
+  private void routeChange(RecordBatch batch, int record, Picks picks) {
+    int group = Records.group(batch.array(record), batch.offset(record));
+    for (RouteSummary route : byGroup.get(group)) {
+      if (lastPick[route.id] != IDLE) {
+        if (batch.kind(record) == Records.SUBSCRIBE) {
+          newcomers.admit(route, batch, record);
+        }
+        pick(route.id, record, picks);
+      }
+    }
+  }
+
+  private void pick(int route, int record, Picks picks) {
+    if (lastPick[route] < record) {
+      lastPick[route] = record;
+      picks.pick(route, record);
+    }
+  }
+
+  private RouteSummary get(int route) {
+    return Objects.requireNonNull(routes[route], "the route is closed");
+  }
+
+  /** The number of terms that have a box. */
+  public int terms() {
+    return boxes.terms();
+  }
+
+  public long boxes() {
+    return boxes.boxes();
+  }
+
+  /** The newcomers' keywords that the table follows by itself. */
+  public int followedKeywords() {
+    return newcomers.size();
+  }
+
+  /** How many newcomers' keywords were ever let through everywhere instead. */
+  public long widenedKeywords() {
+    return newcomers.widened();
+  }
+
+  /** What the routes remember beside their boxes, in entries. */
+  int notes() {
+    return Arrays.stream(routes).filter(Objects::nonNull).mapToInt(RouteSummary::notes).sum();
+  }
+}
