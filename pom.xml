@@ -28,6 +28,7 @@
     <module>placement</module>
     <module>matcher</module>
     <module>gateway</module>
+    <module>client</module>
     <module>bench</module>
     <module>lab</module>
     <module>cli</module>

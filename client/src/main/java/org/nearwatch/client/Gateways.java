@@ -1,0 +1,108 @@
+package org.nearwatch.client;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** HTTP to a list of gateways. It stays with one until that one fails. */
+final class Gateways {
+  /** A gateway answers within 5 s, if only with a 503. */
+  private static final Duration ANSWER_WAIT = Duration.ofSeconds(10);
+
+  private final HttpClient http;
+  private final List<String> urls;
+  private final @Nullable String token;
+  private final Duration patience;
+  private final AtomicInteger current;
+
+  Gateways(HttpClient http, List<String> urls, @Nullable String token, Duration patience) {
+    this.http = http;
+    this.urls = urls;
+    this.token = token;
+    this.patience = patience;
+    current = new AtomicInteger(ThreadLocalRandom.current().nextInt(urls.size()));
+  }
+
+  Patience patience() {
+    return new Patience(patience);
+  }
+
+  /** The body of a 2xx answer. Passing failures are retried, so the call must be repeatable. */
+  String call(String method, String path, String body, Patience waits) throws InterruptedException {
+    while (true) {
+      int gateway = current.get();
+      try {
+        HttpResponse<String> answer =
+            send(gateway, method, path, body, HttpResponse.BodyHandlers.ofString());
+        if (answer.statusCode() / 100 == 2) {
+          return answer.body();
+        }
+        throw NearwatchException.of(answer.statusCode(), Json.orMissing(answer.body()));
+      } catch (NearwatchException failure) {
+        if (failure.isPassing()) {
+          leave(gateway);
+        }
+        waits.waitOut(failure);
+      }
+    }
+  }
+
+  int current() {
+    return current.get();
+  }
+
+  /** Turns to the next gateway, unless another caller already has. */
+  void leave(int gateway) {
+    current.compareAndSet(gateway, (gateway + 1) % urls.size());
+  }
+
+  <T> HttpResponse<T> send(
+      int gateway, String method, String path, String body, HttpResponse.BodyHandler<T> handler)
+      throws InterruptedException {
+    String url = urls.get(gateway);
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(url + path))
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    CompletableFuture<HttpResponse<T>> answer = http.sendAsync(request.build(), handler);
+    try {
+      return answer.get(ANSWER_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (TimeoutException e) {
+      throw new NearwatchException(0, url + " did not answer in time");
+    } catch (ExecutionException e) {
+      throw unreachable(url, e);
+    } finally {
+      answer.cancel(true);
+    }
+  }
+
+  private static NearwatchException unreachable(String url, ExecutionException failure) {
+    String why = "";
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateException) {
+        return new NearwatchException(
+            495, "the certificate of " + url + " is not trusted: " + cause.getMessage());
+      }
+      if (cause instanceof ConnectException) {
+        return new NearwatchException(0, "cannot connect to " + url + "; is the cluster up?");
+      }
+      why = cause instanceof IOException ? ": " + cause.getMessage() : why;
+    }
+    return new NearwatchException(0, "lost the connection to " + url + why);
+  }
+}

@@ -1,0 +1,177 @@
+package org.nearwatch.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a cluster, safe for any number of threads.
+ *
+ * <pre>{@code
+ * try (Nearwatch client = Nearwatch.at("http://127.0.0.1:7700").connect()) {
+ *   String id = client.subscribe(Subscription.of(52.52, 13.405, 5, "bike")).join().id();
+ *   client.post(Post.of(52.521, 13.41, "Red bike")).join();
+ *   System.out.println(client.read(id).matches());
+ * }
+ * }</pre>
+ *
+ * <p>Writes are sent in batches, in the order of the calls, and a call blocks while 20,000 wait.
+ * Their futures fail with a {@link NearwatchException}.
+ */
+public final class Nearwatch implements AutoCloseable {
+  private final Gateways gateways;
+  private final WriteBatcher writes;
+  private final Duration silence;
+
+  private Nearwatch(Builder settings) {
+    gateways =
+        new Gateways(settings.http.build(), settings.urls, settings.token, settings.patience);
+    writes = new WriteBatcher(gateways);
+    silence = settings.silence;
+  }
+
+  /** Starts to describe a client of these gateways. */
+  public static Builder at(String... urls) {
+    return new Builder(List.of(urls));
+  }
+
+  public CompletableFuture<Receipt> post(Post post) throws InterruptedException {
+    return post(Json.MAPPER.<ObjectNode>valueToTree(post));
+  }
+
+  /** Sends a post that is already in the API's form. */
+  public CompletableFuture<Receipt> post(ObjectNode post) throws InterruptedException {
+    return write("post", "id", post);
+  }
+
+  public CompletableFuture<Receipt> subscribe(Subscription subscription)
+      throws InterruptedException {
+    return subscribe(Json.MAPPER.<ObjectNode>valueToTree(subscription));
+  }
+
+  /** Sends a subscription that is already in the API's form. */
+  public CompletableFuture<Receipt> subscribe(ObjectNode subscription) throws InterruptedException {
+    return write("subscribe", "key", subscription);
+  }
+
+  public CompletableFuture<Receipt> unsubscribe(String id) throws InterruptedException {
+    return write("unsubscribe", "id", Json.MAPPER.createObjectNode().put("id", id));
+  }
+
+  private CompletableFuture<Receipt> write(String op, String retryField, ObjectNode fields)
+      throws InterruptedException {
+    ObjectNode line = fields.deepCopy().put("op", op);
+    if (!line.hasNonNull(retryField)) {
+      line.put(retryField, UUID.randomUUID().toString());
+    }
+    return writes.add(line.toString());
+  }
+
+  /** The result as of a position at or past all that was acknowledged or shown before. */
+  public Result read(String id) throws InterruptedException {
+    JsonNode answer = call("GET", "/v1/subscriptions/" + URLEncoder.encode(id, UTF_8));
+    return Json.MAPPER.convertValue(answer, Result.class);
+  }
+
+  /** Follows up to 100,000 subscriptions until the watch is closed. */
+  public Watch watch(Collection<String> ids, WatchListener listener) {
+    return new Watch(gateways, silence, ids, listener);
+  }
+
+  /** Any other call that has no body and is safe to repeat, such as {@code GET /v1/cluster}. */
+  public JsonNode call(String method, String path) throws InterruptedException {
+    return Json.orMissing(gateways.call(method, path, "", gateways.patience()));
+  }
+
+  /** Waits for the writes that are under way. Watches are closed by themselves. */
+  @Override
+  public void close() {
+    try {
+      writes.close();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** The settings of a client. */
+  public static final class Builder {
+    private final List<String> urls;
+    private final HttpClient.Builder http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(Duration.ofSeconds(2));
+    private @Nullable String token;
+    private Duration patience = Duration.ofSeconds(60);
+    private Duration silence = Duration.ofSeconds(8);
+
+    private Builder(List<String> given) {
+      if (given.isEmpty() || !given.stream().allMatch(url -> url.matches("https?://[^/\\s]\\S*"))) {
+        throw new IllegalArgumentException(
+            "each gateway needs a URL such as http://127.0.0.1:7700, got " + given);
+      }
+      urls = given.stream().map(url -> url.replaceFirst("/+$", "")).toList();
+    }
+
+    public Builder token(String value) {
+      if (!value.strip().matches("[!-~]+")) {
+        throw new IllegalArgumentException("a token is one word of printable ASCII");
+      }
+      token = value.strip();
+      return this;
+    }
+
+    /** Trusts the certificates in this PEM file, such as a cluster's {@code ca.crt}, and no other. */
+    public Builder trust(Path authority) throws IOException {
+      try (InputStream in = Files.newInputStream(authority)) {
+        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+        store.load(null, null);
+        for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+          store.setCertificateEntry("authority-" + store.size(), each);
+        }
+        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+        trust.init(store);
+        SSLContext tls = SSLContext.getInstance("TLS");
+        tls.init(null, trust.getTrustManagers(), null);
+        http.sslContext(tls);
+        return this;
+      } catch (GeneralSecurityException e) {
+        throw new IOException(authority + " is not a PEM certificate", e);
+      }
+    }
+
+    /** How long a write or a read is retried. The default is a minute. */
+    public Builder patience(Duration value) {
+      patience = value;
+      return this;
+    }
+
+    /** How long a stream may be silent. A healthy one speaks every 5 s; the default is 8 s. */
+    public Builder silence(Duration value) {
+      silence = value;
+      return this;
+    }
+
+    public Nearwatch connect() {
+      return new Nearwatch(this);
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package org.nearwatch.client;
+
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** The waits between the tries of one call: growing, jittered, and limited in all. */
+final class Patience {
+  private static final long FIRST_MILLIS = 50;
+  private static final long LONGEST_MILLIS = 2000;
+
+  private final long startNanos = System.nanoTime();
+  private final Duration limit;
+  private long millis = FIRST_MILLIS;
+
+  Patience(Duration limit) {
+    this.limit = limit;
+  }
+
+  /** Sleeps before the next try, or throws the failure if no try should follow. */
+  void waitOut(NearwatchException failure) throws InterruptedException {
+    if (!failure.isPassing() || Duration.ofNanos(System.nanoTime() - startNanos).compareTo(limit) > 0) {
+      throw failure;
+    }
+    Thread.sleep(millis / 2 + ThreadLocalRandom.current().nextLong(millis));
+    millis = Math.min(2 * millis, LONGEST_MILLIS);
+  }
+}

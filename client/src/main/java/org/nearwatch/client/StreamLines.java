@@ -1,0 +1,68 @@
+package org.nearwatch.client;
+
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The lines of a streamed body, read with a time limit and a bounded lead. */
+final class StreamLines implements Flow.Subscriber<String>, AutoCloseable {
+  private static final int LEAD = 256;
+
+  private final BlockingQueue<Optional<String>> lines = new LinkedBlockingQueue<>();
+  private final CompletableFuture<Flow.Subscription> flow = new CompletableFuture<>();
+
+  private StreamLines() {}
+
+  static StreamLines of(Flow.Publisher<List<ByteBuffer>> body) {
+    StreamLines lines = new StreamLines();
+    body.subscribe(
+        HttpResponse.BodySubscribers.fromLineSubscriber(
+            lines, self -> self, StandardCharsets.UTF_8, "\n"));
+    return lines;
+  }
+
+  /** The next line, or null at the end of the body. */
+  @Nullable String next(Duration silence) throws InterruptedException {
+    Optional<String> line = lines.poll(silence.toMillis(), TimeUnit.MILLISECONDS);
+    if (line == null) {
+      throw new NearwatchException(0, "the stream was silent for " + silence.toSeconds() + " s");
+    }
+    flow.thenAccept(subscription -> subscription.request(1));
+    return line.orElse(null);
+  }
+
+  @Override
+  public void onSubscribe(Flow.Subscription subscription) {
+    flow.complete(subscription);
+    subscription.request(LEAD);
+  }
+
+  @Override
+  public void onNext(String line) {
+    lines.add(Optional.of(line));
+  }
+
+  @Override
+  public void onError(Throwable failure) {
+    onComplete();
+  }
+
+  @Override
+  public void onComplete() {
+    lines.add(Optional.empty());
+  }
+
+  @Override
+  public void close() {
+    flow.thenAccept(Flow.Subscription::cancel);
+  }
+}

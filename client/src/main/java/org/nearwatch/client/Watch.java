@@ -1,0 +1,146 @@
+package org.nearwatch.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** A stream of results that outlives its connections. It reconnects until it is closed. */
+public final class Watch implements AutoCloseable {
+  private final Gateways gateways;
+  private final Duration silence;
+  private final WatchListener listener;
+  private final Set<String> live;
+  private final Map<String, List<Match>> latest = new HashMap<>();
+  private final CompletableFuture<Void> done = new CompletableFuture<>();
+  private final Thread thread = new Thread(this::run, "nearwatch-watch");
+  private Patience patience = endless();
+  private long position;
+
+  Watch(Gateways gateways, Duration silence, Collection<String> ids, WatchListener listener) {
+    this.gateways = gateways;
+    this.silence = silence;
+    this.listener = listener;
+    live = new LinkedHashSet<>(ids);
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /**
+   * Completes when every subscription has ended or the watch is closed. It fails if a gateway
+   * refuses the watch for good, or if the listener throws.
+   */
+  public CompletableFuture<Void> done() {
+    return done;
+  }
+
+  @Override
+  public void close() {
+    done.complete(null);
+    thread.interrupt();
+  }
+
+  private static Patience endless() {
+    return new Patience(ChronoUnit.FOREVER.getDuration());
+  }
+
+  private void run() {
+    try {
+      while (!live.isEmpty() && !done.isDone()) {
+        int gateway = gateways.current();
+        try {
+          follow(gateway);
+        } catch (NearwatchException failure) {
+          gateways.leave(gateway);
+          patience.waitOut(failure);
+          listener.onInterruption(failure);
+        }
+      }
+      done.complete(null);
+    } catch (InterruptedException | RuntimeException e) {
+      done.completeExceptionally(e);
+    }
+  }
+
+  private void follow(int gateway) throws InterruptedException {
+    ObjectNode request = Json.MAPPER.createObjectNode().put("delta", true);
+    live.forEach(request.putArray("subscriptions")::add);
+    if (position > 0) {
+      request.put("min_position", position);
+    }
+    var answer =
+        gateways.send(
+            gateway, "POST", "/v1/watch", request.toString(), HttpResponse.BodyHandlers.ofPublisher());
+    try (StreamLines lines = StreamLines.of(answer.body())) {
+      if (answer.statusCode() != 200) {
+        String problem = String.valueOf(lines.next(silence));
+        throw NearwatchException.of(answer.statusCode(), Json.orMissing(problem));
+      }
+      String event = "";
+      String data = "";
+      while (!live.isEmpty() && !done.isDone()) {
+        String line = lines.next(silence);
+        if (line == null) {
+          throw new NearwatchException(0, "the stream was closed");
+        } else if (line.startsWith("event:")) {
+          event = line.substring("event:".length()).strip();
+        } else if (line.startsWith("data:")) {
+          data = line.substring("data:".length());
+        } else if (line.isBlank() && !data.isEmpty()) {
+          take(event, Json.orMissing(data));
+          data = "";
+        }
+      }
+    }
+  }
+
+  private void take(String event, JsonNode data) {
+    long at = data.path("position").asLong(-1);
+    if (at < position) {
+      throw new NearwatchException(0, "the stream went back from " + position + " to " + at);
+    }
+    position = at;
+    patience = endless();
+    String id = data.path("id").asText();
+    switch (event) {
+      case "result" -> takeDelta(id, data);
+      case "progress" -> listener.onProgress(at);
+      case "end" -> {
+        live.remove(id);
+        latest.remove(id);
+        listener.onEnd(id, data.path("reason").asText());
+      }
+      default -> {}
+    }
+  }
+
+  private void takeDelta(String id, JsonNode delta) {
+    Map<Long, Match> known = new HashMap<>();
+    latest.getOrDefault(id, List.of()).forEach(match -> known.put(match.position(), match));
+    for (JsonNode added : delta.path("added")) {
+      Match match = Json.MAPPER.convertValue(added, Match.class);
+      known.putIfAbsent(match.position(), match);
+    }
+    List<Match> matches = new ArrayList<>();
+    for (JsonNode each : delta.path("order")) {
+      Match match = known.get(each.asLong());
+      if (match == null) {
+        throw new NearwatchException(0, "a delta named the unknown post " + each);
+      }
+      matches.add(match);
+    }
+    List<Match> result = List.copyOf(matches);
+    if (!result.equals(latest.put(id, result))) {
+      listener.onResult(new Result(id, position, result));
+    }
+  }
+}

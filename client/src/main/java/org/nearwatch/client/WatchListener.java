@@ -1,0 +1,16 @@
+package org.nearwatch.client;
+
+/** Hears a watch, on the watch's own thread. Positions never fall, even across reconnects. */
+public interface WatchListener {
+  /** A whole result: first for each subscription, then on each change. */
+  void onResult(Result result);
+
+  /** Every latest result is still exact as of this position. */
+  default void onProgress(long position) {}
+
+  /** Nothing more will come for this id. The reason is {@code unsubscribed} or {@code unknown}. */
+  default void onEnd(String id, String reason) {}
+
+  /** The connection was lost, and is being made again. */
+  default void onInterruption(NearwatchException cause) {}
+}
