@@ -2,6 +2,9 @@ package org.nearwatch.engine;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -247,13 +250,23 @@ public final class Engine {
 
   /** Copies the subscriptions into two new engines, and leaves this one as it is. */
   public Halves split(Predicate<SubscriptionKey> test) {
-    IntArrayList matching = new IntArrayList();
-    IntArrayList rest = new IntArrayList();
+    List<Engine> parts = partition(2, key -> test.test(key) ? 0 : 1);
+    return new Halves(parts.get(0), parts.get(1));
+  }
+
+  /**
+   * Copies the subscriptions into so many new engines, and leaves this one as it is.
+   *
+   * @param partOf gives the index of a subscription's engine
+   */
+  public List<Engine> partition(int parts, ToIntFunction<SubscriptionKey> partOf) {
+    List<IntArrayList> records = Stream.generate(IntArrayList::new).limit(parts).toList();
     store.subscriptions.forEach(
-        record ->
-            (test.test(Subscriptions.key(page(record), Arena.at(record))) ? matching : rest)
-                .add(record));
-    return new Halves(copyOf(matching), copyOf(rest));
+        record -> {
+          SubscriptionKey key = Subscriptions.key(page(record), Arena.at(record));
+          records.get(partOf.applyAsInt(key)).add(record);
+        });
+    return records.stream().map(this::copyOf).toList();
   }
 
   private Engine copyOf(IntArrayList records) {
