@@ -1,0 +1,140 @@
+package org.nearwatch.feed;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.ReadProtocol.Reply;
+
+/**
+ * Serves {@link FeedReader}s from a {@link TickSource}. A reader that keeps up is handed each tick
+ * as it is published; one that does not is a cursor into the source, and costs no queue.
+ */
+public final class FeedServer {
+  private static final int READ_BYTES = 512 << 10;
+
+  private final TickSource source;
+  private final List<Cursor> cursors = new ArrayList<>();
+  private final WireWriter message = new WireWriter();
+  private long bytesSent;
+
+  public FeedServer(Env env, TickSource source) {
+    this.source = source;
+    env.network().serve(ReadProtocol.SERVICE, Cursor::new);
+  }
+
+  /**
+   * Announces a tick that the source now holds, or passes on a heartbeat. A source that is cut off
+   * must publish nothing, so that its readers turn elsewhere.
+   */
+  public void publish(Tick tick) {
+    boolean encoded = false;
+    for (Cursor cursor : List.copyOf(cursors)) {
+      if (cursor.after == FeedReader.NEWEST) {
+        cursor.after = tick.startPosition();
+      }
+      if (cursor.after != tick.startPosition() || !cursor.hasRoom()) {
+        cursor.catchUp();
+        continue;
+      }
+      if (!encoded) {
+        tick.write(message.clear().u8(Reply.TICKS.ordinal()));
+        encoded = true;
+      }
+      cursor.send(message, tick.endPosition());
+    }
+  }
+
+  /** Sends every reader to its next source. */
+  public void dismissReaders() {
+    List.copyOf(cursors).forEach(cursor -> cursor.refuse(Reply.ELSEWHERE));
+  }
+
+  public int readers() {
+    return cursors.size();
+  }
+
+  public long bytesSent() {
+    return bytesSent;
+  }
+
+  private final class Cursor implements LinkHandler {
+    private final Link link;
+    private boolean started;
+    private boolean reading;
+    private long after;
+    private long untakenBytes;
+
+    Cursor(Link link) {
+      this.link = link;
+    }
+
+    @Override
+    public void onMessage(Link from, WireReader in) {
+      if (started) {
+        untakenBytes -= in.varint();
+      } else {
+        after = in.varlong() - 1;
+        started = true;
+        cursors.add(this);
+      }
+      catchUp();
+    }
+
+    @Override
+    public void onWritable(Link drained) {
+      catchUp();
+    }
+
+    @Override
+    public void onClosed(Link closed) {
+      cursors.remove(this);
+    }
+
+    boolean hasRoom() {
+      return !reading && link.isWritable() && untakenBytes < ReadProtocol.WINDOW_BYTES;
+    }
+
+    void send(WireWriter ticks, long end) {
+      link.send(ticks);
+      after = end;
+      untakenBytes += ticks.size();
+      bytesSent += ticks.size();
+    }
+
+    void catchUp() {
+      if (!started || after == FeedReader.NEWEST || after >= source.position() || !hasRoom()) {
+        return;
+      }
+      if (!source.holds(after)) {
+        refuse(source.isLog() ? Reply.TRIMMED : Reply.ELSEWHERE);
+        return;
+      }
+      reading = true;
+      source.read(after, READ_BYTES, this::sendRead);
+    }
+
+    private void sendRead(List<Tick> ticks) {
+      reading = false;
+      if (ticks.isEmpty()) {
+        refuse(Reply.ELSEWHERE);
+        return;
+      }
+      WireWriter out = new WireWriter(ticks.stream().mapToInt(tick -> tick.length() + 48).sum());
+      out.u8(Reply.TICKS.ordinal());
+      ticks.forEach(tick -> tick.write(out));
+      send(out, ticks.getLast().endPosition());
+      catchUp();
+    }
+
+    void refuse(Reply reply) {
+      link.send(new WireWriter().u8(reply.ordinal()).varint(Math.max(0, source.oldestPosition())));
+      link.close();
+      cursors.remove(this);
+    }
+  }
+}

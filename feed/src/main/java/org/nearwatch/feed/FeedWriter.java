@@ -1,0 +1,354 @@
+package org.nearwatch.feed;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.io.Redial;
+import org.nearwatch.core.plan.PlanChange;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.record.Terms;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.Outcome.Status;
+import org.nearwatch.feed.WriteProtocol.Reply;
+import org.nearwatch.feed.WriteProtocol.Verdict;
+
+/**
+ * Appends to the feed. It finds the leader, and resends until it has an answer or {@link
+ * #GIVE_UP_MILLIS} pass. Each callback runs once, later, on the loop to which this is confined.
+ */
+public final class FeedWriter {
+  /*
+   * There is a link to every log node, and a new leader announces itself, so a frozen leader costs
+   * one election and no time-out. Every write carries a key, the user's or one made here, which
+   * makes resending blindly safe. A request is applied whole, and a batch's next request leaves
+   * only after the last was answered: that is why its positions rise whatever is lost or resent.
+   */
+
+  public static final long GIVE_UP_MILLIS = 4000;
+
+  /** What a barrier gets when no leader answered in time. */
+  public static final long NO_ANSWER = -1;
+
+  private static final long MAX_QUEUED_BYTES = 32 << 20;
+  private static final long MAX_SENT_BYTES = 4 << 20;
+  private static final long SWEEP_MILLIS = 50;
+  private static final Reply[] REPLIES = Reply.values();
+  private static final Verdict[] VERDICTS = Verdict.values();
+
+  private final Loop loop;
+  private final List<Redial> links = new ArrayList<>();
+  private final Loop.Timer sweeper;
+  private final Map<Long, Request> unsent = new LinkedHashMap<>();
+  private final Map<Long, Request> sent = new LinkedHashMap<>();
+  private final long ownKeyCheck;
+  private List<LongConsumer> barriers = new ArrayList<>();
+  private @Nullable Link leader;
+  private long leaderTerm;
+  private boolean leaderBusy;
+  private long nextId;
+  private long nextWrite;
+  private long queuedBytes;
+  private long sentBytes;
+  private long position;
+
+  public FeedWriter(Env env, List<Address> logs) {
+    loop = env.loop();
+    nextWrite = loop.random().nextLong();
+    ownKeyCheck = Fingerprint.check(loop.random().nextInt(1 << 16), 0);
+    for (Address log : logs) {
+      links.add(new Redial(env, () -> log, WriteProtocol.SERVICE, new Answers()));
+    }
+    sweeper = loop.every(SWEEP_MILLIS, this::sweep);
+  }
+
+  /**
+   * Appends writes, of which the new ones take rising positions, and gives an outcome for each.
+   * Calls that overlap in time may land in either order.
+   *
+   * @return false, with nothing sent and no callback to come, if too much is waiting already
+   */
+  public boolean append(List<Write> writes, Consumer<List<Outcome>> done) {
+    if (isFull()) {
+      return false;
+    }
+    begin(List.copyOf(writes), batch -> done.accept(batch.outcomes));
+    return true;
+  }
+
+  /** Appends a plan record: {@code STORED}, {@code REJECTED} or {@code UNKNOWN}. */
+  public void propose(PlanChange change, Consumer<Outcome> done) {
+    byte[] record = change.toRecord();
+    if (record.length > WriteProtocol.MAX_REQUEST_BYTES - 64) {
+      throw new IllegalArgumentException("a plan change of " + record.length + " bytes is too big");
+    }
+    begin(List.of(new Write(record)), batch -> done.accept(batch.outcomes.getFirst()));
+  }
+
+  /**
+   * Gives a position at or past everything committed before this call, or {@link #NO_ANSWER}. It is
+   * the end of a tick. Calls made in one turn of the loop share a message.
+   */
+  public void barrier(LongConsumer done) {
+    if (barriers.isEmpty()) {
+      loop.schedule(0, this::sendBarrier);
+    }
+    barriers.add(done);
+  }
+
+  /** Whether {@link #append} would refuse. */
+  public boolean isFull() {
+    return queuedBytes >= MAX_QUEUED_BYTES;
+  }
+
+  public long queuedBytes() {
+    return queuedBytes;
+  }
+
+  public boolean hasLeader() {
+    return leader != null;
+  }
+
+  /** The highest end of the feed that any answer has named. */
+  public long position() {
+    return position;
+  }
+
+  /** Stops for good. Callbacks that are still due never come. */
+  public void close() {
+    sweeper.cancel();
+    links.forEach(Redial::close);
+  }
+
+  private void sendBarrier() {
+    List<LongConsumer> waiting = barriers;
+    barriers = new ArrayList<>();
+    begin(List.of(), batch -> waiting.forEach(each -> each.accept(batch.end)));
+  }
+
+  private void begin(List<Write> writes, Consumer<Batch> done) {
+    Batch batch = new Batch(writes, done);
+    queuedBytes += batch.bytes;
+    enqueueNext(batch);
+  }
+
+  private void enqueueNext(Batch batch) {
+    int from = batch.outcomes.size();
+    int to = from;
+    int bytes = 0;
+    while (to < batch.writes.size() && bytes < WriteProtocol.REQUEST_BYTES) {
+      bytes += bytesOf(batch.writes.get(to++));
+    }
+    long id = nextId++;
+    WireWriter message = new WireWriter(bytes + 32).varint(id).varint(to - from);
+    for (Write write : batch.writes.subList(from, to)) {
+      long attempt = nextWrite++;
+      message.i64(write.isKeyed() ? write.key() : Terms.mix(attempt));
+      message.i64(Fingerprint.withAttempt(write.isKeyed() ? write.check() : ownKeyCheck, attempt));
+      message.bytes(write.record());
+    }
+    Request request = new Request(id, batch, to, message, loop.nowMillis() + GIVE_UP_MILLIS);
+    if (leader != null && request.isBarrier()) {
+      send(request, leader);
+    } else {
+      unsent.put(id, request);
+      pump();
+    }
+  }
+
+  private static int bytesOf(Write write) {
+    return Fingerprint.BYTES + 3 + write.record().length;
+  }
+
+  private void pump() {
+    var waiting = unsent.values().iterator();
+    while (leader != null && !leaderBusy && sentBytes < MAX_SENT_BYTES && waiting.hasNext()) {
+      send(waiting.next(), leader);
+      waiting.remove();
+    }
+  }
+
+  private void send(Request request, Link link) {
+    request.sends++;
+    sent.put(request.id, request);
+    sentBytes += request.message.size();
+    link.send(request.message);
+  }
+
+  /** Turns to another leader, or none, and puts what is unanswered back in line, oldest first. */
+  private void follow(@Nullable Link link, long term) {
+    leader = link;
+    leaderTerm = term;
+    leaderBusy = false;
+    sent.putAll(unsent);
+    unsent.clear();
+    unsent.putAll(sent);
+    sent.clear();
+    sentBytes = 0;
+    pump();
+  }
+
+  /** Takes a request out of line. A late answer from a former leader is as good as any. */
+  private @Nullable Request take(long id) {
+    Request request = sent.remove(id);
+    if (request == null) {
+      return unsent.remove(id);
+    }
+    sentBytes -= request.message.size();
+    return request;
+  }
+
+  private void sweep() {
+    long now = loop.nowMillis();
+    List<Request> all = new ArrayList<>(sent.values());
+    all.addAll(unsent.values());
+    for (Request request : all) {
+      if (now >= request.deadlineMillis && take(request.id) != null) {
+        fail(request.batch, Status.UNKNOWN);
+      }
+    }
+    leaderBusy = false;
+    pump();
+  }
+
+  private void done(WireReader in) {
+    long id = in.varlong();
+    Request request = sent.containsKey(id) ? sent.get(id) : unsent.get(id);
+    if (request == null) {
+      return;
+    }
+    Batch batch = request.batch;
+    long end = in.varlong();
+    List<Outcome> outcomes = new ArrayList<>();
+    for (Write write : batch.writes.subList(batch.outcomes.size(), request.to)) {
+      outcomes.add(readOutcome(in, write, request.sends > 1));
+    }
+    take(id);
+    position = Math.max(position, end);
+    batch.end = end;
+    batch.outcomes.addAll(outcomes);
+    if (request.to < batch.writes.size()) {
+      enqueueNext(batch);
+    } else {
+      finish(batch);
+    }
+  }
+
+  private static Outcome readOutcome(WireReader in, Write write, boolean resent) {
+    Status status =
+        switch (in.oneOf(VERDICTS)) {
+          case STORED -> Status.STORED;
+          case SAME_ATTEMPT -> resent || !write.isKeyed() ? Status.STORED : Status.DUPLICATE;
+          case DUPLICATE -> Status.DUPLICATE;
+          case CONFLICT -> Status.CONFLICT;
+          case REJECTED -> Status.REJECTED;
+        };
+    long at = in.varlong();
+    byte[] record = write.record();
+    boolean inFeed = status == Status.STORED || status == Status.DUPLICATE;
+    if (!inFeed || Records.kind(record, 0) != Records.SUBSCRIBE) {
+      return new Outcome(status, at, null);
+    }
+    int latE7 = Records.latE7(record, 0);
+    int lonE7 = Records.lonE7(record, 0);
+    return new Outcome(status, at, new SubscriptionKey(at, latE7, lonE7, in.i32(), in.u16()));
+  }
+
+  private void fail(Batch batch, Status status) {
+    Outcome outcome = new Outcome(status, 0, null);
+    while (batch.outcomes.size() < batch.writes.size()) {
+      batch.outcomes.add(outcome);
+    }
+    batch.end = NO_ANSWER;
+    finish(batch);
+  }
+
+  private void finish(Batch batch) {
+    queuedBytes -= batch.bytes;
+    batch.done.accept(batch);
+  }
+
+  private final class Answers implements LinkHandler {
+    @Override
+    public void onMessage(Link link, WireReader in) {
+      switch (in.oneOf(REPLIES)) {
+        case LEADING -> {
+          long term = in.varlong();
+          if (term >= leaderTerm) {
+            follow(link, term);
+          }
+        }
+        case NOT_LEADING -> onClosed(link);
+        case DONE -> done(in);
+        case BUSY -> {
+          Request request = take(in.varlong());
+          if (request != null) {
+            unsent.put(request.id, request);
+            leaderBusy = true;
+          }
+        }
+        case DISK_FULL -> {
+          Request request = take(in.varlong());
+          if (request != null) {
+            fail(request.batch, request.sends > 1 ? Status.UNKNOWN : Status.DISK_FULL);
+          }
+        }
+      }
+      pump();
+    }
+
+    @Override
+    public void onClosed(Link link) {
+      if (link.equals(leader)) {
+        follow(null, 0);
+      }
+    }
+  }
+
+  private static final class Batch {
+    final List<Write> writes;
+    final List<Outcome> outcomes;
+    final Consumer<Batch> done;
+    final long bytes;
+    long end;
+
+    Batch(List<Write> writes, Consumer<Batch> done) {
+      this.writes = writes;
+      this.done = done;
+      outcomes = new ArrayList<>(writes.size());
+      bytes = writes.stream().mapToLong(FeedWriter::bytesOf).sum();
+    }
+  }
+
+  /** The writes of a batch from its first without an outcome up to {@code to}. */
+  private static final class Request {
+    final long id;
+    final Batch batch;
+    final int to;
+    final WireWriter message;
+    final long deadlineMillis;
+    int sends;
+
+    Request(long id, Batch batch, int to, WireWriter message, long deadlineMillis) {
+      this.id = id;
+      this.batch = batch;
+      this.to = to;
+      this.message = message;
+      this.deadlineMillis = deadlineMillis;
+    }
+
+    boolean isBarrier() {
+      return batch.writes.isEmpty();
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package org.nearwatch.feed;
+
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.SubscriptionKey;
+
+/**
+ * What became of one write.
+ *
+ * @param position where it stands, or where the first write with its retry key does; otherwise 0
+ * @param key of a subscribe that is stored or a duplicate; otherwise null
+ */
+public record Outcome(Status status, long position, @Nullable SubscriptionKey key) {
+  /** The kinds of outcome. */
+  public enum Status {
+    /** A majority of log nodes has synced it. */
+    STORED,
+    /** The same key and record were stored before. */
+    DUPLICATE,
+    /** The same key was stored before with another record. Nothing was stored. */
+    CONFLICT,
+    /** The plan has no group for it yet, or a change does not extend it. Nothing was stored. */
+    REJECTED,
+    /** A log node's disk is nearly full. Nothing was stored. */
+    DISK_FULL,
+    /** No leader answered in time. It may have been stored, or may yet be. */
+    UNKNOWN
+  }
+
+  /** Whether the write is in the feed, at {@link #position}. */
+  public boolean isInFeed() {
+    return status == Status.STORED || status == Status.DUPLICATE;
+  }
+}

@@ -1,0 +1,124 @@
+package org.nearwatch.feed;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.io.Redial;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.PlanChange;
+import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/** Keeps the latest plan and the key that seals ids, from any log node. Confined to its loop. */
+public final class PlanFollower {
+  public static final int SEAL_KEY_BYTES = 32;
+
+  private static final long SILENCE_MILLIS = 1000;
+  private static final long LONGEST_PATIENCE_MILLIS = 4000;
+  private static final PlanServer.Reply[] REPLIES = PlanServer.Reply.values();
+
+  private final Loop loop;
+  private final Consumer<Plan> listener;
+  private final Redial link;
+  private final Loop.Timer watch;
+  private Plan plan = Plan.EMPTY;
+  private byte @Nullable [] sealKey;
+  private int turn;
+  private long heardAtMillis;
+  private long patienceMillis = SILENCE_MILLIS;
+
+  /**
+   * @param listener hears first the plan as a caught-up log node has it, {@link Plan#EMPTY}
+   *     included, and then ever later ones. It may miss some in between.
+   */
+  public PlanFollower(Env env, List<Address> logs, Consumer<Plan> listener) {
+    this.loop = env.loop();
+    this.listener = listener;
+    turn = loop.random().nextInt(logs.size());
+    heardAtMillis = loop.nowMillis();
+    link = new Redial(env, () -> next(logs), PlanServer.SERVICE, new Updates());
+    watch = loop.every(SILENCE_MILLIS / 4, this::watch);
+  }
+
+  /** Whether a log node has answered yet. */
+  public boolean isKnown() {
+    return sealKey != null;
+  }
+
+  /** The latest plan heard of; {@link Plan#EMPTY} until {@link #isKnown}. */
+  public Plan plan() {
+    return plan;
+  }
+
+  /** The cluster's secret for sealing ids, which never changes; null until {@link #isKnown}. */
+  public byte @Nullable [] sealKey() {
+    return sealKey;
+  }
+
+  public void close() {
+    watch.cancel();
+    link.close();
+  }
+
+  private Address next(List<Address> logs) {
+    turn = (turn + 1) % logs.size();
+    heardAtMillis = loop.nowMillis();
+    return logs.get(turn);
+  }
+
+  private void watch() {
+    if (loop.nowMillis() - heardAtMillis >= patienceMillis) {
+      // A crowd of followers can make a whole plan slow to arrive, and redialling would add to it.
+      patienceMillis = Math.min(patienceMillis + SILENCE_MILLIS / 2, LONGEST_PATIENCE_MILLIS);
+      link.redial();
+    }
+  }
+
+  private void readWhole(WireReader in) {
+    byte[] key = in.bytes();
+    Plan whole = Plan.read(in);
+    if (!isKnown() || whole.version() > plan.version()) {
+      sealKey = key;
+      advance(whole);
+    }
+  }
+
+  private void readChange(WireReader in) {
+    Tick tick = Tick.read(in);
+    try {
+      advance(plan.apply(PlanChange.of(tick), tick.endPosition()));
+    } catch (Plan.RejectedException e) {
+      throw new MalformedException("a change does not extend the plan: " + e.getMessage());
+    }
+  }
+
+  private void advance(Plan next) {
+    plan = next;
+    listener.accept(next);
+  }
+
+  private final class Updates implements LinkHandler {
+    @Override
+    public void onOpen(Link opened) {
+      opened.send(new WireWriter().varint(isKnown() ? plan.version() + 1 : 0));
+    }
+
+    @Override
+    public void onMessage(Link from, WireReader in) {
+      heardAtMillis = loop.nowMillis();
+      patienceMillis = SILENCE_MILLIS;
+      switch (in.oneOf(REPLIES)) {
+        case WHOLE -> readWhole(in);
+        case CHANGE -> readChange(in);
+        case SAME -> {}
+      }
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package org.nearwatch.feed;
+
+import org.nearwatch.core.wire.Format;
+
+/**
+ * The messages between a {@link FeedWriter} and a log node. Each opens with its tag.
+ *
+ * <pre>
+ *   to the log     id, count, then for each write: fingerprint, length, record
+ *   LEADING        term: send here, and send again whatever has no answer
+ *   NOT_LEADING
+ *   DONE           id, the feed's end, then for each write: verdict, position[, anchor, lane]
+ *   BUSY           id
+ *   DISK_FULL      id
+ * </pre>
+ *
+ * <p>A request with no writes is a barrier. Anchor and lane follow a subscribe that is in the feed.
+ */
+final class WriteProtocol {
+  static final Format SERVICE = new Format("feed-write", 1);
+
+  /** A writer closes a request once it is this long. */
+  static final int REQUEST_BYTES = 512 << 10;
+
+  /** No request is longer, whatever it holds. */
+  static final int MAX_REQUEST_BYTES = 3 << 20;
+
+  enum Reply {
+    LEADING,
+    NOT_LEADING,
+    DONE,
+    BUSY,
+    DISK_FULL
+  }
+
+  enum Verdict {
+    STORED,
+    /** A duplicate whose attempt bits are those of the first. */
+    SAME_ATTEMPT,
+    DUPLICATE,
+    CONFLICT,
+    REJECTED
+  }
+
+  private WriteProtocol() {}
+}
