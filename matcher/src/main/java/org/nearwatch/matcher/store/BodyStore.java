@@ -1,0 +1,232 @@
+package org.nearwatch.matcher.store;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Env;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The records that results name, by feed position, for all of a matcher's copies. Confined to the
+ * loop.
+ *
+ * <p>New bodies gather in memory, and become a {@link Segment} when there are enough or when a
+ * checkpoint needs them. Until then the feed is their durable form. A body may be stored more than
+ * once, as when a copy replays; {@link Compactor} removes the repeats.
+ */
+public final class BodyStore {
+  private static final Logger LOG = LoggerFactory.getLogger(BodyStore.class);
+  private static final int RECENT_BUFFERS = 3;
+  private static final long RETRY_MILLIS = 500;
+
+  private record Waiter(long buffers, Runnable synced) {}
+
+  private final Env env;
+  private final FileNames names;
+  private BodyBuffer open = new BodyBuffer();
+
+  /** Sealed and not yet on disk, oldest first. The caller bounds it by {@link #unwrittenBytes}. */
+  private final ArrayDeque<BodyBuffer> unwritten = new ArrayDeque<>();
+
+  /** On disk, and kept because watchers mostly ask for new bodies. Oldest first. */
+  private final ArrayDeque<BodyBuffer> recent = new ArrayDeque<>();
+
+  /** Newest first. The list is replaced and never changed, so other threads may hold it. */
+  private List<Segment> segments = List.of();
+
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private long buffersWritten;
+  private long unwrittenBytes;
+  private boolean failing;
+
+  BodyStore(Env env, FileNames names, List<Segment> found) {
+    this.env = env;
+    this.names = names;
+    replace(List.of(), found);
+  }
+
+  /** Stores a copy of a record. It can be read at once. */
+  public void put(long position, byte[] data, int from, int length) {
+    open.put(position, data, from, length);
+    if (open.isFull()) {
+      seal();
+    }
+  }
+
+  /** The record at a position, or null if it is missing, damaged or unreadable. */
+  public byte @Nullable [] read(long position) {
+    byte[] record = open.read(position);
+    if (record == null) {
+      record = read(unwritten, position);
+    }
+    if (record == null) {
+      record = read(recent, position);
+    }
+    return record != null ? record : read(segments, position);
+  }
+
+  private static byte @Nullable [] read(Iterable<? extends BodySource> sources, long position) {
+    for (BodySource source : sources) {
+      try {
+        byte[] record = source.overlaps(position, position) ? source.read(position) : null;
+        if (record != null) {
+          return record;
+        }
+      } catch (IOException e) {
+        LOG.debug("cannot read the body at position {}: {}", position, e.toString());
+      }
+    }
+    return null;
+  }
+
+  /** Makes all that was put so far visible to {@link #readInBulk}, and starts to write it. */
+  public void seal() {
+    if (!open.isEmpty()) {
+      unwritten.add(open);
+      unwrittenBytes += open.bytes();
+      open = new BodyBuffer();
+      if (unwritten.size() == 1) {
+        writeNext();
+      }
+    }
+  }
+
+  /**
+   * Reads sealed bodies off the loop, in order from {@code positions[from]}, until they come to
+   * {@code bytes} or the positions run out. It stops short of a body that is missing or damaged, so
+   * an empty answer means that the first is.
+   */
+  public void readInBulk(long[] positions, int from, int bytes, Consumer<List<byte[]>> done) {
+    List<Segment> asked = segments;
+    List<BodySource> sources = new ArrayList<>(unwritten);
+    sources.addAll(asked);
+    int to = Math.min(positions.length, from + bytes / 64 + 1);
+    env.loop()
+        .offload(
+            () -> {
+              sources.removeIf(source -> !source.overlaps(positions[from], positions[to - 1]));
+              List<byte[]> records = new ArrayList<>();
+              for (int i = from, room = bytes; i < to && room > 0; i++) {
+                byte[] record = read(sources, positions[i]);
+                if (record == null) {
+                  break;
+                }
+                records.add(record);
+                room -= record.length;
+              }
+              return records;
+            },
+            records -> {
+              if (records.isEmpty() && !segments.equals(asked)) {
+                // Compaction may have closed a file under the read.
+                readInBulk(positions, from, bytes, done);
+              } else {
+                done.accept(records);
+              }
+            },
+            _ -> done.accept(List.of()));
+  }
+
+  /** Calls back, perhaps at once, when all that was put so far is durable. Outwaits a full disk. */
+  void whenSynced(Runnable synced) {
+    seal();
+    if (unwritten.isEmpty()) {
+      synced.run();
+    } else {
+      waiters.add(new Waiter(buffersWritten + unwritten.size(), synced));
+    }
+  }
+
+  private void writeNext() {
+    write(
+        unwritten.getFirst(),
+        this::onWritten,
+        e -> {
+          if (!failing) {
+            LOG.warn("cannot write bodies; holding them in memory and retrying: {}", e.toString());
+          }
+          failing = true;
+          env.loop().schedule(RETRY_MILLIS, this::writeNext);
+        });
+  }
+
+  private void onWritten(Segment segment) {
+    failing = false;
+    replace(List.of(), List.of(segment));
+    BodyBuffer buffer = unwritten.removeFirst();
+    unwrittenBytes -= buffer.bytes();
+    buffersWritten++;
+    recent.add(buffer);
+    if (recent.size() > RECENT_BUFFERS) {
+      recent.removeFirst();
+    }
+    if (!unwritten.isEmpty()) {
+      writeNext();
+    }
+    while (!waiters.isEmpty() && waiters.getFirst().buffers() <= buffersWritten) {
+      waiters.removeFirst().synced().run();
+    }
+  }
+
+  /** Writes bodies to a file that is not yet part of the store. */
+  public void write(BodyBuffer bodies, Consumer<Segment> done, Consumer<IOException> failed) {
+    String name = nextName();
+    env.loop().offload(() -> Segment.write(env.disk(), name, bodies), done, failed);
+  }
+
+  /** Deletes files that are not, or no longer, part of the store. */
+  public void discard(List<Segment> files) {
+    for (Segment file : files) {
+      env.loop()
+          .offload(
+              () -> {
+                file.delete(env.disk());
+                return file;
+              },
+              _ -> {},
+              e -> LOG.warn("cannot delete {}: {}", file.name(), e.toString()));
+    }
+  }
+
+  String nextName() {
+    return names.next();
+  }
+
+  /** Takes files into the store, and deletes others from it. */
+  void replace(List<Segment> removed, List<Segment> added) {
+    List<Segment> changed = new ArrayList<>(segments);
+    changed.removeAll(removed);
+    changed.addAll(added);
+    changed.sort(Comparator.comparing(Segment::name).reversed());
+    segments = List.copyOf(changed);
+    discard(removed);
+  }
+
+  List<Segment> segments() {
+    return segments;
+  }
+
+  /** How much waits in memory for the disk. */
+  public long unwrittenBytes() {
+    return unwrittenBytes;
+  }
+
+  /** Whether the last try to write new bodies failed. */
+  boolean isFailing() {
+    return failing;
+  }
+
+  /** The bodies in files, repeats and garbage included. */
+  public long count() {
+    return segments.stream().mapToLong(Segment::count).sum();
+  }
+
+  public long diskBytes() {
+    return segments.stream().mapToLong(Segment::fileBytes).sum();
+  }
+}

@@ -1,0 +1,121 @@
+package org.nearwatch.matcher.store;
+
+import java.util.Arrays;
+import java.util.List;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/** An immutable set of feed positions, held as the varint gaps between them: 1 to 3 bytes each. */
+public final class PositionList {
+  private static final long END = Long.MAX_VALUE;
+  private static final long LIMIT = 1L << 53;
+
+  private final byte[] gaps;
+  private final int size;
+
+  private PositionList(byte[] gaps, int size) {
+    this.gaps = gaps;
+    this.size = size;
+  }
+
+  /** Takes positions in any order and with repeats, and sorts the array. */
+  public static PositionList of(long... positions) {
+    Arrays.sort(positions);
+    Builder list = new Builder(positions.length);
+    for (long position : positions) {
+      list.add(position);
+    }
+    return list.build();
+  }
+
+  /** Merges by halves, so that no position is ever held in more than its packed form. */
+  static PositionList union(List<PositionList> lists) {
+    if (lists.size() < 2) {
+      return lists.isEmpty() ? of() : lists.getFirst();
+    }
+    PositionList left = union(lists.subList(0, lists.size() / 2));
+    PositionList right = union(lists.subList(lists.size() / 2, lists.size()));
+    Builder merged = new Builder(left.gaps.length + right.gaps.length);
+    Cursor a = new Cursor(left);
+    Cursor b = new Cursor(right);
+    while (a.position != END || b.position != END) {
+      merged.add(a.position <= b.position ? a.take() : b.take());
+    }
+    return merged.build();
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** The positions, rising. */
+  public long[] toArray() {
+    long[] positions = new long[size];
+    Cursor cursor = new Cursor(this);
+    for (int i = 0; i < size; i++) {
+      positions[i] = cursor.take();
+    }
+    return positions;
+  }
+
+  void write(WireWriter out) {
+    out.bytes(gaps);
+  }
+
+  static PositionList read(WireReader in) {
+    byte[] gaps = in.bytes();
+    int size = 0;
+    long position = 0;
+    for (WireReader each = new WireReader(gaps); each.hasMore(); size++) {
+      long gap = each.varlong();
+      if (gap <= 0 || gap >= LIMIT - position) {
+        throw new MalformedException("positions must rise, and stay below 2^53");
+      }
+      position += gap;
+    }
+    return new PositionList(gaps, size);
+  }
+
+  private static final class Cursor {
+    private final WireReader gaps;
+    private long position;
+
+    Cursor(PositionList list) {
+      gaps = new WireReader(list.gaps);
+      advance();
+    }
+
+    long take() {
+      long taken = position;
+      advance();
+      return taken;
+    }
+
+    private void advance() {
+      position = gaps.hasMore() ? position + gaps.varlong() : END;
+    }
+  }
+
+  private static final class Builder {
+    private final WireWriter gaps;
+    private long last;
+    private int size;
+
+    Builder(int capacity) {
+      gaps = new WireWriter(capacity + 16);
+    }
+
+    void add(long position) {
+      if (position > last) {
+        gaps.varint(position - last);
+        last = position;
+        size++;
+      }
+    }
+
+    PositionList build() {
+      return new PositionList(gaps.toBytes(), size);
+    }
+  }
+}

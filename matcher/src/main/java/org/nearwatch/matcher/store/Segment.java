@@ -1,0 +1,170 @@
+package org.nearwatch.matcher.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.io.DiskFile;
+import org.nearwatch.core.wire.Bytes;
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * An immutable file of bodies in position order. Any thread may read it.
+ *
+ * <pre>
+ *   frame(format, positions, each record's length)   then for each:  record  crc32c:4
+ * </pre>
+ *
+ * <p>The index is held in the heap, at 12 bytes a body, so a read is one call to the disk and a
+ * restart reads no bodies.
+ */
+public final class Segment implements BodySource {
+  static final int TARGET_BYTES = 8 << 20;
+  static final Format FORMAT = new Format("nearwatch-bodies", 1);
+
+  private final String name;
+  private final DiskFile file;
+  private final long[] positions;
+  private final long firstPosition;
+  private final long lastPosition;
+
+  /** Where each record starts, and lastly where the file ends. */
+  private final int[] offsets;
+
+  private Segment(String name, DiskFile file) throws IOException {
+    this.name = name;
+    this.file = file;
+    WireReader index = Frames.read(file, 0);
+    long offset = Frames.HEADER_BYTES + (long) index.remaining();
+    FORMAT.expect(index);
+    positions = PositionList.read(index).toArray();
+    offsets = new int[positions.length + 1];
+    for (int i = 0; i < positions.length; i++) {
+      offsets[i] = (int) offset;
+      offset += index.varint() + (long) Integer.BYTES;
+    }
+    if (positions.length == 0 || offset != file.size() || offset > Integer.MAX_VALUE) {
+      throw new MalformedException("the file's length does not match its index");
+    }
+    offsets[positions.length] = (int) offset;
+    firstPosition = positions[0];
+    lastPosition = positions[positions.length - 1];
+  }
+
+  /** Blocks. Throws {@link MalformedException} if the index is damaged or the file is cut short. */
+  static Segment open(Disk disk, String name) throws IOException {
+    DiskFile file = disk.open(name);
+    try {
+      return new Segment(name, file);
+    } catch (IOException | RuntimeException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  /** Blocks until the bodies, of which there must be some, are durable. */
+  static Segment write(Disk disk, String name, BodyBuffer bodies) throws IOException {
+    long[] positions = bodies.positions();
+    WireWriter index = FORMAT.write(new WireWriter(4 * positions.length + 64));
+    PositionList.of(positions).write(index);
+    WireWriter records = new WireWriter(bodies.bytes());
+    for (long position : positions) {
+      byte[] record = requireNonNull(bodies.read(position));
+      index.varint(record.length);
+      records.raw(record, 0, record.length).i32(Bytes.checksum(record, 0, record.length));
+    }
+    WireWriter image = new WireWriter(Frames.HEADER_BYTES + index.size() + records.size());
+    Frames.write(image, index.array(), 0, index.size());
+    image.raw(records.array(), 0, records.size());
+    disk.writeAtomically(name, image.array(), image.size());
+    return open(disk, name);
+  }
+
+  /** Blocks. */
+  void delete(Disk disk) throws IOException {
+    file.close();
+    disk.delete(name);
+  }
+
+  String name() {
+    return name;
+  }
+
+  int count() {
+    return positions.length;
+  }
+
+  long position(int i) {
+    return positions[i];
+  }
+
+  long firstPosition() {
+    return firstPosition;
+  }
+
+  long lastPosition() {
+    return lastPosition;
+  }
+
+  /** The room that one body takes. */
+  int bytes(int i) {
+    return offsets[i + 1] - offsets[i];
+  }
+
+  /** The room that all bodies take. */
+  int recordBytes() {
+    return fileBytes() - offsets[0];
+  }
+
+  int fileBytes() {
+    return offsets[positions.length];
+  }
+
+  @Override
+  public boolean overlaps(long first, long last) {
+    return first <= lastPosition && last >= firstPosition;
+  }
+
+  @Override
+  public byte @Nullable [] read(long position) throws IOException {
+    int i = Arrays.binarySearch(positions, position);
+    if (i < 0) {
+      return null;
+    }
+    byte[] entry = new byte[bytes(i)];
+    file.read(offsets[i], entry, 0, entry.length);
+    int length = entry.length - Integer.BYTES;
+    return isSound(entry, 0, length) ? Arrays.copyOf(entry, length) : null;
+  }
+
+  /** Blocks. Copies the chosen bodies, leaves out the damaged ones, and says if there were none. */
+  boolean copy(BitSet chosen, Sink sink) throws IOException {
+    byte[] image = new byte[fileBytes()];
+    file.read(0, image, 0, image.length);
+    boolean sound = true;
+    for (int i = chosen.nextSetBit(0); i >= 0; i = chosen.nextSetBit(i + 1)) {
+      int length = bytes(i) - Integer.BYTES;
+      if (isSound(image, offsets[i], length)) {
+        sink.put(positions[i], image, offsets[i], length);
+      } else {
+        sound = false;
+      }
+    }
+    return sound;
+  }
+
+  private static boolean isSound(byte[] data, int at, int length) {
+    return Bytes.checksum(data, at, length) == Bytes.getInt(data, at + length);
+  }
+
+  /** Receives bodies. */
+  interface Sink {
+    void put(long position, byte[] data, int from, int length);
+  }
+}

@@ -1,0 +1,95 @@
+package org.nearwatch.matcher.transfer;
+
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.matcher.store.BodyStore;
+import org.nearwatch.matcher.store.PositionList;
+import org.nearwatch.matcher.store.Snapshot;
+
+/** Sends one snapshot, a chunk for each credit. It writes nothing, so it works on a full disk. */
+final class Export {
+  private final Link link;
+  private final BodyStore bodies;
+  private final Snapshot snapshot;
+  private final LongConsumer unreadable;
+
+  /** Null until they are sorted. */
+  private long @Nullable [] positions;
+
+  private int credits = Message.WINDOW_CHUNKS;
+  private int stateSent;
+  private int bodiesSent;
+  private boolean reading;
+  private boolean over;
+
+  Export(Loop loop, Link link, BodyStore bodies, Snapshot snapshot, LongConsumer unreadable) {
+    this.link = link;
+    this.bodies = bodies;
+    this.snapshot = snapshot;
+    this.unreadable = unreadable;
+    bodies.seal();
+    link.send(Message.BEGIN.start().varint(snapshot.position()).varint(snapshot.length()));
+    loop.offload(
+        () -> PositionList.of(snapshot.bodies()).toArray(),
+        sorted -> {
+          positions = sorted;
+          send();
+        },
+        e -> {
+          throw new UncheckedIOException(e);
+        });
+    send();
+  }
+
+  void onCredit() {
+    credits = Math.min(credits + 1, Message.WINDOW_CHUNKS);
+    send();
+  }
+
+  void cancel() {
+    over = true;
+  }
+
+  private void send() {
+    while (!over && credits > 0 && stateSent < snapshot.length()) {
+      int length = Math.min(Message.CHUNK_BYTES, snapshot.length() - stateSent);
+      link.send(Message.STATE.start().raw(snapshot.state(), stateSent, length));
+      stateSent += length;
+      credits--;
+    }
+    long[] sorted = positions;
+    if (over || credits == 0 || reading || sorted == null) {
+      return;
+    }
+    if (bodiesSent == sorted.length) {
+      over = true;
+      link.send(Message.END.start());
+    } else {
+      reading = true;
+      bodies.readInBulk(sorted, bodiesSent, Message.CHUNK_BYTES, read -> onRead(sorted, read));
+    }
+  }
+
+  private void onRead(long[] sorted, List<byte[]> records) {
+    reading = false;
+    if (over) {
+      return;
+    }
+    if (records.isEmpty()) {
+      unreadable.accept(sorted[bodiesSent]);
+      return;
+    }
+    WireWriter chunk = Message.BODIES.start();
+    for (byte[] record : records) {
+      chunk.varint(sorted[bodiesSent++]).bytes(record);
+    }
+    link.send(chunk);
+    credits--;
+    send();
+  }
+}

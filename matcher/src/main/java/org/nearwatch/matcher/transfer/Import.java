@@ -1,0 +1,249 @@
+package org.nearwatch.matcher.transfer;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.engine.Engine;
+import org.nearwatch.matcher.store.BodyBuffer;
+import org.nearwatch.matcher.store.Checkpoint;
+import org.nearwatch.matcher.store.PositionList;
+import org.nearwatch.matcher.store.Segment;
+import org.nearwatch.matcher.store.Snapshot;
+import org.nearwatch.matcher.store.Storage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One try to take a group's snapshot from one matcher, and to make it a checkpoint here. */
+final class Import implements LinkHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(Import.class);
+  private static final long PATIENCE_MILLIS = 3000;
+
+  /** While this many files of bodies wait for the disk, the source gets no credit. */
+  private static final int MAX_WRITES = 2;
+
+  /** How a try ended. */
+  sealed interface Outcome {}
+
+  record Fetched(Engine engine, Checkpoint checkpoint) implements Outcome {}
+
+  enum Failure implements Outcome {
+    ABSENT,
+    LATER,
+    UNREACHABLE,
+    OWN_DISK
+  }
+
+  /** What to ask for. */
+  record Request(int group, long leastPosition, long planVersion) {}
+
+  private final Loop loop;
+  private final Storage storage;
+  private final Request request;
+  private final Consumer<Outcome> done;
+  private final Link link;
+  private final Loop.Timer watchdog;
+  private final WireWriter state = new WireWriter();
+  private final LongArrayList positions = new LongArrayList();
+  private final List<Segment> files = new ArrayList<>();
+  private BodyBuffer bodies = new BodyBuffer();
+  private long position = -1;
+  private int stateBytes;
+  private int writes;
+  private int creditsOwed;
+  private long heardAtMillis;
+  private boolean received;
+  private boolean over;
+
+  Import(Env env, Storage storage, Address source, Request request, Consumer<Outcome> done) {
+    this.loop = env.loop();
+    this.storage = storage;
+    this.request = request;
+    this.done = done;
+    heardAtMillis = loop.nowMillis();
+    link = env.network().connect(source, Message.SERVICE, this);
+    watchdog = loop.every(PATIENCE_MILLIS / 4, this::checkPatience);
+  }
+
+  /** Stops, and leaves nothing on the disk. The callback hears no more. */
+  void cancel() {
+    over = true;
+    hangUp();
+    storage.bodies().discard(takeFiles());
+  }
+
+  @Override
+  public void onOpen(Link opened) {
+    opened.send(Message.FETCH.start().varint(request.group()).varint(request.leastPosition()));
+  }
+
+  @Override
+  public void onMessage(Link from, WireReader in) {
+    heardAtMillis = loop.nowMillis();
+    Message kind = Message.read(in);
+    boolean begun = position >= 0;
+    switch (kind) {
+      case ABSENT -> fail(Failure.ABSENT);
+      case LATER -> fail(Failure.LATER);
+      case BEGIN -> {
+        position = in.varlong();
+        stateBytes = in.varint();
+        require(!begun && position >= request.leastPosition(), "a snapshot is too old");
+      }
+      case STATE -> {
+        require(begun && in.remaining() <= stateBytes - state.size(), "too much state");
+        state.raw(in.array(), in.offset(), in.remaining());
+        onChunk();
+      }
+      case BODIES -> onBodies(in);
+      case END -> {
+        require(begun && state.size() == stateBytes, "too little state");
+        received = true;
+        hangUp();
+        writeBodies();
+        checkOnceWritten();
+      }
+      case FETCH, MORE, OFFER, SAFE -> throw new MalformedException(kind + " is out of turn");
+    }
+  }
+
+  @Override
+  public void onClosed(Link closed) {
+    fail(Failure.UNREACHABLE);
+  }
+
+  private void onBodies(WireReader in) {
+    while (in.hasMore()) {
+      long at = in.varlong();
+      long last = positions.isEmpty() ? 0 : positions.topLong();
+      require(at > last && at <= position, "a body is out of order");
+      int length = in.varint();
+      bodies.put(at, in.array(), in.skip(length), length);
+      positions.add(at);
+    }
+    if (bodies.isFull()) {
+      writeBodies();
+    }
+    onChunk();
+  }
+
+  private void onChunk() {
+    creditsOwed++;
+    payCredits();
+  }
+
+  private void payCredits() {
+    for (; creditsOwed > 0 && writes < MAX_WRITES; creditsOwed--) {
+      heardAtMillis = loop.nowMillis();
+      link.send(Message.MORE.start());
+    }
+  }
+
+  private void writeBodies() {
+    if (!bodies.isEmpty()) {
+      writes++;
+      storage.bodies().write(bodies, this::onWritten, this::onDiskFailure);
+      bodies = new BodyBuffer();
+    }
+  }
+
+  private void onWritten(Segment file) {
+    writes--;
+    files.add(file);
+    if (over) {
+      cancel();
+    } else {
+      payCredits();
+      checkOnceWritten();
+    }
+  }
+
+  private void onDiskFailure(IOException cause) {
+    LOG.warn("cannot store a copy of group {}: {}", request.group(), cause.toString());
+    fail(Failure.OWN_DISK);
+  }
+
+  private void checkOnceWritten() {
+    if (received && writes == 0) {
+      loop.offload(
+          this::decode,
+          this::install,
+          e -> {
+            LOG.warn("a snapshot of group {} is unusable: {}", request.group(), e.getMessage());
+            fail(Failure.UNREACHABLE);
+          });
+    }
+  }
+
+  /** Runs off the loop, once nothing more can arrive. */
+  private Engine decode() throws IOException {
+    try {
+      Engine engine = Engine.read(new WireReader(state.array(), 0, state.size()));
+      long[] named = PositionList.of(engine.referencedPositions()).toArray();
+      require(Arrays.equals(named, positions.toLongArray()), "its bodies are not those it names");
+      return engine;
+    } catch (MalformedException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private void install(Engine engine) {
+    if (over) {
+      return;
+    }
+    storage.install(
+        new Snapshot(
+            request.group(), position, state.array(), state.size(), positions.toLongArray()),
+        takeFiles(),
+        request.planVersion(),
+        checkpoint -> {
+          if (over) {
+            storage.delete(checkpoint);
+          } else {
+            over = true;
+            done.accept(new Fetched(engine, checkpoint));
+          }
+        },
+        () -> fail(Failure.OWN_DISK));
+  }
+
+  private void checkPatience() {
+    if (creditsOwed == 0 && loop.nowMillis() - heardAtMillis > PATIENCE_MILLIS) {
+      fail(Failure.UNREACHABLE);
+    }
+  }
+
+  private void fail(Failure failure) {
+    if (!over) {
+      cancel();
+      done.accept(failure);
+    }
+  }
+
+  private void hangUp() {
+    watchdog.cancel();
+    link.close();
+  }
+
+  private List<Segment> takeFiles() {
+    List<Segment> taken = List.copyOf(files);
+    files.clear();
+    return taken;
+  }
+
+  private static void require(boolean rule, String otherwise) {
+    if (!rule) {
+      throw new MalformedException(otherwise);
+    }
+  }
+}

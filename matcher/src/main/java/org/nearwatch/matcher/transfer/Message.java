@@ -1,0 +1,56 @@
+package org.nearwatch.matcher.transfer;
+
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/** The messages between matchers. A link carries one request, and the caller closes it. */
+enum Message {
+  /** {@code group, least position}: asks for a snapshot. */
+  FETCH,
+
+  /** The source has no state of the group. */
+  ABSENT,
+
+  /** The source has some, but is busy, loading or behind. */
+  LATER,
+
+  /** {@code position, bytes of state}: a snapshot follows. */
+  BEGIN,
+
+  /** A chunk of the engine's state. */
+  STATE,
+
+  /** A chunk of bodies, in position order: {@code position, record} for each. */
+  BODIES,
+
+  END,
+
+  /** The target has dealt with one chunk, so the source may send another. */
+  MORE,
+
+  /** {@code the caller, its plan's version, groups}: it has these, and would like to drop them. */
+  OFFER,
+
+  /** {@code groups}: those of the offer that are safe here. */
+  SAFE;
+
+  static final Format SERVICE = new Format("nearwatch-copies", 1);
+
+  /*
+   * The window is one megabyte. That fills an 80 MB/s link at a round trip of 12 ms, and bounds both
+   * the target's memory and the queue that the feed may have to wait behind.
+   */
+  static final int CHUNK_BYTES = 256 << 10;
+  static final int WINDOW_CHUNKS = 4;
+
+  private static final Message[] ALL = values();
+
+  WireWriter start() {
+    return new WireWriter().u8(ordinal());
+  }
+
+  static Message read(WireReader in) {
+    return in.oneOf(ALL);
+  }
+}

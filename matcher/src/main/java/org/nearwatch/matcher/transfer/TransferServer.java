@@ -1,0 +1,99 @@
+package org.nearwatch.matcher.transfer;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.matcher.store.BodyStore;
+import org.nearwatch.matcher.store.Snapshot;
+
+/** Answers other matchers. It sends a few snapshots at a time, and tells the rest to come later. */
+public final class TransferServer {
+  private static final int MAX_EXPORTS = 3;
+
+  /** The matcher's copies, as its peers may see them. */
+  public interface Source {
+    /** Whether there is state here that is, or may soon become, a copy of the group. */
+    boolean mayHave(int group);
+
+    /** The present state of a live copy, or null if there is none at or past the position. */
+    @Nullable Snapshot snapshot(int group, long leastPosition);
+
+    /** A body that a snapshot of the group named could not be read. */
+    void onUnreadable(int group, long position);
+
+    /** Hears that a matcher has a spare copy, and says whether it may drop it. */
+    boolean onOffer(int group, NodeSpec from, long planVersion);
+  }
+
+  private final Env env;
+  private final BodyStore bodies;
+  private final Source source;
+  private int exports;
+
+  public TransferServer(Env env, BodyStore bodies, Source source) {
+    this.env = env;
+    this.bodies = bodies;
+    this.source = source;
+    env.network().serve(Message.SERVICE, _ -> new Caller());
+  }
+
+  private final class Caller implements LinkHandler {
+    private @Nullable Export export;
+
+    @Override
+    public void onMessage(Link link, WireReader in) {
+      Message kind = Message.read(in);
+      if (export != null && kind == Message.MORE) {
+        export.onCredit();
+      } else if (export == null && kind == Message.FETCH) {
+        onFetch(link, in.varint(), in.varlong());
+      } else if (export == null && kind == Message.OFFER) {
+        onOffer(link, NodeSpec.read(in), in.varlong(), in.list(WireReader::varint));
+      } else {
+        throw new MalformedException(kind + " is out of turn");
+      }
+    }
+
+    private void onFetch(Link link, int group, long leastPosition) {
+      Snapshot snapshot = exports < MAX_EXPORTS ? source.snapshot(group, leastPosition) : null;
+      if (snapshot == null) {
+        link.send((source.mayHave(group) ? Message.LATER : Message.ABSENT).start());
+        return;
+      }
+      exports++;
+      export =
+          new Export(
+              env.loop(),
+              link,
+              bodies,
+              snapshot,
+              position -> {
+                link.close();
+                onClosed(link);
+                source.onUnreadable(group, position);
+              });
+    }
+
+    private void onOffer(Link link, NodeSpec from, long planVersion, List<Integer> groups) {
+      List<Integer> safe =
+          groups.stream().filter(group -> source.onOffer(group, from, planVersion)).toList();
+      WireWriter answer = Message.SAFE.start();
+      link.send(answer.list(safe, (group, out) -> out.varint(group)));
+    }
+
+    @Override
+    public void onClosed(Link link) {
+      if (export != null) {
+        export.cancel();
+        export = null;
+        exports--;
+      }
+    }
+  }
+}

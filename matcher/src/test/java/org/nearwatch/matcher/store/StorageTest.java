@@ -1,0 +1,256 @@
+package org.nearwatch.matcher.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.testkit.SimDisk;
+import org.nearwatch.testkit.SimNode;
+import org.nearwatch.testkit.SimWorld;
+
+class StorageTest {
+  private static final byte[] STATE = new WireWriter().string("an engine's state").toBytes();
+
+  private final SimWorld world = new SimWorld(1);
+  private final SimNode node = world.node(new Address("matcher", 1));
+  private Storage storage = open();
+
+  @Test
+  void bodiesOfACheckpointSurviveAPowerCutAtAnyMoment() {
+    int withCheckpoint = 0;
+    for (int events = 1; events < 40; events++) {
+      node.kill();
+      node.replaceDisk(new SimDisk());
+      storage = open();
+      put(1, 50);
+      storage.save(snapshot(1, 50, range(1, 50)), 1, _ -> {}, () -> {});
+      int[] left = {events / 4};
+      world.runUntil(() -> left[0]-- <= 0, 1000);
+      node.cutPower();
+      storage = open();
+
+      assertThat(storage.incompleteAtStart()).isEmpty();
+      if (!storage.checkpoints().isEmpty()) {
+        withCheckpoint++;
+        assertStored(range(1, 50));
+      }
+    }
+    assertThat(withCheckpoint).isBetween(1, 38);
+  }
+
+  @Test
+  void diskFollowsTheResultsAndNotTheFeed() {
+    Checkpoint last = save(1, 0);
+    long early = 0;
+    for (int round = 1; round <= 60; round++) {
+      long end = round * 1000L;
+      put(end - 999, end);
+      // The newest hundred, and one veteran of each of the last ten rounds.
+      long[] named =
+          LongStream.concat(
+                  LongStream.rangeClosed(end - 99, end),
+                  LongStream.rangeClosed(Math.max(1, round - 9), round).map(old -> old * 1000))
+              .toArray();
+      Checkpoint next = save(1, end, named.clone());
+      storage.delete(last);
+      last = next;
+      assertThat(compact(end)).isEmpty();
+      assertStored(named);
+      early = round == 15 ? node.disk().usedBytes() : early;
+    }
+    assertThat(node.disk().usedBytes()).isLessThan(early * 5 / 4);
+    assertThat(storage.bodies().count()).isLessThan(200);
+  }
+
+  @Test
+  void compactionKeepsAllThatCameAfterTheOldestCheckpoint() {
+    put(1, 100);
+    save(1, 100, 7);
+    save(2, 60, 9);
+    compact(60);
+    restart();
+
+    assertStored(7, 9);
+    assertStored(range(61, 100));
+    assertThat(storage.bodies().count()).isEqualTo(42);
+  }
+
+  @Test
+  void compactionRemovesRepeats() {
+    put(1, 100);
+    save(1, 100, range(1, 100));
+    put(1, 100);
+    save(2, 100, range(1, 100));
+    compact(100);
+
+    assertThat(storage.bodies().count()).isEqualTo(100);
+    assertStored(range(1, 100));
+  }
+
+  @Test
+  void noFlippedBitIsEverReturnedAsData() throws IOException {
+    put(1, 3);
+    save(1, 3, 1, 2, 3);
+    SimDisk sound = node.disk().copy();
+    for (String name : sound.list()) {
+      for (int offset = 0; offset < sound.readAll(name).length; offset++) {
+        node.kill();
+        node.replaceDisk(sound.copy());
+        node.disk().flipBit(name, offset, offset % 8);
+        storage = open();
+
+        assertThat(countSoundParts()).as("%s at %d", name, offset).isLessThan(4);
+      }
+    }
+  }
+
+  @Test
+  void aTornFileIsDetected() throws IOException {
+    put(1, 3);
+    save(1, 3, 1, 2, 3);
+    SimDisk sound = node.disk().copy();
+    for (String name : sound.list()) {
+      for (int size = 0; size < sound.readAll(name).length; size++) {
+        node.kill();
+        node.replaceDisk(sound.copy());
+        node.disk().open(name).truncate(size);
+        storage = open();
+
+        assertThat(countSoundParts()).as("%s cut to %d", name, size).isLessThan(4);
+        if (name.startsWith("bodies")) {
+          assertThat(storage.incompleteAtStart()).hasSize(1);
+        }
+      }
+    }
+  }
+
+  @Test
+  void rotThatNobodyReadsIsFoundByTheScrub() throws IOException {
+    put(1, 100);
+    Checkpoint checkpoint = save(1, 100, range(1, 100));
+    String file = node.disk().list().getFirst();
+    node.disk().flipBit(file, node.disk().readAll(file).length - 9, 0);
+
+    List<Checkpoint> incomplete = List.of();
+    for (int round = 0; round <= 64 && incomplete.isEmpty(); round++) {
+      incomplete = compact(100);
+    }
+    assertThat(incomplete).containsExactly(checkpoint);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bodies", "checkpoint"})
+  void anUnknownVersionIsRefusedByNameAndLeftAlone(String kind) throws IOException {
+    WireWriter head = new Format("nearwatch-" + kind, 2).write(new WireWriter());
+    WireWriter file = new WireWriter();
+    Frames.write(file, head.array(), 0, head.size());
+    node.disk().writeAtomically(new FileNames(kind).next(), file.array(), file.size());
+
+    assertThatThrownBy(this::restart)
+        .isInstanceOf(Format.UnknownVersionException.class)
+        .hasMessageContaining("nearwatch-" + kind + " version 2");
+    assertThat(node.disk().list()).hasSize(1);
+  }
+
+  @Test
+  void aFullDiskLosesNothingAndRecoversWhenThereIsRoom() {
+    put(1, 10);
+    save(1, 10, range(1, 10));
+    node.disk().setCapacityBytes(node.disk().usedBytes());
+    put(11, 20);
+    List<Checkpoint> saved = new ArrayList<>();
+    storage.save(snapshot(1, 20, range(1, 20)), 1, saved::add, () -> {});
+    world.runFor(5000);
+
+    assertThat(storage.isFailing()).isTrue();
+    assertThat(saved).isEmpty();
+    assertStored(range(1, 20));
+
+    node.disk().setCapacityBytes(1 << 20);
+    world.await("the checkpoint", 5000, () -> !saved.isEmpty());
+    restart();
+    assertThat(storage.checkpoints()).extracting(Checkpoint::position).containsExactly(20L);
+    assertStored(range(1, 20));
+  }
+
+  /** Of the three bodies and the state, how many can be read. Each must be right if it can. */
+  private int countSoundParts() {
+    int parts = 0;
+    for (long position = 1; position <= 3; position++) {
+      byte[] record = storage.bodies().read(position);
+      if (record != null) {
+        assertThat(record).isEqualTo(body(position));
+        parts++;
+      }
+    }
+    List<String> states = new ArrayList<>();
+    for (Checkpoint checkpoint : storage.checkpoints()) {
+      assertThat(checkpoint.position()).isEqualTo(3);
+      storage.load(checkpoint, WireReader::string, states::add, _ -> {});
+    }
+    world.runFor(10);
+    assertThat(states).isSubsetOf("an engine's state");
+    return parts + states.size();
+  }
+
+  private Storage open() {
+    List<Storage> opened = new ArrayList<>();
+    Storage.open(node.boot(), opened::add);
+    world.await("the storage", 1000, () -> !opened.isEmpty());
+    return opened.getFirst();
+  }
+
+  private void restart() {
+    node.cutPower();
+    storage = open();
+  }
+
+  private void put(long first, long last) {
+    for (long position = last; position >= first; position--) {
+      storage.bodies().put(position, body(position), 0, body(position).length);
+    }
+  }
+
+  private Checkpoint save(int group, long position, long... named) {
+    List<Checkpoint> saved = new ArrayList<>();
+    storage.save(snapshot(group, position, named), 1, saved::add, () -> {});
+    world.await("the checkpoint", 1000, () -> !saved.isEmpty());
+    return saved.getFirst();
+  }
+
+  private List<Checkpoint> compact(long floor) {
+    List<Checkpoint> incomplete = new ArrayList<>();
+    assertThat(storage.compact(floor, incomplete::add)).isTrue();
+    world.runFor(100);
+    return incomplete;
+  }
+
+  private void assertStored(long... positions) {
+    for (long position : positions) {
+      assertThat(storage.bodies().read(position)).isEqualTo(body(position));
+    }
+  }
+
+  private static Snapshot snapshot(int group, long position, long... named) {
+    return new Snapshot(group, position, STATE, STATE.length, named);
+  }
+
+  private static long[] range(long first, long last) {
+    return LongStream.rangeClosed(first, last).toArray();
+  }
+
+  private static byte[] body(long position) {
+    return "the post at %08d".formatted(position).getBytes(UTF_8);
+  }
+}
