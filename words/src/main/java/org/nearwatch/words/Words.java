@@ -62,6 +62,18 @@ public final class Words {
     return scan(bytes, bytes.length);
   }
 
+  /** Adds the fields that another has collected. */
+  public void addAll(Words other) {
+    if (other.length > 0) {
+      reserve(other.length + 1);
+      if (length > 0) {
+        words[length++] = '\n';
+      }
+      System.arraycopy(other.words, 0, words, length, other.length);
+      length += other.length;
+    }
+  }
+
   /** The buffer whose first {@link #length} bytes are the words; valid until the next change. */
   public byte[] buffer() {
     return words;
@@ -80,12 +92,15 @@ public final class Words {
     return new String(words, 0, length, UTF_8);
   }
 
+  private void reserve(int more) {
+    if (words.length < length + more) {
+      words = Arrays.copyOf(words, 2 * (length + more));
+    }
+  }
+
   private boolean scan(byte[] text, int limit) {
     // "c++17" gains a space, so the words can be longer than the text, but never twice as long.
-    int needed = length + 2 * limit + 1;
-    if (words.length < needed) {
-      words = Arrays.copyOf(words, 2 * needed);
-    }
+    reserve(2 * limit + 1);
     int before = length;
     int at = 0;
     while (at < limit) {

@@ -1,0 +1,109 @@
+package org.nearwatch.gateway;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.record.Tick;
+import org.nearwatch.feed.FeedReader;
+import org.nearwatch.feed.FeedWriter;
+
+/** Reads stretches of the feed for operators. A barrier tells where a page must end. */
+final class FeedPages {
+  private static final int MAX_OPEN = 16;
+  private static final int PAGE_BYTES = 2 << 20;
+
+  private final Env env;
+  private final List<Address> sources;
+  private final FeedWriter writer;
+  private int open;
+
+  FeedPages(Env env, List<Address> logs, FeedWriter writer) {
+    this.env = env;
+    this.sources = new ArrayList<>(logs);
+    this.writer = writer;
+  }
+
+  void read(long after, int limit, Consumer<List<Tick>> done, Consumer<Problem> failed) {
+    writer.barrier(
+        end -> {
+          if (end == FeedWriter.NO_ANSWER) {
+            failed.accept(Problem.unavailable(GatewayNode.NO_LEADER));
+          } else if (after >= end) {
+            done.accept(List.of());
+          } else if (open >= MAX_OPEN) {
+            failed.accept(Problem.busy("a gateway reads " + MAX_OPEN + " feed pages at a time"));
+          } else {
+            Collections.rotate(sources, 1);
+            var _ = new Page(after, end, limit, done, failed);
+          }
+        });
+  }
+
+  private final class Page implements FeedReader.Listener {
+    private final long after;
+    private final long end;
+    private final Consumer<List<Tick>> done;
+    private final Consumer<Problem> failed;
+    private final List<Tick> ticks = new ArrayList<>();
+    private final FeedReader reader;
+    private final Loop.Timer deadline;
+    private long wanted;
+    private long bytes;
+
+    Page(long after, long end, int limit, Consumer<List<Tick>> done, Consumer<Problem> failed) {
+      this.after = after;
+      this.end = end;
+      this.wanted = limit;
+      this.done = done;
+      this.failed = failed;
+      open++;
+      reader = new FeedReader(env, sources, after, this);
+      deadline =
+          env.loop()
+              .schedule(
+                  GatewayNode.PATIENCE_MILLIS,
+                  () -> cutShort(Problem.unavailable("no log node served the feed in time")));
+    }
+
+    @Override
+    public void onTick(Tick tick) {
+      if (!tick.isHeartbeat() && !tick.isPlan()) {
+        ticks.add(tick);
+        wanted -= tick.endPosition() - Math.max(after, tick.startPosition());
+        bytes += tick.length();
+      }
+      if (wanted <= 0 || bytes >= PAGE_BYTES || tick.endPosition() >= end) {
+        close();
+        done.accept(ticks);
+      }
+    }
+
+    @Override
+    public void onTrimmed(long oldestPosition) {
+      cutShort(
+          new Problem(
+              410,
+              "after must be at least %d, where the retained feed begins, got %d"
+                  .formatted(oldestPosition, after)));
+    }
+
+    private void cutShort(Problem ifEmpty) {
+      close();
+      if (ticks.isEmpty()) {
+        failed.accept(ifEmpty);
+      } else {
+        done.accept(ticks);
+      }
+    }
+
+    private void close() {
+      open--;
+      reader.close();
+      deadline.cancel();
+    }
+  }
+}

@@ -1,0 +1,204 @@
+package org.nearwatch.gateway;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.Node;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.RosterClient;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.record.Tick;
+import org.nearwatch.delivery.DeliveryClient;
+import org.nearwatch.delivery.EventSink;
+import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.delivery.WatchStream;
+import org.nearwatch.feed.FeedWriter;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.PlanFollower;
+import org.nearwatch.feed.Write;
+
+/** The logic of a gateway. Confined to its loop, but for {@link #loop} and {@link #seal}. */
+public final class GatewayNode implements Node {
+  /** In place of a least position: past every write acknowledged and every position shown. */
+  public static final long NEWEST = -1;
+
+  /** How long a read may take before it is given up. */
+  static final long PATIENCE_MILLIS = 5000;
+
+  static final String NO_LEADER = "the log has no leader just now";
+
+  private final Loop loop;
+  private final NodeSpec self;
+  private final FeedWriter writer;
+  private final DeliveryClient delivery;
+  private final PlanFollower plans;
+  private final RosterClient roster;
+  private final FeedPages pages;
+  private final PlanChanger changer;
+  private final List<Node> parts = new ArrayList<>();
+  private volatile @Nullable Seal seal;
+
+  public GatewayNode(Env env, ClusterSpec cluster, NodeSpec self) {
+    this.loop = env.loop();
+    this.self = self;
+    int listed = cluster.withRole(Role.GATEWAY).indexOf(self);
+    writer = new FeedWriter(env, cluster.logAddresses());
+    delivery = new DeliveryClient(env, listed >= 0 ? listed : loop.random().nextInt(1 << 16));
+    plans = new PlanFollower(env, cluster.logAddresses(), this::follow);
+    roster = new RosterClient(env, cluster);
+    pages = new FeedPages(env, cluster.logAddresses(), writer);
+    changer = new PlanChanger(loop, plans, writer);
+  }
+
+  public Loop loop() {
+    return loop;
+  }
+
+  /**
+   * What makes and opens ids.
+   *
+   * @throws Problem until a log node has answered
+   */
+  public Seal seal() {
+    Seal known = seal;
+    if (known == null) {
+      throw Problem.unavailable("this gateway has not heard from the log yet");
+    }
+    return known;
+  }
+
+  /**
+   * Appends writes in order, and gives an outcome for each.
+   *
+   * @return false, with nothing stored and no callback to come, if too many are waiting already
+   */
+  public boolean write(List<Write> writes, Consumer<List<Outcome>> done) {
+    return writer.append(writes, done);
+  }
+
+  /** Reads a result at or past {@code minPosition}, which may be {@link #NEWEST}. */
+  public void read(SubscriptionKey key, long minPosition, Consumer<ReadOutcome> done) {
+    long deadlineNanos = loop.nowNanos() + PATIENCE_MILLIS * 1_000_000;
+    resolve(
+        minPosition,
+        position -> delivery.read(key, position, deadlineNanos - loop.nowNanos(), done),
+        () -> done.accept(new ReadOutcome.Unavailable(NO_LEADER + "; min_position needs none")));
+  }
+
+  /**
+   * Starts a stream at or past {@code minPosition}, which may be {@link #NEWEST}. Either {@code
+   * started} is called, before any event, or the sink is refused.
+   *
+   * @param keys without repeats; null stands for an id that was never issued
+   */
+  public void watch(
+      List<@Nullable SubscriptionKey> keys,
+      long minPosition,
+      boolean delta,
+      int progressMillis,
+      EventSink sink,
+      Consumer<WatchStream> started) {
+    resolve(
+        minPosition,
+        position -> {
+          if (delivery.hasRoomFor(keys.size())) {
+            started.accept(delivery.watch(keys, position, delta, progressMillis, sink));
+          } else {
+            sink.refused("this gateway has no room to watch " + keys.size() + " more");
+          }
+        },
+        () -> sink.refused(NO_LEADER + "; min_position needs none"));
+  }
+
+  /** Whether a stream of this many subscriptions would be taken just now. */
+  public boolean hasRoomToWatch(int count) {
+    return delivery.hasRoomFor(count);
+  }
+
+  /**
+   * Gives the ticks that hold the writes after a position: enough for {@code limit} of them, or
+   * fewer at the feed's end or past a few megabytes. The first may begin before {@code after}.
+   */
+  public void feed(long after, int limit, Consumer<List<Tick>> done, Consumer<Problem> failed) {
+    pages.read(after, limit, done, failed);
+  }
+
+  /**
+   * Changes the plan for an operator, and gives the position of the change.
+   *
+   * @param edit the steps to take from a plan; it may throw a problem, and is asked again if the
+   *     planner got there first
+   */
+  public void changePlan(
+      Function<Plan, List<Step>> edit, LongConsumer done, Consumer<Problem> failed) {
+    changer.change(edit, done, failed);
+  }
+
+  public ClusterView view() {
+    return new ClusterView(plans.plan(), roster.roster(), writer.position());
+  }
+
+  /** Why a load balancer should send nothing here, or null if it may. */
+  public @Nullable String whyNotReady() {
+    Member member = plans.plan().members().get(self.name());
+    if (member != null && member.draining()) {
+      return "this gateway is drained";
+    }
+    return whyUnable();
+  }
+
+  /** Lets a part outside the logic, such as the HTTP server, add to each report. */
+  public void reportAlso(Node part) {
+    parts.add(part);
+  }
+
+  @Override
+  public void report(NodeStatus.Builder status) {
+    delivery.report(status);
+    parts.forEach(part -> part.report(status));
+    status.figure("write_queue_bytes", writer.queuedBytes());
+    status.ready(whyUnable() == null).position(writer.position());
+  }
+
+  private @Nullable String whyUnable() {
+    if (!writer.hasLeader()) {
+      return NO_LEADER;
+    }
+    return plans.plan().lanes().isEmpty() ? "the cluster has no plan yet" : null;
+  }
+
+  /** Whatever was acknowledged or shown was committed first, so a barrier is at or past it. */
+  private void resolve(long minPosition, LongConsumer then, Runnable noLeader) {
+    if (minPosition != NEWEST) {
+      then.accept(Math.max(1, minPosition));
+      return;
+    }
+    writer.barrier(
+        position -> {
+          if (position == FeedWriter.NO_ANSWER) {
+            noLeader.run();
+          } else {
+            then.accept(Math.max(1, position));
+          }
+        });
+  }
+
+  private void follow(Plan plan) {
+    byte[] secret = plans.sealKey();
+    if (seal == null && secret != null) {
+      seal = new Seal(secret);
+    }
+    delivery.follow(plan);
+  }
+}

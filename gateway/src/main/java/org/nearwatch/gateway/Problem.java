@@ -1,0 +1,56 @@
+package org.nearwatch.gateway;
+
+/** Why a request, or one line of a batch, is refused. Its message is meant for the caller. */
+public final class Problem extends RuntimeException {
+  private static final int SHOWN_CHARS = 60;
+
+  private final int status;
+
+  /** Refusals are routine under overload, so a problem has no stack trace. */
+  public Problem(int status, String detail) {
+    super(detail, null, false, false);
+    this.status = status;
+  }
+
+  public static Problem invalid(String detail) {
+    return new Problem(400, detail);
+  }
+
+  /** A field's value breaks its rule, as in "k must be at most 20, got 50". */
+  public static Problem invalid(String field, String rule, String got) {
+    return invalid(field + " must be " + rule + ", got " + got);
+  }
+
+  /** Something is full. Nothing was stored. */
+  public static Problem busy(String detail) {
+    return new Problem(429, detail);
+  }
+
+  public static Problem unavailable(String detail) {
+    return new Problem(503, detail);
+  }
+
+  public static Problem neverIssued(String id) {
+    return new Problem(404, "id " + quote(id) + " was never issued to a subscription");
+  }
+
+  /** A caller's text in quotes, cut short if it is long. */
+  public static String quote(String text) {
+    return '"' + shorten(text) + '"';
+  }
+
+  public static String shorten(String text) {
+    return text.codePointCount(0, text.length()) <= SHOWN_CHARS
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, SHOWN_CHARS)) + "…";
+  }
+
+  /** The HTTP status that goes with it. */
+  public int status() {
+    return status;
+  }
+
+  public String detail() {
+    return String.valueOf(getMessage());
+  }
+}

@@ -1,0 +1,21 @@
+package org.nearwatch.gateway.access;
+
+import java.util.Locale;
+
+/** What a token lets its holder do. */
+public enum Right {
+  POST,
+
+  /** Subscribe, unsubscribe, read and watch. */
+  SUBSCRIBE,
+
+  /** Everything. */
+  OPERATE,
+
+  /** Read and watch one subscription, for a while. */
+  READ;
+
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,149 @@
+package org.nearwatch.gateway.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Keys;
+import org.nearwatch.gateway.Problem;
+
+/** The credentials that the API accepts. Without a key folder, everyone is an operator. */
+public final class Tokens {
+  /*
+   * Bearer tokens are looked up by digest, so the time that a look-up takes says nothing about
+   * them. A read token is "r1.EXPIRY.MAC", where the MAC covers the subscription's id and the
+   * expiry, and is keyed by the bearer token that asked for it. So it needs no storage, is good on
+   * every gateway, and dies when its issuer is rotated out.
+   */
+
+  public static final long LONGEST_READ_SECONDS = 7 * 24 * 3600;
+
+  private static final String READ_VERSION = "r1";
+  private static final int MAC_BYTES = 18;
+  private static final String BEARER = "Bearer ";
+  private static final Caller ANYONE = new Caller(Set.of(Right.OPERATE), "none", Long.MAX_VALUE);
+
+  /** A token for one subscription. */
+  public record ReadToken(String token, long expiresAtSeconds) {}
+
+  private final @Nullable Keys keys;
+  private final InstantSource clock;
+  private volatile Map<String, Set<Right>> rightsByDigest = Map.of();
+
+  public Tokens(@Nullable Keys keys, InstantSource clock) throws IOException {
+    this.keys = keys;
+    this.clock = clock;
+    reload();
+  }
+
+  /** Reads the token files again. A missing file accepts no one. */
+  public void reload() throws IOException {
+    if (keys == null) {
+      return;
+    }
+    Map<String, Set<Right>> loaded = new HashMap<>();
+    for (Right right : List.of(Right.POST, Right.SUBSCRIBE, Right.OPERATE)) {
+      for (String line : lines(keys, right)) {
+        if (!line.isBlank() && !line.strip().startsWith("#")) {
+          loaded.computeIfAbsent(digest(line), _ -> EnumSet.noneOf(Right.class)).add(right);
+        }
+      }
+    }
+    rightsByDigest = loaded;
+  }
+
+  /** The caller behind an {@code Authorization} header. */
+  public Caller bearer(@Nullable String authorization) {
+    if (keys == null) {
+      return ANYONE;
+    }
+    if (authorization == null
+        || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      throw new Problem(401, "this call needs the header Authorization: Bearer TOKEN");
+    }
+    String digest = digest(authorization.substring(BEARER.length()));
+    Set<Right> rights = rightsByDigest.get(digest);
+    if (rights == null) {
+      throw new Problem(401, "the token in Authorization is not one that this cluster accepts");
+    }
+    return new Caller(rights, digest, Long.MAX_VALUE);
+  }
+
+  /** The caller behind a read token that was shown for a subscription. */
+  public Caller reader(String token, String id) {
+    if (keys == null) {
+      return ANYONE;
+    }
+    String[] parts = token.split("\\.", 3);
+    if (parts.length == 3 && parts[1].matches("\\d{1,12}")) {
+      long expiry = Long.parseLong(parts[1]);
+      for (String issuer : rightsByDigest.keySet()) {
+        var caller = new Caller(Set.of(Right.READ), issuer, expiry);
+        if (MessageDigest.isEqual(sign(issuer, id, expiry).getBytes(UTF_8), token.getBytes(UTF_8))
+            && isCurrent(caller)) {
+          return caller;
+        }
+      }
+    }
+    throw new Problem(401, "token has expired, or was not issued for this subscription");
+  }
+
+  public ReadToken issue(Caller issuer, String id, long seconds) {
+    long expiry = clock.instant().getEpochSecond() + seconds;
+    return new ReadToken(sign(issuer.issuer(), id, expiry), expiry);
+  }
+
+  /** Whether a caller may still read. An open stream asks now and then. */
+  public boolean isCurrent(Caller caller) {
+    if (keys == null) {
+      return true;
+    }
+    Set<Right> rights = rightsByDigest.getOrDefault(caller.issuer(), Set.of());
+    return (rights.contains(Right.SUBSCRIBE) || rights.contains(Right.OPERATE))
+        && clock.instant().getEpochSecond() < caller.expiresAtSeconds();
+  }
+
+  private static List<String> lines(Keys keys, Right right) throws IOException {
+    try {
+      return Files.readAllLines(keys.tokens(right.label()));
+    } catch (NoSuchFileException e) {
+      return List.of();
+    }
+  }
+
+  private static String sign(String issuer, String id, long expiry) {
+    String head = READ_VERSION + "." + expiry + ".";
+    try {
+      Mac mac = Mac.getInstance("HmacSHA256");
+      mac.init(new SecretKeySpec(issuer.getBytes(UTF_8), "HmacSHA256"));
+      byte[] signature = Arrays.copyOf(mac.doFinal((head + id).getBytes(UTF_8)), MAC_BYTES);
+      return head + Base64.getUrlEncoder().encodeToString(signature);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JDK lacks HMAC", e);
+    }
+  }
+
+  private static String digest(String token) {
+    try {
+      MessageDigest sha = MessageDigest.getInstance("SHA-256");
+      return HexFormat.of().formatHex(sha.digest(token.strip().getBytes(UTF_8)));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("this JDK lacks SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package org.nearwatch.gateway.http;
+
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.Map;
+import java.util.TreeMap;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.gateway.ClusterView;
+
+/** Turns a view of the cluster into metrics, so that scraping one gateway shows every node. */
+final class ClusterMetrics {
+  private static final String TOTAL = "_total";
+
+  private final Map<String, Map<Labels, Double>> series = new TreeMap<>();
+
+  ClusterMetrics(ClusterView view) {
+    put("cluster_healthy", Labels.EMPTY, view.problems().isEmpty());
+    put("cluster_planner_paused", Labels.EMPTY, view.plan().paused());
+    put("cluster_position", Labels.EMPTY, (double) view.position());
+    put("cluster_groups", Labels.EMPTY, view.plan().groups().size());
+    put("cluster_copies", Labels.EMPTY, view.plan().copies());
+    put("cluster_moves_total", Labels.EMPTY, (double) view.plan().moves());
+    for (NodeSpec node : view.nodes().values()) {
+      Labels labels = Labels.of("node", node.name(), "role", node.role().label());
+      Roster.Sighting sighting = view.roster().get(node.name());
+      put("node_up", labels, sighting != null && sighting.up());
+      if (sighting != null && sighting.up()) {
+        NodeStatus status = sighting.status();
+        status.figures().forEach((name, value) -> put("node_" + name, labels, value));
+        put("node_ready", labels, status.ready());
+        put("node_leader", labels, status.leader());
+        put("node_position", labels, (double) status.position());
+      }
+    }
+  }
+
+  void addTo(MetricSnapshots.Builder all) {
+    series.forEach(
+        (name, points) ->
+            all.metricSnapshot(name.endsWith(TOTAL) ? counter(name, points) : gauge(name, points)));
+  }
+
+  private void put(String name, Labels labels, boolean value) {
+    put(name, labels, value ? 1 : 0);
+  }
+
+  private void put(String name, Labels labels, double value) {
+    series.computeIfAbsent("nearwatch_" + name, _ -> new TreeMap<>()).put(labels, value);
+  }
+
+  private static MetricSnapshot counter(String name, Map<Labels, Double> points) {
+    CounterSnapshot.Builder counter = CounterSnapshot.builder().name(name).help(help(name));
+    points.forEach(
+        (labels, value) ->
+            counter.dataPoint(
+                CounterDataPointSnapshot.builder().labels(labels).value(value).build()));
+    return counter.build();
+  }
+
+  private static MetricSnapshot gauge(String name, Map<Labels, Double> points) {
+    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(help(name));
+    points.forEach(
+        (labels, value) ->
+            gauge.dataPoint(GaugeDataPointSnapshot.builder().labels(labels).value(value).build()));
+    return gauge.build();
+  }
+
+  private static String help(String name) {
+    return name.substring(name.indexOf('_') + 1).replace('_', ' ') + ", as in /v1/cluster.";
+  }
+}

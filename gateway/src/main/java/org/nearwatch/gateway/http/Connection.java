@@ -1,0 +1,257 @@
+package org.nearwatch.gateway.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.gateway.Problem;
+import org.nearwatch.gateway.json.Limits;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One client's connection, which serves its requests one at a time. Confined to its event loop. */
+final class Connection extends ChannelInboundHandlerAdapter {
+  /*
+   * An exchange is over when its request has been read and its answer has left. Until then whatever
+   * else arrives waits in `early` and reading stops, so a client that pipelines or does not read
+   * holds one answer and one read's worth of requests. The body of a refused request is read and
+   * dropped: closing on a sender would reset the connection and lose the refusal.
+   */
+
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final int SWEEP_SECONDS = 5;
+  private static final int STALLED_BODY_SECONDS = 15;
+
+  /** For an idle connection to bring a request, and then for the whole of that exchange. */
+  private static final int PATIENCE_SECONDS = 120;
+
+  private static final long DROPPED_BYTES = 4L * Limits.BODY_BYTES;
+
+  private final Channel channel;
+  private final Shared shared;
+  private final Consumer<Exchange> router;
+  private final boolean admitted;
+  private final ArrayDeque<HttpObject> early = new ArrayDeque<>(0);
+  private final Future<?> sweeper;
+  private @Nullable Exchange exchange;
+  private @Nullable EventStream stream;
+  private boolean requestRead;
+  private boolean answerSent;
+  private boolean keepAlive;
+  private boolean awaitsContinue;
+  private boolean retiring;
+  private long droppedBytes;
+  private int ageSeconds;
+  private int quietSeconds;
+
+  Connection(Channel channel, Shared shared, Consumer<Exchange> router) {
+    this.channel = channel;
+    this.shared = shared;
+    this.router = router;
+    shared.connections().take(1);
+    admitted = !shared.connections().isOverdrawn();
+    sweeper =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(this::sweep, SWEEP_SECONDS, SWEEP_SECONDS, SECONDS);
+  }
+
+  Channel channel() {
+    return channel;
+  }
+
+  /** False for one past the limit, which is kept only long enough to be told so. */
+  boolean isAdmitted() {
+    return admitted;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (stream != null || !channel.isActive()) {
+      ReferenceCountUtil.release(message);
+    } else if (requestRead) {
+      early.add((HttpObject) message);
+      channel.config().setAutoRead(false);
+    } else {
+      take((HttpObject) message);
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    sweeper.cancel(false);
+    shared.connections().give(1);
+    early.forEach(ReferenceCountUtil::release);
+    early.clear();
+    if (exchange != null) {
+      exchange.finish();
+    }
+    if (stream != null) {
+      stream.onClosed();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException || cause instanceof DecoderException)) {
+      LOG.error("a connection failed", cause);
+    }
+    channel.close();
+  }
+
+  /** Closes as soon as no answer is owed. */
+  void retire() {
+    retiring = true;
+    if (exchange == null || stream != null) {
+      channel.close();
+    }
+  }
+
+  void sendContinue() {
+    awaitsContinue = false;
+    channel.writeAndFlush(
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+  }
+
+  ChannelFuture send(FullHttpResponse response) {
+    // A client that is refused instead of told to continue may or may not send its body.
+    keepAlive &= !retiring && !awaitsContinue;
+    requestRead |= awaitsContinue;
+    response.headers().set("connection", keepAlive ? "keep-alive" : "close");
+    return channel
+        .writeAndFlush(response)
+        .addListener(
+            sent -> {
+              answerSent = true;
+              keepAlive &= sent.isSuccess();
+              // Not at once: the answer may have been given from inside this class's own call.
+              channel.eventLoop().execute(this::next);
+            });
+  }
+
+  /** A stream ends when its connection does, so it needs no chunks and suits HTTP/1.0 proxies. */
+  void stream(HttpResponse head, EventStream events) {
+    stream = events;
+    exchange = null;
+    head.headers().set("connection", "close");
+    channel.writeAndFlush(head);
+    channel.pipeline().remove(HttpServerCodec.class);
+    channel.config().setAutoRead(true);
+  }
+
+  private void take(HttpObject message) {
+    try {
+      quietSeconds = 0;
+      if (message instanceof HttpRequest request) {
+        begin(request);
+      }
+      if (exchange != null && message instanceof HttpContent content) {
+        read(exchange, content);
+      }
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  private void begin(HttpRequest request) {
+    var begun = new Exchange(this, shared, request);
+    exchange = begun;
+    ageSeconds = 0;
+    droppedBytes = 0;
+    keepAlive = admitted && HttpUtil.isKeepAlive(request);
+    awaitsContinue = HttpUtil.is100ContinueExpected(request);
+    if (request.decoderResult().isFailure()) {
+      abort(begun, malformed(request.decoderResult().cause()));
+    } else {
+      begun.attempt(() -> router.accept(begun));
+    }
+  }
+
+  private void read(Exchange current, HttpContent content) {
+    if (content.decoderResult().isFailure()) {
+      abort(current, malformed(content.decoderResult().cause()));
+      return;
+    }
+    boolean last = content instanceof LastHttpContent;
+    requestRead |= last;
+    if (!current.isAnswered()) {
+      current.attempt(() -> current.onContent(content.content(), last));
+      return;
+    }
+    droppedBytes += content.content().readableBytes();
+    if (droppedBytes > DROPPED_BYTES) {
+      channel.close();
+    } else if (last) {
+      channel.eventLoop().execute(this::next);
+    }
+  }
+
+  /** Answers, and closes without reading on. */
+  private void abort(Exchange current, Problem problem) {
+    keepAlive = false;
+    requestRead = true;
+    current.fail(problem);
+    channel.eventLoop().execute(this::next);
+  }
+
+  private void next() {
+    if (!requestRead || !answerSent) {
+      return;
+    }
+    if (!keepAlive || retiring) {
+      channel.close();
+      return;
+    }
+    exchange = null;
+    requestRead = false;
+    answerSent = false;
+    ageSeconds = 0;
+    while (!requestRead && !early.isEmpty()) {
+      take(early.remove());
+    }
+    channel.config().setAutoRead(early.isEmpty());
+  }
+
+  private void sweep() {
+    ageSeconds += SWEEP_SECONDS;
+    quietSeconds += SWEEP_SECONDS;
+    if (stream != null) {
+      stream.sweep();
+    } else if (ageSeconds >= PATIENCE_SECONDS || !admitted) {
+      channel.close();
+    } else if (exchange != null && !requestRead && quietSeconds > STALLED_BODY_SECONDS) {
+      abort(exchange, new Problem(408, "the body stalled for " + STALLED_BODY_SECONDS + " s"));
+    }
+  }
+
+  /** The cause's own message is left out: it may quote a line that holds a token. */
+  private static Problem malformed(Throwable cause) {
+    return switch (cause) {
+      case TooLongHttpLineException _ -> new Problem(414, "the URL must be at most 4 KiB");
+      case TooLongHttpHeaderException _ -> new Problem(431, "the headers must be at most 32 KiB");
+      default -> Problem.invalid("the request is not well-formed HTTP/1.1");
+    };
+  }
+}

@@ -1,0 +1,219 @@
+package org.nearwatch.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelPromise;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.delivery.EventSink;
+import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.WatchStream;
+import org.nearwatch.gateway.Problem;
+import org.nearwatch.gateway.access.Caller;
+import org.nearwatch.gateway.json.Events;
+import org.nearwatch.gateway.json.JsonOut;
+import org.nearwatch.gateway.json.Results;
+
+/**
+ * Writes one stream's events to its connection. All but {@link #sweep} and {@link #onClosed} runs
+ * on the node's loop.
+ */
+final class EventStream implements EventSink {
+  /*
+   * A stream may have a window of bytes that the kernel has not taken yet, and past that it is not
+   * given events. Many slow readers could still add up, so their bytes also count against a shared
+   * budget. While that is overdrawn every window shrinks to one event, and a reader that has been
+   * stuck for a second is cut off; it resumes with the newest state when it returns.
+   */
+
+  private static final int LEAST_WINDOW_BYTES = 32 << 10;
+  private static final int MOST_WINDOW_BYTES = 2 << 20;
+  private static final long STUCK_NANOS = 1_000_000_000;
+  private static final byte[] COMMENT = ":\n\n".getBytes(UTF_8);
+
+  /** An EventSource returns after any close, so tell it that there is no hurry. */
+  private static final String ENDED = "retry: 86400000\n\n";
+
+  private final Shared shared;
+  private final Caller caller;
+  private final Events events;
+  private final Results results;
+  private final JsonOut scratch;
+  private final Channel channel;
+  private final boolean forEventSource;
+  private final int windowBytes;
+  private final AtomicLong unsentBytes = new AtomicLong();
+  private @Nullable Exchange unanswered;
+  private @Nullable WatchStream watch;
+  private @Nullable ByteBuf unflushed;
+  private int unflushedEvents;
+  private long firstPosition;
+  private long newestPost;
+  private volatile long movedAtNanos = System.nanoTime();
+  private volatile boolean wroteSinceSweep;
+
+  EventStream(
+      Shared shared,
+      Exchange exchange,
+      Caller caller,
+      Events events,
+      Results results,
+      JsonOut scratch) {
+    this.shared = shared;
+    this.caller = caller;
+    this.events = events;
+    this.results = results;
+    this.scratch = scratch;
+    unanswered = exchange;
+    channel = exchange.channel();
+    forEventSource = exchange.isForEventSource();
+    windowBytes = Math.min(LEAST_WINDOW_BYTES + 256 * events.keys().size(), MOST_WINDOW_BYTES);
+  }
+
+  void started(WatchStream started) {
+    watch = started;
+    if (unanswered != null) {
+      unanswered.stream(this);
+      unanswered = null;
+    }
+    if (forEventSource) {
+      append(scratch.clear().raw(Exchange.jitteredRetry()));
+    }
+  }
+
+  @Override
+  public void result(int index, long position, long[] order, List<Post> matches) {
+    events.result(scratch.clear(), results, index, position, order, matches);
+    event();
+    if (firstPosition == 0) {
+      firstPosition = position;
+    }
+    if (newestPost <= firstPosition) {
+      for (long post : order) {
+        newestPost = Math.max(newestPost, post);
+      }
+    }
+  }
+
+  @Override
+  public void end(int index, long position, Ending reason) {
+    events.end(scratch.clear(), index, position, reason);
+    event();
+  }
+
+  @Override
+  public void progress(long position) {
+    Events.progress(scratch.clear(), position);
+    event();
+  }
+
+  @Override
+  public void flush() {
+    ByteBuf bytes = unflushed;
+    if (bytes == null) {
+      return;
+    }
+    unflushed = null;
+    shared.metrics().sent(unflushedEvents, bytes.readableBytes());
+    if (newestPost > firstPosition) {
+      shared.metrics().shown(newestPost);
+    }
+    unflushedEvents = 0;
+    newestPost = 0;
+    write(bytes);
+  }
+
+  @Override
+  public boolean isWritable() {
+    long unsent = unsentBytes.get();
+    long waiting = unsent + (unflushed == null ? 0 : unflushed.readableBytes());
+    if (!shared.unsentBytes().isOverdrawn()) {
+      return waiting < windowBytes;
+    }
+    if (unsent > 0 && System.nanoTime() - movedAtNanos > STUCK_NANOS) {
+      channel.close();
+    }
+    return waiting == 0;
+  }
+
+  @Override
+  public void finished() {
+    if (forEventSource) {
+      append(scratch.clear().raw(ENDED));
+    }
+    closeWhenSent();
+  }
+
+  @Override
+  public void refused(String reason) {
+    if (unanswered != null) {
+      unanswered.fail(Problem.unavailable(reason));
+    } else {
+      closeWhenSent();
+    }
+  }
+
+  /** Every few seconds, on the event loop: keeps proxies from timing out a stream that waits. */
+  void sweep() {
+    if (!shared.tokens().isCurrent(caller)) {
+      channel.close();
+    } else if (!wroteSinceSweep && unsentBytes.get() == 0) {
+      write(Unpooled.wrappedBuffer(COMMENT));
+    }
+    wroteSinceSweep = false;
+  }
+
+  /** On the event loop, once the connection has gone. */
+  void onClosed() {
+    shared.node().loop().execute(this::release);
+  }
+
+  private void release() {
+    if (watch != null) {
+      watch.close();
+    }
+    if (unflushed != null) {
+      unflushed.release();
+      unflushed = null;
+    }
+  }
+
+  private void event() {
+    unflushedEvents++;
+    append(scratch);
+  }
+
+  private void append(JsonOut text) {
+    if (unflushed == null) {
+      unflushed = channel.alloc().ioBuffer(Math.max(text.size(), 256));
+    }
+    unflushed.writeBytes(text.array(), 0, text.size());
+  }
+
+  private void write(ByteBuf bytes) {
+    int length = bytes.readableBytes();
+    wroteSinceSweep = true;
+    if (unsentBytes.getAndAdd(length) == 0) {
+      movedAtNanos = System.nanoTime();
+    }
+    shared.unsentBytes().take(length);
+    ChannelPromise sent = channel.newPromise();
+    sent.addListener(
+        _ -> {
+          movedAtNanos = System.nanoTime();
+          unsentBytes.addAndGet(-length);
+          shared.unsentBytes().give(length);
+        });
+    channel.writeAndFlush(bytes, sent);
+  }
+
+  private void closeWhenSent() {
+    flush();
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+  }
+}

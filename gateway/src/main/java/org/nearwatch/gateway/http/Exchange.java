@@ -1,0 +1,259 @@
+package org.nearwatch.gateway.http;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.CACHE_CONTROL;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
+import static io.netty.handler.codec.http.HttpHeaderNames.RETRY_AFTER;
+import static io.netty.handler.codec.http.HttpHeaderNames.WWW_AUTHENTICATE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.gateway.Problem;
+import org.nearwatch.gateway.json.Answers;
+import org.nearwatch.gateway.json.JsonOut;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One request and its answer. Its state belongs to the connection's event loop, but any thread may
+ * answer it, or move its work to another thread. Only the first answer counts.
+ */
+final class Exchange {
+  static final String JSON = "application/json";
+  static final String NDJSON = "application/x-ndjson";
+
+  private static final String EVENT_STREAM = "text/event-stream";
+  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+
+  final HttpRequest request;
+
+  /** The answer's headers. Set them before answering. */
+  final HttpHeaders headers = new DefaultHttpHeaders();
+
+  private final Connection connection;
+  private final Shared shared;
+  private @Nullable Body body;
+  private Function<String, Problem> tooLong = Problem::invalid;
+  private long bodyLimit;
+  private long bodyBytes;
+  private long reservedBytes;
+  private long chargedBytes;
+  private boolean answered;
+
+  Exchange(Connection connection, Shared shared, HttpRequest request) {
+    this.connection = connection;
+    this.shared = shared;
+    this.request = request;
+    headers.set(CACHE_CONTROL, "no-store").set("x-content-type-options", "nosniff");
+  }
+
+  Channel channel() {
+    return connection.channel();
+  }
+
+  boolean isAnswered() {
+    return answered;
+  }
+
+  /**
+   * Asks for the request's body. One whose length is declared is refused, if need be, unread.
+   *
+   * @param tooLong the problem with a longer one, given how long it is
+   */
+  void readBody(int limit, Function<String, Problem> tooLong, Body body) {
+    this.tooLong = tooLong;
+    bodyLimit = limit;
+    reserve(HttpUtil.getContentLength(request, 0L), " bytes");
+    this.body = body;
+    if (HttpUtil.is100ContinueExpected(request)) {
+      connection.sendContinue();
+    }
+  }
+
+  void onContent(ByteBuf piece, boolean last) {
+    Body reader = body;
+    if (reader != null) {
+      bodyBytes += piece.readableBytes();
+      reserve(bodyBytes, " bytes or more");
+      reader.accept(piece);
+      if (last) {
+        body = null;
+        reader.end();
+      }
+    }
+  }
+
+  /** Counts memory that this request holds until it is answered, or refuses the request. */
+  void charge(long bytes) {
+    if (!shared.requestBytes().tryTake(bytes)) {
+      throw Problem.busy(
+          "this gateway holds its limit of %d bytes of requests; nothing was stored"
+              .formatted(shared.requestBytes().capacity()));
+    }
+    chargedBytes += bytes;
+  }
+
+  /** Runs part of the request's work here, and answers with any problem that it meets. */
+  void attempt(Runnable work) {
+    try {
+      work.run();
+    } catch (Problem problem) {
+      fail(problem);
+    } catch (RuntimeException bug) {
+      LOG.error("a request failed", bug);
+      fail(new Problem(500, "the gateway failed; its log says why"));
+    }
+  }
+
+  void onEventLoop(Runnable work) {
+    on(channel().eventLoop(), work);
+  }
+
+  void onWorker(Runnable work) {
+    on(shared.worker(), work);
+  }
+
+  /** Goes on on the node's loop, where anything worse than a problem stops the node. */
+  void onNode(Runnable work) {
+    shared
+        .node()
+        .loop()
+        .execute(
+            () -> {
+              try {
+                work.run();
+              } catch (Problem problem) {
+                fail(problem);
+              }
+            });
+  }
+
+  void requireAdmitted() {
+    if (!connection.isAdmitted()) {
+      long limit = shared.connections().capacity();
+      throw Problem.busy("this gateway has its limit of " + limit + " connections");
+    }
+  }
+
+  /** Refuses a request whose answer may be large while readers are not taking theirs. */
+  void requireRoomToAnswer() {
+    if (shared.unsentBytes().isOverdrawn()) {
+      throw Problem.busy("this gateway holds its limit of answers that are not read yet");
+    }
+  }
+
+  /** Whether this is the stream that a browser may be reading. */
+  boolean isForEventSource() {
+    return request.method().equals(HttpMethod.GET)
+        && Route.EVENTS.match(new QueryStringDecoder(request.uri()).rawPath()) != null;
+  }
+
+  /** Tells an EventSource when to return, so that a crowd does not return at once. */
+  static String jitteredRetry() {
+    return "retry: " + ThreadLocalRandom.current().nextInt(500, 2000) + "\n\n";
+  }
+
+  void fail(Problem problem) {
+    boolean passing = problem.status() == 429 || problem.status() == 503;
+    if (passing && isForEventSource()) {
+      // Any other status would stop it for good.
+      shared.metrics().streamDeferred();
+      String text = ": " + problem.detail() + "\n" + jitteredRetry();
+      answer(200, EVENT_STREAM, text.getBytes(UTF_8));
+      return;
+    }
+    byte[] document = Answers.document(new JsonOut(), problem).raw('\n').toBytes();
+    answer(problem.status(), "application/problem+json", document);
+  }
+
+  void answer(int status, String type, byte[] content) {
+    shared.unsentBytes().take(content.length);
+    inOrder(
+        () -> {
+          if (!finish()) {
+            shared.unsentBytes().give(content.length);
+            return;
+          }
+          shared.metrics().answered(status);
+          headers.set(CONTENT_TYPE, type).setInt(CONTENT_LENGTH, content.length);
+          if (status == 429 || status == 503) {
+            headers.set(RETRY_AFTER, "1");
+          } else if (status == 401) {
+            headers.set(WWW_AUTHENTICATE, "Bearer");
+          }
+          var response =
+              new DefaultFullHttpResponse(
+                  HttpVersion.HTTP_1_1,
+                  HttpResponseStatus.valueOf(status),
+                  Unpooled.wrappedBuffer(content),
+                  headers,
+                  EmptyHttpHeaders.INSTANCE);
+          connection.send(response).addListener(_ -> shared.unsentBytes().give(content.length));
+        });
+  }
+
+  /** Answers with a stream, which has the connection to itself from now on. */
+  void stream(EventStream stream) {
+    inOrder(
+        () -> {
+          if (finish()) {
+            shared.metrics().answered(200);
+            headers.set(CONTENT_TYPE, EVENT_STREAM).set("x-accel-buffering", "no");
+            var head =
+                new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers);
+            connection.stream(head, stream);
+          } else {
+            stream.onClosed();
+          }
+        });
+  }
+
+  /** Lets go of what the request holds, and tells whether it was still unanswered. */
+  boolean finish() {
+    shared.requestBytes().give(chargedBytes);
+    chargedBytes = 0;
+    body = null;
+    boolean first = !answered;
+    answered = true;
+    return first;
+  }
+
+  private void reserve(long bytes, String unit) {
+    if (bytes > bodyLimit) {
+      throw tooLong.apply(bytes + unit);
+    }
+    if (bytes > reservedBytes) {
+      charge(bytes - reservedBytes);
+      reservedBytes = bytes;
+    }
+  }
+
+  private void on(Executor executor, Runnable work) {
+    executor.execute(() -> attempt(work));
+  }
+
+  private void inOrder(Runnable action) {
+    if (channel().eventLoop().inEventLoop()) {
+      action.run();
+    } else {
+      channel().eventLoop().execute(action);
+    }
+  }
+}

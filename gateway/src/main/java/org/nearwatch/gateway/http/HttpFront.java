@@ -1,0 +1,183 @@
+package org.nearwatch.gateway.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultEventExecutor;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.InstantSource;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Keys;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.gateway.access.Origins;
+import org.nearwatch.gateway.access.Tokens;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the API for one {@link GatewayNode}. Start and close it off the node's loop. */
+public final class HttpFront implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpFront.class);
+
+  /** Connections past the limit that are kept long enough to be told so. Further ones are shut. */
+  private static final int TOLD_CONNECTIONS = 1024;
+
+  private static final int CLOSING_SECONDS = 5;
+
+  private final Shared shared;
+  private final Router router;
+  private final @Nullable SslContext tls;
+  private final EventExecutor worker = new DefaultEventExecutor(threads("http-worker"));
+  private final ChannelGroup connections = new DefaultChannelGroup(worker);
+  private final EventLoopGroup loops;
+  private final Channel listener;
+
+  /**
+   * Listens on the node's interface and HTTP port.
+   *
+   * @param keys turn on TLS and tokens; without them only loopback is served
+   * @param allowedOrigins web origins that may call, besides the gateway's own
+   */
+  public HttpFront(
+      GatewayNode node, NodeSpec self, @Nullable Keys keys, List<String> allowedOrigins)
+      throws IOException {
+    this(node, self, keys, allowedOrigins, Capacity.forHeap(Runtime.getRuntime().maxMemory()));
+  }
+
+  HttpFront(
+      GatewayNode node,
+      NodeSpec self,
+      @Nullable Keys keys,
+      List<String> allowedOrigins,
+      Capacity capacity)
+      throws IOException {
+    var address = new InetSocketAddress(self.address().host(), self.httpPort());
+    if (keys == null && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
+      throw new IllegalArgumentException(
+          "without keys the API is served only on loopback, got " + self.address().host());
+    }
+    tls =
+        keys == null
+            ? null
+            : SslContextBuilder.forServer(keys.apiCertificate().toFile(), keys.apiKey().toFile())
+                .build();
+    shared =
+        new Shared(
+            node,
+            new Tokens(keys, InstantSource.system()),
+            new Metrics(),
+            worker,
+            new Budget(capacity.connections()),
+            new Budget(capacity.requestBytes()),
+            new Budget(capacity.unsentBytes()));
+    router = new Router(shared, new Origins(allowedOrigins, keys == null));
+    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 4);
+    loops = new MultiThreadIoEventLoopGroup(threads, threads("http"), NioIoHandler.newFactory());
+    listener = listen(address);
+    worker.scheduleWithFixedDelay(this::reloadTokens, 1, 1, SECONDS);
+    node.loop().execute(() -> node.reportAlso(this::report));
+  }
+
+  /** The port that it listens on. */
+  public int port() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  /**
+   * Stops listening, ends all streams, and waits a few seconds for the answers that are owed. The
+   * node's loop must still be running.
+   */
+  @Override
+  public void close() {
+    listener.close().awaitUninterruptibly();
+    for (Channel channel : connections) {
+      Connection connection = channel.pipeline().get(Connection.class);
+      if (connection != null) {
+        channel.eventLoop().execute(connection::retire);
+      }
+    }
+    connections.newCloseFuture().awaitUninterruptibly(CLOSING_SECONDS, SECONDS);
+    loops.shutdownGracefully(50, 1000, MILLISECONDS).awaitUninterruptibly();
+    worker.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+  }
+
+  private Channel listen(InetSocketAddress address) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    accept(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      loops.shutdownGracefully(0, 0, SECONDS);
+      throw new IOException(
+          "cannot serve the API on %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
+          bound.cause());
+    }
+    return bound.channel();
+  }
+
+  private void accept(Channel channel) {
+    if (shared.connections().used() >= shared.connections().capacity() + TOLD_CONNECTIONS) {
+      channel.close();
+      return;
+    }
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
+    var decoding = new HttpDecoderConfig().setMaxHeaderSize(32 << 10).setMaxChunkSize(64 << 10);
+    channel.pipeline().addLast(new HttpServerCodec(decoding));
+    channel.pipeline().addLast(new Connection(channel, shared, router::route));
+    connections.add(channel);
+  }
+
+  private void reloadTokens() {
+    try {
+      shared.tokens().reload();
+    } catch (IOException e) {
+      LOG.warn(
+          "keeping the tokens as they were, since their files cannot be read: {}", e.toString());
+    }
+  }
+
+  private void report(NodeStatus.Builder status) {
+    shared.metrics().report(status);
+    status.figure("http_connections", shared.connections().used());
+    status.figure("http_request_bytes", shared.requestBytes().used());
+    status.figure("http_unsent_bytes", shared.unsentBytes().used());
+  }
+
+  private static DefaultThreadFactory threads(String name) {
+    return new DefaultThreadFactory(name, true);
+  }
+}

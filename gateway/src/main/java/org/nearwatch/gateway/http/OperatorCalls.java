@@ -1,0 +1,137 @@
+package org.nearwatch.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.function.Function;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.Tick;
+import org.nearwatch.gateway.ClusterView;
+import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.gateway.Problem;
+import org.nearwatch.gateway.Seal;
+import org.nearwatch.gateway.json.ClusterJson;
+import org.nearwatch.gateway.json.JsonOut;
+import org.nearwatch.gateway.json.Limits;
+import org.nearwatch.gateway.json.RecordJson;
+
+/** What operators, monitors and load balancers call. Large answers are rendered on the worker. */
+final class OperatorCalls {
+  private static final int FEED_LINES = 1000;
+  private static final int MOST_FEED_LINES = 1_000_000;
+
+  private final Shared shared;
+  private final GatewayNode node;
+
+  OperatorCalls(Shared shared) {
+    this.shared = shared;
+    node = shared.node();
+  }
+
+  void probe(Exchange exchange, Route route) {
+    if (route == Route.HEALTH) {
+      exchange.headers.set("Nearwatch-Time", System.currentTimeMillis());
+      exchange.answer(200, "text/plain", "ok\n".getBytes(UTF_8));
+      return;
+    }
+    exchange.onNode(
+        () -> {
+          String why = node.whyNotReady();
+          if (why != null) {
+            throw Problem.unavailable(why);
+          }
+          exchange.answer(200, "text/plain", "ready\n".getBytes(UTF_8));
+        });
+  }
+
+  void feed(Exchange exchange, Query query) {
+    long after = query.number("after", 0, Limits.POSITION, 0);
+    int limit = (int) query.number("limit", 1, MOST_FEED_LINES, FEED_LINES);
+    Seal seal = node.seal();
+    exchange.requireRoomToAnswer();
+    exchange.onNode(
+        () ->
+            node.feed(
+                after,
+                limit,
+                ticks -> exchange.onWorker(() -> answerFeed(exchange, ticks, after, limit, seal)),
+                exchange::fail));
+  }
+
+  void cluster(Exchange exchange) {
+    show(exchange, Exchange.JSON, ClusterJson::cluster);
+  }
+
+  void plan(Exchange exchange) {
+    show(exchange, Exchange.JSON, view -> ClusterJson.plan(view.plan()));
+  }
+
+  void metrics(Exchange exchange) {
+    show(exchange, Metrics.CONTENT_TYPE, shared.metrics()::scrape);
+  }
+
+  void pause(Exchange exchange, boolean paused) {
+    change(exchange, _ -> new Step.SetPaused(paused));
+  }
+
+  void drain(Exchange exchange, String name, boolean draining) {
+    change(
+        exchange,
+        plan -> {
+          Member member = member(plan, name);
+          return new Step.PutMember(new Member(member.node(), member.upstream(), draining));
+        });
+  }
+
+  void forget(Exchange exchange, String name) {
+    change(
+        exchange,
+        plan -> {
+          if (member(plan, name).node().role() == Role.LOG) {
+            throw new Problem(
+                409, name + " is a log node, which can be replaced but not forgotten");
+          }
+          if (node.view().roster().isUp(name)) {
+            throw new Problem(409, name + " is still up: drain it and stop it first");
+          }
+          return new Step.RemoveMember(name);
+        });
+  }
+
+  private static void answerFeed(
+      Exchange exchange, List<Tick> ticks, long after, int limit, Seal seal) {
+    exchange.answer(200, Exchange.NDJSON, RecordJson.feed(ticks, after, limit, seal));
+  }
+
+  private void show(Exchange exchange, String type, Function<ClusterView, byte[]> render) {
+    exchange.requireRoomToAnswer();
+    exchange.onNode(
+        () -> {
+          ClusterView view = node.view();
+          exchange.onWorker(() -> exchange.answer(200, type, render.apply(view)));
+        });
+  }
+
+  private void change(Exchange exchange, Function<Plan, Step> edit) {
+    exchange.onNode(
+        () ->
+            node.changePlan(
+                edit.andThen(List::of),
+                position -> {
+                  JsonOut out = new JsonOut().raw("{\"position\":").number(position).raw("}\n");
+                  exchange.answer(200, Exchange.JSON, out.toBytes());
+                },
+                exchange::fail));
+  }
+
+  private static Member member(Plan plan, String name) {
+    Member member = plan.members().get(name);
+    if (member == null) {
+      throw new Problem(404, "no node is called " + Problem.quote(name));
+    }
+    return member;
+  }
+}

@@ -1,0 +1,47 @@
+package org.nearwatch.gateway.http;
+
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.gateway.Problem;
+
+/** A request's query parameters. */
+record Query(Map<String, List<String>> values) {
+  private static final Pattern DIGITS = Pattern.compile("[0-9]{1,18}");
+
+  /** Refuses a parameter that the route does not have, or that is repeated. */
+  void requireOnly(List<String> names) {
+    values.forEach(
+        (name, given) -> {
+          if (!names.contains(name)) {
+            throw Problem.invalid(
+                "query parameter %s is unknown; this call takes %s"
+                    .formatted(
+                        Problem.quote(name), names.isEmpty() ? "none" : String.join(", ", names)));
+          }
+          if (given.size() > 1) {
+            throw Problem.invalid(name, "given once", given.size() + " values");
+          }
+        });
+  }
+
+  @Nullable String text(String name) {
+    List<String> given = values.get(name);
+    return given == null ? null : given.getFirst();
+  }
+
+  long number(String name, long least, long most, long otherwise) {
+    String text = text(name);
+    return text == null ? otherwise : parse(name, text, least, most);
+  }
+
+  static long parse(String name, String text, long least, long most) {
+    long value = DIGITS.matcher(text).matches() ? Long.parseLong(text) : -1;
+    if (value < least || value > most) {
+      throw Problem.invalid(
+          name, "a whole number from " + least + " to " + most, Problem.quote(text));
+    }
+    return value;
+  }
+}

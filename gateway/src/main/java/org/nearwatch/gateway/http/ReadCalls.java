@@ -1,0 +1,144 @@
+package org.nearwatch.gateway.http;
+
+import java.time.Instant;
+import java.util.List;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.gateway.Problem;
+import org.nearwatch.gateway.Seal;
+import org.nearwatch.gateway.access.Caller;
+import org.nearwatch.gateway.access.Tokens;
+import org.nearwatch.gateway.json.Events;
+import org.nearwatch.gateway.json.JsonOut;
+import org.nearwatch.gateway.json.Limits;
+import org.nearwatch.gateway.json.Results;
+import org.nearwatch.gateway.json.WatchRequest;
+
+/** Reads, streams, and the tokens that allow them. */
+final class ReadCalls {
+  private static final int WATCH_PROGRESS_MILLIS = 50;
+  private static final int EVENTS_PROGRESS_MILLIS = 1000;
+  private static final int SLOWEST_PROGRESS_MILLIS = 3_600_000;
+  private static final int READ_TOKEN_SECONDS = 3600;
+
+  /** A watch this long takes about a millisecond to parse and unseal. */
+  private static final int SHORT_WATCH_BYTES = 32 << 10;
+
+  private final Shared shared;
+
+  // Both belong to the node's loop, and are lent to every stream.
+  private final Results results = new Results();
+  private final JsonOut scratch = new JsonOut();
+
+  ReadCalls(Shared shared) {
+    this.shared = shared;
+  }
+
+  void result(Exchange exchange, String id, Query query) {
+    long minPosition = minPosition(query);
+    SubscriptionKey key = open(id);
+    exchange.requireRoomToAnswer();
+    exchange.onNode(
+        () -> shared.node().read(key, minPosition, outcome -> answer(exchange, id, key, outcome)));
+  }
+
+  void events(Exchange exchange, Caller caller, String id, Query query) {
+    int progressMillis = progressMillis(query, EVENTS_PROGRESS_MILLIS);
+    long minPosition = Math.max(minPosition(query), lastEventId(exchange));
+    Seal seal = shared.node().seal();
+    var events = new Events(new WatchRequest(List.of(id), minPosition, false), seal);
+    if (events.keys().getFirst() == null) {
+      throw Problem.neverIssued(id);
+    }
+    start(exchange, caller, events, minPosition, progressMillis);
+  }
+
+  void watch(Exchange exchange, Caller caller, Query query) {
+    int progressMillis = progressMillis(query, WATCH_PROGRESS_MILLIS);
+    long lastEventId = lastEventId(exchange);
+    Seal seal = shared.node().seal();
+    exchange.readBody(
+        Limits.BODY_BYTES,
+        got -> Problem.invalid("the body of a watch", "at most 16 MiB", got),
+        Body.whole(
+            body -> {
+              Runnable parse =
+                  () -> {
+                    WatchRequest request = WatchRequest.parse(body.array(), body.size());
+                    long minPosition = Math.max(request.minPosition(), lastEventId);
+                    start(exchange, caller, new Events(request, seal), minPosition, progressMillis);
+                  };
+              if (body.size() <= SHORT_WATCH_BYTES) {
+                parse.run();
+              } else {
+                exchange.onWorker(parse);
+              }
+            }));
+  }
+
+  void readToken(Exchange exchange, Caller caller, String id, Query query) {
+    long seconds = query.number("ttl_s", 1, Tokens.LONGEST_READ_SECONDS, READ_TOKEN_SECONDS);
+    open(id);
+    Tokens.ReadToken issued = shared.tokens().issue(caller, id, seconds);
+    JsonOut out = new JsonOut().raw("{\"token\":").string(issued.token());
+    out.raw(",\"expires_at\":").string(Instant.ofEpochSecond(issued.expiresAtSeconds()).toString());
+    exchange.answer(200, Exchange.JSON, out.raw("}\n").toBytes());
+  }
+
+  private void start(
+      Exchange exchange, Caller caller, Events events, long minPosition, int progressMillis) {
+    var stream = new EventStream(shared, exchange, caller, events, results, scratch);
+    GatewayNode node = shared.node();
+    exchange.onNode(
+        () -> {
+          if (!node.hasRoomToWatch(events.keys().size())) {
+            throw Problem.busy("this gateway watches as many subscriptions as it can");
+          }
+          node.watch(
+              events.keys(),
+              minPosition,
+              events.isDelta(),
+              progressMillis,
+              stream,
+              stream::started);
+        });
+  }
+
+  private void answer(Exchange exchange, String id, SubscriptionKey key, ReadOutcome outcome) {
+    switch (outcome) {
+      case ReadOutcome.Found found -> {
+        results.read(scratch.clear(), id, key, found);
+        exchange.answer(200, Exchange.JSON, scratch.toBytes());
+      }
+      case ReadOutcome.Gone(long position) ->
+          exchange.fail(
+              new Problem(410, "id \"" + id + "\" was unsubscribed by position " + position));
+      case ReadOutcome.Unavailable(String reason) -> exchange.fail(Problem.unavailable(reason));
+    }
+  }
+
+  private SubscriptionKey open(String id) {
+    SubscriptionKey key = shared.node().seal().open(id);
+    if (key == null) {
+      throw Problem.neverIssued(id);
+    }
+    return key;
+  }
+
+  private static long minPosition(Query query) {
+    return query.number("min_position", 0, Limits.POSITION, GatewayNode.NEWEST);
+  }
+
+  private static long lastEventId(Exchange exchange) {
+    String text = exchange.request.headers().get("last-event-id", "");
+    return text.isEmpty()
+        ? GatewayNode.NEWEST
+        : Query.parse("Last-Event-ID", text, 0, Limits.POSITION);
+  }
+
+  private static int progressMillis(Query query, int otherwise) {
+    long asked = query.number("progress_ms", 0, SLOWEST_PROGRESS_MILLIS, otherwise);
+    return (int) Math.max(asked, WATCH_PROGRESS_MILLIS);
+  }
+}

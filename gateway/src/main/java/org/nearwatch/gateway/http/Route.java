@@ -1,0 +1,69 @@
+package org.nearwatch.gateway.http;
+
+import static org.nearwatch.gateway.access.Right.OPERATE;
+import static org.nearwatch.gateway.access.Right.READ;
+
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.gateway.access.Right;
+
+/** The calls of the API: method, path, the rights of which a caller needs one, and query names. */
+@SuppressWarnings("ImmutableEnumChecker") // The arrays and lists are never changed.
+enum Route {
+  POST("POST /v1/posts", Right.POST),
+  SUBSCRIBE("POST /v1/subscriptions", Right.SUBSCRIBE),
+  UNSUBSCRIBE("DELETE /v1/subscriptions/{id}", Right.SUBSCRIBE),
+  BATCH("POST /v1/batch", Right.POST, Right.SUBSCRIBE),
+  RESULT("GET /v1/subscriptions/{id}?min_position&token", Right.SUBSCRIBE, READ),
+  EVENTS("GET /v1/subscriptions/{id}/events?min_position&progress_ms&token", Right.SUBSCRIBE, READ),
+  WATCH("POST /v1/watch?progress_ms", Right.SUBSCRIBE),
+  READ_TOKEN("POST /v1/subscriptions/{id}/token?ttl_s", Right.SUBSCRIBE),
+  FEED("GET /v1/feed?after&limit", OPERATE),
+  CLUSTER("GET /v1/cluster", OPERATE),
+  PLAN("GET /v1/plan", OPERATE),
+  PAUSE("POST /v1/planner/pause", OPERATE),
+  RESUME("POST /v1/planner/resume", OPERATE),
+  DRAIN("POST /v1/nodes/{name}/drain", OPERATE),
+  UNDRAIN("POST /v1/nodes/{name}/undrain", OPERATE),
+  FORGET("DELETE /v1/nodes/{name}", OPERATE),
+  METRICS("GET /metrics", OPERATE),
+  HEALTH("GET /healthz"),
+  READY("GET /readyz");
+
+  static final List<Route> ALL = List.of(values());
+
+  final String method;
+  final String template;
+  final List<String> parameters;
+
+  /** Empty if the route is open to all. */
+  final Right[] rights;
+
+  private final String prefix;
+  private final @Nullable String suffix;
+
+  Route(String call, Right... rights) {
+    List<String> parts = List.of(Pattern.compile("[ ?&]").split(call, -1));
+    this.rights = rights;
+    method = parts.get(0);
+    template = parts.get(1);
+    parameters = parts.subList(2, parts.size());
+    int brace = template.indexOf('{');
+    prefix = brace < 0 ? template : template.substring(0, brace);
+    suffix = brace < 0 ? null : template.substring(template.indexOf('}') + 1);
+  }
+
+  /** What stands in the path for the template's variable, empty if none, or null if no match. */
+  @Nullable String match(String path) {
+    if (suffix == null) {
+      return path.equals(prefix) ? "" : null;
+    }
+    int end = path.length() - suffix.length();
+    if (end <= prefix.length() || !path.startsWith(prefix) || !path.endsWith(suffix)) {
+      return null;
+    }
+    String variable = path.substring(prefix.length(), end);
+    return variable.indexOf('/') < 0 ? variable : null;
+  }
+}

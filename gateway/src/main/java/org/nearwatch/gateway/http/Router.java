@@ -1,0 +1,121 @@
+package org.nearwatch.gateway.http;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS;
+import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS;
+import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN;
+import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS;
+import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_MAX_AGE;
+import static io.netty.handler.codec.http.HttpHeaderNames.ALLOW;
+import static io.netty.handler.codec.http.HttpHeaderNames.AUTHORIZATION;
+import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
+import static io.netty.handler.codec.http.HttpHeaderNames.ORIGIN;
+import static io.netty.handler.codec.http.HttpHeaderNames.VARY;
+
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import org.nearwatch.gateway.Problem;
+import org.nearwatch.gateway.access.Caller;
+import org.nearwatch.gateway.access.Origins;
+import org.nearwatch.gateway.json.Op;
+
+/** Admits a request by its head alone, and hands it to the code for its route. */
+final class Router {
+  private final Shared shared;
+  private final Origins origins;
+  private final WriteCalls writes;
+  private final ReadCalls reads;
+  private final OperatorCalls operator;
+  private final PageFiles page = new PageFiles();
+
+  Router(Shared shared, Origins origins) {
+    this.shared = shared;
+    this.origins = origins;
+    writes = new WriteCalls(shared);
+    reads = new ReadCalls(shared);
+    operator = new OperatorCalls(shared);
+  }
+
+  void route(Exchange exchange) {
+    admitOrigin(exchange);
+    String path;
+    Query query;
+    try {
+      var target = new QueryStringDecoder(exchange.request.uri());
+      path = target.path();
+      query = new Query(target.parameters());
+    } catch (IllegalArgumentException e) {
+      throw Problem.invalid("each % in the URL must be followed by two hexadecimal digits");
+    }
+    String method = exchange.request.method().name();
+    List<String> methods = new ArrayList<>();
+    for (Route route : Route.ALL) {
+      String variable = route.match(path);
+      if (variable == null) {
+        continue;
+      }
+      if (route.method.equals(method) || (method.equals("HEAD") && route.rights.length == 0)) {
+        call(exchange, route, variable, query);
+        return;
+      }
+      methods.add(route.method);
+    }
+    if (!methods.isEmpty()) {
+      otherMethod(exchange, method, String.join(", ", methods));
+    } else if (!((method.equals("GET") || method.equals("HEAD")) && page.serve(exchange, path))) {
+      throw new Problem(404, "there is nothing at " + Problem.quote(path));
+    }
+  }
+
+  private void admitOrigin(Exchange exchange) {
+    String origin = exchange.request.headers().get(ORIGIN);
+    if (origins.admit(exchange.request.headers().get(HOST), origin)) {
+      exchange.headers.set(ACCESS_CONTROL_ALLOW_ORIGIN, origin).set(VARY, "Origin");
+      exchange.headers.set(ACCESS_CONTROL_EXPOSE_HEADERS, "Location, Retry-After");
+    }
+  }
+
+  private static void otherMethod(Exchange exchange, String method, String allowed) {
+    exchange.headers.set(ALLOW, allowed);
+    if (!method.equals("OPTIONS")) {
+      throw new Problem(405, "the method must be " + allowed + ", got " + Problem.quote(method));
+    }
+    exchange.headers.set(ACCESS_CONTROL_ALLOW_METHODS, allowed).set(ACCESS_CONTROL_MAX_AGE, "600");
+    exchange.headers.set(
+        ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Content-Type, Last-Event-ID");
+    exchange.answer(204, "text/plain", new byte[0]);
+  }
+
+  private void call(Exchange exchange, Route route, String variable, Query query) {
+    if (route.rights.length == 0) {
+      operator.probe(exchange, route);
+      return;
+    }
+    exchange.requireAdmitted();
+    String readToken = route.parameters.contains("token") ? query.text("token") : null;
+    Caller caller =
+        readToken != null
+            ? shared.tokens().reader(readToken, variable)
+            : shared.tokens().bearer(exchange.request.headers().get(AUTHORIZATION));
+    caller.require(route.rights);
+    query.requireOnly(route.parameters);
+    switch (route) {
+      case POST -> writes.single(exchange, Op.POST);
+      case SUBSCRIBE -> writes.single(exchange, Op.SUBSCRIBE);
+      case UNSUBSCRIBE -> writes.unsubscribe(exchange, variable);
+      case BATCH -> writes.batch(exchange, caller);
+      case RESULT -> reads.result(exchange, variable, query);
+      case EVENTS -> reads.events(exchange, caller, variable, query);
+      case WATCH -> reads.watch(exchange, caller, query);
+      case READ_TOKEN -> reads.readToken(exchange, caller, variable, query);
+      case FEED -> operator.feed(exchange, query);
+      case CLUSTER -> operator.cluster(exchange);
+      case PLAN -> operator.plan(exchange);
+      case PAUSE, RESUME -> operator.pause(exchange, route == Route.PAUSE);
+      case DRAIN, UNDRAIN -> operator.drain(exchange, variable, route == Route.DRAIN);
+      case FORGET -> operator.forget(exchange, variable);
+      case METRICS -> operator.metrics(exchange);
+      case HEALTH, READY -> throw new IllegalStateException(route + " is open to all");
+    }
+  }
+}

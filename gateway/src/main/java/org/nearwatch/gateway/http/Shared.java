@@ -1,0 +1,19 @@
+package org.nearwatch.gateway.http;
+
+import java.util.concurrent.Executor;
+import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.gateway.access.Tokens;
+
+/**
+ * What all of a server's connections have in common.
+ *
+ * @param worker runs what is too slow for an event loop
+ */
+record Shared(
+    GatewayNode node,
+    Tokens tokens,
+    Metrics metrics,
+    Executor worker,
+    Budget connections,
+    Budget requestBytes,
+    Budget unsentBytes) {}

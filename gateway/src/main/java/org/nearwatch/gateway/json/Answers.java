@@ -1,0 +1,52 @@
+package org.nearwatch.gateway.json;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.gateway.Problem;
+import org.nearwatch.gateway.Seal;
+
+/** Renders what became of a write, and problem documents. */
+public final class Answers {
+  private Answers() {}
+
+  /** Why a write is not in the feed, or null if it is. */
+  public static @Nullable Problem problem(Line.Good line, Outcome outcome) {
+    return switch (outcome.status()) {
+      case STORED, DUPLICATE -> null;
+      case CONFLICT ->
+          new Problem(
+              409,
+              "%s %s was used before with other content; a retry must repeat it unchanged"
+                  .formatted(line.op() == Op.POST ? "id" : "key", Problem.quote(line.name())));
+      case REJECTED ->
+          Problem.unavailable("no matcher takes subscriptions yet; nothing was stored");
+      case DISK_FULL -> Problem.unavailable("the log's disk is nearly full; nothing was stored");
+      case UNKNOWN ->
+          Problem.unavailable(
+              "the log did not answer in time, so the write may or may not be stored; a retry is"
+                  + " safe with the same id or key");
+    };
+  }
+
+  /** The id of a write that is in the feed. */
+  public static String id(Line.Good line, Outcome outcome, Seal seal) {
+    return line.op() == Op.SUBSCRIBE
+        ? seal.idOf(Objects.requireNonNull(outcome.key()))
+        : line.name();
+  }
+
+  public static JsonOut receipt(JsonOut out, String id, Outcome outcome) {
+    out.raw("{\"id\":").string(id).raw(",\"position\":").number(outcome.position());
+    return out.raw(outcome.status() == Outcome.Status.DUPLICATE ? ",\"duplicate\":true}\n" : "}\n");
+  }
+
+  /** An RFC 9457 document. Its type is the default, so its title is the status's own phrase. */
+  public static JsonOut document(JsonOut out, Problem problem) {
+    out.raw("{\"type\":\"about:blank\",\"title\":");
+    out.string(HttpResponseStatus.valueOf(problem.status()).reasonPhrase());
+    out.raw(",\"status\":").number(problem.status());
+    return out.raw(",\"detail\":").string(problem.detail()).raw('}');
+  }
+}

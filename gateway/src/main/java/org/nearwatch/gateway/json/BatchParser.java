@@ -1,0 +1,114 @@
+package org.nearwatch.gateway.json;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.gateway.Problem;
+
+/** Parses NDJSON piece by piece as it arrives, holding at most one unfinished line. */
+public final class BatchParser {
+  /** A line, with room for a byte-order mark and a carriage return. */
+  private static final int HELD_BYTES = Limits.WRITE_BYTES + 4;
+
+  private final WriteParser parser;
+  private final Consumer<Op> permit;
+  private final List<Line> lines = new ArrayList<>();
+  private final WireWriter held = new WireWriter();
+  private long heldLength;
+  private boolean blankOverflow = true;
+
+  /**
+   * Starts a batch.
+   *
+   * @param permit throws a problem for a kind of write that this caller may not make
+   */
+  public BatchParser(WriteParser parser, Consumer<Op> permit) {
+    this.parser = parser;
+    this.permit = permit;
+  }
+
+  /**
+   * Takes the next bytes, and does not keep the array.
+   *
+   * @throws Problem if the batch has too many lines
+   */
+  public void accept(byte[] bytes, int from, int to) {
+    int start = from;
+    for (int at = from; at < to; at++) {
+      if (bytes[at] != '\n') {
+        continue;
+      }
+      if (heldLength == 0) {
+        line(bytes, start, at);
+      } else {
+        hold(bytes, start, at);
+        heldLine();
+      }
+      start = at + 1;
+    }
+    hold(bytes, start, to);
+  }
+
+  /** How many lines, blank ones aside, have ended so far. */
+  public int size() {
+    return lines.size();
+  }
+
+  /** Ends the batch, and gives each line that is not blank. */
+  public List<Line> finish() {
+    heldLine();
+    return lines;
+  }
+
+  private void hold(byte[] bytes, int from, int to) {
+    int kept = Math.min(to - from, HELD_BYTES - held.size());
+    held.raw(bytes, from, kept);
+    blankOverflow &= isBlank(bytes, from + kept, to);
+    heldLength += to - from;
+  }
+
+  private void heldLine() {
+    if (heldLength == held.size()) {
+      line(held.array(), 0, held.size());
+    } else if (!blankOverflow || !isBlank(held.array(), 0, held.size())) {
+      add(new Line.Bad(WriteParser.tooLong(heldLength + " bytes")));
+    }
+    held.clear();
+    heldLength = 0;
+    blankOverflow = true;
+  }
+
+  private void line(byte[] bytes, int from, int to) {
+    int start = ObjectReader.afterByteOrderMark(bytes, from, to);
+    if (isBlank(bytes, start, to)) {
+      return;
+    }
+    Line line;
+    try {
+      Line.Good good = parser.parse(null, bytes, start, bytes[to - 1] == '\r' ? to - 1 : to);
+      permit.accept(good.op());
+      line = good;
+    } catch (Problem problem) {
+      line = new Line.Bad(problem);
+    }
+    add(line);
+  }
+
+  private void add(Line line) {
+    if (lines.size() == Limits.BATCH_LINES) {
+      throw new Problem(
+          413, "a batch must have at most " + Limits.BATCH_LINES + " lines, got more");
+    }
+    lines.add(line);
+  }
+
+  private static boolean isBlank(byte[] bytes, int from, int to) {
+    for (int at = from; at < to; at++) {
+      if (bytes[at] != ' ' && bytes[at] != '\t' && bytes[at] != '\r') {
+        return false;
+      }
+    }
+    return true;
+  }
+}

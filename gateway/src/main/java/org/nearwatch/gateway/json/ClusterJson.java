@@ -1,0 +1,142 @@
+package org.nearwatch.gateway.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Objects;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.plan.Branch;
+import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Split;
+import org.nearwatch.gateway.ClusterView;
+
+/** Renders {@code /v1/cluster} and {@code /v1/plan}. */
+public final class ClusterJson {
+  /** The part of the map, and the other splits, on the way from a lane's root to a branch. */
+  private record Region(int south, int west, int north, int east, int byKeyword, int byHash) {
+    static final Region WORLD =
+        new Region(
+            -Sphere.MAX_LAT_E7, -Sphere.MAX_LON_E7, Sphere.MAX_LAT_E7, Sphere.MAX_LON_E7, 0, 0);
+
+    Region side(Split split, boolean high) {
+      return switch (split) {
+        case Split.Latitude(int e7) -> {
+          int cut = Math.clamp(e7, south, north);
+          yield new Region(high ? cut : south, west, high ? north : cut, east, byKeyword, byHash);
+        }
+        case Split.Longitude(int e7) -> {
+          int cut = Math.clamp(e7, west, east);
+          yield new Region(south, high ? cut : west, north, high ? east : cut, byKeyword, byHash);
+        }
+        case Split.Keyword _ -> new Region(south, west, north, east, byKeyword + 1, byHash);
+        case Split.Hash _ -> new Region(south, west, north, east, byKeyword, byHash + 1);
+      };
+    }
+  }
+
+  private ClusterJson() {}
+
+  public static byte[] cluster(ClusterView view) {
+    Plan plan = view.plan();
+    List<String> problems = view.problems();
+    ObjectNode root = JsonNodeFactory.instance.objectNode();
+    root.put("position", view.position()).put("healthy", problems.isEmpty());
+    root.put("moves", plan.moves()).put("groups", plan.groups().size());
+    root.put("copies", plan.copies()).put("paused", plan.paused());
+    problems.forEach(root.putArray("problems")::add);
+    ArrayNode nodes = root.putArray("nodes");
+    view.nodes().values().forEach(node -> node(nodes.addObject(), node, view));
+    return withEvents(root, plan);
+  }
+
+  public static byte[] plan(Plan plan) {
+    ObjectNode root = JsonNodeFactory.instance.objectNode();
+    root.put("version", plan.version()).put("position", plan.position());
+    root.put("planner", plan.planner()).put("paused", plan.paused());
+    root.put("copies", plan.copies()).put("lanes", plan.lanes().size());
+    ArrayNode groups = root.putArray("groups");
+    for (int lane = 0; lane < plan.lanes().size(); lane++) {
+      groups(groups, plan, lane, plan.lanes().get(lane), Region.WORLD);
+    }
+    return withEvents(root, plan);
+  }
+
+  private static void node(ObjectNode out, NodeSpec node, ClusterView view) {
+    Roster.Sighting sighting = view.roster().get(node.name());
+    NodeStatus status = sighting == null ? new NodeStatus.Builder(node).build() : sighting.status();
+    Member member = view.plan().members().get(node.name());
+    boolean up = view.roster().isUp(node.name());
+    out.put("name", node.name()).put("role", node.role().label()).put("up", up);
+    out.put("ready", up && status.ready()).put("host", node.host());
+    out.put("address", node.address().toString()).put("position", status.position());
+    out.put("draining", member != null && member.draining());
+    if (member != null && !member.upstream().isEmpty()) {
+      out.put("upstream", member.upstream());
+    }
+    if (node.role() == Role.LOG || node.role() == Role.PLANNER) {
+      out.put("leader", up && status.leader());
+    }
+    status.figures().forEach((name, value) -> figure(out, name, value));
+    total(out, status, "cpu_seconds");
+    if (node.role() == Role.MATCHER) {
+      out.put("live_groups", status.liveGroups().length);
+      out.put("durable_position", status.durablePosition());
+      total(out, status, "posts_received");
+      figure(out, "subscriptions", 0);
+      figure(out, "expected_load", 0);
+    }
+  }
+
+  /** The API names two running totals without the suffix that metrics give them. */
+  private static void total(ObjectNode out, NodeStatus status, String name) {
+    figure(out, name, status.figures().getOrDefault(name + "_total", 0.0));
+  }
+
+  private static void figure(ObjectNode out, String name, double value) {
+    if (out.has(name) || !Double.isFinite(value)) {
+      return;
+    }
+    if (value == (long) value) {
+      out.put(name, (long) value);
+    } else {
+      out.put(name, value);
+    }
+  }
+
+  private static void groups(ArrayNode out, Plan plan, int lane, Branch branch, Region region) {
+    switch (branch) {
+      case Branch.Fork(Split split, Branch low, Branch high) -> {
+        groups(out, plan, lane, low, region.side(split, false));
+        groups(out, plan, lane, high, region.side(split, true));
+      }
+      case Branch.Leaf(int id) -> {
+        Group group = Objects.requireNonNull(plan.groups().get(id));
+        ObjectNode leaf = out.addObject().put("id", id).put("lane", lane);
+        leaf.put("born_at", group.bornAt());
+        ObjectNode area = leaf.putObject("area");
+        area.put("south", region.south() / 1e7).put("west", region.west() / 1e7);
+        area.put("north", region.north() / 1e7).put("east", region.east() / 1e7);
+        leaf.put("keyword_splits", region.byKeyword()).put("hash_splits", region.byHash());
+        group.matchers().forEach(leaf.putArray("holders")::add);
+      }
+    }
+  }
+
+  private static byte[] withEvents(ObjectNode root, Plan plan) {
+    ArrayNode events = root.putArray("events");
+    for (Plan.Event event : plan.events()) {
+      ObjectNode out = events.addObject().put("position", event.position());
+      out.put("action", event.action()).put("reason", event.reason());
+    }
+    return (root + "\n").getBytes(UTF_8);
+  }
+}

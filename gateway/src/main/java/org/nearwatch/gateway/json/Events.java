@@ -1,0 +1,86 @@
+package org.nearwatch.gateway.json;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.delivery.EventSink;
+import org.nearwatch.delivery.Post;
+import org.nearwatch.gateway.Seal;
+
+/**
+ * Renders one stream's server-sent events. It is built on any thread, which does the work that
+ * grows with the number of ids, and then used on the node's loop.
+ */
+public final class Events {
+  private final List<@Nullable SubscriptionKey> keys;
+  private final byte[][] quotedIds;
+  private final double[] pins;
+  private final boolean delta;
+
+  public Events(WatchRequest request, Seal seal) {
+    int count = request.ids().size();
+    keys = new ArrayList<>(count);
+    quotedIds = new byte[count][];
+    pins = new double[3 * count];
+    delta = request.delta();
+    var scratch = new JsonOut();
+    for (int i = 0; i < count; i++) {
+      String id = request.ids().get(i);
+      SubscriptionKey key = seal.open(id);
+      keys.add(key);
+      quotedIds[i] = scratch.clear().string(id).toBytes();
+      if (key != null) {
+        Sphere.unitVector(key.latE7(), key.lonE7(), pins, 3 * i);
+      }
+    }
+  }
+
+  /** The key of each id in turn, or null for one that was never issued. */
+  public List<@Nullable SubscriptionKey> keys() {
+    return keys;
+  }
+
+  public boolean isDelta() {
+    return delta;
+  }
+
+  public void result(
+      JsonOut out, Results results, int index, long position, long[] order, List<Post> matches) {
+    begin(out, "event: result\nid: ", index, position);
+    if (delta) {
+      out.raw(",\"order\":[");
+      for (int i = 0; i < order.length; i++) {
+        if (i > 0) {
+          out.raw(',');
+        }
+        out.number(order[i]);
+      }
+      out.raw("],\"added\":");
+    } else {
+      out.raw(",\"matches\":");
+    }
+    results.matches(out, matches, pins, 3 * index);
+    out.raw("}\n\n");
+  }
+
+  public void end(JsonOut out, int index, long position, EventSink.Ending reason) {
+    begin(out, "event: end\nid: ", index, position);
+    out.raw(
+        switch (reason) {
+          case UNSUBSCRIBED -> ",\"reason\":\"unsubscribed\"}\n\n";
+          case UNKNOWN -> ",\"reason\":\"unknown\"}\n\n";
+        });
+  }
+
+  public static void progress(JsonOut out, long position) {
+    out.raw("event: progress\nid: ").number(position);
+    out.raw("\ndata: {\"position\":").number(position).raw("}\n\n");
+  }
+
+  private void begin(JsonOut out, String head, int index, long position) {
+    out.raw(head).number(position).raw("\ndata: {\"id\":").raw(quotedIds[index]);
+    out.raw(",\"position\":").number(position);
+  }
+}

@@ -1,0 +1,164 @@
+package org.nearwatch.gateway.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.io.NumberOutput;
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/**
+ * A reusable buffer of JSON text for the hot paths, where most of an answer is copied from bytes
+ * that are JSON already. The caller writes the punctuation.
+ */
+public final class JsonOut {
+  private byte[] data = new byte[256];
+  private int size;
+
+  public byte[] array() {
+    return data;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public JsonOut clear() {
+    size = 0;
+    return this;
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(data, size);
+  }
+
+  @Override
+  public String toString() {
+    return new String(data, 0, size, UTF_8);
+  }
+
+  public JsonOut raw(char ascii) {
+    ensure(1);
+    data[size++] = (byte) ascii;
+    return this;
+  }
+
+  @SuppressWarnings("deprecation") // Exact for ASCII, and the only copy that makes no garbage.
+  public JsonOut raw(String ascii) {
+    ensure(ascii.length());
+    ascii.getBytes(0, ascii.length(), data, size);
+    size += ascii.length();
+    return this;
+  }
+
+  public JsonOut raw(byte[] bytes) {
+    return raw(bytes, 0, bytes.length);
+  }
+
+  public JsonOut raw(byte[] bytes, int from, int length) {
+    ensure(length);
+    System.arraycopy(bytes, from, data, size, length);
+    size += length;
+    return this;
+  }
+
+  public JsonOut number(long value) {
+    ensure(24);
+    size = NumberOutput.outputLong(value, data, size);
+    return this;
+  }
+
+  /** A coordinate, with no trailing zeros. */
+  public JsonOut degrees(int e7) {
+    if (e7 < 0) {
+      raw('-');
+    }
+    int magnitude = Math.abs(e7);
+    number(magnitude / 10_000_000);
+    int fraction = magnitude % 10_000_000;
+    if (fraction > 0) {
+      int point = size;
+      // The leading 1 keeps the fraction's zeros, and gives way to the point.
+      number(10_000_000L + fraction);
+      data[point] = '.';
+      while (data[size - 1] == '0') {
+        size--;
+      }
+    }
+    return this;
+  }
+
+  /** A value that is not negative, to one decimal. */
+  public JsonOut tenths(double value) {
+    long tenths = Math.round(value * 10);
+    return number(tenths / 10).raw('.').raw((char) ('0' + tenths % 10));
+  }
+
+  public JsonOut string(String text) {
+    return raw('"').escaped(text.toCharArray(), 0, text.length()).raw('"');
+  }
+
+  /**
+   * A string's content in its one canonical spelling, so that a retry is recognised however its
+   * client escapes. Half a surrogate pair, as left by cutting text in JavaScript, stays an escape.
+   */
+  public JsonOut escaped(char[] text, int from, int count) {
+    ensure(6 * count);
+    int to = from + count;
+    for (int at = from; at < to; at++) {
+      char c = text[at];
+      if (c >= 0x80) {
+        int codePoint = Character.codePointAt(text, at, to);
+        at += Character.charCount(codePoint) - 1;
+        encode(codePoint);
+      } else if (c == '"' || c == '\\' || c == '\n') {
+        data[size++] = '\\';
+        data[size++] = (byte) (c == '\n' ? 'n' : c);
+      } else if (c < ' ') {
+        escape(c);
+      } else {
+        data[size++] = (byte) c;
+      }
+    }
+    return this;
+  }
+
+  /** Valid JSON without the white space between its tokens, so that it fits on one line. */
+  public JsonOut compacted(byte[] json, int from, int to) {
+    ensure(to - from);
+    boolean inString = false;
+    for (int at = from; at < to; at++) {
+      byte b = json[at];
+      if (inString || b > ' ') {
+        data[size++] = b;
+      }
+      if (b == '\\') {
+        data[size++] = json[++at];
+      } else if (b == '"') {
+        inString = !inString;
+      }
+    }
+    return this;
+  }
+
+  private void encode(int codePoint) {
+    if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+      escape((char) codePoint);
+      return;
+    }
+    int tail = codePoint < 0x800 ? 1 : codePoint < 0x10000 ? 2 : 3;
+    data[size++] = (byte) ((0xff80 >> tail) | (codePoint >> (6 * tail)));
+    for (int shift = 6 * (tail - 1); shift >= 0; shift -= 6) {
+      data[size++] = (byte) (0x80 | ((codePoint >> shift) & 0x3f));
+    }
+  }
+
+  private void escape(char c) {
+    raw("\\u").raw(HexFormat.of().toHexDigits(c));
+  }
+
+  private void ensure(int more) {
+    if (size + more > data.length) {
+      data = Arrays.copyOf(data, Math.max(size + more, 2 * data.length));
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package org.nearwatch.gateway.json;
+
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.feed.Write;
+import org.nearwatch.gateway.Problem;
+import org.nearwatch.gateway.Seal;
+
+/** One write after parsing: a request's body, or a line of a batch. */
+public sealed interface Line {
+  /**
+   * Ready for the log.
+   *
+   * @param name a post's id, a subscribe's key (empty if it has none), or the id to unsubscribe
+   */
+  record Good(Op op, String name, Write write) implements Line {}
+
+  record Bad(Problem problem) implements Line {}
+
+  static Good unsubscribe(String id, Seal seal) {
+    SubscriptionKey key = seal.open(id);
+    if (key == null) {
+      throw Problem.neverIssued(id);
+    }
+    return new Good(Op.UNSUBSCRIBE, id, new Write(Records.unsubscribe(key), null));
+  }
+}

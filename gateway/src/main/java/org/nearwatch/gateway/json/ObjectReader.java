@@ -1,0 +1,226 @@
+package org.nearwatch.gateway.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.io.JsonEOFException;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.nearwatch.gateway.Problem;
+
+/** Walks the fields of one JSON object, and turns whatever is wrong with it into a problem. */
+final class ObjectReader {
+  /** Reads the value at which the reader stands. */
+  interface FieldHandler {
+    void field(String name, ObjectReader value) throws IOException;
+  }
+
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(Limits.DEPTH)
+                  .maxNumberLength(Limits.WRITE_BYTES)
+                  .build())
+          .build();
+
+  final JsonParser parser;
+  private final byte[] bytes;
+  private final int from;
+  private String field = "";
+
+  private ObjectReader(JsonParser parser, byte[] bytes, int from) {
+    this.parser = parser;
+    this.bytes = bytes;
+    this.from = from;
+  }
+
+  /**
+   * Gives each field to the handler.
+   *
+   * @param names the fields that the object may have
+   * @return a bit for each of those names that it has
+   */
+  static int read(byte[] bytes, int from, int to, List<String> names, FieldHandler handler) {
+    int start = afterByteOrderMark(bytes, from, to);
+    requireUtf8(bytes, start, to);
+    try (JsonParser parser = JSON.createParser(bytes, start, to - start)) {
+      return new ObjectReader(parser, bytes, start).walk(names, handler);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static int afterByteOrderMark(byte[] bytes, int from, int to) {
+    boolean marked =
+        to - from >= 3
+            && bytes[from] == (byte) 0xef
+            && bytes[from + 1] == (byte) 0xbb
+            && bytes[from + 2] == (byte) 0xbf;
+    return marked ? from + 3 : from;
+  }
+
+  static Problem unknownField(String name, List<String> names) {
+    return Problem.invalid(
+        "field " + Problem.quote(name) + " is unknown; the fields are " + String.join(", ", names));
+  }
+
+  /** Jackson lets overlong and surrogate forms through, and {@code data} is stored unread. */
+  private static void requireUtf8(byte[] bytes, int from, int to) {
+    int seen = 0;
+    for (int at = from; at < to; at++) {
+      seen |= bytes[at];
+    }
+    if (seen < 0
+        && !ByteBufUtil.isText(
+            Unpooled.wrappedBuffer(bytes, from, to - from), StandardCharsets.UTF_8)) {
+      throw Problem.invalid("the body must be UTF-8, but has bytes of another encoding");
+    }
+  }
+
+  private int walk(List<String> names, FieldHandler handler) throws IOException {
+    try {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        throw Problem.invalid("the body", "a JSON object", shown());
+      }
+      int seen = 0;
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        int index = names.indexOf(name);
+        if (index < 0) {
+          throw unknownField(name, names);
+        }
+        if ((seen & (1 << index)) != 0) {
+          throw Problem.invalid("field " + name + " must be given once, but is repeated");
+        }
+        seen |= 1 << index;
+        field = name;
+        parser.nextToken();
+        handler.field(name, this);
+      }
+      if (parser.nextToken() != null) {
+        throw Problem.invalid("the body must be one JSON object, but goes on with " + shown());
+      }
+      return seen;
+    } catch (JsonProcessingException e) {
+      throw malformed(e);
+    }
+  }
+
+  private Problem malformed(JsonProcessingException e) {
+    if (e instanceof StreamConstraintsException
+        && parser.getParsingContext().getNestingDepth() > Limits.DEPTH) {
+      return Problem.invalid(
+          field
+              + " is nested too deep: a body may have "
+              + Limits.DEPTH
+              + " levels, itself included");
+    }
+    JsonLocation place = parser.currentLocation();
+    // What follows a colon or a bracket in Jackson's messages is about Jackson's own settings.
+    String cause =
+        e instanceof JsonEOFException
+            ? "it ends too soon"
+            : e.getOriginalMessage().split(": | \\(for | \\(start", 2)[0];
+    return Problem.invalid(
+        "the body must be valid JSON, but fails at byte %d%s: %s"
+            .formatted(
+                place.getByteOffset(),
+                field.isEmpty() ? "" : ", in or after " + field,
+                Problem.shorten(cause)));
+  }
+
+  boolean isNull() {
+    return parser.currentToken() == JsonToken.VALUE_NULL;
+  }
+
+  /** The current value breaks a rule. */
+  Problem broken(String rule) throws IOException {
+    return Problem.invalid(field, rule, shown());
+  }
+
+  /** The current value, briefly. */
+  String shown() throws IOException {
+    JsonToken token = parser.currentToken();
+    if (token == null) {
+      return "nothing";
+    }
+    return switch (token) {
+      case START_OBJECT -> "an object";
+      case START_ARRAY -> "an array";
+      case VALUE_STRING -> Problem.quote(parser.getText());
+      default -> Problem.shorten(parser.getText());
+    };
+  }
+
+  /** The value if it is a number, or NaN. */
+  double number() throws IOException {
+    return parser.currentToken().isNumeric() ? parser.getDoubleValue() : Double.NaN;
+  }
+
+  long wholeNumber(long least, long most) throws IOException {
+    double value = number();
+    if (!(value >= least && value <= most && value == Math.rint(value))) {
+      throw broken("a whole number from " + least + " to " + most);
+    }
+    return (long) value;
+  }
+
+  boolean bool() throws IOException {
+    if (!parser.currentToken().isBoolean()) {
+      throw broken("true or false");
+    }
+    return parser.getBooleanValue();
+  }
+
+  void requireString() throws IOException {
+    if (parser.currentToken() != JsonToken.VALUE_STRING) {
+      throw broken("a string");
+    }
+  }
+
+  /** An id or a key. */
+  String name() throws IOException {
+    requireString();
+    String name = parser.getText();
+    int length = ByteBufUtil.utf8Bytes(name);
+    if (length == 0 || length > Limits.NAME_BYTES) {
+      throw Problem.invalid(
+          field, "1 to " + Limits.NAME_BYTES + " bytes long", length + " bytes: " + shown());
+    }
+    return name;
+  }
+
+  void requireArray() throws IOException {
+    if (parser.currentToken() != JsonToken.START_ARRAY) {
+      throw broken("an array of strings");
+    }
+  }
+
+  /** Steps to an array's next string, or returns false at its end. */
+  boolean nextString() throws IOException {
+    JsonToken token = parser.nextToken();
+    if (token != JsonToken.VALUE_STRING && token != JsonToken.END_ARRAY) {
+      throw Problem.invalid(field + " must hold only strings, got " + shown());
+    }
+    return token == JsonToken.VALUE_STRING;
+  }
+
+  /** Checks the value and copies it as it was spelled, but on one line. */
+  void copyTo(JsonOut out) throws IOException {
+    int start = from + (int) parser.currentTokenLocation().getByteOffset();
+    parser.skipChildren().finishToken();
+    out.compacted(bytes, start, from + (int) parser.currentLocation().getByteOffset());
+  }
+}

@@ -1,0 +1,24 @@
+package org.nearwatch.gateway.json;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A kind of write, and the fields of its body. */
+public enum Op {
+  POST("id", "lat", "lon", "text", "keywords", "data"),
+  SUBSCRIBE("key", "lat", "lon", "keywords", "k"),
+  UNSUBSCRIBE("id");
+
+  /** What a line of a batch may have, before its {@code op} is known. */
+  static final List<String> LINE_FIELDS =
+      Stream.concat(Stream.of("op"), Stream.of(values()).flatMap(op -> op.fields.stream()))
+          .distinct()
+          .toList();
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+  final List<String> fields;
+
+  Op(String... fields) {
+    this.fields = List.of(fields);
+  }
+}

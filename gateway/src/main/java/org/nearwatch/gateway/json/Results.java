@@ -1,0 +1,56 @@
+package org.nearwatch.gateway.json;
+
+import java.util.List;
+import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.ReadOutcome;
+
+/** Renders results. It keeps its work in each {@link Post}, so it runs on the posts' loop. */
+public final class Results {
+  /** All of a match that is the same for every subscription: the JSON up to its distance. */
+  private record Rendering(byte[] json, double x, double y, double z) {}
+
+  private final JsonOut scratch = new JsonOut();
+  private final double[] vector = new double[3];
+
+  /** The answer to a read. */
+  public void read(JsonOut out, String id, SubscriptionKey key, ReadOutcome.Found found) {
+    byte[] subscribe = found.subscribe();
+    out.raw("{\"id\":\"").raw(id).raw("\",\"position\":").number(found.position());
+    out.raw(",\"since\":").number(key.position());
+    RecordJson.subscription(out, subscribe, 0, new RecordBody(subscribe, 0, subscribe.length));
+    var pin = new double[3];
+    Sphere.unitVector(key.latE7(), key.lonE7(), pin, 0);
+    matches(out.raw(",\"matches\":"), found.matches(), pin, 0);
+    out.raw("}\n");
+  }
+
+  /** An array of matches, as seen from the unit vector at {@code pins[at]}. */
+  void matches(JsonOut out, List<Post> posts, double[] pins, int at) {
+    out.raw('[');
+    for (int i = 0; i < posts.size(); i++) {
+      if (i > 0) {
+        out.raw(',');
+      }
+      Post post = posts.get(i);
+      Rendering known = post.rendering() instanceof Rendering kept ? kept : render(post);
+      double rank =
+          Sphere.rank(known.x() - pins[at], known.y() - pins[at + 1], known.z() - pins[at + 2]);
+      out.raw(known.json()).tenths(Sphere.meters(rank)).raw('}');
+    }
+    out.raw(']');
+  }
+
+  private Rendering render(Post post) {
+    byte[] record = post.record();
+    scratch.clear().raw('{');
+    RecordJson.post(scratch, post.position(), record, 0, record.length);
+    scratch.raw(",\"distance_m\":");
+    Sphere.unitVector(Records.latE7(record, 0), Records.lonE7(record, 0), vector, 0);
+    var rendering = new Rendering(scratch.toBytes(), vector[0], vector[1], vector[2]);
+    post.remember(rendering);
+    return rendering;
+  }
+}

@@ -1,0 +1,242 @@
+package org.nearwatch.gateway.json;
+
+import com.fasterxml.jackson.core.JsonParser;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.Write;
+import org.nearwatch.gateway.Problem;
+import org.nearwatch.gateway.Seal;
+import org.nearwatch.words.Words;
+
+/**
+ * Checks a write and encodes it as a record. Equal content gives equal bytes, whatever the order of
+ * the fields, their spacing and their escapes, which is how the log knows a retry. Reusable, and
+ * confined to one thread.
+ */
+public final class WriteParser {
+  private static final int MADE_ID_BYTES = 12;
+
+  private final RandomGenerator random;
+  private final Supplier<Seal> seal;
+  private final ObjectReader.FieldHandler handler = this::field;
+  private final Words words = new Words();
+  private final Words keywordWords = new Words();
+  private final JsonOut escapedName = new JsonOut();
+  private final JsonOut text = new JsonOut();
+  private final JsonOut keywords = new JsonOut();
+  private final JsonOut data = new JsonOut();
+  private final WireWriter body = new WireWriter();
+  private @Nullable Op op;
+  private String name = "";
+  private double lat;
+  private double lon;
+  private int k;
+  private int keywordCount;
+
+  /** The first keyword that a post may have, but a subscription may not. */
+  private @Nullable Problem badKeyword;
+
+  /** Takes what makes the ids of posts that have none, and what opens a subscription's. */
+  public WriteParser(RandomGenerator random, Supplier<Seal> seal) {
+    this.random = random;
+    this.seal = seal;
+  }
+
+  /** The problem with a write of more than {@link Limits#WRITE_BYTES}. */
+  public static Problem tooLong(String got) {
+    return Problem.invalid("a write", "at most 16 KiB (" + Limits.WRITE_BYTES + " bytes)", got);
+  }
+
+  /**
+   * Parses one write.
+   *
+   * @param given its kind, or null for a line of a batch, which names its own
+   * @throws Problem if it breaks a rule
+   */
+  public Line.Good parse(@Nullable Op given, byte[] bytes, int from, int to) {
+    if (to - from > Limits.WRITE_BYTES) {
+      throw tooLong(to - from + " bytes");
+    }
+    reset();
+    op = given;
+    int seen =
+        ObjectReader.read(bytes, from, to, given == null ? Op.LINE_FIELDS : given.fields, handler);
+    Op kind = op;
+    if (kind == null) {
+      throw missing("op", "post, subscribe or unsubscribe");
+    }
+    for (int i = 1; given == null && i < Op.LINE_FIELDS.size(); i++) {
+      if ((seen & (1 << i)) != 0 && !kind.fields.contains(Op.LINE_FIELDS.get(i))) {
+        throw ObjectReader.unknownField(Op.LINE_FIELDS.get(i), kind.fields);
+      }
+    }
+    return switch (kind) {
+      case POST -> post();
+      case SUBSCRIBE -> subscribe();
+      case UNSUBSCRIBE -> unsubscribe();
+    };
+  }
+
+  private void reset() {
+    words.clear();
+    keywordWords.clear();
+    text.clear();
+    keywords.clear();
+    data.clear();
+    name = "";
+    lat = Double.NaN;
+    lon = Double.NaN;
+    k = 0;
+    keywordCount = 0;
+    badKeyword = null;
+  }
+
+  private void field(String field, ObjectReader value) throws IOException {
+    if (value.isNull() && !field.equals("data")) {
+      return;
+    }
+    switch (field) {
+      case "op" -> op = op(value);
+      case "id", "key" -> name = value.name();
+      case "lat" -> lat = coordinate(value);
+      case "lon" -> lon = coordinate(value);
+      case "k" -> k = (int) value.wholeNumber(1, Records.MAX_K);
+      case "text" -> {
+        value.requireString();
+        take(value.parser, text, words);
+      }
+      case "keywords" -> keywords(value);
+      case "data" -> value.copyTo(data);
+      default -> throw new IllegalStateException("no rule reads the field " + field);
+    }
+  }
+
+  private static Op op(ObjectReader value) throws IOException {
+    return switch (value.parser.getText()) {
+      case "post" -> Op.POST;
+      case "subscribe" -> Op.SUBSCRIBE;
+      case "unsubscribe" -> Op.UNSUBSCRIBE;
+      default -> throw value.broken("post, subscribe or unsubscribe");
+    };
+  }
+
+  private static double coordinate(ObjectReader value) throws IOException {
+    double degrees = value.number();
+    if (!Double.isFinite(degrees)) {
+      throw value.broken("a finite number of degrees");
+    }
+    return degrees;
+  }
+
+  private void keywords(ObjectReader value) throws IOException {
+    value.requireArray();
+    for (; value.nextString(); keywordCount++) {
+      keywords.raw(keywordCount == 0 ? "\"" : ",\"");
+      boolean hasWord = take(value.parser, keywords, keywordWords);
+      keywords.raw('"');
+      if (op != Op.POST && badKeyword == null) {
+        int length = ByteBufUtil.utf8Bytes(value.parser.getText());
+        if (!hasWord || length > Limits.NAME_BYTES) {
+          badKeyword =
+              Problem.invalid(
+                  "keywords[" + keywordCount + "]",
+                  hasWord ? "at most " + Limits.NAME_BYTES + " bytes" : "at least one word",
+                  (hasWord ? length + " bytes: " : "") + value.shown());
+        }
+      }
+    }
+  }
+
+  private static boolean take(JsonParser string, JsonOut json, Words into) throws IOException {
+    char[] chars = string.getTextCharacters();
+    json.escaped(chars, string.getTextOffset(), string.getTextLength());
+    return into.addField(chars, string.getTextOffset(), string.getTextLength());
+  }
+
+  private Line.Good post() {
+    checkPlace();
+    if (text.size() == 0 && keywordCount == 0) {
+      throw Problem.invalid("a post must have text or keywords, got neither");
+    }
+    if (name.isEmpty()) {
+      var bytes = new byte[MADE_ID_BYTES];
+      random.nextBytes(bytes);
+      name = Base64.getUrlEncoder().encodeToString(bytes);
+    }
+    byte[] folded = finishWords();
+    return good(Op.POST, Records.post(e7(lat), e7(lon), folded, encodeBody()));
+  }
+
+  private Line.Good subscribe() {
+    checkPlace();
+    if (keywordCount < 1 || keywordCount > Records.MAX_KEYWORDS) {
+      throw Problem.invalid(
+          "keywords", "1 to " + Records.MAX_KEYWORDS + " strings", String.valueOf(keywordCount));
+    }
+    if (badKeyword != null) {
+      throw badKeyword;
+    }
+    if (k == 0) {
+      throw missing("k", "a whole number from 1 to " + Records.MAX_K);
+    }
+    byte[] folded = finishWords();
+    return good(Op.SUBSCRIBE, Records.subscribe(e7(lat), e7(lon), k, folded, encodeBody()));
+  }
+
+  private Line.Good unsubscribe() {
+    if (name.isEmpty()) {
+      throw missing("id", "the id of a subscription");
+    }
+    return Line.unsubscribe(name, seal.get());
+  }
+
+  private byte[] finishWords() {
+    words.addAll(keywordWords);
+    if (words.length() > Records.MAX_WORDS_BYTES) {
+      throw Problem.invalid(
+          "text and keywords",
+          "at most " + Records.MAX_WORDS_BYTES + " bytes once ligatures are spelled out",
+          words.length() + " bytes");
+    }
+    return words.toBytes();
+  }
+
+  private byte[] encodeBody() {
+    escapedName.clear().escaped(name.toCharArray(), 0, name.length());
+    return RecordBody.encode(body, words, escapedName, text, keywords, data);
+  }
+
+  private Line.Good good(Op kind, byte[] record) {
+    return new Line.Good(
+        kind, name, new Write(record, name.isEmpty() ? null : escapedName.toBytes()));
+  }
+
+  private void checkPlace() {
+    if (!(Math.abs(lat) <= 90)) {
+      boolean swapped = Math.abs(lat) <= 180 && Math.abs(lon) <= 90;
+      String hint = swapped ? "; lat and lon look swapped, since lon is " + shown(lon) : "";
+      throw Problem.invalid("lat", "from -90 to 90", shown(lat) + hint);
+    }
+    if (!(Math.abs(lon) <= 180)) {
+      throw Problem.invalid("lon", "from -180 to 180", shown(lon));
+    }
+  }
+
+  private static String shown(double degrees) {
+    return Double.isNaN(degrees) ? "none" : Double.toString(degrees).replaceFirst("\\.0$", "");
+  }
+
+  private static int e7(double degrees) {
+    return (int) Math.round(degrees * 1e7);
+  }
+
+  private static Problem missing(String field, String rule) {
+    return Problem.invalid(field, rule, "none");
+  }
+}
