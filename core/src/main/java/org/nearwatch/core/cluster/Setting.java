@@ -26,6 +26,9 @@ public enum Setting {
   /** How much of the newest feed a router keeps in memory, for routes that are a little behind. */
   ROUTER_RING_BYTES(64L << 20, 0, 1L << 34),
 
+  /** Matchers whose mean load is less than this, in thousandths of a core, are balanced loosely. */
+  BALANCE_FLOOR_MILLICORES(50, 0, 1000),
+
   /** The free space below which a log node refuses writes. */
   DISK_RESERVE_BYTES(256L << 20, 0, Long.MAX_VALUE);
 

@@ -17,19 +17,23 @@ public final class Admission {
   private static final long HALVE_EVERY_POSITIONS = 1 << 21;
 
   private final int[] mentions;
+  private final SurgeRule surges;
   private long halvings;
 
   public Admission() {
-    this(new int[COUNTERS], 0);
+    this(new int[COUNTERS], 0, new SurgeRule());
   }
 
-  private Admission(int[] mentions, long halvings) {
+  private Admission(int[] mentions, long halvings, SurgeRule surges) {
+    this.surges = surges;
     this.mentions = mentions;
     this.halvings = halvings;
   }
 
   /** Called before each entry's records, with the leader's time of day, which may jump. */
-  public void beginTick(long wallMillis) {}
+  public void beginTick(long wallMillis) {
+    surges.advanceTo(wallMillis);
+  }
 
   /** Called for each post that takes a position. */
   public void observePost(long position, byte[] data, int at) {
@@ -63,12 +67,15 @@ public final class Admission {
       }
       start = end + 1;
     }
-    return new SubscriptionKey(
-        position, Records.latE7(data, at), Records.lonE7(data, at), anchor, 0);
+    int latE7 = Records.latE7(data, at);
+    int lonE7 = Records.lonE7(data, at);
+    SubscriptionKey atHome = new SubscriptionKey(position, latE7, lonE7, anchor, 0);
+    int lane = surges.laneOf(plan, atHome);
+    return lane == 0 ? atHome : new SubscriptionKey(position, latE7, lonE7, anchor, lane);
   }
 
   public void write(WireWriter out) {
-    out.ints(mentions, COUNTERS).varint(halvings);
+    surges.write(out.ints(mentions, COUNTERS).varint(halvings));
   }
 
   public static Admission read(WireReader in) {
@@ -76,6 +83,6 @@ public final class Admission {
     if (mentions.length != COUNTERS) {
       throw new MalformedException("the admission state has the wrong size");
     }
-    return new Admission(mentions, in.varlong());
+    return new Admission(mentions, in.varlong(), SurgeRule.read(in));
   }
 }

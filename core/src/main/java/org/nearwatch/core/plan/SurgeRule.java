@@ -1,0 +1,116 @@
+package org.nearwatch.core.plan;
+
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.record.Terms;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * Deals the excess of a crowd into the lanes, in whole-number arithmetic on replicated state.
+ *
+ * <p>A newcomer leaves its home group only if that group's arrivals are past both a floor and a
+ * multiple of the mean group's, <em>and</em> the arrivals stand close together. The first test
+ * alone would take the start of a bulk load for a surge, since a young plan sends a whole continent
+ * to a few groups. An import that is sorted by place passes both tests, one town after another, so
+ * an allowance bounds how much can be dealt in all.
+ *
+ * <p>Counts are halved twice a second, so each is between a half and the whole of a rate a second.
+ */
+final class SurgeRule {
+  private static final int HALF_LIFE_MILLIS = 500;
+  private static final int SLOTS = 1 << 12;
+
+  private static final int GROUP_FLOOR = 250;
+  private static final int TIMES_THE_MEAN = 4;
+
+  /**
+   * A cell of about 3 km is crowded if it has one arrival in 64. A large city's centre has 1e-3.
+   */
+  private static final int BLOCK_BITS = 18;
+
+  private static final int BLOCK_ONE_IN = 64;
+
+  /** A cell of about 90 km is crowded if it has one in 4. The largest of 500 cities has 1 in 7. */
+  private static final int TOWN_BITS = 23;
+
+  private static final int TOWN_ONE_IN = 4;
+
+  private static final int FULL_ALLOWANCE = 1_000_000;
+  private static final int ALLOWANCE_A_HALF_LIFE = 250;
+
+  private static final int GROUPS = 0;
+  private static final int BLOCKS = SLOTS;
+  private static final int TOWNS = 2 * SLOTS;
+  private static final int TOTAL = 3 * SLOTS;
+
+  private final int[] arrivals;
+  private long period;
+  private int allowance;
+
+  SurgeRule() {
+    this(new int[TOTAL + 1], 0, FULL_ALLOWANCE);
+  }
+
+  private SurgeRule(int[] arrivals, long period, int allowance) {
+    this.arrivals = arrivals;
+    this.period = period;
+    this.allowance = allowance;
+  }
+
+  /** A clock that jumps, either way, only makes the counts fade early. */
+  void advanceTo(long wallMillis) {
+    long now = Math.floorDiv(wallMillis, HALF_LIFE_MILLIS);
+    long passed = Math.abs(now - period);
+    if (passed == 0) {
+      return;
+    }
+    period = now;
+    allowance = (int) Math.min(FULL_ALLOWANCE, allowance + passed * ALLOWANCE_A_HALF_LIFE);
+    int halvings = (int) Math.min(passed, Integer.SIZE - 1);
+    for (int i = 0; i < arrivals.length; i++) {
+      arrivals[i] >>= halvings;
+    }
+  }
+
+  /** The lane for a newcomer, given its key in lane 0. */
+  int laneOf(Plan plan, SubscriptionKey key) {
+    int total = count(TOTAL);
+    int inBlock = count(BLOCKS + cell(key, BLOCK_BITS));
+    int inTown = count(TOWNS + cell(key, TOWN_BITS));
+    int home = GROUPS + (plan.lanes().getFirst().locate(key) & (SLOTS - 1));
+    long quota = Math.max(GROUP_FLOOR, (long) TIMES_THE_MEAN * total / plan.groups().size());
+    boolean crowded =
+        inBlock > Math.max(GROUP_FLOOR / 4, total / BLOCK_ONE_IN)
+            || inTown > Math.max(GROUP_FLOOR, total / TOWN_ONE_IN);
+    int spareLanes = plan.lanes().size() - 1;
+    if (!crowded || arrivals[home] < quota || spareLanes == 0 || allowance == 0) {
+      count(home);
+      return 0;
+    }
+    allowance--;
+    return 1 + Math.floorMod(Terms.mix(key.position()), spareLanes);
+  }
+
+  private int count(int slot) {
+    arrivals[slot] = Math.min(arrivals[slot] + 1, Integer.MAX_VALUE - 1);
+    return arrivals[slot];
+  }
+
+  private static int cell(SubscriptionKey key, int bits) {
+    long cell = ((long) (key.latE7() >> bits) << Integer.SIZE) + (key.lonE7() >> bits);
+    return (int) Terms.mix(cell) & (SLOTS - 1);
+  }
+
+  void write(WireWriter out) {
+    out.ints(arrivals, arrivals.length).i64(period).varint(allowance);
+  }
+
+  static SurgeRule read(WireReader in) {
+    int[] arrivals = in.ints();
+    if (arrivals.length != TOTAL + 1) {
+      throw new MalformedException("the counts of arrivals have the wrong size");
+    }
+    return new SurgeRule(arrivals, in.i64(), in.varint());
+  }
+}

@@ -1,0 +1,50 @@
+package org.nearwatch.placement.cost;
+
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/** A price in seconds of processor time for each {@link Cause}. Immutable. */
+public final class CostModel {
+  /** The prices before any fit. They never change, so they also serve to add up counted work. */
+  public static final CostModel USUAL = of(Cause::usualSeconds);
+
+  private final Work prices;
+
+  private CostModel(Work prices) {
+    this.prices = prices;
+  }
+
+  static CostModel of(ToDoubleFunction<Cause> price) {
+    Work prices = new Work();
+    Cause.ALL.forEach(cause -> prices.set(cause, price.applyAsDouble(cause)));
+    return new CostModel(prices);
+  }
+
+  public double seconds(Cause cause) {
+    return prices.get(cause);
+  }
+
+  /** Seconds for counts, or cores for rates. */
+  public double cost(Work work) {
+    return cost(work, Cause.ALL);
+  }
+
+  /** The part of the cost that is due to some causes. */
+  public double cost(Work work, List<Cause> causes) {
+    double sum = 0;
+    for (int i = 0; i < causes.size(); i++) {
+      sum += work.get(causes.get(i)) * prices.get(causes.get(i));
+    }
+    return sum;
+  }
+
+  public void write(WireWriter out) {
+    prices.write(out);
+  }
+
+  public static CostModel read(WireReader in) {
+    return new CostModel(Work.read(in));
+  }
+}

@@ -1,0 +1,158 @@
+package org.nearwatch.placement.meter;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.nearwatch.placement.cost.Cause;
+import org.nearwatch.placement.cost.CostModel;
+import org.nearwatch.placement.cost.Work;
+
+/**
+ * Forecasts one group's work over the planning horizon from what it has just done.
+ *
+ * <p>The sum over a group's subscriptions of the chance that a post falls inside the radius and has
+ * a keyword is, by definition, its insertions for each post. The engine counts those over every
+ * post, so no sample is needed for the total. What remains is to choose how far back to look, and
+ * to allow for ageing.
+ *
+ * <ul>
+ *   <li>A few newcomers are much of any one second's work, so the window is long: half a minute. It
+ *       is cut short when the last seconds all stand clear of what came before.
+ *   <li>A full result changes about {@code k / age} times a second. The share of the work that this
+ *       law puts down to recent arrivals is scaled by what the same law expects of them, and of
+ *       those still to come, over the horizon. With steady arrivals that changes nothing; after a
+ *       crowd it removes most of the load.
+ * </ul>
+ */
+final class Forecaster {
+  /** How far ahead a plan is meant to be good for. */
+  static final double HORIZON_SECONDS = 20;
+
+  private static final int WINDOW = 30;
+  private static final int COHORTS = 60;
+  private static final int RECENT = 3;
+
+  /** A shift of level must be this large a ratio, and this many standard errors. */
+  private static final double SHIFT_RATIO = 1.2;
+
+  private static final double SHIFT_ERRORS = 4;
+
+  /** About how long a newcomer takes to fill its result. It keeps the law finite at age 0. */
+  private static final double FILL_SECONDS = 0.05;
+
+  /** The law is rough, so it is heeded only when it foresees a fall below this share. */
+  private static final double CLEAR_FALL = 0.7;
+
+  private static final List<Cause> FADING =
+      List.of(Cause.PROBE, Cause.CANDIDATE, Cause.INSERTION, Cause.RECEIPT, Cause.DELIVERY);
+
+  /**
+   * About a second of the feed.
+   *
+   * @param done all but the arrivals and departures of surges, which do not go on
+   * @param homeSlots the sum of k over the arrivals in lane 0
+   * @param surgeSlots the same for the other lanes
+   */
+  record Interval(double seconds, Work done, double homeSlots, double surgeSlots) {}
+
+  /** Work a second, and the standard error of its cost as a share of that. */
+  record Forecast(Work rates, double noise) {}
+
+  private final List<Interval> intervals = new ArrayList<>();
+  private int window;
+
+  void add(Interval interval) {
+    intervals.add(interval);
+    if (intervals.size() > COHORTS) {
+      intervals.removeFirst();
+    }
+    window = Math.min(window + 1, WINDOW);
+    if (window >= 2 * RECENT && hasShifted()) {
+      window = RECENT;
+    }
+  }
+
+  private boolean hasShifted() {
+    List<Interval> recent = last(RECENT);
+    List<Interval> earlier = last(window).subList(0, window - RECENT);
+    double level = cost(mean(earlier));
+    double error = deviation(earlier) / Math.sqrt(RECENT);
+    boolean above = recent.stream().allMatch(each -> rate(each) > level * SHIFT_RATIO);
+    boolean below = recent.stream().allMatch(each -> rate(each) < level / SHIFT_RATIO);
+    return (above || below) && Math.abs(cost(mean(recent)) - level) > SHIFT_ERRORS * error;
+  }
+
+  Forecast forecast() {
+    List<Interval> seen = last(window);
+    Work rates = mean(seen);
+    double cost = cost(rates);
+    double noise = cost > 0 ? deviation(seen) / Math.sqrt(window) / cost : 0;
+    double kept = keptAfterAgeing(rates.get(Cause.INSERTION));
+    FADING.forEach(cause -> rates.set(cause, rates.get(cause) * kept));
+    return new Forecast(rates, noise);
+  }
+
+  private double keptAfterAgeing(double insertionRate) {
+    double span = seconds(last(window));
+    double past = 0;
+    double future = 0;
+    double age = 0;
+    for (Interval cohort : intervals.reversed()) {
+      double slots = cohort.homeSlots() + cohort.surgeSlots();
+      double middle = age + cohort.seconds() / 2;
+      if (slots > 0) {
+        past += slots * changes(Math.max(0, middle - span), middle) / span;
+        future += slots * changes(middle, middle + HORIZON_SECONDS) / HORIZON_SECONDS;
+      }
+      age += cohort.seconds();
+    }
+    if (past == 0 || insertionRate == 0) {
+      return 1;
+    }
+    double slotRate = last(window).stream().mapToDouble(Interval::homeSlots).sum() / span;
+    future += slotRate * (changes(0, HORIZON_SECONDS) - 1);
+    double fall = future < CLEAR_FALL * past ? 1 - future / past : 0;
+    return 1 - Math.min(1, past / insertionRate) * fall;
+  }
+
+  /** How often one place in a result changes hands between two ages. */
+  private static double changes(double fromAge, double toAge) {
+    return StrictMath.log((toAge + FILL_SECONDS) / (fromAge + FILL_SECONDS));
+  }
+
+  private List<Interval> last(int count) {
+    return intervals.subList(intervals.size() - count, intervals.size());
+  }
+
+  private static Work mean(List<Interval> some) {
+    Work sum = new Work();
+    double seconds = seconds(some);
+    some.forEach(each -> sum.add(each.done(), 1 / seconds));
+    return sum;
+  }
+
+  private static double seconds(List<Interval> some) {
+    double sum = 0;
+    for (Interval each : some) {
+      sum += each.seconds();
+    }
+    return sum;
+  }
+
+  private static double deviation(List<Interval> some) {
+    double mean = cost(mean(some));
+    double squares = 0;
+    for (Interval each : some) {
+      double off = rate(each) - mean;
+      squares += off * off;
+    }
+    return Math.sqrt(squares / Math.max(1, some.size() - 1));
+  }
+
+  private static double rate(Interval interval) {
+    return cost(interval.done()) / interval.seconds();
+  }
+
+  private static double cost(Work work) {
+    return CostModel.USUAL.cost(work);
+  }
+}

@@ -1,0 +1,151 @@
+package org.nearwatch.placement.meter;
+
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.engine.Engine;
+import org.nearwatch.placement.cost.Cause;
+import org.nearwatch.placement.cost.Work;
+import org.nearwatch.placement.meter.Forecaster.Forecast;
+import org.nearwatch.placement.meter.LoadReport.Measured;
+
+/**
+ * Counts what one copy does. A copy that is behind is timed by the feed's clock, not its own: its
+ * load is what keeping up would take, which may be many times the one core that it gets.
+ */
+final class GroupMeter {
+  /** A longer leap of the feed's clock in one interval is taken for a clock that was set. */
+  private static final double LONGEST_INTERVAL_SECONDS = 120;
+
+  private static final double SHORTEST_INTERVAL_SECONDS = 0.2;
+
+  /** Arrivals from a surge in one interval that make a group crowding, and for how many more. */
+  private static final int CROWD = 50;
+
+  private static final int CROWDING_INTERVALS = 4;
+
+  final int group;
+  final Engine engine;
+  final PostSample sample = new PostSample();
+
+  private final Forecaster forecaster = new Forecaster();
+  private Forecast forecast = new Forecast(new Work(), 0);
+  private double observedSeconds;
+  private int crowdingFor;
+  private long position;
+
+  private Work done = new Work();
+  private long cpuNanos;
+  private long candidatesBefore;
+  private long insertionsBefore;
+  private int surgeChanges;
+  private int homeSlots;
+  private int surgeSlots;
+  private long startedAtMillis;
+  private long feedFromMillis;
+  private long feedToMillis;
+
+  /** Work that no interval has taken yet, because too little of the feed has passed. */
+  private Forecaster.Interval carried = new Forecaster.Interval(0, new Work(), 0, 0);
+
+  GroupMeter(int group, Engine engine, long nowMillis) {
+    this.group = group;
+    this.engine = engine;
+    candidatesBefore = engine.candidates();
+    insertionsBefore = engine.insertions();
+    startedAtMillis = nowMillis;
+  }
+
+  void observe(RecordBatch batch, int[] picks, int count, long end, long feedMillis, long nanos) {
+    position = end;
+    feedToMillis = feedMillis;
+    if (feedFromMillis == 0) {
+      feedFromMillis = feedMillis;
+    }
+    if (count == 0) {
+      return;
+    }
+    int posts = 0;
+    for (int i = 0; i < count; i++) {
+      if (batch.kind(picks[i]) == Records.POST) {
+        posts++;
+        sample.offer(batch, picks[i]);
+      } else {
+        countChange(batch.array(picks[i]), batch.offset(picks[i]));
+      }
+    }
+    done.add(Cause.STEP, 1).add(Cause.PROBE, posts).add(Cause.ARRIVAL, count - posts);
+    done.add(Cause.RECEIPT, count);
+    cpuNanos += nanos;
+  }
+
+  private void countChange(byte[] data, int at) {
+    int slots = Records.kind(data, at) == Records.SUBSCRIBE ? Records.k(data, at) : 0;
+    if (Records.key(data, at, 0).lane() == 0) {
+      homeSlots += slots;
+    } else {
+      surgeChanges++;
+      surgeSlots += slots;
+    }
+  }
+
+  /** Ends an interval, and returns what was done in it. */
+  Measured close(long nowMillis, boolean live, int watchers) {
+    double wallSeconds = (nowMillis - startedAtMillis) / 1e3;
+    double seconds = live ? wallSeconds : (feedToMillis - feedFromMillis) / 1e3;
+    long insertions = engine.insertions() - insertionsBefore;
+    done.set(Cause.CANDIDATE, (double) (engine.candidates() - candidatesBefore));
+    done.set(Cause.INSERTION, (double) insertions);
+    done.set(Cause.DELIVERY, insertions * Math.min(1, watchers / (engine.size() + 1e-9)));
+    if (seconds >= 0 && seconds <= LONGEST_INTERVAL_SECONDS) {
+      learn(seconds);
+    }
+    crowdingFor = surgeChanges >= CROWD ? CROWDING_INTERVALS : Math.max(0, crowdingFor - 1);
+    done.set(Cause.SUBSCRIPTION, engine.size() * wallSeconds).set(Cause.COPY, wallSeconds);
+    Measured measured = new Measured(done, cpuNanos / 1e9);
+    done = new Work();
+    cpuNanos = 0;
+    candidatesBefore = engine.candidates();
+    insertionsBefore = engine.insertions();
+    surgeChanges = 0;
+    homeSlots = 0;
+    surgeSlots = 0;
+    startedAtMillis = nowMillis;
+    feedFromMillis = feedToMillis;
+    return measured;
+  }
+
+  private void learn(double seconds) {
+    carried =
+        new Forecaster.Interval(
+            carried.seconds() + seconds,
+            carried.done().add(done, 1).add(Cause.ARRIVAL, -surgeChanges),
+            carried.homeSlots() + homeSlots,
+            carried.surgeSlots() + surgeSlots);
+    if (carried.seconds() >= SHORTEST_INTERVAL_SECONDS) {
+      forecaster.add(carried);
+      forecast = forecaster.forecast();
+      observedSeconds += carried.seconds();
+      sample.expect(carried.done().get(Cause.PROBE) / carried.seconds());
+      carried = new Forecaster.Interval(0, new Work(), 0, 0);
+    }
+  }
+
+  /** The work a second that is expected, the cost of standing included. */
+  Work expected() {
+    return forecast.rates().times(1).set(Cause.SUBSCRIPTION, engine.size()).set(Cause.COPY, 1);
+  }
+
+  CopyReport report(CopyStates copies) {
+    return new CopyReport(
+        group,
+        copies.isLive(group),
+        copies.isDurable(group),
+        position,
+        engine.size(),
+        engine.bytes(),
+        observedSeconds,
+        expected(),
+        forecast.noise(),
+        crowdingFor > 0);
+  }
+}

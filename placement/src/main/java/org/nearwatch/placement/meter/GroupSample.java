@@ -1,0 +1,109 @@
+package org.nearwatch.placement.meter;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.nearwatch.core.geo.Box;
+import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.SubscriptionView;
+
+/** Samples of a group's subscriptions and of its posts, joined by word: all that a price needs. */
+final class GroupSample {
+  private static final int SUBSCRIPTIONS = 4096;
+
+  /**
+   * A sampled subscription.
+   *
+   * @param words those of its terms that some sampled post has, numbered from 0
+   * @param hits how many sampled posts have one of them and fall inside its radius
+   */
+  record Subscription(SubscriptionKey key, int k, long box, int[] words, int hits) {}
+
+  /** A sampled post, with its words numbered as the subscriptions' are. */
+  record Post(int row, int column, int[] words) {}
+
+  final List<Subscription> subscriptions = new ArrayList<>();
+  final List<Post> posts = new ArrayList<>();
+
+  private final Int2IntOpenHashMap wordOfTerm = new Int2IntOpenHashMap();
+  private final List<IntArrayList> postsOfWord = new ArrayList<>();
+  private final double[] postVectors;
+  private final long[] boxOfWord;
+
+  GroupSample(Engine engine, List<PostSample.Post> sampled, RandomGenerator random) {
+    wordOfTerm.defaultReturnValue(-1);
+    postVectors = new double[3 * sampled.size()];
+    sampled.forEach(this::addPost);
+    boxOfWord = new long[postsOfWord.size()];
+    Arrays.fill(boxOfWord, Box.EMPTY);
+    engine.sample(SUBSCRIPTIONS, random, this::addSubscription);
+  }
+
+  private void addPost(PostSample.Post post) {
+    int[] words = Arrays.stream(post.terms()).distinct().map(this::number).toArray();
+    for (int word : words) {
+      postsOfWord.get(word).add(posts.size());
+    }
+    Sphere.unitVector(post.latE7(), post.lonE7(), postVectors, 3 * posts.size());
+    posts.add(new Post(Box.row(post.latE7()), Box.column(post.lonE7()), words));
+  }
+
+  private int number(int term) {
+    if (wordOfTerm.putIfAbsent(term, postsOfWord.size()) < 0) {
+      postsOfWord.add(new IntArrayList());
+    }
+    return wordOfTerm.get(term);
+  }
+
+  private void addSubscription(SubscriptionView view) {
+    SubscriptionKey key = view.key();
+    double bound = view.bound();
+    double[] at = new double[3];
+    Sphere.unitVector(key.latE7(), key.lonE7(), at, 0);
+    IntArrayList words = new IntArrayList(view.termCount());
+    int hits = 0;
+    for (int t = 0; t < view.termCount(); t++) {
+      int word = wordOfTerm.get(view.term(t));
+      if (word >= 0) {
+        words.add(word);
+        IntArrayList having = postsOfWord.get(word);
+        for (int i = 0; i < having.size(); i++) {
+          int p = 3 * having.getInt(i);
+          double rank =
+              Sphere.rank(
+                  postVectors[p] - at[0], postVectors[p + 1] - at[1], postVectors[p + 2] - at[2]);
+          hits += rank < bound ? 1 : 0;
+        }
+      }
+    }
+    long box = words.isEmpty() ? Box.EMPTY : Box.ofCircle(key.latE7(), key.lonE7(), bound);
+    subscriptions.add(new Subscription(key, view.k(), box, words.toIntArray(), hits));
+  }
+
+  /** Those of some posts that the summary of some subscriptions would let through. */
+  int[] letThrough(int[] members, int[] candidates) {
+    for (int member : members) {
+      Subscription subscription = subscriptions.get(member);
+      for (int word : subscription.words()) {
+        boxOfWord[word] = Box.union(boxOfWord[word], subscription.box());
+      }
+    }
+    IntArrayList passed = new IntArrayList();
+    for (int candidate : candidates) {
+      Post post = posts.get(candidate);
+      for (int word : post.words()) {
+        if (Box.containsCell(boxOfWord[word], post.row(), post.column())) {
+          passed.add(candidate);
+          break;
+        }
+      }
+    }
+    Arrays.fill(boxOfWord, Box.EMPTY);
+    return passed.toIntArray();
+  }
+}

@@ -1,0 +1,164 @@
+package org.nearwatch.placement.meter;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.engine.Engine;
+import org.nearwatch.placement.cost.Cause;
+import org.nearwatch.placement.cost.CostModel;
+import org.nearwatch.placement.cost.Work;
+import org.nearwatch.placement.meter.LoadReport.Measured;
+
+/** Meters all the copies on one matcher. Confined to one thread at a time. */
+public final class MatcherMeter {
+  /** The weight of the newest interval in the running means, which so span about ten. */
+  private static final double SMOOTHING = 0.1;
+
+  /** Sharing follows faster: it jumps when groups come and go. */
+  private static final double SHARING_SMOOTHING = 0.25;
+
+  private final CopyStates copies;
+  private final long roomBytes;
+  private final Int2ObjectLinkedOpenHashMap<GroupMeter> meters =
+      new Int2ObjectLinkedOpenHashMap<>();
+  private final Work total = new Work();
+  private CostModel model = CostModel.USUAL;
+  private long received;
+  private double meanReceived;
+  private double meanHanded;
+  private double measuredLoad;
+  private long startedAtMillis;
+
+  public MatcherMeter(CopyStates copies, long roomBytes, long nowMillis) {
+    this.copies = copies;
+    this.roomBytes = roomBytes;
+    startedAtMillis = nowMillis;
+  }
+
+  /** Starts on a copy that has state, or starts again if the copy has a new engine. */
+  public void add(int group, Engine engine, long nowMillis) {
+    meters.put(group, new GroupMeter(group, engine, nowMillis));
+  }
+
+  public void remove(int group) {
+    meters.remove(group);
+  }
+
+  /** Counts records that reached the matcher. */
+  public void received(int records) {
+    received += records;
+  }
+
+  /**
+   * Counts one step of a copy, after its engine has applied it.
+   *
+   * @param feedMillis the log's time of day at {@code endPosition}
+   * @param cpuNanos the engine's time for the step
+   */
+  public void observe(
+      int group,
+      RecordBatch batch,
+      int[] picks,
+      int count,
+      long endPosition,
+      long feedMillis,
+      long cpuNanos) {
+    GroupMeter meter = meters.get(group);
+    if (meter != null) {
+      meter.observe(batch, picks, count, endPosition, feedMillis, cpuNanos);
+    }
+  }
+
+  /** Takes the prices that a planner has fitted. */
+  public void setModel(CostModel fitted) {
+    model = fitted;
+  }
+
+  /**
+   * Ends an interval, which should be about a second, and reports.
+   *
+   * @param cpuSeconds all the matcher's processor time in the interval
+   */
+  public LoadReport close(long nowMillis, double cpuSeconds) {
+    double seconds = (nowMillis - startedAtMillis) / 1e3;
+    startedAtMillis = nowMillis;
+    List<Measured> matching = new ArrayList<>();
+    Work done = new Work().set(Cause.MATCHER, seconds);
+    double otherSeconds = cpuSeconds;
+    for (GroupMeter meter : meters.values()) {
+      Measured measured =
+          meter.close(nowMillis, copies.isLive(meter.group), copies.watchers(meter.group));
+      done.add(measured.done(), 1);
+      otherSeconds -= measured.cpuSeconds();
+      if (measured.cpuSeconds() > 0) {
+        matching.add(measured);
+      }
+    }
+    meanHanded += SHARING_SMOOTHING * (done.get(Cause.RECEIPT) - meanHanded);
+    meanReceived += SHARING_SMOOTHING * (received - meanReceived);
+    measuredLoad += SMOOTHING * (cpuSeconds / Math.max(seconds, 1e-3) - measuredLoad);
+    total.add(done.set(Cause.RECEIPT, (double) received), 1);
+    received = 0;
+    return report(matching, new Measured(done, Math.max(0, otherSeconds)));
+  }
+
+  /** A report between the ends of intervals, for news of a copy that should not wait. */
+  public LoadReport interim() {
+    return report(List.of(), new Measured(new Work(), 0));
+  }
+
+  private LoadReport report(List<Measured> matching, Measured overhead) {
+    List<CopyReport> reports = meters.values().stream().map(each -> each.report(copies)).toList();
+    return new LoadReport(copies.planPosition(), roomBytes, sharing(), reports, matching, overhead);
+  }
+
+  /** A number that changes when a copy comes, goes, or becomes live or durable. */
+  public long stateDigest() {
+    long digest = 0;
+    for (GroupMeter meter : meters.values()) {
+      int state = (copies.isLive(meter.group) ? 1 : 0) + (copies.isDurable(meter.group) ? 2 : 0);
+      digest = 31 * digest + 4L * meter.group + state;
+    }
+    return digest;
+  }
+
+  private double sharing() {
+    return meanHanded > 0 ? Math.min(1, meanReceived / meanHanded) : 1;
+  }
+
+  /** Prices a split, in some milliseconds; null if the group is not here. */
+  public @Nullable SplitOffer price(SplitAsk ask, RandomGenerator random) {
+    GroupMeter meter = meters.get(ask.group());
+    if (meter == null) {
+      return null;
+    }
+    Work expected = meter.expected();
+    GroupSample sample = new GroupSample(meter.engine, meter.sample.posts(), random);
+    return new SplitPricer(sample, expected, model, ask, random).offer();
+  }
+
+  /** The work a second that is expected of the whole matcher over the planning horizon. */
+  public Work expectedWork() {
+    Work sum = new Work().set(Cause.MATCHER, 1);
+    meters.values().forEach(meter -> sum.add(meter.expected(), 1));
+    return sum.set(Cause.RECEIPT, sum.get(Cause.RECEIPT) * sharing());
+  }
+
+  /** The same in cores, at the fitted prices. */
+  public double expectedLoad() {
+    return model.cost(expectedWork());
+  }
+
+  /** The cores used over about the last ten intervals. */
+  public double measuredLoad() {
+    return measuredLoad;
+  }
+
+  /** All that was counted up to the end of the last interval. */
+  public Work totalWork() {
+    return total.times(1);
+  }
+}

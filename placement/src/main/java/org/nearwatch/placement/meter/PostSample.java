@@ -1,0 +1,52 @@
+package org.nearwatch.placement.meter;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.nearwatch.core.record.RecordBatch;
+
+/**
+ * A few hundred of the posts that a group was sent in the last seconds, each with its place and its
+ * words together. Every post that could change one of the group's results was sent to it, so this
+ * is all that the chance of such a change depends on.
+ */
+final class PostSample {
+  private static final int CAPACITY = 512;
+  private static final int MAX_TERMS = 64;
+  private static final double SPAN_SECONDS = 3;
+
+  /** A sampled post. */
+  record Post(int latE7, int lonE7, int[] terms) {}
+
+  private final List<Post> ring = new ArrayList<>();
+  private int next;
+  private int stride = 1;
+  private int skipped;
+
+  /** Thins the sampling so that the ring spans a few seconds at this rate. */
+  void expect(double postsASecond) {
+    stride = (int) Math.clamp(postsASecond * SPAN_SECONDS / CAPACITY, 1, 1 << 20);
+  }
+
+  void offer(RecordBatch batch, int post) {
+    if (++skipped < stride) {
+      return;
+    }
+    skipped = 0;
+    int first = batch.firstTerm(post);
+    int[] terms = new int[Math.min(MAX_TERMS, batch.firstTerm(post + 1) - first)];
+    for (int i = 0; i < terms.length; i++) {
+      terms[i] = batch.term(first + i);
+    }
+    Post sampled = new Post(batch.latE7(post), batch.lonE7(post), terms);
+    if (ring.size() < CAPACITY) {
+      ring.add(sampled);
+    } else {
+      ring.set(next, sampled);
+      next = (next + 1) % CAPACITY;
+    }
+  }
+
+  List<Post> posts() {
+    return ring;
+  }
+}

@@ -1,0 +1,237 @@
+package org.nearwatch.placement.planner;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evens out the matchers' loads with few moves.
+ *
+ * <p>A matcher starts to shed once it has been above the dead band, beyond its forecast's noise,
+ * for a moment, and goes on until it is close to the mean. Each move is the one that lowers the sum
+ * of squared loads the most for its price, weighted by the neighbours that it joins or parts. So a
+ * matcher with far too much gives whole runs of neighbours to one empty matcher after another,
+ * which keeps fan-out low; and one under a hotspot gives away the hot groups, not cold ones in
+ * their stead, so that nothing needs to move back when the hotspot leaves.
+ */
+final class Balance {
+  /** Shares of the unit above the mean: where shedding stops, and how far a receiver is filled. */
+  private static final double SETTLED = 0.04;
+
+  private static final double FILLED = 0.06;
+
+  /** This far above the mean, a matcher waits for nothing. */
+  private static final double URGENT = 0.5;
+
+  /** Shares of the mean: a matcher under the first is given groups until it has the second. */
+  private static final double HUNGRY = 0.5;
+
+  private static final double FED = 0.92;
+
+  /** Shares of a matcher's room: where it sheds for memory, and how far a receiver is filled. */
+  private static final double FULL = 0.95;
+
+  private static final double ROOMY = 0.8;
+
+  /** A move must shift at least this load, in cores, for each subscription of its price. */
+  private static final double LEAST_LOAD_A_BULK = 10e-9;
+
+  private static final long CONFIRM_MILLIS = 2_000;
+  private static final long REST_MILLIS = 30_000;
+
+  private record Move(Piece piece, Site to, double merit) {}
+
+  private final Map<String, Long> overSince = new HashMap<>();
+  private final Set<String> shedding = new HashSet<>();
+  private final Set<String> hungry = new HashSet<>();
+
+  /** Whether the last round found the site overloaded. */
+  boolean isShedding(Site site) {
+    return shedding.contains(site.name);
+  }
+
+  /** Moves groups. An overloaded matcher first waits for its {@code tooHeavy} ones to be split. */
+  void run(Layout layout, Predicate<Piece> tooHeavy, long now) {
+    List<Site> busiestFirst = List.copyOf(layout.lightestFirst.descendingSet());
+    judge(layout, busiestFirst, now);
+    for (Site site : busiestFirst) {
+      freeMemory(layout, site);
+    }
+    for (Site site : busiestFirst) {
+      if (isShedding(site)) {
+        shed(layout, site, tooHeavy);
+      }
+    }
+    if (shedding.isEmpty() && !hungry.isEmpty()) {
+      busiestFirst.forEach(site -> feedTheHungry(layout, site));
+    }
+  }
+
+  private void judge(Layout layout, List<Site> sites, long now) {
+    Set<String> wasShedding = Set.copyOf(shedding);
+    Set<String> wasHungry = Set.copyOf(hungry);
+    Map<String, Long> wasOver = Map.copyOf(overSince);
+    shedding.clear();
+    hungry.clear();
+    overSince.clear();
+    for (Site site : sites) {
+      double excess = site.load - layout.meanLoad;
+      double surely = excess - 2 * Math.sqrt(site.variance);
+      if (surely > layout.rules.deadBand() * layout.unit) {
+        long since = wasOver.getOrDefault(site.name, now);
+        overSince.put(site.name, since);
+        if (now - since >= CONFIRM_MILLIS || surely > URGENT * layout.unit) {
+          shedding.add(site.name);
+        }
+      }
+      // Without moves under way, a matcher that is back inside the band has shed all that it can.
+      if (wasShedding.contains(site.name) && excess > SETTLED * layout.unit && site.outgoing > 0) {
+        shedding.add(site.name);
+      }
+      boolean eating = wasHungry.contains(site.name) && site.incoming > 0;
+      if (site.load < (eating ? FED : HUNGRY) * layout.meanLoad) {
+        hungry.add(site.name);
+      }
+    }
+  }
+
+  private static void shed(Layout layout, Site from, Predicate<Piece> tooHeavy) {
+    double mean = layout.meanLoad;
+    String reason = overload(layout, from);
+    while (from.load > mean + SETTLED * layout.unit) {
+      Move move;
+      if (from.pieces.stream().anyMatch(tooHeavy)) {
+        move = bestMove(layout, from, (piece, to) -> relieves(layout, piece, from, to, true));
+      } else {
+        double limit = mean + FILLED * layout.unit;
+        move = bestMove(layout, from, (piece, to) -> to.load + piece.load <= limit);
+        if (move == null && from.load > mean + URGENT * layout.unit) {
+          move = bestMove(layout, from, (piece, to) -> relieves(layout, piece, from, to, false));
+        }
+      }
+      if (move == null) {
+        return;
+      }
+      layout.move(move.piece(), from, move.to(), reason);
+    }
+  }
+
+  /** Whether a move that overloads its receiver is still a clear gain. */
+  private static boolean relieves(Layout layout, Piece piece, Site from, Site to, boolean toIdle) {
+    return to.load + piece.load < 0.75 * from.load
+        && (!toIdle || to.load < HUNGRY / 2 * layout.meanLoad);
+  }
+
+  private void feedTheHungry(Layout layout, Site from) {
+    double mean = layout.meanLoad;
+    while (from.load > mean) {
+      Move move =
+          bestMove(
+              layout,
+              from,
+              (piece, to) ->
+                  hungry.contains(to.name)
+                      && to.load < FED * mean
+                      && to.load + piece.load <= (1 + FILLED) * mean
+                      && from.load - piece.load > HUNGRY * mean);
+      if (move == null) {
+        return;
+      }
+      int percent = (int) (100 * move.to().load / mean);
+      String reason = move.to().name + " has " + percent + "% of the mean load";
+      layout.move(move.piece(), from, move.to(), reason);
+    }
+  }
+
+  /** Gives away the groups with the most bytes for their load. */
+  private static void freeMemory(Layout layout, Site from) {
+    if (from.fullness(0) <= FULL) {
+      return;
+    }
+    String reason =
+        from.name + " has used " + (int) (100 * from.fullness(0)) + "% of its memory for groups";
+    List<Piece> pieces = new ArrayList<>(from.pieces);
+    pieces.sort(Comparator.comparingDouble(piece -> piece.load / (piece.bytes() + 1)));
+    for (Piece piece : pieces) {
+      if (from.fullness(0) > FULL && from.canSend() && piece.restsOn(from)) {
+        layout.lightestFirst.stream()
+            .filter(to -> accepts(piece, from, to))
+            .findFirst()
+            .ifPresent(to -> layout.move(piece, from, to, reason));
+      }
+    }
+  }
+
+  private interface Fit {
+    boolean test(Piece piece, Site to);
+  }
+
+  /** Tries each group with the holders of its neighbours, and with the lightest that will do. */
+  private static @Nullable Move bestMove(Layout layout, Site from, Fit fit) {
+    if (!from.canSend() || !layout.hasRoomForSteps()) {
+      return null;
+    }
+    boolean urgent = from.load > layout.meanLoad + URGENT * layout.unit;
+    Move best = null;
+    for (Piece piece : from.pieces) {
+      if (piece.load < LEAST_LOAD_A_BULK * piece.bulk()
+          || !piece.restsOn(from)
+          || (!urgent && layout.moves.millisSinceSent(piece, from) < REST_MILLIS)) {
+        continue;
+      }
+      for (Site to : receivers(layout, piece, from)) {
+        double gain = piece.load * (from.load - to.load - piece.load);
+        int joined = piece.neighboursOn(to) - piece.neighboursOn(from);
+        double merit = gain / piece.bulk() * StrictMath.pow(layout.rules.affinity(), joined);
+        if (gain > 0 && (best == null || merit > best.merit()) && fit.test(piece, to)) {
+          best = new Move(piece, to, merit);
+        }
+      }
+    }
+    return best;
+  }
+
+  private static List<Site> receivers(Layout layout, Piece piece, Site from) {
+    Predicate<Site> willDo = to -> accepts(piece, from, to) && !layout.moves.hasLeft(piece, to);
+    List<Site> receivers = new ArrayList<>();
+    for (Site to : layout.lightestFirst) {
+      if (to.load >= from.load) {
+        break;
+      }
+      if (willDo.test(to)) {
+        receivers.add(to);
+        break;
+      }
+    }
+    if (piece.before != null) {
+      piece.before.sites.stream().filter(willDo).forEach(receivers::add);
+    }
+    if (piece.after != null) {
+      piece.after.sites.stream().filter(willDo).forEach(receivers::add);
+    }
+    return receivers;
+  }
+
+  private static boolean accepts(Piece piece, Site from, Site to) {
+    return to.canReceive()
+        && !piece.involves(to)
+        && to.fullness(piece.bytes()) <= ROOMY
+        && piece.conflictAt(to, from) <= piece.conflictAt(from, from);
+  }
+
+  private static String overload(Layout layout, Site site) {
+    return String.format(
+        Locale.ROOT,
+        "%s expects %.3f cores, %.2f times the mean",
+        site.name,
+        site.load,
+        site.load / layout.meanLoad);
+  }
+}

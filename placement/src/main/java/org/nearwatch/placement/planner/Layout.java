@@ -1,0 +1,218 @@
+package org.nearwatch.placement.planner;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.plan.Branch;
+import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Step;
+import org.nearwatch.placement.cost.Cause;
+import org.nearwatch.placement.cost.CostModel;
+import org.nearwatch.placement.cost.Work;
+import org.nearwatch.placement.meter.LoadReport;
+import org.nearwatch.placement.planner.Piece.Copy;
+
+/** One round's picture of the cluster as it will be after the moves under way, and its steps. */
+final class Layout {
+  /**
+   * The least load that the mean subscription is taken to have, in cores. In an idle cluster this
+   * spreads subscriptions by count, ready for traffic; it fades to nothing as real load appears.
+   */
+  private static final double RESERVE_A_SUBSCRIPTION = 100e-9;
+
+  /** Keeps a plan record to some tens of kilobytes. The rest waits half a second. */
+  private static final int MAX_STEPS = 600;
+
+  final Plan plan;
+  final Rules rules;
+  final Moves moves;
+  final List<Site> sites = new ArrayList<>();
+  final List<Piece> pieces = new ArrayList<>();
+  final List<Step> steps = new ArrayList<>();
+
+  /** The usable sites. */
+  final NavigableSet<Site> lightestFirst = new TreeSet<>(Site.LIGHTEST_FIRST);
+
+  /** How many copies each group can have. */
+  final int copies;
+
+  /** Over the usable sites. */
+  final double meanLoad;
+
+  final double meanSize;
+
+  /** The load that bands and pieces are shares of. */
+  final double unit;
+
+  private final Map<String, Site> sitesByName = new HashMap<>();
+  private final LoadBook book;
+  private int nextGroupId;
+
+  Layout(Plan plan, Rules rules, LoadBook book, Liveness liveness, Moves moves) {
+    this.plan = plan;
+    this.rules = rules;
+    this.book = book;
+    this.moves = moves;
+    nextGroupId = plan.nextGroupId();
+    addSites(liveness);
+    copies = Math.clamp(sites.stream().filter(site -> !site.draining).count(), 1, rules.copies());
+    for (int lane = 0; lane < plan.lanes().size(); lane++) {
+      addPieces(plan.lanes().get(lane), lane);
+    }
+    weigh();
+    sites.stream().filter(Site::isUsable).forEach(lightestFirst::add);
+    int usable = Math.max(1, lightestFirst.size());
+    meanLoad = sites.stream().mapToDouble(site -> site.load).sum() / usable;
+    meanSize = (double) copies * pieces.stream().mapToLong(Piece::size).sum() / usable;
+    unit = Math.max(meanLoad, rules.leastUnit());
+  }
+
+  private void addSites(Liveness liveness) {
+    Map<String, Integer> numbers = new HashMap<>();
+    for (Member member : plan.withRole(Role.MATCHER)) {
+      Site site =
+          new Site(
+              sites.size(),
+              member,
+              numbers.computeIfAbsent(member.node().host(), _ -> numbers.size()),
+              numbers.computeIfAbsent(member.upstream(), _ -> numbers.size()),
+              numbers.computeIfAbsent(Wiring.root(plan.members(), member), _ -> numbers.size()));
+      LoadReport report = book.report(site.name);
+      site.dead = liveness.isDead(site.name);
+      if (report != null && liveness.isUp(site.name)) {
+        site.reporting = true;
+        site.sharing = report.sharing();
+        site.roomBytes = report.roomBytes();
+      }
+      sites.add(site);
+      sitesByName.put(site.name, site);
+    }
+  }
+
+  private void addPieces(Branch branch, int lane) {
+    switch (branch) {
+      case Branch.Leaf(int id) -> addPiece(Objects.requireNonNull(plan.groups().get(id)), lane);
+      case Branch.Fork(_, Branch low, Branch high) -> {
+        addPieces(low, lane);
+        pieces.getLast().siblingFollows = low instanceof Branch.Leaf && high instanceof Branch.Leaf;
+        addPieces(high, lane);
+      }
+    }
+  }
+
+  private void addPiece(Group group, int lane) {
+    Piece piece = new Piece(group, lane, book.estimate(group.id()));
+    for (Group.Holder holder : group.holders()) {
+      Site site = Objects.requireNonNull(sitesByName.get(holder.matcher()));
+      piece.copies.add(new Copy(site, holder, site.reporting ? book.copy(group, holder) : null));
+    }
+    for (Copy copy : moves.staying(piece, copies)) {
+      piece.sites.add(copy.site());
+      copy.site().pieces.add(piece);
+    }
+    countTransfers(piece);
+    if (!pieces.isEmpty() && pieces.getLast().lane == lane) {
+      piece.before = pieces.getLast();
+      piece.before.after = piece;
+    }
+    pieces.add(piece);
+  }
+
+  /** Charges the copies that are still being fetched to the budgets at both ends. */
+  private static void countTransfers(Piece piece) {
+    for (Copy copy : piece.copies) {
+      if (!piece.sites.contains(copy.site())) {
+        copy.site().outgoing += piece.bulk();
+      } else if (!copy.isDurable() && copy.holder().since() > piece.group.bornAt()) {
+        copy.site().incoming += piece.bulk();
+      }
+    }
+  }
+
+  /**
+   * A piece is weighed with the cluster's mean sharing of receipts, so that it weighs the same
+   * wherever it is sent. A site's load uses its own sharing.
+   */
+  private void weigh() {
+    CostModel model = book.model();
+    double receipts = 0;
+    double received = 0;
+    double other = 0;
+    double size = 0;
+    for (Piece piece : pieces) {
+      Work forecast = piece.estimate.forecast();
+      for (Site site : piece.sites) {
+        receipts += receiptLoad(piece);
+        received += receiptLoad(piece) * site.sharing;
+        other += model.cost(forecast) - receiptLoad(piece);
+        size += piece.size();
+      }
+    }
+    double sharing = receipts > 0 ? received / receipts : 1;
+    double reserve = Math.max(0, RESERVE_A_SUBSCRIPTION - (other + received) / Math.max(1, size));
+    for (Piece piece : pieces) {
+      double unshared = model.cost(piece.estimate.forecast()) + reserve * piece.size();
+      piece.load = unshared - (1 - sharing) * receiptLoad(piece);
+      double error = piece.load * piece.estimate.noise();
+      for (Site site : piece.sites) {
+        site.load += unshared - (1 - site.sharing) * receiptLoad(piece);
+        site.variance += error * error;
+        site.bytes += piece.bytes();
+        site.laneCopies += piece.lane > 0 ? 1 : 0;
+      }
+    }
+  }
+
+  private double receiptLoad(Piece piece) {
+    return piece.estimate.forecast().get(Cause.RECEIPT) * book.model().seconds(Cause.RECEIPT);
+  }
+
+  boolean hasRoomForSteps() {
+    return steps.size() < MAX_STEPS;
+  }
+
+  int newGroupId() {
+    return nextGroupId++;
+  }
+
+  /** Starts a move. {@link Repair} drops the old copy in a later round. */
+  void move(Piece piece, Site from, Site to, String reason) {
+    piece.sites.remove(from);
+    from.pieces.remove(piece);
+    from.outgoing += piece.bulk();
+    charge(from, piece, -1);
+    add(piece, from.name, to, reason);
+  }
+
+  /** Adds a copy to a group that has too few. */
+  void add(Piece piece, Site to, String reason) {
+    add(piece, "", to, reason);
+  }
+
+  private void add(Piece piece, String from, Site to, String reason) {
+    piece.touched = true;
+    piece.sites.add(to);
+    to.pieces.add(piece);
+    to.incoming += piece.bulk();
+    charge(to, piece, 1);
+    moves.record(piece, from, to);
+    steps.add(new Step.AddCopy(piece.id(), to.name, reason));
+  }
+
+  private void charge(Site site, Piece piece, int sign) {
+    boolean listed = lightestFirst.remove(site);
+    site.load += sign * piece.load;
+    site.bytes += sign * piece.bytes();
+    site.laneCopies += piece.lane > 0 ? sign : 0;
+    if (listed) {
+      lightestFirst.add(site);
+    }
+  }
+}

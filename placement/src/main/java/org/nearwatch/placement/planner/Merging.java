@@ -1,0 +1,102 @@
+package org.nearwatch.placement.planner;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.nearwatch.core.plan.Step;
+import org.nearwatch.placement.cost.Cause;
+import org.nearwatch.placement.planner.LoadBook.Estimate;
+
+/**
+ * Merges siblings that have long been cold and small.
+ *
+ * <p>Siblings that stand together merge for nothing. Others are brought together only while the
+ * plan has more groups than it has use for: pieces left spread out by a hotspot are what makes its
+ * return free, and a steady cluster should not move anything.
+ */
+final class Merging {
+  private static final long COLD_MILLIS = 120_000;
+
+  /** Siblings are cold when together they would make less than this share of a fresh piece. */
+  private static final double COLD = 0.7;
+
+  /** How many copies a matcher may have beyond those that the largest size calls for. */
+  private static final int SPARE_COPIES = 24;
+
+  private final LoadBook book;
+  private Map<Long, Long> coldSince = new HashMap<>();
+
+  Merging(LoadBook book) {
+    this.book = book;
+  }
+
+  void run(Layout layout, long now) {
+    double neededCopies = SPARE_COPIES + 2 * layout.meanSize / layout.rules.largestGroup();
+    int surplus = layout.pieces.size() - (int) (neededCopies * layout.sites.size() / layout.copies);
+    int mergeable =
+        layout.pieces.size()
+            - layout.plan.lanes().size()
+            - EmptyGroups.firstCount(layout.sites.size());
+    Map<Long, Long> stillCold = new HashMap<>();
+    for (Piece low : layout.pieces) {
+      Piece high = low.after;
+      if (high == null || !low.siblingFollows || !areCold(layout, low, high)) {
+        continue;
+      }
+      long pair = (long) low.id() << Integer.SIZE | high.id();
+      long since = coldSince.getOrDefault(pair, now);
+      stillCold.put(pair, since);
+      if (now - since < COLD_MILLIS || mergeable <= 0 || !layout.hasRoomForSteps()) {
+        continue;
+      }
+      if (!low.isSettled() || !high.isSettled()) {
+        surplus--;
+      } else if (low.sites.size() == high.sites.size() && low.sites.containsAll(high.sites)) {
+        merge(layout, low, high);
+        mergeable--;
+        surplus--;
+      } else if (surplus > 0) {
+        gather(
+            layout, low.size() < high.size() ? low : high, low.size() < high.size() ? high : low);
+        surplus--;
+      }
+    }
+    coldSince = stillCold;
+  }
+
+  private static boolean areCold(Layout layout, Piece low, Piece high) {
+    return low.estimate.metered()
+        && high.estimate.metered()
+        && low.load + high.load <= COLD * Splitting.PIECE * layout.unit
+        && low.size() + high.size() <= COLD * Splitting.pieceSize(layout);
+  }
+
+  private void merge(Layout layout, Piece low, Piece high) {
+    int merged = layout.newGroupId();
+    int size = low.size() + high.size();
+    book.bequeath(
+        merged,
+        new Estimate(
+            low.estimate.forecast().times(1).add(high.estimate.forecast(), 1).set(Cause.COPY, 1),
+            0,
+            size,
+            low.bytes() + high.bytes(),
+            false));
+    low.touched = true;
+    high.touched = true;
+    String reason = "both have been cold for minutes, and together have " + size + " subscriptions";
+    layout.steps.add(new Step.MergeGroups(low.id(), high.id(), merged, reason));
+  }
+
+  private static void gather(Layout layout, Piece guest, Piece host) {
+    List<Site> from = guest.sites.stream().filter(site -> !host.sites.contains(site)).toList();
+    List<Site> to = host.sites.stream().filter(site -> !guest.sites.contains(site)).toList();
+    if (from.size() == to.size()
+        && from.stream().allMatch(Site::canSend)
+        && to.stream().allMatch(site -> site.canReceive() && site.fullness(guest.bytes()) < 1)) {
+      for (int i = 0; i < from.size(); i++) {
+        layout.move(guest, from.get(i), to.get(i), "to merge with its cold sibling " + host.id());
+      }
+    }
+  }
+}

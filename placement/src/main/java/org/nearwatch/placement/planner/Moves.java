@@ -1,0 +1,87 @@
+package org.nearwatch.placement.planner;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.placement.planner.Piece.Copy;
+
+/**
+ * Remembers recent moves: which copy of an over-full group is the one leaving, and where a group
+ * must not be sent back to. Losing this memory, as a planner that takes over does, is harmless.
+ */
+final class Moves {
+  private static final long REMEMBER_MILLIS = 300_000;
+
+  /** A new copy that is not durable after this long is given up, and made somewhere else. */
+  private static final long STUCK_MILLIS = 120_000;
+
+  /** {@code from} is empty for a copy that was added to make up the number. */
+  private record Move(String from, String to, long atMillis) {}
+
+  private final Map<Integer, List<Move>> byGroup = new HashMap<>();
+  private long now;
+
+  /** Forgets old moves, and those of the last round if its change was not accepted. */
+  void refresh(Plan plan, long nowMillis) {
+    long lastRound = now;
+    now = nowMillis;
+    byGroup.keySet().removeIf(group -> !plan.groups().containsKey(group));
+    plan.groups()
+        .forEach(
+            (id, group) -> {
+              List<Move> moves = byGroup.get(id);
+              if (moves != null) {
+                moves.removeIf(
+                    move ->
+                        now - move.atMillis() > REMEMBER_MILLIS
+                            || (move.atMillis() == lastRound && group.holder(move.to()) == null));
+              }
+            });
+    byGroup.values().removeIf(List::isEmpty);
+  }
+
+  void record(Piece piece, String from, Site to) {
+    List<Move> moves = byGroup.computeIfAbsent(piece.id(), _ -> new ArrayList<>());
+    moves.removeIf(move -> move.from().equals(to.name));
+    moves.add(new Move(from, to.name, now));
+  }
+
+  boolean hasLeft(Piece piece, Site site) {
+    for (Move move : byGroup.getOrDefault(piece.id(), List.of())) {
+      if (move.from().equals(site.name)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** How long ago the copy was sent to this site; a very long time if that is not remembered. */
+  long millisSinceSent(Piece piece, Site site) {
+    long since = Long.MAX_VALUE;
+    for (Move move : byGroup.getOrDefault(piece.id(), List.of())) {
+      since = move.to().equals(site.name) ? now - move.atMillis() : since;
+    }
+    return since;
+  }
+
+  /** The copies that are to stay: at most {@code wanted}, the most useful first. */
+  List<Copy> staying(Piece piece, int wanted) {
+    return piece.copies.stream()
+        .filter(copy -> !copy.site().dead && !copy.site().draining && !isStuck(piece, copy))
+        .sorted(
+            Comparator.<Copy, Boolean>comparing(copy -> !copy.site().reporting)
+                .thenComparing(copy -> hasLeft(piece, copy.site()))
+                .thenComparingInt(copy -> -copy.standing())
+                .thenComparingLong(copy -> -copy.holder().since()))
+        .limit(wanted)
+        .toList();
+  }
+
+  private boolean isStuck(Piece piece, Copy copy) {
+    long since = millisSinceSent(piece, copy.site());
+    return !copy.isDurable() && since > STUCK_MILLIS && since != Long.MAX_VALUE;
+  }
+}

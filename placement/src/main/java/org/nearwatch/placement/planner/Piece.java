@@ -1,0 +1,117 @@
+package org.nearwatch.placement.planner;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.plan.Group;
+import org.nearwatch.placement.meter.CopyReport;
+
+/** A group in a {@link Layout}. */
+final class Piece {
+  /** What a move costs however small the group, in subscriptions moved. */
+  private static final int FIXED_BULK = 2_000;
+
+  /** A holder, and what it has lately said of its copy: nothing, if it is silent or loading. */
+  record Copy(Site site, Group.Holder holder, @Nullable CopyReport report) {
+    boolean isDurable() {
+      return report != null && report.durable();
+    }
+
+    boolean isLive() {
+      return report != null && report.live();
+    }
+
+    long position() {
+      return report == null ? 0 : report.position();
+    }
+
+    /** Rises as the copy gets more useful. */
+    int standing() {
+      return (site.reporting ? 1 : 0) + (isDurable() ? 2 : 0) + (isLive() ? 1 : 0);
+    }
+  }
+
+  final Group group;
+  final int lane;
+  final LoadBook.Estimate estimate;
+
+  /** The holders in the plan. */
+  final List<Copy> copies = new ArrayList<>();
+
+  /** Where it will stand once its moves have finished. */
+  final List<Site> sites = new ArrayList<>();
+
+  /** What each copy weighs, in cores. */
+  double load;
+
+  /** The leaves beside it in the tree. */
+  @Nullable Piece before;
+
+  @Nullable Piece after;
+
+  /** Whether it and {@link #after} are the two sides of one split. */
+  boolean siblingFollows;
+
+  /** Whether this round has a step for it. */
+  boolean touched;
+
+  Piece(Group group, int lane, LoadBook.Estimate estimate) {
+    this.group = group;
+    this.lane = lane;
+    this.estimate = estimate;
+  }
+
+  int id() {
+    return group.id();
+  }
+
+  int size() {
+    return estimate.size();
+  }
+
+  long bytes() {
+    return estimate.bytes();
+  }
+
+  /** The price of moving it, in subscriptions. */
+  int bulk() {
+    return size() + FIXED_BULK;
+  }
+
+  /** Whether no copy is loading, moving or silent. Only then may the group be retired. */
+  boolean isSettled() {
+    return !touched
+        && copies.size() == sites.size()
+        && copies.stream().allMatch(copy -> copy.isDurable() && sites.contains(copy.site()));
+  }
+
+  /** Whether the site has a durable copy that is not already on its way out. */
+  boolean restsOn(Site site) {
+    return sites.contains(site)
+        && copies.stream().anyMatch(copy -> copy.site() == site && copy.isDurable());
+  }
+
+  /** Whether the site has a copy or is about to. */
+  boolean involves(Site site) {
+    for (Copy copy : copies) {
+      if (copy.site() == site) {
+        return true;
+      }
+    }
+    return sites.contains(site);
+  }
+
+  /** The conflict between a copy on {@code site} and the others, but for one that it replaces. */
+  int conflictAt(Site site, @Nullable Site replaced) {
+    int conflict = 0;
+    for (Site other : sites) {
+      conflict += other == replaced ? 0 : other.conflictWith(site);
+    }
+    return conflict;
+  }
+
+  int neighboursOn(Site site) {
+    return (before != null && before.sites.contains(site) ? 1 : 0)
+        + (after != null && after.sites.contains(site) ? 1 : 0);
+  }
+}

@@ -1,0 +1,179 @@
+package org.nearwatch.placement.planner;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.PlanChange;
+import org.nearwatch.core.plan.Step;
+import org.nearwatch.placement.cost.CostModel;
+import org.nearwatch.placement.meter.LoadReport;
+import org.nearwatch.placement.meter.SplitAsk;
+import org.nearwatch.placement.meter.SplitOffer;
+
+/**
+ * Decides how the plan should change. Its answers follow from the calls made to it and nothing
+ * else. A standby is called just like the acting planner, so it is ready when its turn comes.
+ */
+public final class Planner {
+  /** How long the first plan waits for the listed nodes that are missing. */
+  private static final long FOUNDING_MILLIS = 20_000;
+
+  private static final long TAKE_OVER_MILLIS = 1_000;
+
+  /** Tuning waits while a surge is dealt out, and a little after, but no longer than this. */
+  private static final long LONGEST_SURGE_MILLIS = 30_000;
+
+  /** A request to one matcher. */
+  public record Ask(String matcher, SplitAsk split) {}
+
+  /** What to do: propose the change, if there is one, and send the requests. */
+  public record Decision(@Nullable PlanChange change, List<Ask> asks) {
+    static final Decision NOTHING = new Decision(null, List.of());
+  }
+
+  private final ClusterSpec cluster;
+  private final String self;
+  private final Rules rules;
+  private final Liveness liveness = new Liveness();
+  private final LoadBook book = new LoadBook();
+  private final Moves moves = new Moves();
+  private final Balance balance = new Balance();
+  private final Splitting splitting = new Splitting(book);
+  private final Merging merging = new Merging(book);
+  private long firstRound = Long.MAX_VALUE;
+  private long lastCalm;
+  private double imbalance = 1;
+
+  public Planner(ClusterSpec cluster, String self, Rules rules) {
+    this.cluster = cluster;
+    this.self = self;
+    this.rules = rules;
+  }
+
+  public void onReport(String matcher, LoadReport report, long nowMillis) {
+    book.file(matcher, report, nowMillis);
+  }
+
+  public void onOffer(SplitOffer offer) {
+    splitting.take(offer);
+  }
+
+  /** The link to a matcher broke, so it may have restarted without what it last reported. */
+  public void onLost(String matcher) {
+    book.forget(matcher);
+  }
+
+  /** The prices as last fitted. */
+  public CostModel model() {
+    return book.model();
+  }
+
+  /** The busiest matcher's expected load over the mean, once the moves under way have finished. */
+  public double imbalance() {
+    return imbalance;
+  }
+
+  /** Notes who is up. Call it at least every second with a roster that is known to be current. */
+  public void observe(Plan plan, Roster roster, long nowMillis) {
+    firstRound = Math.min(firstRound, nowMillis);
+    liveness.observe(plan, roster, nowMillis);
+  }
+
+  /**
+   * One round, after {@link #observe}. The plan must show the outcome of the last change that this
+   * planner proposed.
+   */
+  public Decision decide(Plan plan, Roster roster, long nowMillis) {
+    book.refresh(plan, nowMillis);
+    moves.refresh(plan, nowMillis);
+    if (plan.lanes().isEmpty()) {
+      return found(plan, roster, nowMillis);
+    }
+    if (!plan.planner().equals(self)) {
+      lastCalm = nowMillis;
+      return shouldTakeOver(plan)
+          ? propose(plan, List.of(new Step.SetPlanner(self)))
+          : Decision.NOTHING;
+    }
+    List<Step> wiring = Wiring.steps(plan, roster, List.of(), liveness);
+    return wiring.isEmpty() ? place(plan, nowMillis) : propose(plan, wiring);
+  }
+
+  private boolean shouldTakeOver(Plan plan) {
+    Member leader = plan.members().get(plan.planner());
+    Member me = plan.members().get(self);
+    return leader == null
+        || liveness.downMillis(leader.name()) >= TAKE_OVER_MILLIS
+        || (leader.draining() && me != null && !me.draining());
+  }
+
+  /** Two planners may both get here; the log takes the first change and rejects the other. */
+  private Decision found(Plan plan, Roster roster, long now) {
+    boolean allHere = cluster.nodes().stream().allMatch(node -> roster.isUp(node.name()));
+    if (!allHere && now - firstRound < FOUNDING_MILLIS) {
+      return Decision.NOTHING;
+    }
+    List<NodeSpec> logs = cluster.withRole(Role.LOG);
+    List<Step> steps = new ArrayList<>(Wiring.steps(plan, roster, logs, liveness));
+    Plan wired;
+    try {
+      wired = plan.apply(new PlanChange(plan.version(), steps), plan.position());
+    } catch (Plan.RejectedException e) {
+      throw new IllegalStateException("the first members do not make a plan", e);
+    }
+    if (wired.withRole(Role.MATCHER).isEmpty() || wired.withRole(Role.ROUTER).isEmpty()) {
+      return Decision.NOTHING;
+    }
+    Layout layout = new Layout(wired, rules, book, liveness, moves);
+    EmptyGroups.addMissing(layout);
+    steps.add(new Step.SetPlanner(self));
+    steps.add(new Step.SetCopies(layout.copies));
+    steps.addAll(layout.steps);
+    lastCalm = now;
+    return propose(plan, steps);
+  }
+
+  private Decision place(Plan plan, long now) {
+    Layout layout = new Layout(plan, rules, book, liveness, moves);
+    if (layout.copies != plan.copies()) {
+      layout.steps.add(new Step.SetCopies(layout.copies));
+    }
+    Repair repair = new Repair(layout);
+    repair.run();
+    List<Ask> asks = List.of();
+    if (!isRidingOutSurge(layout, now) && !plan.paused()) {
+      repair.separate();
+      balance.run(layout, piece -> splitting.isTooHeavy(layout, piece), now);
+      asks = splitting.run(layout, balance::isShedding, now);
+      merging.run(layout, now);
+      EmptyGroups.addMissing(layout);
+    }
+    boolean loaded = layout.meanLoad > 0 && !layout.lightestFirst.isEmpty();
+    imbalance = loaded ? layout.lightestFirst.last().load / layout.meanLoad : 1;
+    return new Decision(propose(plan, layout.steps).change(), asks);
+  }
+
+  /** A surge's load is gone before a move could finish, and moving would only add to it. */
+  private boolean isRidingOutSurge(Layout layout, long now) {
+    boolean crowding =
+        layout.pieces.stream()
+            .flatMap(piece -> piece.copies.stream())
+            .anyMatch(copy -> copy.report() != null && copy.report().crowding());
+    if (!crowding) {
+      lastCalm = now;
+    }
+    return crowding && now - lastCalm < LONGEST_SURGE_MILLIS;
+  }
+
+  private static Decision propose(Plan plan, List<Step> steps) {
+    return steps.isEmpty()
+        ? Decision.NOTHING
+        : new Decision(new PlanChange(plan.version(), List.copyOf(steps)), List.of());
+  }
+}

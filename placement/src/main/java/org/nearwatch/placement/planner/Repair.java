@@ -1,0 +1,140 @@
+package org.nearwatch.placement.planner;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.plan.Step;
+import org.nearwatch.placement.planner.Piece.Copy;
+
+/**
+ * Sees to redundancy: finishes moves, replaces the copies of dead and draining matchers, and parts
+ * copies that could fail together.
+ *
+ * <p>A copy is dropped only when a full set of others is durable, and each of those is live or no
+ * further behind than it. That holds for a dead matcher's copies too, so its disk stays wanted, and
+ * the log behind it stays untrimmed, until nothing can depend on them.
+ */
+final class Repair {
+  /** Past this share of its room a matcher is a last resort, and past the second it is none. */
+  private static final double TIGHT = 0.9;
+
+  private static final double BURSTING = 1.2;
+
+  private final Layout layout;
+  private final int[] leastConflicts;
+
+  Repair(Layout layout) {
+    this.layout = layout;
+    leastConflicts = new int[layout.sites.size()];
+    Arrays.fill(leastConflicts, -1);
+  }
+
+  void run() {
+    for (Piece piece : layout.pieces) {
+      if (piece.sites.size() < layout.copies && layout.hasRoomForSteps()) {
+        replace(piece);
+      }
+    }
+    for (Piece piece : layout.pieces) {
+      if (piece.copies.size() > layout.copies && !piece.touched && layout.hasRoomForSteps()) {
+        dropLeavers(piece);
+      }
+    }
+  }
+
+  private void dropLeavers(Piece piece) {
+    List<Copy> staying = piece.copies.stream().filter(c -> piece.sites.contains(c.site())).toList();
+    if (staying.size() < layout.copies) {
+      return;
+    }
+    for (Copy leaver : piece.copies) {
+      if (!staying.contains(leaver) && staying.stream().allMatch(c -> supersedes(c, leaver))) {
+        piece.touched = true;
+        layout.steps.add(new Step.DropCopy(piece.id(), leaver.site().name, leaver.isDurable()));
+      }
+    }
+  }
+
+  private static boolean supersedes(Copy copy, Copy leaver) {
+    return copy.isDurable() && (copy.isLive() || copy.position() >= leaver.position());
+  }
+
+  private void replace(Piece piece) {
+    boolean hasSource = piece.copies.stream().anyMatch(copy -> copy.report() != null);
+    Site to = hasSource ? bestSite(piece, null) : null;
+    if (to != null && to.canReceive()) {
+      layout.add(piece, to, whyShort(piece));
+    }
+  }
+
+  private String whyShort(Piece piece) {
+    for (Copy copy : piece.copies) {
+      if (!piece.sites.contains(copy.site())) {
+        Site site = copy.site();
+        return site.name
+            + (site.dead ? " is down" : site.draining ? " is draining" : " did not load its copy");
+      }
+    }
+    return "it has %d copies, and should have %d".formatted(piece.sites.size(), layout.copies);
+  }
+
+  /** Moves a copy that shares a host, a router or a log node with another, if it need not. */
+  void separate() {
+    for (Piece piece : layout.pieces) {
+      if (piece.sites.size() < 2 || !layout.hasRoomForSteps()) {
+        continue;
+      }
+      Site from = piece.sites.getLast();
+      int conflict = piece.conflictAt(from, from);
+      if (conflict > leastConflict(piece, from) && from.canSend() && piece.isSettled()) {
+        Site to = bestSite(piece, from);
+        if (to != null
+            && to.canReceive()
+            && to.fullness(piece.bytes()) < TIGHT
+            && piece.conflictAt(to, from) < conflict) {
+          layout.move(piece, from, to, "its copy on " + from.name + " could fail with another");
+        }
+      }
+    }
+  }
+
+  /** A lower bound, which spares a search for every group in a cluster on one host. */
+  private int leastConflict(Piece piece, Site replaced) {
+    int sum = 0;
+    for (Site site : piece.sites) {
+      if (site != replaced) {
+        if (leastConflicts[site.index] < 0) {
+          leastConflicts[site.index] =
+              layout.lightestFirst.stream().mapToInt(site::conflictWith).min().orElse(0);
+        }
+        sum += leastConflicts[site.index];
+      }
+    }
+    return sum;
+  }
+
+  /** Room comes first, then independence, then the budget, and then load and neighbours. */
+  private @Nullable Site bestSite(Piece piece, @Nullable Site replaced) {
+    Site best = null;
+    double bestPenalty = Double.POSITIVE_INFINITY;
+    for (Site site : layout.lightestFirst) {
+      double fullness = site.fullness(piece.bytes());
+      if (piece.involves(site) || fullness > BURSTING) {
+        continue;
+      }
+      double penalty =
+          (fullness > TIGHT ? 1e9 : 0)
+              + 1e6 * piece.conflictAt(site, replaced)
+              + (site.canReceive() ? 0 : 1e4)
+              + (piece.lane > 0 ? site.laneCopies : 0)
+              + site.load / (layout.unit + 1e-9)
+              + 1e-3 * site.pieces.size()
+              - 0.05 * piece.neighboursOn(site);
+      if (penalty < bestPenalty) {
+        bestPenalty = penalty;
+        best = site;
+      }
+    }
+    return best;
+  }
+}

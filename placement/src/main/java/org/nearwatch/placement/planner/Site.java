@@ -1,0 +1,74 @@
+package org.nearwatch.placement.planner;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.nearwatch.core.plan.Member;
+
+/** A matcher in a {@link Layout}. Loads and bytes are those after the moves under way. */
+final class Site {
+  static final Comparator<Site> LIGHTEST_FIRST =
+      Comparator.<Site>comparingDouble(site -> site.load).thenComparingInt(site -> site.index);
+
+  /**
+   * The move budget: how much may be on its way to or from one matcher, in the units of {@link
+   * Piece#bulk}. Some 30 MB of state and its post bodies: a few seconds of a small machine's link.
+   */
+  private static final int INCOMING_BULK = 100_000;
+
+  private static final int OUTGOING_BULK = 150_000;
+
+  final int index;
+  final String name;
+  final boolean draining;
+  final List<Piece> pieces = new ArrayList<>();
+  private final int host;
+  private final int router;
+  private final int root;
+
+  boolean reporting;
+  boolean dead;
+  double sharing = 1;
+  long roomBytes = Long.MAX_VALUE;
+  double load;
+  double variance;
+  long bytes;
+  int laneCopies;
+  int incoming;
+  int outgoing;
+
+  /** The last three number the things that it fails together with. */
+  Site(int index, Member member, int host, int router, int root) {
+    this.index = index;
+    name = member.name();
+    draining = member.draining();
+    this.host = host;
+    this.router = router;
+    this.root = root;
+  }
+
+  /** Whether it may be given copies. */
+  boolean isUsable() {
+    return reporting && !draining;
+  }
+
+  boolean canReceive() {
+    return isUsable() && incoming < INCOMING_BULK;
+  }
+
+  boolean canSend() {
+    return outgoing < OUTGOING_BULK;
+  }
+
+  /** The share of its room that it would use with more bytes. */
+  double fullness(long moreBytes) {
+    return (bytes + moreBytes) / (double) Math.max(1, roomBytes);
+  }
+
+  /** How bad it is for two copies to stand here and there: a host, a router, a log node shared. */
+  int conflictWith(Site other) {
+    return (host == other.host ? 4 : 0)
+        + (router == other.router ? 2 : 0)
+        + (root == other.root ? 1 : 0);
+  }
+}

@@ -1,0 +1,169 @@
+package org.nearwatch.placement.planner;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Step;
+
+/**
+ * Keeps the plan's members, and who reads the feed from whom.
+ *
+ * <p>The routers form a tree under each log node. A node feeds at most two routers, and the log's
+ * leader, which already sends everything twice, feeds one. An upstream that is merely down is left
+ * in place: readers fail over by themselves, and rewiring would set copies moving.
+ */
+final class Wiring {
+  private static final int READERS = 2;
+
+  private final Plan plan;
+  private final Roster roster;
+  private final SortedMap<String, Member> members;
+  private final Map<String, Integer> routersFed = new HashMap<>();
+  private final Map<String, Integer> matchersFed = new HashMap<>();
+
+  private Wiring(Plan plan, Roster roster) {
+    this.plan = plan;
+    this.roster = roster;
+    members = new TreeMap<>(plan.members());
+  }
+
+  /** The steps that bring the members up to date. {@code founders} join even if they are down. */
+  static List<Step> steps(Plan plan, Roster roster, List<NodeSpec> founders, Liveness liveness) {
+    Wiring wiring = new Wiring(plan, roster);
+    founders.forEach(wiring::admit);
+    roster.sightings().values().stream()
+        .filter(Roster.Sighting::up)
+        .forEach(each -> wiring.admit(each.status().node()));
+    wiring.members.values().forEach(member -> wiring.count(member, 1));
+    wiring.connectRouters();
+    wiring.connectMatchers();
+    return wiring.changes(liveness);
+  }
+
+  /** The node at the top of a member's chain of upstreams. */
+  static String root(Map<String, Member> members, Member member) {
+    return chain(members, member).getLast();
+  }
+
+  /** The member and its upstreams, nearest first. */
+  private static List<String> chain(Map<String, Member> members, Member member) {
+    List<String> chain = new ArrayList<>();
+    Member link = member;
+    while (link != null && !chain.contains(link.name())) {
+      chain.add(link.name());
+      link = members.get(link.upstream());
+    }
+    return chain;
+  }
+
+  private void admit(NodeSpec node) {
+    Member known = members.get(node.name());
+    if (known == null) {
+      members.put(node.name(), new Member(node, "", false));
+    } else if (known.node().role() == node.role() && !known.node().equals(node)) {
+      members.put(node.name(), new Member(node, known.upstream(), known.draining()));
+    }
+  }
+
+  private void connectRouters() {
+    for (Member router : withRole(Role.ROUTER)) {
+      if (needsUpstream(router)) {
+        List<Member> sources = new ArrayList<>(withRole(Role.LOG));
+        sources.addAll(withRole(Role.ROUTER));
+        sources.stream()
+            .filter(source -> !source.draining() && canFeed(source, router))
+            .min(
+                Comparator.comparing(this::isFull)
+                    .thenComparingInt(source -> chain(members, source).size())
+                    .thenComparingInt(source -> routersFed.getOrDefault(source.name(), 0))
+                    .thenComparing(this::leadsTheLog))
+            .ifPresent(source -> connect(router, source));
+      }
+    }
+  }
+
+  private boolean canFeed(Member source, Member router) {
+    boolean fed = source.node().role() == Role.LOG || members.containsKey(source.upstream());
+    return fed && !chain(members, source).contains(router.name());
+  }
+
+  private boolean isFull(Member source) {
+    return routersFed.getOrDefault(source.name(), 0) >= (leadsTheLog(source) ? 1 : READERS);
+  }
+
+  private boolean leadsTheLog(Member source) {
+    Roster.Sighting sighting = roster.get(source.name());
+    return sighting != null && sighting.status().leader();
+  }
+
+  private void connectMatchers() {
+    List<Member> routers = withRole(Role.ROUTER).stream().filter(each -> !each.draining()).toList();
+    if (routers.isEmpty()) {
+      return;
+    }
+    for (Member matcher : withRole(Role.MATCHER)) {
+      Member emptiest =
+          routers.stream()
+              .min(
+                  Comparator.<Member>comparingInt(router -> matchersOf(router.name()))
+                      .thenComparing(router -> !router.node().host().equals(matcher.node().host())))
+              .orElseThrow();
+      boolean crowded = matchersOf(matcher.upstream()) > matchersOf(emptiest.name()) + 1;
+      if (needsUpstream(matcher) || (crowded && roster.isUp(emptiest.name()))) {
+        connect(matcher, emptiest);
+      }
+    }
+  }
+
+  private int matchersOf(String router) {
+    return matchersFed.getOrDefault(router, 0);
+  }
+
+  private boolean needsUpstream(Member member) {
+    Member upstream = members.get(member.upstream());
+    return upstream == null || upstream.draining();
+  }
+
+  private void connect(Member member, Member upstream) {
+    Member connected = new Member(member.node(), upstream.name(), member.draining());
+    count(member, -1);
+    count(connected, 1);
+    members.put(member.name(), connected);
+  }
+
+  private void count(Member member, int change) {
+    Map<String, Integer> fed = member.node().role() == Role.ROUTER ? routersFed : matchersFed;
+    fed.merge(member.upstream(), change, Integer::sum);
+  }
+
+  private List<Member> withRole(Role role) {
+    return members.values().stream().filter(member -> member.node().role() == role).toList();
+  }
+
+  private List<Step> changes(Liveness liveness) {
+    List<Step> steps = new ArrayList<>();
+    for (Member member : members.values()) {
+      if (!member.equals(plan.members().get(member.name()))) {
+        steps.add(new Step.PutMember(member));
+      } else if (member.draining() && liveness.isDead(member.name()) && isIdle(member)) {
+        steps.add(new Step.RemoveMember(member.name()));
+      }
+    }
+    return steps;
+  }
+
+  private boolean isIdle(Member member) {
+    return member.node().role() != Role.LOG
+        && matchersOf(member.name()) + routersFed.getOrDefault(member.name(), 0) == 0
+        && plan.groups().values().stream().allMatch(group -> group.holder(member.name()) == null);
+  }
+}
