@@ -140,6 +140,7 @@ public final class WatchStream {
         && nowMillis - movedMillis > STALLED_MILLIS
         && (stuck || !sink.isWritable())) {
       park();
+      movedMillis = nowMillis;
     }
     boolean mayHaveNews =
         nowMillis >= lookMillis

@@ -1,0 +1,114 @@
+package org.nearwatch.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.testkit.SimWorld;
+
+/** Holds every event of a stream to the promises, against the brute force. */
+final class CheckedSink implements EventSink {
+  final List<Long> progressMillis = new ArrayList<>();
+  final Map<Integer, Ending> endings = new HashMap<>();
+  WatchStream stream;
+  long position;
+  long progress;
+  int results;
+  boolean finished;
+  String refusal;
+
+  /** How many more events the reader takes. */
+  long room = Long.MAX_VALUE;
+
+  private final SimWorld world;
+  private final TestFeed feed;
+  private final List<SubscriptionKey> keys;
+  private final boolean delta;
+  private final Map<Integer, List<Long>> latest = new HashMap<>();
+
+  CheckedSink(
+      SimWorld world, TestFeed feed, List<SubscriptionKey> keys, long minPosition, boolean delta) {
+    this.world = world;
+    this.feed = feed;
+    this.keys = keys;
+    this.delta = delta;
+    position = minPosition;
+  }
+
+  @Override
+  public void result(int index, long at, long[] order, List<Post> matches) {
+    event(index, at);
+    results++;
+    List<Long> shown = Arrays.stream(order).boxed().toList();
+    requireExact(index, shown, at);
+    List<Long> before = latest.put(index, shown);
+    assertThat(shown).as("a result is sent only on change").isNotEqualTo(before);
+    List<Long> lacked = new ArrayList<>(shown);
+    if (delta && before != null) {
+      lacked.removeAll(before);
+    }
+    assertThat(matches.stream().map(Post::position).toList()).isEqualTo(lacked);
+    for (Post post : matches) {
+      assertThat(Arrays.equals(post.record(), feed.record(post.position()))).isTrue();
+    }
+  }
+
+  @Override
+  public void end(int index, long at, Ending reason) {
+    event(index, at);
+    SubscriptionKey key = keys.get(index);
+    assertThat(reason).isEqualTo(key == null ? Ending.UNKNOWN : Ending.UNSUBSCRIBED);
+    assertThat(key == null || feed.isGone(key, at)).as("it is gone at %d", at).isTrue();
+    endings.put(index, reason);
+    latest.remove(index);
+  }
+
+  @Override
+  public void progress(long at) {
+    event(-1, at);
+    assertThat(latest.size() + endings.size()).as("all have had an event").isEqualTo(keys.size());
+    latest.forEach((index, shown) -> requireExact(index, shown, at));
+    progress = at;
+    progressMillis.add(world.nowMillis());
+  }
+
+  @Override
+  public void flush() {}
+
+  @Override
+  public boolean isWritable() {
+    return room > 0;
+  }
+
+  @Override
+  public void finished() {
+    assertThat(endings).hasSameSizeAs(keys);
+    finished = true;
+  }
+
+  @Override
+  public void refused(String reason) {
+    refusal = reason;
+  }
+
+  private void event(int index, long at) {
+    assertThat(room--).as("the reader has room").isPositive();
+    assertThat(at).as("positions never fall").isBetween(position, feed.position());
+    assertThat(finished || refusal != null || endings.containsKey(index)).isFalse();
+    position = at;
+  }
+
+  private void requireExact(int index, List<Long> shown, long at) {
+    SubscriptionKey key = keys.get(index);
+    List<Long> expected = feed.result(key, at);
+    if (at < key.position() || feed.isGone(key, at) || !shown.equals(expected)) {
+      throw new AssertionError(
+          "%s as of %d: shown %s, expected %s, gone %s"
+              .formatted(key, at, shown, expected, feed.isGone(key, at)));
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package org.nearwatch.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.record.SubscriptionKey;
+
+class OverloadTest {
+  @Test
+  void aReaderThatStopsCostsBoundedMemoryDelaysNoOneAndGetsTheNewestState() {
+    Rig rig = new Rig(2, 1);
+    List<SubscriptionKey> keys = rig.subscribeMany(10, 1, 2);
+    CheckedSink slow = rig.watch(keys);
+    CheckedSink other = rig.watch(keys.subList(0, 1));
+    rig.awaitFresh(slow, 200);
+    slow.room = 0;
+    rig.traffic = () -> rig.postNearer(1, 1000);
+    for (int n = 0; n < 50; n++) {
+      rig.awaitFresh(other, 150);
+      assertThat(rig.figure("unsent_result_bytes"))
+          .isLessThan(11L * Backlog.MAX_WAITING * 2 * 1100);
+    }
+    rig.traffic = () -> {};
+    rig.world.runFor(100);
+    slow.room = Long.MAX_VALUE;
+    rig.awaitFresh(slow, 100);
+    assertThat(slow.results).isEqualTo(20);
+  }
+
+  @Test
+  void shortOfMemoryAStalledStreamHoldsNothingAndResumesWithExactDeltas() {
+    Rig rig = new Rig(1, 2, 1, new Limits(1000, 10, 10_000, 10_000));
+    CheckedSink slow = rig.watch(rig.subscribeMany(100, 1, 20));
+    rig.postNearer(1);
+    rig.awaitFresh(slow, 200);
+    slow.room = 30;
+    for (int n = 0; n < 10; n++) {
+      rig.postNearer(1, 1000);
+      rig.world.runFor(200);
+    }
+    assertThat(rig.figure("unsent_result_bytes")).isZero();
+    assertThat(rig.matchersFigure("watches")).isZero();
+    slow.room = Long.MAX_VALUE;
+    rig.awaitFresh(slow, 500);
+  }
+
+  @Test
+  void aReaderSlowerThanItsSubscriptionsStillGetsProgress() {
+    Rig rig = new Rig(2, 1);
+    CheckedSink slow = rig.watch(rig.subscribeMany(100, 1, 1));
+    rig.traffic =
+        () -> {
+          rig.postNearer(1);
+          slow.room = 5;
+        };
+    for (int n = 0; n < 5; n++) {
+      rig.awaitFresh(slow, 1000);
+    }
+  }
+
+  @Test
+  void streamsWithoutDeltasKeepNoMoreBodiesThanTheLimit() {
+    Rig rig = new Rig(1, 2, 1, new Limits(1000, 10, 1 << 30, 20_000));
+    CheckedSink sink = rig.watch(rig.subscribeMany(50, 1, 5), 0, false, 50);
+    rig.traffic = () -> rig.postNearer(1, 1000);
+    for (int n = 0; n < 20; n++) {
+      rig.awaitFresh(sink, 300);
+      assertThat(rig.figure("kept_result_bytes")).isLessThanOrEqualTo(20_000);
+    }
+  }
+
+  @Test
+  void aCrowdThatChangesAtEveryTickIsPacedWhileABystanderInItsGroupIsNot() {
+    Rig rig = new Rig(3, 2);
+    List<SubscriptionKey> keys = rig.subscribeMany(300, 1, 2);
+    keys.addAll(rig.subscribeMany(300, 2, 2));
+    CheckedSink crowd = rig.watch(keys);
+    CheckedSink bystander = rig.watch(List.of(rig.feed.subscribe(0, 0, "rare", 5)));
+    rig.traffic = () -> List.of(1, 2).forEach(group -> rig.postNearer(group, 4000));
+    rig.world.runFor(1000);
+    long bytes = rig.matchersFigure("delivery_bytes_total");
+    int results = crowd.results;
+    long start = rig.world.nowMillis();
+    for (int n = 0; n < 3; n++) {
+      rig.feed.post(0, 0, "rare", 1);
+      rig.awaitFresh(bystander, 150);
+      rig.awaitFresh(crowd, 900);
+      rig.world.runFor(1100);
+    }
+    long rounds = (rig.world.nowMillis() - start) / 350;
+    assertThat(crowd.results - results).isLessThan((int) (600 * rounds));
+    assertThat(rig.matchersFigure("delivery_bytes_total") - bytes).isLessThan(50_000 * rounds);
+
+    rig.traffic = () -> {};
+    rig.awaitFresh(crowd, 400);
+  }
+
+  @Test
+  void aGatewayThatStopsReadingCostsTheMatcherBoundedMemory() {
+    Rig rig = new Rig(2, 1);
+    CheckedSink sink = rig.watch(rig.subscribeMany(1, 1, 20));
+    rig.awaitFresh(sink, 200);
+    rig.world.node(Rig.GATEWAY.address()).setPaused(true);
+    rig.traffic =
+        () -> {
+          for (int n = 0; n < 10; n++) {
+            rig.postNearer(1, 16_000);
+          }
+        };
+    rig.world.runFor(3000);
+    assertThat(rig.matchersFigure("delivery_bytes_total")).isBetween(8L << 20, 11L << 20);
+    rig.world.node(Rig.GATEWAY.address()).setPaused(false);
+    rig.awaitFresh(sink, 1500);
+  }
+
+  @Test
+  void watchesBeyondAGatewaysOrAMatchersLimitAreRefusedAndHarmNoOthers() {
+    Rig rig = new Rig(1, 2, 1, new Limits(100, 10, 1 << 20, 1 << 20));
+    for (TestMatcher matcher : rig.matchers) {
+      matcher.node.kill();
+      matcher.maxRequests = 50;
+      matcher.boot(0);
+    }
+    List<SubscriptionKey> keys = rig.subscribeMany(70, 1, 1);
+    CheckedSink first = rig.watch(keys.subList(0, 40));
+    rig.awaitFresh(first, 1000);
+    assertThat(rig.client.hasRoomFor(61)).isFalse();
+    CheckedSink tooWide = rig.watch(keys);
+    CheckedSink second = rig.watch(keys.subList(40, 70));
+    rig.postNearer(1);
+    rig.awaitFresh(first, 200);
+    assertThat(tooWide.refusal).contains("limit of 100");
+    assertThat(second.refusal).contains("matcher m");
+    assertThat(rig.figure("watches")).isEqualTo(40);
+  }
+}

@@ -1,0 +1,138 @@
+package org.nearwatch.delivery;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.engine.Engine;
+import org.nearwatch.testkit.SimNode;
+
+/** Real engines and a real server over a {@link TestFeed}. It can lag, skip ticks and stall. */
+final class TestMatcher {
+  final NodeSpec spec;
+  final SimNode node;
+
+  /** While the feed moves, it takes 2^skip ticks at a time and stays this many ticks behind. */
+  int skip;
+
+  int lagTicks;
+
+  /** It gets no ticks, as with a frozen router, but still talks to gateways. */
+  boolean stalled;
+
+  boolean bodiesDamaged;
+  int maxRequests = DeliveryServer.MAX_REQUESTS;
+  int bodiesRead;
+
+  private final TestFeed feed;
+  private final Map<Integer, Engine> engines = new TreeMap<>();
+  private DeliveryServer server;
+  private int tick;
+  private int newestSeen;
+  private int quietPolls;
+
+  TestMatcher(NodeSpec spec, SimNode node, TestFeed feed) {
+    this.spec = spec;
+    this.node = node;
+    this.feed = feed;
+  }
+
+  /** Starts from a state some ticks old. */
+  void boot(int ticksBack) {
+    Env env = node.boot();
+    server = new DeliveryServer(env, this::body, maxRequests);
+    engines.clear();
+    tick = Math.max(0, feed.ticks.size() - 1 - ticksBack);
+    reconcile();
+    env.loop().every(5, this::poll);
+  }
+
+  int watchers() {
+    return engines.keySet().stream().mapToInt(server::watchers).sum();
+  }
+
+  long figure(String name) {
+    NodeStatus.Builder status = new NodeStatus.Builder(spec);
+    server.report(status);
+    return status.build().figures().get(name).longValue();
+  }
+
+  private byte[] body(int group, long position) {
+    bodiesRead++;
+    return bodiesDamaged ? null : feed.record(position);
+  }
+
+  private void poll() {
+    int newest = feed.ticks.size() - 1;
+    quietPolls = newest == newestSeen ? quietPolls + 1 : 0;
+    newestSeen = newest;
+    boolean resting = quietPolls > 20;
+    int goal = resting ? newest : Math.max(0, newest - lagTicks) >> skip << skip;
+    while (!stalled && tick < goal) {
+      int end = tick + 1;
+      while (feed.ticks.get(end).plan().version() == plan().version()
+          && end < goal
+          && (end & ((1 << skip) - 1)) != 0) {
+        end++;
+      }
+      step(end);
+    }
+  }
+
+  private Plan plan() {
+    return feed.ticks.get(tick).plan();
+  }
+
+  private long position() {
+    return feed.ticks.get(tick).position();
+  }
+
+  private void step(int end) {
+    long to = feed.ticks.get(end).position();
+    engines.forEach(
+        (group, engine) -> {
+          apply(engine, group, position(), to);
+          server.advanced(group, end, to);
+        });
+    tick = end;
+    reconcile();
+    server.flush();
+  }
+
+  private void reconcile() {
+    for (int group : List.copyOf(engines.keySet())) {
+      Group planned = plan().groups().get(group);
+      if (planned == null || planned.holder(spec.name()) == null) {
+        engines.remove(group);
+        server.remove(group);
+      }
+    }
+    for (Group group : plan().groups().values()) {
+      if (group.holder(spec.name()) != null && !engines.containsKey(group.id())) {
+        Engine engine = new Engine();
+        apply(engine, group.id(), 0, position());
+        engines.put(group.id(), engine);
+        server.add(group.id(), engine, position());
+      }
+    }
+  }
+
+  private void apply(Engine engine, int group, long after, long through) {
+    RecordBatch batch = new RecordBatch();
+    for (long position = after + 1; position <= through; position++) {
+      byte[] record = feed.record(position);
+      if (record[0] == Records.POST
+          || (record[0] != Records.PLAN
+              && plan().locate(Records.key(record, 0, position)).id() == group)) {
+        batch.add(position, record);
+      }
+    }
+    engine.apply(batch);
+  }
+}
