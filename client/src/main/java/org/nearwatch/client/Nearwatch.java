@@ -139,7 +139,9 @@ public final class Nearwatch implements AutoCloseable {
       return this;
     }
 
-    /** Trusts the certificates in this PEM file, such as a cluster's {@code ca.crt}, and no other. */
+    /**
+     * Trusts the certificates in this PEM file, such as a cluster's {@code ca.crt}, and no other.
+     */
     public Builder trust(Path authority) throws IOException {
       try (InputStream in = Files.newInputStream(authority)) {
         KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());

@@ -18,7 +18,8 @@ final class Patience {
 
   /** Sleeps before the next try, or throws the failure if no try should follow. */
   void waitOut(NearwatchException failure) throws InterruptedException {
-    if (!failure.isPassing() || Duration.ofNanos(System.nanoTime() - startNanos).compareTo(limit) > 0) {
+    if (!failure.isPassing()
+        || Duration.ofNanos(System.nanoTime() - startNanos).compareTo(limit) > 0) {
       throw failure;
     }
     Thread.sleep(millis / 2 + ThreadLocalRandom.current().nextLong(millis));

@@ -79,7 +79,11 @@ public final class Watch implements AutoCloseable {
     }
     var answer =
         gateways.send(
-            gateway, "POST", "/v1/watch", request.toString(), HttpResponse.BodyHandlers.ofPublisher());
+            gateway,
+            "POST",
+            "/v1/watch",
+            request.toString(),
+            HttpResponse.BodyHandlers.ofPublisher());
     try (StreamLines lines = StreamLines.of(answer.body())) {
       if (answer.statusCode() != 200) {
         String problem = String.valueOf(lines.next(silence));

@@ -9,7 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
-/** Sends whatever has gathered as one batch, one batch at a time, so that writes keep their order. */
+/**
+ * Sends whatever has gathered as one batch, one batch at a time, so that writes keep their order.
+ */
 final class WriteBatcher {
   private static final int QUEUED_LINES = 20_000;
   private static final int BATCH_LINES = 5000;
@@ -37,7 +39,8 @@ final class WriteBatcher {
     }
     if (json.length() > BATCH_CHARS) {
       return CompletableFuture.failedFuture(
-          new NearwatchException(413, "a write is at most 16 KiB, got " + json.length() + " characters"));
+          new NearwatchException(
+              413, "a write is at most 16 KiB, got " + json.length() + " characters"));
     }
     Line line = new Line(json, new CompletableFuture<>());
     queue.put(line);
