@@ -61,6 +61,7 @@ public final class RouteClient {
   private final Env env;
   private final Loop loop;
   private final Listener listener;
+  private final long narrowEveryMillis;
   private final RouterChoice choice;
   private final SortedMap<Integer, ClientRoute> routes = new TreeMap<>();
   private final RouteStep step = new RouteStep();
@@ -74,7 +75,14 @@ public final class RouteClient {
   private long lagMillis;
 
   public RouteClient(Env env, ClusterSpec cluster, NodeSpec self, Listener listener) {
+    this(env, cluster, self, listener, NARROW_EVERY_MILLIS);
+  }
+
+  /** For comparing paces of narrowing. */
+  public RouteClient(
+      Env env, ClusterSpec cluster, NodeSpec self, Listener listener, long narrowEveryMillis) {
     this.env = env;
+    this.narrowEveryMillis = narrowEveryMillis;
     this.listener = listener;
     loop = env.loop();
     choice = new RouterChoice(cluster, self.name(), this::dial);
@@ -249,7 +257,7 @@ public final class RouteClient {
     long now = loop.nowMillis();
     List<ClientRoute> due = new ArrayList<>();
     for (ClientRoute route : moved) {
-      if (link.equals(route.link) && now - route.narrowedAtMillis >= NARROW_EVERY_MILLIS) {
+      if (link.equals(route.link) && now - route.narrowedAtMillis >= narrowEveryMillis) {
         route.narrowedAtMillis = now;
         due.add(route);
       }

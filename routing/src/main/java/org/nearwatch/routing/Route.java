@@ -1,0 +1,27 @@
+package org.nearwatch.routing;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** The router's end of one route. */
+final class Route {
+  /** Its id in the {@link SummaryTable}. */
+  final int id;
+
+  final int handle;
+  final int group;
+  final long openedAt;
+
+  /** Indexes into its convoy's records, for the tick in hand. */
+  final IntArrayList picks = new IntArrayList();
+
+  /** Null while its summary is still arriving. */
+  @Nullable Convoy convoy;
+
+  Route(int id, int handle, int group, long openedAt) {
+    this.id = id;
+    this.handle = handle;
+    this.group = group;
+    this.openedAt = openedAt;
+  }
+}

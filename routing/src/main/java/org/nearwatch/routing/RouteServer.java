@@ -1,0 +1,210 @@
+package org.nearwatch.routing;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.record.Tick;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which routes move over which tick next.
+ *
+ * <p>A new tick goes at once to every convoy that is waiting for it. All other work is done in
+ * slices of a few milliseconds, between which the links are served. Four kinds take turns:
+ *
+ * <ul>
+ *   <li>the oldest convoy within the ring, which sweeps up the others as it reaches them, so that a
+ *       hundred routes at a hundred positions cost one pass over the feed;
+ *   <li>the newest that is behind, so that a short way is not kept waiting by a long one;
+ *   <li>one matcher's oldest convoy beyond the ring, fed from the log;
+ *   <li>freeing the boxes of closed routes.
+ * </ul>
+ */
+final class RouteServer {
+  private static final Logger LOG = LoggerFactory.getLogger(RouteServer.class);
+  private static final int SLICE_RECORDS = 1000;
+  private static final int RECORDS_WORTH_A_DELIVERY = 10;
+  private static final long BEAT_MILLIS = 40;
+  private static final int KINDS_OF_WORK = 4;
+  private static final Comparator<Convoy> BY_POSITION = Comparator.comparingLong(c -> c.position);
+
+  private final Env env;
+  private final TickRing ring;
+  private final Supplier<List<Address>> logs;
+  private final Dispatcher dispatcher;
+  private final List<Session> sessions = new ArrayList<>();
+  private boolean awake;
+  private int turn;
+  private int backfillTurn;
+
+  RouteServer(Env env, TickRing ring, Supplier<List<Address>> logs, Narrowing narrowing) {
+    this.env = env;
+    this.ring = ring;
+    this.logs = logs;
+    dispatcher = new Dispatcher(narrowing);
+    env.network()
+        .serve(
+            RouteProtocol.SERVICE,
+            link -> {
+              sessions.add(new Session(this, dispatcher, link));
+              return sessions.getLast();
+            });
+  }
+
+  /** Serves the tick or heartbeat that the ring has just taken after {@code previous}. */
+  void publish(Tick tick, long previous) {
+    long now = env.loop().nowMillis();
+    if (!tick.isHeartbeat()) {
+      List<Convoy> waiting = new ArrayList<>();
+      for (Session session : sessions) {
+        Convoy convoy = session.convoys.get(previous);
+        if (convoy != null && session.hasRoom()) {
+          waiting.add(convoy);
+          session.toldAtMillis = now;
+        }
+      }
+      dispatcher.deliver(tick, waiting, tick.number(), /* live= */ true);
+    }
+    for (Session session : sessions) {
+      if (now - session.toldAtMillis >= BEAT_MILLIS) {
+        session.toldAtMillis = now;
+        session.beat(ring.newestNumber(), ring.position());
+      }
+    }
+    wake();
+  }
+
+  void remove(Session session) {
+    sessions.remove(session);
+    wake();
+  }
+
+  /** Notes that there may be work to slice. */
+  void wake() {
+    if (!awake) {
+      awake = true;
+      env.loop().schedule(0, this::slice);
+    }
+  }
+
+  private void slice() {
+    awake = false;
+    for (int tried = 0; tried < KINDS_OF_WORK; tried++) {
+      turn = (turn + 1) % KINDS_OF_WORK;
+      boolean worked =
+          switch (turn) {
+            case 0 -> catchUpFromRing(behindInRing().min(BY_POSITION));
+            case 1 -> catchUpFromRing(behindInRing().max(BY_POSITION));
+            case 2 -> catchUpFromLog();
+            default -> dispatcher.table.sweep();
+          };
+      if (worked) {
+        wake();
+        return;
+      }
+    }
+  }
+
+  private Stream<Convoy> behindInRing() {
+    long oldest = ring.oldestPosition();
+    long newest = ring.position();
+    return sessions.stream()
+        .filter(session -> session.convoys.lowerKey(newest) != null)
+        .filter(session -> session.hasRoomToCatchUp(newest))
+        .flatMap(session -> session.convoys.subMap(oldest, newest).values().stream());
+  }
+
+  private boolean catchUpFromRing(Optional<Convoy> first) {
+    if (first.isEmpty()) {
+      return false;
+    }
+    long position = first.get().position;
+    for (int work = 0; work < SLICE_RECORDS && position < ring.position(); ) {
+      List<Convoy> convoys = new ArrayList<>();
+      for (Session session : sessions) {
+        Convoy convoy = session.convoys.get(position);
+        if (convoy != null && session.hasRoomToCatchUp(ring.position())) {
+          convoys.add(convoy);
+        }
+      }
+      if (convoys.isEmpty()) {
+        break;
+      }
+      Tick tick = ring.after(position);
+      work += catchUp(tick, position, convoys);
+      position = tick.endPosition();
+    }
+    return true;
+  }
+
+  private boolean catchUpFromLog() {
+    for (int tried = 0; tried < sessions.size(); tried++) {
+      backfillTurn = (backfillTurn + 1) % sessions.size();
+      if (catchUpFromLog(sessions.get(backfillTurn))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean catchUpFromLog(Session session) {
+    int work = 0;
+    while (work < SLICE_RECORDS) {
+      Map.Entry<Long, Convoy> first = session.convoys.firstEntry();
+      if (first == null || first.getKey() >= ring.oldestPosition()) {
+        session.stopBackfill();
+        break;
+      }
+      long position = first.getKey();
+      if (session.backfill == null || session.backfill.position() != position) {
+        session.stopBackfill();
+        session.backfill = new Backfill(env, logs.get(), position, this::wake);
+      }
+      Backfill backfill = Objects.requireNonNull(session.backfill);
+      if (backfill.isTrimmed()) {
+        session.refuse(first.getValue());
+        return true;
+      }
+      Tick tick = session.hasRoomToCatchUp(ring.position()) ? backfill.poll() : null;
+      if (tick == null) {
+        break;
+      }
+      work += catchUp(tick, position, List.of(first.getValue()));
+    }
+    return work > 0;
+  }
+
+  /** Gives convoys at a position their next tick, and returns the work done, in records. */
+  private int catchUp(Tick tick, long position, List<Convoy> convoys) {
+    if (position > tick.startPosition()) {
+      // A copy stands only at the end of a tick, so this one has followed some other feed.
+      LOG.warn("Refusing routes at {}, which is inside tick {}", position, tick.number());
+      convoys.forEach(convoy -> convoy.session.refuse(convoy));
+      return SLICE_RECORDS;
+    }
+    dispatcher.deliver(tick, convoys, ring.newestNumber(), /* live= */ false);
+    return tick.count() + RECORDS_WORTH_A_DELIVERY * convoys.size();
+  }
+
+  void report(NodeStatus.Builder status) {
+    long behind =
+        sessions.stream()
+            .flatMap(session -> session.convoys.headMap(ring.position()).values().stream())
+            .mapToInt(convoy -> convoy.routes.size())
+            .sum();
+    status
+        .figure("matchers", sessions.size())
+        .figure("routes", sessions.stream().mapToInt(Session::routeCount).sum())
+        .figure("routes_behind", behind);
+    dispatcher.report(status);
+  }
+}

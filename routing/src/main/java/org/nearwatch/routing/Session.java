@@ -1,0 +1,180 @@
+package org.nearwatch.routing;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.routing.RouteProtocol.Reply;
+import org.nearwatch.routing.RouteProtocol.Request;
+
+/**
+ * The router's end of the link to one matcher: its routes, where they stand, and its window.
+ *
+ * <p>Nothing is queued for a matcher beyond the window. When that is full its routes stay where
+ * they are, and later catch up like any others.
+ */
+final class Session implements LinkHandler {
+  /** Routes that catch up may use this much of the window, so that live ones wait little. */
+  private static final int CATCH_UP_WINDOW_BYTES = 1 << 20;
+
+  private static final Request[] REQUESTS = Request.values();
+
+  /** By position. None is empty. */
+  final NavigableMap<Long, Convoy> convoys = new TreeMap<>();
+
+  long toldAtMillis = Long.MIN_VALUE / 2;
+  @Nullable Backfill backfill;
+
+  private final RouteServer server;
+  private final Dispatcher dispatcher;
+  private final Link link;
+  private final Int2ObjectLinkedOpenHashMap<Route> routes = new Int2ObjectLinkedOpenHashMap<>();
+  private long unappliedBytes;
+
+  Session(RouteServer server, Dispatcher dispatcher, Link link) {
+    this.server = server;
+    this.dispatcher = dispatcher;
+    this.link = link;
+  }
+
+  @Override
+  public void onMessage(Link from, WireReader in) {
+    switch (in.oneOf(REQUESTS)) {
+      case OPEN -> open(in.varint(), in.varint(), in.varlong());
+      case SUMMARY -> takeSummary(in);
+      case START -> start();
+      case NARROW -> takeNarrowings(in);
+      case CLOSE -> {
+        Route route = routes.get(in.varint());
+        if (route != null) {
+          close(route);
+        }
+      }
+      case APPLIED -> {
+        unappliedBytes -= in.varint();
+        if (unappliedBytes < 0) {
+          throw new MalformedException("a matcher applied more than it was sent");
+        }
+      }
+    }
+    server.wake();
+  }
+
+  private void open(int handle, int group, long position) {
+    if (routes.containsKey(handle) || position < 0 || dispatcher.table.isFull()) {
+      throw new MalformedException("route " + handle + " at " + position + " cannot be opened");
+    }
+    routes.put(handle, dispatcher.open(handle, group, position));
+  }
+
+  private void takeSummary(WireReader in) {
+    Route route = routes.get(in.varint());
+    if (route == null || route.convoy != null) {
+      throw new MalformedException("a summary came for a route that is not opening");
+    }
+    int count = Boxes.read(in, (term, box) -> dispatcher.table.summarize(route.id, term, box));
+    link.send(new WireWriter().u8(Reply.SUMMARY_TAKEN.ordinal()).varint(count));
+  }
+
+  private void start() {
+    for (Route route : routes.values()) {
+      if (route.convoy == null) {
+        convoyAt(route.openedAt).join(List.of(route));
+      }
+    }
+  }
+
+  private Convoy convoyAt(long position) {
+    return convoys.computeIfAbsent(position, _ -> new Convoy(this, position));
+  }
+
+  private void takeNarrowings(WireReader in) {
+    while (in.hasMore()) {
+      Route route = routes.get(in.varint());
+      long stamp = in.varlong();
+      if (route == null) {
+        Boxes.read(in, (_, _) -> {});
+        continue;
+      }
+      Boxes.read(in, (term, box) -> dispatcher.table.narrow(route.id, stamp, term, box));
+      if (route.convoy == null || !dispatcher.table.settle(route.id, stamp)) {
+        throw new MalformedException("group " + route.group + " was never sent through " + stamp);
+      }
+    }
+  }
+
+  /** Whether the window has room for a live delivery. */
+  boolean hasRoom() {
+    return unappliedBytes < RouteProtocol.WINDOW_BYTES;
+  }
+
+  /** Whether it has room for routes that are behind the router's newest position. */
+  boolean hasRoomToCatchUp(long newest) {
+    return convoys.containsKey(newest) ? unappliedBytes < CATCH_UP_WINDOW_BYTES : hasRoom();
+  }
+
+  /** Sends a delivery that takes a convoy to {@code end}, where it may join another. */
+  void send(Convoy convoy, WireWriter delivery, long end) {
+    link.send(delivery);
+    unappliedBytes += Delivery.windowBytes(delivery.size());
+    convoys.remove(convoy.position);
+    convoy.position = end;
+    Convoy ahead = convoys.putIfAbsent(end, convoy);
+    if (ahead != null) {
+      ahead.join(convoy.routes);
+    }
+  }
+
+  /** Shows that the router is alive, unless the link is busy and so shows it anyway. */
+  void beat(long tick, long position) {
+    if (link.isWritable()) {
+      link.send(new WireWriter().u8(Reply.BEAT.ordinal()).varint(tick).varint(position));
+    }
+  }
+
+  /** Ends routes that the feed cannot carry on. */
+  void refuse(Convoy convoy) {
+    for (Route route : List.copyOf(convoy.routes)) {
+      link.send(new WireWriter().u8(Reply.TRIMMED.ordinal()).varint(route.handle));
+      close(route);
+    }
+  }
+
+  void retire(int handle) {
+    close(routes.get(handle));
+  }
+
+  private void close(Route route) {
+    routes.remove(route.handle);
+    dispatcher.close(route);
+    Convoy convoy = route.convoy;
+    if (convoy != null && convoy.routes.remove(route) && convoy.routes.isEmpty()) {
+      convoys.remove(convoy.position);
+    }
+  }
+
+  void stopBackfill() {
+    if (backfill != null) {
+      backfill.close();
+      backfill = null;
+    }
+  }
+
+  int routeCount() {
+    return routes.size();
+  }
+
+  @Override
+  public void onClosed(Link closed) {
+    new ArrayList<>(routes.values()).forEach(this::close);
+    stopBackfill();
+    server.remove(this);
+  }
+}
