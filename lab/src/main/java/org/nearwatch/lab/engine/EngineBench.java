@@ -1,0 +1,181 @@
+package org.nearwatch.lab.engine;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.nearwatch.engine.Tuning;
+import org.nearwatch.workload.WorkloadOptions;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code nearwatch bench engine}. */
+@Command(
+    name = "engine",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    description = {
+      "Time the matching engine on one core, beside a flat list and a Lucene grid, on the tidewell"
+          + " workload with churn. Every contender is checked against brute force.",
+      "The default trials take a few minutes and 5 GiB of heap."
+    })
+public final class EngineBench implements Callable<Integer> {
+  /** Named as they are typed. */
+  enum Trial {
+    small,
+    million,
+    surge,
+    large,
+    groups,
+    upkeep,
+    pull
+  }
+
+  private static final int POST_RATE = 60_000;
+
+  @Option(
+      names = "--trials",
+      split = ",",
+      paramLabel = "TRIAL",
+      description = {
+        "small, million: all contenders at 100,000 and 1 million subscriptions.",
+        "surge: 300,000 at once on top of a million, and one second of posts.",
+        "large: the engine at 10 million.",
+        "groups: 2.7 million in 100 engines, as on a matcher.",
+        "upkeep: snapshot, split, merge and summary of 60,000.",
+        "pull: a surge with each rule for switching from push to pull.",
+        "The default is the first four."
+      })
+  Set<Trial> chosen = EnumSet.range(Trial.small, Trial.large);
+
+  @Option(names = "--seed", description = "Fixes the workload (${DEFAULT-VALUE}).")
+  long seed = 1;
+
+  @Option(
+      names = "--word-offset",
+      description = "Word i has weight 1/(i + offset) (${DEFAULT-VALUE}).")
+  int wordOffset = 10;
+
+  @Option(names = "--pin", description = "Put the surge on one exact point, with one word.")
+  boolean pin;
+
+  @Option(names = "--tick-posts", description = "Posts in a batch (${DEFAULT-VALUE}).")
+  int tickPosts = 1000;
+
+  @Option(names = "--rounds", description = "Timed rounds of 60,000 posts (${DEFAULT-VALUE}).")
+  int rounds = 5;
+
+  @Option(
+      names = "--scale",
+      description = "Scales all counts of subscriptions and posts, for a quick look (1).")
+  double scale = 1;
+
+  @Option(names = "--scalar", description = "Run the engine without the Vector API.")
+  boolean scalar;
+
+  @Option(names = "--no-rivals", description = "Time the engine alone.")
+  boolean alone;
+
+  @Option(names = "--json", description = "End with one line of JSON.")
+  boolean json;
+
+  @Spec CommandSpec spec;
+
+  private final Map<String, Number> figures = new LinkedHashMap<>();
+
+  @Override
+  public Integer call() throws JsonProcessingException {
+    var trials = new Trials(workload(), scaled(1_000_000), tickPosts, spec.commandLine().getOut());
+    var tuning = new Tuning(!scalar, Tuning.DEFAULT.pullAtVisits());
+    var surge = new Surge(trials, scaled(300_000), scaled(POST_RATE));
+    if (chosen.contains(Trial.small)) {
+      race(trials, trials.warm(scaled(100_000), tuning), "100k", !alone);
+    }
+    if (chosen.contains(Trial.million) || chosen.contains(Trial.surge)) {
+      million(trials, tuning, surge);
+    }
+    if (chosen.contains(Trial.large)) {
+      race(trials, trials.warm(scaled(10_000_000), tuning), "10m", false);
+    }
+    if (chosen.contains(Trial.groups)) {
+      double micros = new Groups(trials, 10).run(scaled(2_700_000), rounds * scaled(POST_RATE));
+      note("micros_per_delivery", micros);
+    }
+    if (chosen.contains(Trial.upkeep)) {
+      new Upkeep(trials).run(scaled(60_000));
+    }
+    if (chosen.contains(Trial.pull)) {
+      surge.comparePushAndPull();
+    }
+    if (json) {
+      figures.put("seed", seed);
+      figures.put("scale", scale);
+      trials.print(new ObjectMapper().writeValueAsString(figures));
+    }
+    return 0;
+  }
+
+  private void million(Trials trials, Tuning tuning, Surge surge) {
+    Trials.Warm warm = trials.warm(scaled(1_000_000), tuning);
+    if (chosen.contains(Trial.million)) {
+      race(trials, warm, "1m", !alone);
+      note("bytes_per_subscription", (double) warm.engine().bytes() / warm.engine().size());
+    }
+    if (chosen.contains(Trial.surge)) {
+      trials.print(
+          "A surge of %,d on top of %,d, then %,d posts"
+              .formatted(surge.crowd(), warm.engine().size(), surge.posts()));
+      note("surge_seconds", surge.run("ticks of 500 ms", warm, Math.ceilDiv(surge.posts(), 2)));
+    }
+  }
+
+  private void race(Trials trials, Trials.Warm warm, String size, boolean rivals) {
+    Race race = rivals ? new Race(trials, warm).withRivals() : new Race(trials, warm);
+    Map<String, Double> rates = race.run(rounds, scaled(POST_RATE));
+    double own = rates.getOrDefault(Race.ENGINE, 0.0);
+    rates.forEach(
+        (name, rate) ->
+            note(
+                name.equals(Race.ENGINE) ? "posts_per_second_" + size : keyOf(name) + size,
+                name.equals(Race.ENGINE) ? own : own / rate));
+  }
+
+  private static String keyOf(String rival) {
+    return switch (rival) {
+      case Race.FLAT -> "vs_flat_";
+      case Race.FLAT_BY_WORD -> "vs_flat_by_word_";
+      default -> "vs_lucene_";
+    };
+  }
+
+  private void note(String name, double value) {
+    figures.put(name, Math.rint(value * 100) / 100);
+  }
+
+  private int scaled(int count) {
+    return (int) Math.ceil(count * scale);
+  }
+
+  private WorkloadOptions workload() {
+    var workload = new WorkloadOptions();
+    workload.seed = seed;
+    workload.wordOffset = wordOffset;
+    workload.postRate = POST_RATE;
+    workload.surgeShape = pin ? WorkloadOptions.SurgeShape.PIN : WorkloadOptions.SurgeShape.SPOT;
+    try {
+      workload.validate();
+      WorkloadOptions.require("--tick-posts", tickPosts, 1, POST_RATE);
+      WorkloadOptions.require("--rounds", rounds, 1, 1000);
+      WorkloadOptions.require("--scale", scale, 0.001, 2);
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
+    return workload;
+  }
+}

@@ -1,0 +1,145 @@
+package org.nearwatch.lab.engine;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.record.Terms;
+import org.nearwatch.workload.Post;
+import org.nearwatch.workload.Spelling;
+import org.nearwatch.workload.Subscription;
+import org.nearwatch.workload.Tidewell;
+
+/** The workload as decoded batches with dense positions, under the eye of an {@link Audit}. */
+final class Traffic {
+  /** One subscription comes and the oldest goes for so many posts. */
+  private static final int POSTS_PER_CHURN = 24;
+
+  private static final int AUDITED = 1500;
+  private static final int NEWCOMERS_PER_AUDITED = 50;
+  private static final int LOAD_BATCH = 10_000;
+  private static final byte[] NO_BODY = {};
+
+  final Audit audit = new Audit();
+
+  private final Tidewell tidewell;
+  private final IntArrayList positionByNumber = new IntArrayList();
+
+  /** For each position from 0, latitude and longitude. */
+  private final IntArrayList places = IntArrayList.of(0, 0);
+
+  private int oldest;
+  private long posts;
+
+  Traffic(Tidewell tidewell) {
+    this.tidewell = tidewell;
+  }
+
+  /** Makes the first subscriptions, in batches. */
+  void load(int count, Consumer<RecordBatch> sink) {
+    for (int first = 0; first < count; first += LOAD_BATCH) {
+      RecordBatch batch = new RecordBatch();
+      for (int i = first; i < Math.min(count, first + LOAD_BATCH); i++) {
+        subscribeNext(batch, Math.ceilDiv(count, AUDITED));
+      }
+      sink.accept(batch);
+    }
+  }
+
+  /** The next posts, with their churn. */
+  RecordBatch tick(int count) {
+    RecordBatch batch = new RecordBatch();
+    for (int i = 0; i < count; i++) {
+      Post post = tidewell.post(posts++);
+      byte[] words = spell(post.words(), Terms.WORD_GAP);
+      audit.post(add(batch, Records.post(post.latE7(), post.lonE7(), words, NO_BODY)), post);
+      if (posts % POSTS_PER_CHURN == 0) {
+        subscribeNext(batch, NEWCOMERS_PER_AUDITED);
+        if (positionByNumber.size() > oldest + 1) {
+          unsubscribe(batch, positionByNumber.getInt(oldest++));
+        }
+      }
+    }
+    return batch;
+  }
+
+  /** A whole crowd's subscribes. */
+  RecordBatch crowd(int count) {
+    RecordBatch batch = new RecordBatch();
+    for (int i = 0; i < count; i++) {
+      subscribe(batch, tidewell.surgeSubscription(i), i % Math.ceilDiv(count, AUDITED) == 0);
+    }
+    return batch;
+  }
+
+  /** The unsubscribes of a batch of subscribes. */
+  RecordBatch departure(RecordBatch crowd) {
+    RecordBatch batch = new RecordBatch();
+    for (int i = 0; i < crowd.size(); i++) {
+      unsubscribe(batch, crowd.position(i));
+    }
+    return batch;
+  }
+
+  /** Gives the subscribe record and position of each live subscription, crowds aside. */
+  void forEachLive(ObjLongConsumer<byte[]> sink) {
+    for (int number = oldest; number < positionByNumber.size(); number++) {
+      sink.accept(encode(tidewell.subscription(number)), positionByNumber.getInt(number));
+    }
+  }
+
+  int latE7(long position) {
+    return places.getInt(2 * (int) position);
+  }
+
+  int lonE7(long position) {
+    return places.getInt(2 * (int) position + 1);
+  }
+
+  private void subscribeNext(RecordBatch batch, int auditOneIn) {
+    int number = positionByNumber.size();
+    positionByNumber.add(subscribe(batch, tidewell.subscription(number), number % auditOneIn == 0));
+  }
+
+  private int subscribe(RecordBatch batch, Subscription subscription, boolean audited) {
+    int position = add(batch, encode(subscription));
+    if (audited) {
+      audit.subscribe(position, subscription);
+    }
+    return position;
+  }
+
+  private void unsubscribe(RecordBatch batch, long target) {
+    add(
+        batch,
+        Records.unsubscribe(new SubscriptionKey(target, latE7(target), lonE7(target), 0, 0)));
+    audit.unsubscribe(target);
+  }
+
+  /** Adds a record and works out its unit vector, so that no contender pays for the others. */
+  private int add(RecordBatch batch, byte[] record) {
+    int position = places.size() / 2;
+    places.add(Records.latE7(record, 0));
+    places.add(Records.lonE7(record, 0));
+    batch.vector(batch.add(position, record));
+    return position;
+  }
+
+  private static byte[] encode(Subscription s) {
+    byte[] keywords = spell(s.words(), Terms.FIELD_GAP);
+    return Records.subscribe(s.latE7(), s.lonE7(), s.k(), keywords, NO_BODY);
+  }
+
+  private static byte[] spell(int[] words, byte gap) {
+    byte[] bytes = new byte[words.length * (Spelling.MAX_BYTES + 1)];
+    int end = 0;
+    for (int word : words) {
+      end = Spelling.write(word, bytes, end);
+      bytes[end++] = gap;
+    }
+    return Arrays.copyOf(bytes, end - 1);
+  }
+}
