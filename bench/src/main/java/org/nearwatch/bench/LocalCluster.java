@@ -1,0 +1,120 @@
+package org.nearwatch.bench;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** A cluster that the bench starts with {@code nearwatch up}, and stops however the bench ends. */
+final class LocalCluster implements AutoCloseable {
+  private static final String LAUNCHER_PROPERTY = "nearwatch.launcher";
+
+  /** The options that are passed on to {@code up}. */
+  static final class Options {
+    @Option(
+        names = "--matchers",
+        description = "Without --url: matchers in the cluster that is started (${DEFAULT-VALUE}).")
+    int matchers = 8;
+
+    @Option(names = "--routers", description = "Its routers (as for up).")
+    @Nullable Integer routers;
+
+    @Option(names = "--gateways", description = "Its gateways (as for up).")
+    @Nullable Integer gateways;
+
+    @Option(names = "--port", description = "Its first port (as for up).")
+    @Nullable Integer port;
+
+    @Option(names = "--dir", description = "Its data directory, which is kept (a temporary one).")
+    @Nullable Path directory;
+  }
+
+  private final Process process;
+  private final Path directory;
+  private final boolean temporary;
+  private final Thread stopOnExit = new Thread(this::stop);
+
+  LocalCluster(Options options) throws IOException {
+    String launcher = System.getProperty(LAUNCHER_PROPERTY);
+    if (launcher == null) {
+      throw new IOException(
+          "give --url, or run this through bin/nearwatch so that it can start a cluster");
+    }
+    temporary = options.directory == null;
+    directory =
+        options.directory == null
+            ? Files.createTempDirectory("nearwatch-bench")
+            : options.directory;
+    var command =
+        new ArrayList<>(
+            List.of(launcher, "up", "--dir=" + directory, "--matchers=" + options.matchers));
+    addIfGiven(command, "--routers", options.routers);
+    addIfGiven(command, "--gateways", options.gateways);
+    addIfGiven(command, "--port", options.port);
+    process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    Runtime.getRuntime().addShutdownHook(stopOnExit);
+  }
+
+  private static void addIfGiven(List<String> command, String option, @Nullable Integer value) {
+    if (value != null) {
+      command.add(option + "=" + value);
+    }
+  }
+
+  Path directory() {
+    return directory;
+  }
+
+  /** Waits until the cluster is ready, passing on what it prints, and returns its gateways. */
+  List<URI> awaitGateways(PrintWriter out) throws IOException {
+    BufferedReader lines = process.inputReader();
+    String line;
+    do {
+      line = lines.readLine();
+      if (line == null) {
+        throw new IOException(
+            "the cluster stopped before it was ready; its logs are in " + directory);
+      }
+      out.println(line);
+      out.flush();
+    } while (!line.startsWith("ready "));
+    Thread.startVirtualThread(() -> lines.lines().forEach(out::println));
+    return new ObjectMapper()
+        .readTree(directory.resolve("cluster.json").toFile())
+        .path("gateways")
+        .valueStream()
+        .map(url -> URI.create(url.asText()))
+        .toList();
+  }
+
+  private void stop() {
+    process.toHandle().destroy();
+    process.onExit().join();
+  }
+
+  @Override
+  public void close() {
+    stop();
+    Runtime.getRuntime().removeShutdownHook(stopOnExit);
+  }
+
+  /** Deletes the stopped cluster's data, if it is in a temporary directory. */
+  void discard() throws IOException {
+    if (temporary) {
+      try (Stream<Path> files = Files.walk(directory)) {
+        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package org.nearwatch.bench.check;
+
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.nearwatch.bench.check.Truth.Change;
+import org.nearwatch.bench.report.Latencies;
+import org.nearwatch.bench.report.Report;
+import org.nearwatch.bench.report.Report.ClusterSample;
+import org.nearwatch.bench.report.Violations;
+import org.nearwatch.bench.report.Violations.Promise;
+import org.nearwatch.workload.Atlas;
+import org.nearwatch.workload.Schedule;
+import org.nearwatch.workload.Subscription;
+
+/**
+ * The wait for each post that changed a checked subscription's true result: from the post's
+ * scheduled send to the first result, end or progress at or past its position. A result that the
+ * cluster skipped therefore still counts.
+ */
+public final class Freshness {
+  /** The classes that are reported. A wait counts in every class that describes it. */
+  public enum Kind {
+    /** Every wait but those of slow readers. */
+    ALL,
+    /** Neither in the hotspot nor in the surge. */
+    ORDINARY,
+    /** The subscription stands within two standard deviations of the hotspot of that moment. */
+    HOTSPOT,
+    /** The subscription is one of the surge. */
+    SURGE,
+    /** Ordinary or in the hotspot. */
+    OUTSIDE_SURGE,
+    /**
+     * The post was due before the subscription's first result, so the wait includes the opening.
+     */
+    JOINING,
+    /** A migration finished, or the cluster was not healthy, within two seconds of the post. */
+    MOVED_OR_FAILED_OVER,
+    /** The stream lost its connection during the wait. */
+    RECONNECTED,
+    /** The stream kept its connection, so its gateway lived. */
+    KEPT_CONNECTION,
+    /** The stream was read slowly on purpose. Such a wait is in no other class. */
+    SLOW_READERS
+  }
+
+  private static final int DISTURBED_SECONDS = 2;
+
+  private final Map<Kind, Latencies> waits = new EnumMap<>(Kind.class);
+  private final BitSet disturbed = new BitSet();
+  private final Atlas atlas;
+  private final int runMillis;
+  private final int endMillis;
+  private final Violations violations;
+
+  Freshness(Report first, Atlas atlas, Violations violations) {
+    this.atlas = atlas;
+    this.violations = violations;
+    runMillis = first.times().runMillis();
+    endMillis = first.times().endMillis();
+    for (Kind kind : Kind.values()) {
+      waits.put(kind, new Latencies());
+    }
+    List<ClusterSample> samples = first.cluster();
+    for (int i = 0; i < samples.size(); i++) {
+      ClusterSample sample = samples.get(i);
+      if (!sample.healthy() || (i > 0 && sample.moves() > samples.get(i - 1).moves())) {
+        disturbed.set(
+            Math.max(0, sample.second() - DISTURBED_SECONDS), sample.second() + DISTURBED_SECONDS);
+      }
+    }
+  }
+
+  /** Returns the waits of one class, by the second after loading in which the post was due. */
+  public Latencies of(Kind kind) {
+    return Objects.requireNonNull(waits.get(kind));
+  }
+
+  /** Adds a subscription's waits. It has several watches if it was handed between streams. */
+  void measure(Truth truth, List<Watch> watches) {
+    if (watches.isEmpty()) {
+      return;
+    }
+    int joinedMillis =
+        watches.stream().mapToInt(watch -> watch.reachedMillis(0)).min().orElseThrow();
+    for (Change change : truth.changes) {
+      if (change.dueMillis() < runMillis) {
+        continue;
+      }
+      Watch quickest =
+          watches.stream()
+              .min(Comparator.comparingInt(watch -> watch.reachedMillis(change.position())))
+              .orElseThrow();
+      int reachedMillis = quickest.reachedMillis(change.position());
+      if (reachedMillis == Watch.NEVER) {
+        reachedMillis = endMillis;
+        violations.add(
+            Promise.COMPLETES,
+            "%s was never shown position %d".formatted(ResultCheck.name(truth), change.position()));
+      }
+      int second = (change.dueMillis() - runMillis) / 1000;
+      for (Kind kind : Kind.values()) {
+        if (quickest.stream().slow()
+            ? kind == Kind.SLOW_READERS
+            : describes(
+                kind,
+                truth.subscription,
+                change.dueMillis(),
+                joinedMillis,
+                quickest.brokeBetween(change.dueMillis(), reachedMillis))) {
+          of(kind).add(second, reachedMillis - change.dueMillis(), 1);
+        }
+      }
+    }
+  }
+
+  private boolean describes(
+      Kind kind, Subscription subscription, int dueMillis, int joinedMillis, boolean broke) {
+    boolean surge = subscription.number() >= Schedule.FIRST_SURGE_SUBSCRIPTION;
+    double seconds = (dueMillis - runMillis) / 1e3;
+    return switch (kind) {
+      case ALL -> true;
+      case ORDINARY -> !surge && !inHotspot(subscription, seconds);
+      case HOTSPOT -> !surge && inHotspot(subscription, seconds);
+      case SURGE -> surge;
+      case OUTSIDE_SURGE -> !surge;
+      case JOINING -> dueMillis < joinedMillis;
+      case MOVED_OR_FAILED_OVER -> disturbed.get((int) seconds);
+      case RECONNECTED -> broke;
+      case KEPT_CONNECTION -> !broke;
+      case SLOW_READERS -> false;
+    };
+  }
+
+  private boolean inHotspot(Subscription subscription, double seconds) {
+    return atlas.inHotspot(atlas.hotspotCity(seconds), subscription.latE7(), subscription.lonE7());
+  }
+}

@@ -1,0 +1,143 @@
+package org.nearwatch.bench.check;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.List;
+import java.util.Map;
+import org.nearwatch.bench.report.Report;
+import org.nearwatch.bench.report.Report.Counter;
+import org.nearwatch.bench.report.Report.Refusal;
+import org.nearwatch.bench.report.Report.Shown;
+import org.nearwatch.bench.report.Violations;
+import org.nearwatch.bench.report.Violations.Promise;
+import org.nearwatch.workload.Tidewell;
+import org.nearwatch.workload.WorkloadOptions;
+
+/** Decides whether a run counts. */
+public final class Gate {
+  private static final int LEAST_CHECKED = 2_000;
+  private static final int BURST_RECOVERY_SECONDS = 30;
+
+  /**
+   * How much was checked.
+   *
+   * @param unclaimedPositions positions that no acknowledgement named: the cluster's own records,
+   *     and where a doubled write would stand
+   */
+  public record Coverage(
+      long subscriptions,
+      long events,
+      long reads,
+      long writes,
+      long feedRecords,
+      long unclaimedPositions) {}
+
+  /** The outcome. The run counts if there are no violations. */
+  public record Verdict(Violations violations, Coverage coverage, Freshness freshness) {}
+
+  private Gate() {}
+
+  /** Checks the reports of all shares of a run, share 0 first, on all cores. */
+  public static Verdict judge(List<Report> reports) {
+    var tidewell = new Tidewell(reports.getFirst().workload());
+    var ledger = new Ledger(reports.stream().flatMap(r -> r.stored().stream()).toList());
+    var violations = new Violations();
+    var feedCheck = new FeedCheck(tidewell, ledger, violations);
+    long unclaimed = feedCheck.checkPositions();
+    for (Report report : reports) {
+      violations.addAll(report.violations());
+      report.feed().forEach(feedCheck::check);
+      checkRefusals(report, violations);
+    }
+
+    List<Truth> truths =
+        reports.stream()
+            .flatMap(r -> r.checked().stream())
+            .map(c -> new Truth(c, tidewell.subscription(c.number())))
+            .toList();
+    BruteForce.replay(tidewell, ledger, truths);
+    Map<Long, List<Watch>> watches =
+        reports.stream()
+            .flatMap(r -> r.streams().stream())
+            .flatMap(stream -> Watch.allOf(stream).stream())
+            .collect(groupingBy(watch -> watch.view().number()));
+    var resultCheck = new ResultCheck(tidewell, ledger, violations);
+    var freshness = new Freshness(reports.getFirst(), tidewell.atlas(), violations);
+    truths.parallelStream()
+        .forEach(
+            truth -> {
+              List<Watch> own = watches.getOrDefault(truth.checked.number(), List.of());
+              resultCheck.check(truth, own);
+              freshness.measure(truth, own);
+            });
+
+    List<Shown> events =
+        watches.values().stream()
+            .flatMap(List::stream)
+            .flatMap(w -> w.view().events().stream())
+            .toList();
+    var coverage =
+        new Coverage(
+            watches.size(),
+            events.size(),
+            truths.stream().mapToLong(truth -> truth.checked.reads().size()).sum(),
+            ledger.runs().stream().mapToLong(Report.Stored::count).sum(),
+            reports.stream()
+                .flatMap(r -> r.feed().stream())
+                .mapToLong(piece -> piece.records().size())
+                .sum(),
+            unclaimed);
+    checkCoverage(reports, coverage, events, violations);
+    return new Verdict(violations, coverage, freshness);
+  }
+
+  private static void checkCoverage(
+      List<Report> reports, Coverage coverage, List<Shown> events, Violations violations) {
+    long watched =
+        reports.stream()
+            .mapToLong(r -> r.effort().counts().getOrDefault(Counter.WATCHED, 0L))
+            .sum();
+    if (coverage.subscriptions() < Math.min(LEAST_CHECKED, watched)) {
+      violations.add(
+          Promise.ENOUGH_CHECKED,
+          "only %d of %d watched subscriptions were checked"
+              .formatted(coverage.subscriptions(), watched));
+    }
+    if (events.stream().allMatch(event -> event.order().length == 0)) {
+      violations.add(Promise.ENOUGH_CHECKED, "no checked subscription was shown a match");
+    }
+    if (coverage.feedRecords() == 0) {
+      violations.add(Promise.ENOUGH_CHECKED, "nothing could be read back from /v1/feed");
+    }
+  }
+
+  private static void checkRefusals(Report report, Violations violations) {
+    for (Refusal refusal : report.refusals()) {
+      if (!isExcused(refusal, report)) {
+        violations.add(
+            Promise.ACCEPTS,
+            "%s: %s, %d times, %d s after the start (say --faults if you caused any)"
+                .formatted(refusal.call(), refusal.reason(), refusal.count(), refusal.second()));
+      }
+    }
+  }
+
+  private static boolean isExcused(Refusal refusal, Report report) {
+    // Giving up on silence is the client's choice, and shows in the waits instead.
+    if (report.run().faults
+        || refusal.reason().equals("silent")
+        || refusal.call().equals("slow watch")) {
+      return true;
+    }
+    boolean pushedBack = refusal.reason().equals("429");
+    double seconds = refusal.second() - report.times().runMillis() / 1e3;
+    if (seconds < 0) {
+      return pushedBack || !refusal.call().equals("write"); // Matchers may lag while loading.
+    }
+    WorkloadOptions workload = report.workload();
+    return pushedBack
+        && workload.burstRate > 0
+        && seconds + 1 > workload.burstAt
+        && seconds < workload.burstAt + workload.burstSeconds + BURST_RECOVERY_SECONDS;
+  }
+}

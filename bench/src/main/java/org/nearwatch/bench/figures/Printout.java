@@ -1,0 +1,218 @@
+package org.nearwatch.bench.figures;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.io.PrintWriter;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.nearwatch.bench.check.Freshness.Kind;
+import org.nearwatch.bench.check.Gate.Coverage;
+import org.nearwatch.bench.report.Latencies.Summary;
+import org.nearwatch.bench.report.Report.Counter;
+import org.nearwatch.bench.report.Violations.Broken;
+import org.nearwatch.bench.report.Violations.Promise;
+
+/** The figures as text. Scripts read the last line, so its form and its keys only ever grow. */
+public final class Printout {
+  private final PrintWriter out;
+
+  /** Makes a printout to a writer. */
+  public Printout(PrintWriter out) {
+    this.out = out;
+  }
+
+  /** Prints everything, and last the headline as a sentence or as JSON. */
+  public void print(Figures figures, boolean json) {
+    line("");
+    printSetting(figures);
+    printWaits(figures);
+    printCluster(figures.cluster());
+    printVolume(figures);
+    figures.warnings().forEach(this::printWarning);
+    printViolations(figures.violations());
+    line(json ? headlineJson(figures) : headline(figures));
+  }
+
+  /** Prints a sign that the load generator was the bottleneck. */
+  public void printWarning(String warning) {
+    line("LOAD GENERATOR AT ITS LIMIT: " + warning);
+  }
+
+  /** Prints each broken promise with its examples. */
+  public void printViolations(Map<Promise, Broken> violations) {
+    violations.forEach(
+        (promise, broken) -> {
+          line(format("BROKEN %s, %,d times", label(promise), broken.count()));
+          broken.examples().forEach(example -> line("  " + example));
+        });
+  }
+
+  private void printSetting(Figures figures) {
+    line(
+        format(
+            "seed %d, %,d subscriptions, %,d posts/s offered, churn %,d/s, surge %,d, progress_ms"
+                + " %d, %d s measured",
+            figures.workload().seed,
+            figures.workload().subscriptions,
+            figures.workload().postRate,
+            figures.workload().churn,
+            (long) figures.workload().surge * figures.workload().surgeCrowds,
+            figures.run().progressMillis,
+            figures.run().measure));
+    line(
+        format(
+            "loaded in %.1f s beside %,d posts/s; watchers had their results at %.1f s",
+            figures.loadSeconds(), figures.workload().loadPostRate, figures.caughtUpSeconds()));
+    line(
+        figures.shares() == 1
+            ? "all times are from one clock"
+            : format(
+                "%d shares, whose clocks differ by at most %.1f ms",
+                figures.shares(), figures.clockErrorMillis()));
+  }
+
+  private void printWaits(Figures figures) {
+    line(
+        format(
+            "%n%-34s %12s %7s %7s %7s %14s",
+            "milliseconds", "samples", "p50", "p99", "max", "worst 5 s p99"));
+    figures.freshness().forEach((kind, summary) -> row("freshness, " + label(kind), summary));
+    row("acknowledgement", figures.acknowledgement());
+    row("subscribe to first result", figures.firstResult());
+    row("default read", figures.read());
+    row("load generator's own lateness", figures.generator().loopLag());
+    line("");
+  }
+
+  private void row(String name, Summary s) {
+    if (s.count() > 0) {
+      line(
+          format(
+              "%-34s %,12d %7d %7d %7d %14d",
+              name, s.count(), s.p50(), s.p99(), s.max(), s.worstFiveSecondsP99()));
+    }
+  }
+
+  private void printCluster(ClusterFigures cluster) {
+    line(
+        format(
+            "busiest of %d matchers over the mean, worst (median) 10 s: %.2f (%.2f) by CPU, %.2f"
+                + " (%.2f) by counted work, at %.0f%% of a core each",
+            cluster.matchers(),
+            cluster.balanceByCpu(),
+            cluster.medianBalanceByCpu(),
+            cluster.balanceByWork(),
+            cluster.medianBalanceByWork(),
+            100 * cluster.matcherCpuUse()));
+    line(
+        format(
+            "fan-out %.2f, %d moves, %d s not healthy, expected load within %.0f%% of CPU time for"
+                + " nine matchers in ten",
+            cluster.fanOut(),
+            cluster.moves(),
+            cluster.unhealthySeconds(),
+            100 * cluster.modelError()));
+    line(
+        format(
+            "CPU seconds: %.1f (%s)",
+            cluster.totalCpuSeconds(),
+            cluster.cpuSeconds().entrySet().stream()
+                .map(e -> format("%s %.1f", e.getKey(), e.getValue()))
+                .collect(Collectors.joining(", "))));
+  }
+
+  private void printVolume(Figures figures) {
+    Map<Counter, Long> counts = figures.counts();
+    line(
+        "whole run: "
+            + counts.entrySet().stream()
+                .filter(e -> e.getValue() > 0)
+                .map(e -> format("%,d %s", e.getValue(), label(e.getKey())))
+                .collect(Collectors.joining(", ")));
+    line(
+        format(
+            "refusals: %s; longest pause in acknowledgements %d ms",
+            figures.refusals().isEmpty() ? "none" : figures.refusals(),
+            figures.longestWritePauseMillis()));
+    line(
+        format(
+            "load generator: busiest share used %.0f%% of its cores, and took up to %.1f MB/s of"
+                + " events",
+            100 * figures.generator().cpuUse(), figures.generator().peakMegabytesPerSecond()));
+    Coverage checked = figures.checked();
+    line(
+        format(
+            "checked: %,d events and %,d reads of %,d subscriptions; %,d writes, %,d read back from"
+                + " the feed; %,d positions not ours",
+            checked.events(),
+            checked.reads(),
+            checked.subscriptions(),
+            checked.writes(),
+            checked.feedRecords(),
+            checked.unclaimedPositions()));
+  }
+
+  private static String headline(Figures figures) {
+    Summary all = figures.freshnessOf(Kind.ALL);
+    ClusterFigures cluster = figures.cluster();
+    return format(
+        "gate %s: freshness p50 %d ms, p99 %d ms, max %d ms, worst 5 s %d ms; ack p99 %d ms; %d"
+            + " posts/s; balance %.2f; fan-out %.2f; %d moves; %.1f CPU seconds%s",
+        figures.passed() ? "passed" : "FAILED",
+        all.p50(),
+        all.p99(),
+        all.max(),
+        all.worstFiveSecondsP99(),
+        figures.acknowledgement().p99(),
+        figures.postsPerSecond(),
+        cluster.balanceByCpu(),
+        cluster.fanOut(),
+        cluster.moves(),
+        cluster.totalCpuSeconds(),
+        figures.warnings().isEmpty() ? "" : "; load generator at its limit");
+  }
+
+  private static String headlineJson(Figures figures) {
+    Summary all = figures.freshnessOf(Kind.ALL);
+    ClusterFigures cluster = figures.cluster();
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("gate_passed", figures.passed())
+        .put("freshness_p50_ms", all.p50())
+        .put("freshness_p99_ms", all.p99())
+        .put("freshness_max_ms", all.max())
+        .put("worst_5s_p99_ms", all.worstFiveSecondsP99())
+        .put(
+            "worst_5s_outside_surge_p99_ms",
+            figures.freshnessOf(Kind.OUTSIDE_SURGE).worstFiveSecondsP99())
+        .put("ack_p99_ms", figures.acknowledgement().p99())
+        .put("first_result_p99_ms", figures.firstResult().p99())
+        .put("posts_per_second", figures.postsPerSecond())
+        .put("load_seconds", rounded(figures.loadSeconds()))
+        .put("balance_by_cpu", rounded(cluster.balanceByCpu()))
+        .put("balance_by_work", rounded(cluster.balanceByWork()))
+        .put("fan_out", rounded(cluster.fanOut()))
+        .put("moves", cluster.moves())
+        .put("cpu_seconds", rounded(cluster.totalCpuSeconds()))
+        .put("generator_at_limit", !figures.warnings().isEmpty())
+        .toString();
+  }
+
+  private static double rounded(double value) {
+    return Math.round(value * 100) / 100.0;
+  }
+
+  static String label(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation's library is not a dependency.
+  static String format(String pattern, Object... values) {
+    return String.format(Locale.ROOT, pattern, values);
+  }
+
+  private void line(String text) {
+    out.println(text);
+    out.flush();
+  }
+}

@@ -1,0 +1,58 @@
+package org.nearwatch.bench.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
+import java.util.concurrent.TimeUnit;
+import org.nearwatch.bench.http.Gateways.Gateway;
+
+/**
+ * Asks one gateway ten times a second whether it is ready, as a load balancer would. That tells a
+ * frozen gateway from a busy cluster, which a time-out on the writes themselves cannot do quickly.
+ */
+public final class ReadinessProbe implements RequestPool.Call {
+  private static final int INTERVAL_MILLIS = 100;
+  private static final int TIMEOUT_MILLIS = 2_000;
+
+  private final EventLoop loop;
+  private final Gateway gateway;
+  private final RequestPool pool;
+
+  private ReadinessProbe(EventLoop loop, Gateways gateways, Gateway gateway) {
+    this.loop = loop;
+    this.gateway = gateway;
+    pool = new RequestPool(loop, gateways, () -> gateway, 1, TIMEOUT_MILLIS);
+  }
+
+  /** Probes every gateway until the loop stops. */
+  public static void startAll(EventLoop loop, Gateways gateways) {
+    gateways.all().forEach(gateway -> new ReadinessProbe(loop, gateways, gateway).askSoon());
+  }
+
+  private void askSoon() {
+    loop.schedule(() -> pool.send(this), INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public String path() {
+    return "/readyz";
+  }
+
+  @Override
+  public ByteBuf body() {
+    return Unpooled.EMPTY_BUFFER;
+  }
+
+  @Override
+  public void onAnswer(int status, byte[] body) {
+    if (status == 200) {
+      gateway.markReady();
+    }
+    askSoon();
+  }
+
+  @Override
+  public void onFailure(String reason) {
+    askSoon();
+  }
+}

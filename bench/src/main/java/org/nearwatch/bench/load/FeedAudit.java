@@ -1,0 +1,110 @@
+package org.nearwatch.bench.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import org.nearwatch.bench.http.BlockingClient;
+import org.nearwatch.bench.report.Report.FeedPiece;
+import org.nearwatch.bench.report.Report.FeedRecord;
+import org.nearwatch.bench.report.Report.Op;
+import org.nearwatch.bench.report.Report.Stored;
+
+/**
+ * Reads pieces of {@code /v1/feed} back after the run, for the gate to compare with the
+ * acknowledgements.
+ *
+ * <p>The whole feed would take longer to read than the run took. So it reads evenly spaced pieces,
+ * which cover a small run entirely, and the likely places of a doubled write. That must stand at a
+ * position that no acknowledgement named, and a share that is alone knows all of those. One of many
+ * does not, and looks instead just before its slowest acknowledgements, where it retried.
+ */
+final class FeedAudit {
+  private static final int PIECE_RECORDS = 1_000;
+  private static final int SPACED_PIECES = 200;
+  private static final int MAX_GAPS = 1_000;
+  private static final int SLOWEST_BATCHES = 20;
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private final Context context;
+  private final BlockingClient client;
+
+  FeedAudit(Context context, BlockingClient client) {
+    this.context = context;
+    this.client = client;
+  }
+
+  /** Adds the pieces that are still retained to {@code pieces}. */
+  void read(List<Stored> stored, List<FeedPiece> pieces) throws IOException, InterruptedException {
+    if (stored.isEmpty()) {
+      return;
+    }
+    List<Stored> runs = stored.stream().sorted(Comparator.comparingLong(Stored::position)).toList();
+    long first = runs.getFirst().position() - 1;
+    long last = runs.getLast().end() - 1;
+    var lengths = new TreeMap<Long, Long>();
+    long stride = Math.max(PIECE_RECORDS, (last - first) / SPACED_PIECES);
+    for (long turn = 0; first + turn * stride < last; turn++) {
+      if (context.share().owns(turn)) {
+        lengths.put(first + turn * stride, (long) PIECE_RECORDS);
+      }
+    }
+    if (context.share().count() == 1) {
+      for (int i = runs.size() - 1; i > 0 && lengths.size() < SPACED_PIECES + MAX_GAPS; i--) {
+        long gap = runs.get(i).position() - runs.get(i - 1).end();
+        if (gap > 0) {
+          lengths.merge(runs.get(i - 1).end() - 1, Math.min(gap, PIECE_RECORDS), Math::max);
+        }
+      }
+    } else {
+      slowest(stored).forEach(after -> lengths.put(after, (long) PIECE_RECORDS));
+    }
+    for (var piece : lengths.entrySet()) {
+      readPiece(piece.getKey(), Math.min(last, piece.getKey() + piece.getValue()), pieces);
+    }
+  }
+
+  /** Returns, for the slowest batches, how far the feed had come when each was first sent. */
+  private static List<Long> slowest(List<Stored> stored) {
+    var reached = new TreeMap<Integer, Long>();
+    stored.forEach(run -> reached.merge(run.ackMillis(), run.end() - 1, Math::max));
+    return stored.stream()
+        .sorted(Comparator.comparingInt(run -> run.dueMillis() - run.ackMillis()))
+        .limit(SLOWEST_BATCHES)
+        .map(run -> reached.floorEntry(Math.max(reached.firstKey(), run.dueMillis())).getValue())
+        .toList();
+  }
+
+  private void readPiece(long after, long through, List<FeedPiece> pieces)
+      throws IOException, InterruptedException {
+    if (through <= after) {
+      return;
+    }
+    HttpResponse<String> answer =
+        client.insist("/v1/feed?after=%d&limit=%d".formatted(after, through - after), "", PATIENCE);
+    if (answer.statusCode() == 410) {
+      return;
+    }
+    var records = new ArrayList<FeedRecord>();
+    for (String text : BlockingClient.bodyOf(answer).lines().toList()) {
+      JsonNode line = Answers.JSON.readTree(text);
+      long position = line.path("position").asLong();
+      if (position <= through && !Rendezvous.isOwn(line)) {
+        records.add(
+            switch (line.path("op").asText()) {
+              case "post" ->
+                  new FeedRecord(position, Op.POST, context.postNumber(line.path("id").asText()));
+              case "subscribe" ->
+                  new FeedRecord(position, Op.SUBSCRIBE, Answers.e7(line.path("lat")));
+              case "unsubscribe" -> new FeedRecord(position, Op.UNSUBSCRIBE, 0);
+              default -> throw new IOException("the feed has a line of no known op: " + text);
+            });
+      }
+    }
+    pieces.add(new FeedPiece(after, through, records));
+  }
+}

@@ -1,0 +1,175 @@
+package org.nearwatch.bench.load;
+
+import static org.nearwatch.workload.Schedule.FIRST_LOAD_POST;
+import static org.nearwatch.workload.Schedule.FIRST_SURGE_SUBSCRIPTION;
+
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.nearwatch.workload.Schedule;
+
+/**
+ * The timetable: sends this share's writes and reads when they are due. Confined to the driver.
+ *
+ * <p>Time is cut into slots of one batch each, dealt to the shares in turn. A slot's writes are due
+ * at its start and never wait for an earlier answer; if the driver wakes late, they are sent late
+ * and still timed from when they were due. Only the loading of subscriptions is a closed loop.
+ */
+final class Traffic {
+  private static final int LOAD_BATCH_LINES = 1_000;
+  private static final int LOAD_WINDOW_LINES = 16 * LOAD_BATCH_LINES;
+  private static final int SLOTS_PER_CHURN_BATCH = 4;
+  private static final int GATHER_MILLIS_PER_SHARE = 2_000;
+
+  private final Context context;
+  private final Observations seen;
+  private final EventLoop loop;
+  private final Population population;
+  private final Watchers watchers;
+  private final Writer writer;
+  private final Reader reader;
+  private final Schedule schedule;
+  private final Share share;
+  private final int slotMillis;
+
+  private int runMillis = Integer.MAX_VALUE;
+  private int loadSlot;
+  private int runSlot;
+  private long loadBatch;
+  private long loadSent;
+  private long dropsOwed;
+  private long crowdArrived;
+  private long crowdLeft;
+  private long readsSent;
+
+  Traffic(
+      Context context,
+      Observations seen,
+      EventLoop loop,
+      Population population,
+      Watchers watchers,
+      Writer writer,
+      Reader reader) {
+    this.context = context;
+    this.seen = seen;
+    this.loop = loop;
+    this.population = population;
+    this.watchers = watchers;
+    this.writer = writer;
+    this.reader = reader;
+    schedule = context.tidewell().schedule();
+    share = context.share();
+    slotMillis = context.options().batchMillis;
+    loadBatch = share.index();
+  }
+
+  /** Begins loading, at the clock's 0. */
+  void start() {
+    wakeAt(0);
+  }
+
+  /** Ends the posts of loading, and begins the run proper, at a time that is a slot's start. */
+  void beginRunAt(int millis) {
+    runMillis = millis;
+  }
+
+  boolean isLoaded() {
+    return loadBatch * LOAD_BATCH_LINES >= context.tidewell().options().subscriptions
+        && population.loaded() == loadSent;
+  }
+
+  boolean isOver() {
+    return runSlot * slotMillis >= context.options().seconds() * 1000;
+  }
+
+  private void wakeAt(int millis) {
+    loop.schedule(
+        () -> seen.guard(this::wake), context.clock().nanosUntil(millis), TimeUnit.NANOSECONDS);
+  }
+
+  private void wake() {
+    int nowMillis = context.clock().millis();
+    for (; loadSlot * slotMillis <= nowMillis && loadSlot * slotMillis < runMillis; loadSlot++) {
+      sendLoadPosts(loadSlot);
+    }
+    offerSubscriptions(nowMillis);
+    for (; nowMillis - runMillis >= runSlot * slotMillis && !isOver(); runSlot++) {
+      sendSlot(runSlot);
+    }
+    if (!isOver()) {
+      wakeAt((nowMillis / slotMillis + 1) * slotMillis);
+    }
+  }
+
+  private double seconds(int slot) {
+    return slot * slotMillis / 1e3;
+  }
+
+  private void sendLoadPosts(int slot) {
+    if (share.owns(slot)) {
+      writer.post(
+          FIRST_LOAD_POST + schedule.loadPostsBefore(seconds(slot)),
+          FIRST_LOAD_POST + schedule.loadPostsBefore(seconds(slot + 1)),
+          slot * slotMillis,
+          false);
+    }
+  }
+
+  private void offerSubscriptions(int nowMillis) {
+    long offered = schedule.loadedBefore(nowMillis / 1e3);
+    while (loadBatch * LOAD_BATCH_LINES < offered
+        && loadSent - population.loaded() < LOAD_WINDOW_LINES) {
+      long from = loadBatch * LOAD_BATCH_LINES;
+      long to = Math.min(from + LOAD_BATCH_LINES, context.tidewell().options().subscriptions);
+      writer.subscribe(from, to, nowMillis);
+      loadSent += to - from;
+      loadBatch += share.count();
+    }
+  }
+
+  private void sendSlot(int slot) {
+    int dueMillis = runMillis + slot * slotMillis;
+    if (slot % SLOTS_PER_CHURN_BATCH == 0 && share.owns(slot / SLOTS_PER_CHURN_BATCH)) {
+      sendChurn(seconds(slot), seconds(slot + SLOTS_PER_CHURN_BATCH), dueMillis);
+    }
+    if (share.owns(slot)) {
+      sendSurge(seconds(slot), seconds(slot + 1), dueMillis);
+      writer.post(
+          schedule.postsBefore(seconds(slot)),
+          schedule.postsBefore(seconds(slot + 1)),
+          dueMillis,
+          schedule.inBurst(seconds(slot)));
+    }
+    for (;
+        readsSent < share.partOf((long) (seconds(slot + 1) * context.options().reads));
+        readsSent++) {
+      reader.readOne(dueMillis);
+    }
+    int gatherSlots = GATHER_MILLIS_PER_SHARE / slotMillis;
+    if (slot % gatherSlots == 0 && share.owns(slot / gatherSlots)) {
+      watchers.gatherNewcomers();
+    }
+  }
+
+  private void sendChurn(double from, double to, int dueMillis) {
+    long loaded = context.tidewell().options().subscriptions;
+    writer.subscribe(
+        loaded + schedule.newcomersBefore(from), loaded + schedule.newcomersBefore(to), dueMillis);
+    dropsOwed += schedule.newcomersBefore(to) - schedule.newcomersBefore(from);
+    List<Issued> victims = population.takeOldest(dropsOwed);
+    dropsOwed -= victims.size();
+    writer.unsubscribe(victims, dueMillis);
+  }
+
+  private void sendSurge(double from, double to, int dueMillis) {
+    long first = schedule.surgeArrivalsBefore(from);
+    long end = schedule.surgeArrivalsBefore(to);
+    writer.subscribe(FIRST_SURGE_SUBSCRIPTION + first, FIRST_SURGE_SUBSCRIPTION + end, dueMillis);
+    crowdArrived += end - first;
+    long leftByNow =
+        crowdArrived * schedule.surgeDeparturesBefore(to) / Math.max(1, schedule.surgeSize());
+    List<Issued> victims = population.takeFromCrowd(leftByNow - crowdLeft);
+    crowdLeft += victims.size();
+    writer.unsubscribe(victims, dueMillis);
+  }
+}

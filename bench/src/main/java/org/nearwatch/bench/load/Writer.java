@@ -1,0 +1,257 @@
+package org.nearwatch.bench.load;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.nearwatch.bench.http.RequestPool;
+import org.nearwatch.bench.load.Answers.Ack;
+import org.nearwatch.bench.report.Report.Counter;
+import org.nearwatch.bench.report.Report.Op;
+import org.nearwatch.bench.report.Report.Stored;
+import org.nearwatch.bench.report.Violations.Promise;
+import org.nearwatch.workload.BatchLines;
+import org.nearwatch.workload.Tidewell;
+
+/**
+ * Sends batches until each line is acknowledged, and keeps the acknowledgements. A batch holds only
+ * numbers and makes its body anew for each attempt, so a backlog is cheap. Confined to the driver.
+ */
+final class Writer {
+  private static final int MAX_LINES = 2_000;
+  private static final int MAX_CONNECTIONS = 256;
+  private static final int TIMEOUT_MILLIS = 15_000;
+  private static final int MAX_BACKOFF_MILLIS = 250;
+
+  /** A backlog past this ends the run: the cluster is minutes behind. */
+  private static final long MAX_UNACKNOWLEDGED = 20_000_000;
+
+  /** Learns the ids of new subscriptions. */
+  interface Listener {
+    /** Takes one acknowledged subscribe. */
+    void onSubscribed(long number, String id, long position, int dueMillis);
+
+    /** Follows the subscribes of one answer. */
+    void onAnswerDone();
+  }
+
+  private final Context context;
+  private final Observations seen;
+  private final EventLoop loop;
+  private final Listener listener;
+  private final RequestPool pool;
+  private final List<Stored> stored = new ArrayList<>();
+  private long unacknowledged;
+  private long unsubscribes;
+
+  Writer(Context context, Observations seen, EventLoop loop, Listener listener) {
+    this.context = context;
+    this.seen = seen;
+    this.loop = loop;
+    this.listener = listener;
+    pool =
+        new RequestPool(
+            loop, context.gateways(), context.gateways()::pick, MAX_CONNECTIONS, TIMEOUT_MILLIS);
+  }
+
+  /** Sends posts. Those that {@code mayShed} are given up if the first answer is a 429. */
+  void post(long from, long to, int dueMillis, boolean mayShed) {
+    send(Op.POST, from, to, List.of(), dueMillis, mayShed);
+  }
+
+  void subscribe(long from, long to, int dueMillis) {
+    send(Op.SUBSCRIBE, from, to, List.of(), dueMillis, false);
+  }
+
+  void unsubscribe(List<Issued> victims, int dueMillis) {
+    victims.forEach(victim -> victim.dropSent = true);
+    send(Op.UNSUBSCRIBE, unsubscribes, unsubscribes + victims.size(), victims, dueMillis, false);
+    unsubscribes += victims.size();
+  }
+
+  private void send(
+      Op op, long from, long to, List<Issued> victims, int dueMillis, boolean mayShed) {
+    unacknowledged += to - from;
+    if (unacknowledged > MAX_UNACKNOWLEDGED) {
+      throw new IllegalStateException(
+          "the cluster is more than %,d writes behind".formatted(MAX_UNACKNOWLEDGED));
+    }
+    var order = new Order(op, from, victims, dueMillis, seen.highestPosition());
+    for (long first = from; first < to; first += MAX_LINES) {
+      pool.send(
+          new Batch(
+              order,
+              LongStream.range(first, Math.min(to, first + MAX_LINES)).toArray(),
+              mayShed,
+              0));
+    }
+  }
+
+  long unacknowledged() {
+    return unacknowledged;
+  }
+
+  List<Stored> stored() {
+    return List.copyOf(stored);
+  }
+
+  /** What all attempts at some writes share; {@code floor} is the position that they must pass. */
+  private record Order(Op op, long firstNumber, List<Issued> victims, int dueMillis, long floor) {
+    Issued victim(long number) {
+      return victims.get((int) (number - firstNumber));
+    }
+  }
+
+  private final class Batch implements RequestPool.Call {
+    private final Order order;
+    private final long[] numbers;
+    private final boolean mayShed;
+    private final int attempt;
+
+    Batch(Order order, long[] numbers, boolean mayShed, int attempt) {
+      this.order = order;
+      this.numbers = numbers;
+      this.mayShed = mayShed;
+      this.attempt = attempt;
+    }
+
+    @Override
+    public String path() {
+      return "/v1/batch";
+    }
+
+    @Override
+    public ByteBuf body() {
+      Tidewell tidewell = context.tidewell();
+      var lines = new BatchLines(context.runId(), numbers.length);
+      for (long number : numbers) {
+        switch (order.op()) {
+          case POST -> lines.post(tidewell.post(number));
+          case SUBSCRIBE -> lines.subscribe(tidewell.subscription(number));
+          case UNSUBSCRIBE -> lines.unsubscribe(order.victim(number).id);
+        }
+      }
+      return Unpooled.wrappedBuffer(lines.array(), 0, lines.size());
+    }
+
+    @Override
+    public void onAnswer(int status, byte[] body) {
+      seen.guard(
+          () -> {
+            if (Observations.isRefusal(status)) {
+              retry(numbers, String.valueOf(status));
+              return;
+            }
+            try {
+              if (status != 200) {
+                throw new IOException(
+                    "a batch got %d: %s".formatted(status, Answers.text(body, 0, body.length)));
+              }
+              take(Answers.acks(body, numbers.length));
+            } catch (IOException e) {
+              // With writes of unknown outcome left behind, nothing after this could be checked.
+              throw new IllegalStateException(e.getMessage(), e);
+            }
+          });
+    }
+
+    @Override
+    public void onFailure(String reason) {
+      retry(numbers, reason);
+    }
+
+    private void take(List<Ack> acks) {
+      int nowMillis = context.clock().millis();
+      long lastNew = 0;
+      int runStart = 0;
+      for (int i = 0; i < numbers.length; i++) {
+        Ack ack = acks.get(i);
+        if (ack.status() != 200) {
+          runStart = i + 1;
+          continue;
+        }
+        // A repeated unsubscribe need not say that it is one, and may keep its first position.
+        boolean isNew = !ack.duplicate() && order.op() != Op.UNSUBSCRIBE;
+        if (ack.position() <= order.floor() || (isNew && ack.position() <= lastNew)) {
+          seen.violations.add(
+              Promise.ORDER,
+              "a write landed at %d, not after %d"
+                  .formatted(ack.position(), Math.max(order.floor(), lastNew)));
+        }
+        lastNew = isNew ? ack.position() : lastNew;
+        if (i + 1 == numbers.length
+            || numbers[i + 1] != numbers[i] + 1
+            || acks.get(i + 1).position() != ack.position() + 1) {
+          keep(
+              new Stored(
+                  order.op(),
+                  numbers[runStart],
+                  acks.get(runStart).position(),
+                  i + 1 - runStart,
+                  order.dueMillis(),
+                  nowMillis));
+          runStart = i + 1;
+        }
+        switch (order.op()) {
+          case POST -> {}
+          case SUBSCRIBE ->
+              listener.onSubscribed(numbers[i], ack.id(), ack.position(), order.dueMillis());
+          case UNSUBSCRIBE -> order.victim(numbers[i]).droppedAt = ack.position();
+        }
+      }
+      listener.onAnswerDone();
+      retryRefusedLines(acks);
+    }
+
+    private void keep(Stored run) {
+      stored.add(run);
+      unacknowledged -= run.count();
+      seen.saw(run.end() - 1);
+      seen.recentAcks.add(run.ackMillis() / 1000, run.ackMillis() - run.dueMillis(), run.count());
+      if (run.op() != Op.UNSUBSCRIBE) {
+        seen.count(
+            run.op() == Op.POST ? Counter.ACKNOWLEDGED_POSTS : Counter.ACKNOWLEDGED_SUBSCRIBES,
+            run.count());
+      }
+    }
+
+    private void retryRefusedLines(List<Ack> acks) {
+      for (int status :
+          acks.stream().mapToInt(Ack::status).filter(s -> s != 200).distinct().toArray()) {
+        int[] lines =
+            IntStream.range(0, numbers.length)
+                .filter(i -> acks.get(i).status() == status)
+                .toArray();
+        if (!Observations.isRefusal(status)) {
+          throw new IllegalStateException(
+              "a valid write was rejected: " + acks.get(lines[0]).problem());
+        }
+        retry(IntStream.of(lines).mapToLong(i -> numbers[i]).toArray(), String.valueOf(status));
+      }
+    }
+
+    private void retry(long[] again, String reason) {
+      seen.refused("write", reason);
+      if (mayShed && reason.equals("429")) {
+        unacknowledged -= again.length;
+        seen.count(Counter.SHED_POSTS, again.length);
+        return;
+      }
+      seen.count(Counter.RETRIED_WRITES, again.length);
+      int mostMillis =
+          reason.equals("429")
+              ? MAX_BACKOFF_MILLIS
+              : Math.min(MAX_BACKOFF_MILLIS, 20 * (attempt + 1));
+      loop.schedule(
+          () -> pool.send(new Batch(order, again, false, attempt + 1)),
+          ThreadLocalRandom.current().nextInt(mostMillis / 2, mostMillis),
+          TimeUnit.MILLISECONDS);
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package org.nearwatch.bench.report;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonFormat.Shape;
+import java.util.List;
+import java.util.Map;
+import org.nearwatch.workload.WorkloadOptions;
+
+/**
+ * Everything that one share of a run saw.
+ *
+ * @param share its place among the {@code shares}, from 0
+ * @param stored the acknowledged writes
+ * @param checked the subscriptions whose every event and read was kept
+ * @param streams the streams that carried any of those
+ * @param feed pieces of {@code /v1/feed}, read after the run
+ * @param cluster {@code /v1/cluster} for each second; only share 0 asks
+ * @param violations the broken promises that could be seen without a brute force
+ */
+public record Report(
+    String runId,
+    int share,
+    int shares,
+    WorkloadOptions workload,
+    RunOptions run,
+    Times times,
+    List<Stored> stored,
+    List<Checked> checked,
+    List<StreamTrace> streams,
+    List<FeedPiece> feed,
+    List<ClusterSample> cluster,
+    List<Refusal> refusals,
+    Violations violations,
+    Latencies firstResults,
+    Latencies reads,
+    Effort effort) {
+
+  /** The kinds of write. */
+  public enum Op {
+    POST,
+    SUBSCRIBE,
+    UNSUBSCRIBE
+  }
+
+  /**
+   * The phases' boundaries.
+   *
+   * @param loadedMillis when the last loaded subscription was acknowledged
+   * @param caughtUpMillis when every watched one had its first result
+   * @param runMillis when the workload's second 0 began, the same in all shares
+   * @param clockErrorMillis a bound on this machine's distance from the common clock
+   */
+  public record Times(
+      int loadedMillis,
+      int caughtUpMillis,
+      int runMillis,
+      int endMillis,
+      double clockErrorMillis) {}
+
+  /** Writes of one batch whose numbers and positions both run on without a gap. */
+  @JsonFormat(shape = Shape.ARRAY)
+  public record Stored(Op op, long number, long position, int count, int dueMillis, int ackMillis) {
+    /** Returns the position after the last of them. */
+    public long end() {
+      return position + count;
+    }
+  }
+
+  /**
+   * A checked subscription.
+   *
+   * @param droppedAt the position of its unsubscribe, or {@link Long#MAX_VALUE}
+   */
+  public record Checked(long number, long position, long droppedAt, List<Shown> reads) {}
+
+  /**
+   * A result that was shown, or with no matches an {@code end}.
+   *
+   * @param progressBefore how many {@code progress} events its stream had carried by then
+   * @param order the positions of the matches, nearest first
+   * @param bodies for each match sent in full, its position and then its post's number
+   */
+  @JsonFormat(shape = Shape.ARRAY)
+  public record Shown(long position, int millis, int progressBefore, long[] order, long[] bodies) {}
+
+  /** The events of one subscription on one stream. If it {@code ended}, the last is the end. */
+  public record View(long number, List<Shown> events, boolean ended) {}
+
+  /**
+   * One stream, through all its reconnections.
+   *
+   * @param progressSteps each {@code progress} event's position, less the one before
+   * @param progressWaits each one's time, less the one before
+   */
+  public record StreamTrace(
+      boolean slow,
+      long[] progressSteps,
+      int[] progressWaits,
+      List<Break> breaks,
+      List<View> views) {}
+
+  /** The time from a lost connection's last sign of life to its replacement's full results. */
+  public record Break(int fromMillis, int toMillis) {}
+
+  /**
+   * All that the feed held in {@code (after, through]}.
+   *
+   * @param records a post is given by its number, a subscribe by its latitude times 10^7
+   */
+  public record FeedPiece(long after, long through, List<FeedRecord> records) {}
+
+  /** One line of the feed. */
+  @JsonFormat(shape = Shape.ARRAY)
+  public record FeedRecord(long position, Op op, long value) {}
+
+  /** The cluster at one second of the run. Most seconds leave the nodes out. */
+  public record ClusterSample(
+      int second, int millis, boolean healthy, long moves, List<NodeSample> nodes) {}
+
+  /** The running totals, and expected load, of a node that was up. */
+  @JsonFormat(shape = Shape.ARRAY)
+  public record NodeSample(
+      String name,
+      String role,
+      double cpuSeconds,
+      double work,
+      double postsReceived,
+      double expectedLoad) {}
+
+  /**
+   * How often one call failed in one way in one second since the start.
+   *
+   * @param call "write", "read", "watch" or "slow watch"
+   * @param reason an HTTP status, "closed", "unreachable", or "silent" when the client gave up
+   */
+  public record Refusal(int second, String call, String reason, long count) {}
+
+  /**
+   * What the share cost its own machine, and the volume that it handled.
+   *
+   * @param cpuUse the share of its cores used while measuring
+   * @param loopLag how late its event loops ran a timer
+   */
+  public record Effort(
+      double cpuUse, double peakMegabytesPerSecond, Latencies loopLag, Map<Counter, Long> counts) {}
+
+  /** The things that a share counts. */
+  public enum Counter {
+    ACKNOWLEDGED_POSTS,
+    ACKNOWLEDGED_SUBSCRIBES,
+    RETRIED_WRITES,
+    SHED_POSTS,
+    WATCHED,
+    STREAMS,
+    RESULT_EVENTS,
+    PROGRESS_EVENTS,
+    STREAM_BYTES,
+    READS,
+    SKIPPED_READS
+  }
+}

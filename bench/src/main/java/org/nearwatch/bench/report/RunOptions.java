@@ -1,0 +1,90 @@
+package org.nearwatch.bench.report;
+
+import static org.nearwatch.workload.WorkloadOptions.require;
+
+import picocli.CommandLine.Option;
+
+/** How a run is paced, watched and judged. Counts are totals over all shares, which must agree. */
+public final class RunOptions {
+  @Option(
+      names = "--settle",
+      description = "Seconds of traffic between loading and measuring (${DEFAULT-VALUE}).")
+  public int settle = 20;
+
+  @Option(names = "--measure", description = "Seconds measured (${DEFAULT-VALUE}).")
+  public int measure = 180;
+
+  @Option(names = "--batch-ms", description = "Time between batches of posts (${DEFAULT-VALUE}).")
+  public int batchMillis = 10;
+
+  @Option(
+      names = "--watched",
+      description = "Loaded subscriptions that are watched (${DEFAULT-VALUE}).")
+  public int watched = 25_000;
+
+  @Option(names = "--connections", description = "Connections that they share (${DEFAULT-VALUE}).")
+  public int connections = 500;
+
+  @Option(
+      names = "--watch-every",
+      description = "Watch one newcomer in this many; 0 for none (${DEFAULT-VALUE}).")
+  public int watchEvery = 10;
+
+  @Option(
+      names = "--surge-per-connection",
+      description = "Most of the surge's subscriptions on one connection (${DEFAULT-VALUE}).")
+  public int surgePerConnection = 100;
+
+  @Option(
+      names = "--progress-ms",
+      description = "The progress_ms that streams ask for (${DEFAULT-VALUE}).")
+  public int progressMillis = 50;
+
+  @Option(
+      names = "--slow-every",
+      description =
+          "One connection in this many reads 8 KiB a second; 0 for none (${DEFAULT-VALUE}).")
+  public int slowEvery = 100;
+
+  @Option(names = "--reads", description = "Default reads a second (${DEFAULT-VALUE}).")
+  public int reads = 2_000;
+
+  @Option(
+      names = "--checked",
+      description =
+          "Watched subscriptions held to brute force, besides more in hotspots and the surge"
+              + " (${DEFAULT-VALUE}).")
+  public int checked = 3_000;
+
+  @Option(
+      names = "--copies",
+      description = "Live copies of each group, for the fan-out (${DEFAULT-VALUE}).")
+  public int copies = 2;
+
+  @Option(
+      names = "--faults",
+      description =
+          "You will cause faults: count refusals and closed streams, but let them pass the gate.")
+  public boolean faults = false;
+
+  /** Throws an {@link IllegalArgumentException} that names the first option out of its range. */
+  public void validate() {
+    require("--settle", settle, 0, 86_400);
+    require("--measure", measure, 1, 86_400);
+    require("--batch-ms", batchMillis, 1, 250);
+    require("--watched", watched, 0, 1e8);
+    require("--connections", connections, Math.max(1, Math.ceilDiv(watched, 50_000)), 1e6);
+    require("--watch-every", watchEvery, 0, 1e9);
+    require("--surge-per-connection", surgePerConnection, 1, 100_000);
+    require("--progress-ms", progressMillis, 50, 5_000);
+    require("--slow-every", slowEvery, 0, 1e9);
+    require("--reads", reads, 0, 1e7);
+    require("--checked", checked, 2_500, 1e7);
+    require("--copies", copies, 1, 9);
+  }
+
+  /** Returns the seconds from the end of loading to the last write. */
+  public int seconds() {
+    return settle + measure;
+  }
+}
