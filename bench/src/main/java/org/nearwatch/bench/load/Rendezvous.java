@@ -72,7 +72,7 @@ final class Rendezvous {
                   .formatted(index, stage, patience.toSeconds()));
         }
         Thread.sleep(POLL);
- post = announcement(index, stage);
+        post = announcement(index, stage);
       }
       greatest = Math.max(greatest, post.path("data").asLong());
     }
@@ -81,7 +81,9 @@ final class Rendezvous {
 
   /** A share's posts are all at one place, so they rank in the order of the stages. */
   private JsonNode announcement(int index, Stage stage) throws IOException, InterruptedException {
-    return call("/v1/subscriptions/" + subscriptions.get(index), "").path("matches").path(stage.ordinal());
+    return call("/v1/subscriptions/" + subscriptions.get(index), "")
+        .path("matches")
+        .path(stage.ordinal());
   }
 
   private String word(int index) {
