@@ -25,6 +25,7 @@ import org.nearwatch.delivery.DeliveryServer;
 import org.nearwatch.delivery.EventSink;
 import org.nearwatch.delivery.Post;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.lab.TimedEnv;
 import org.nearwatch.testkit.SimWorld;
 import org.nearwatch.workload.Spelling;
 import org.nearwatch.workload.Subscription;

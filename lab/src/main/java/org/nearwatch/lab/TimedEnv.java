@@ -1,4 +1,4 @@
-package org.nearwatch.lab.delivery;
+package org.nearwatch.lab;
 
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -14,26 +14,36 @@ import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireReader;
 
 /** Adds up the real time that one simulated node spends in its tasks and on its messages. */
-final class TimedEnv implements Loop, Network {
+public final class TimedEnv implements Loop, Network {
   private final Env inner;
   private long spentNanos;
+  private long longestNanos;
 
-  TimedEnv(Env inner) {
+  public TimedEnv(Env inner) {
     this.inner = inner;
   }
 
-  Env env() {
+  public Env env() {
     return new Env(this, this, inner.disk());
   }
 
-  double seconds() {
+  public double seconds() {
     return spentNanos / 1e9;
   }
 
-  void time(Runnable task) {
+  public void time(Runnable task) {
     long start = System.nanoTime();
     task.run();
-    spentNanos += System.nanoTime() - start;
+    long nanos = System.nanoTime() - start;
+    spentNanos += nanos;
+    longestNanos = Math.max(longestNanos, nanos);
+  }
+
+  /** The longest single task or message since the last call. */
+  public double takeLongestMillis() {
+    double millis = longestNanos / 1e6;
+    longestNanos = 0;
+    return millis;
   }
 
   @Override
