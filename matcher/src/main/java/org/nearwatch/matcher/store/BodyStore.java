@@ -3,6 +3,8 @@ package org.nearwatch.matcher.store;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -72,16 +74,40 @@ public final class BodyStore {
 
   private static byte @Nullable [] read(Iterable<? extends BodySource> sources, long position) {
     for (BodySource source : sources) {
-      try {
-        byte[] record = source.overlaps(position, position) ? source.read(position) : null;
-        if (record != null) {
-          return record;
-        }
-      } catch (IOException e) {
-        LOG.debug("cannot read the body at position {}: {}", position, e.toString());
+      byte[] record = read(source, position);
+      if (record != null) {
+        return record;
       }
     }
     return null;
+  }
+
+  private static byte @Nullable [] read(BodySource source, long position) {
+    try {
+      return source.overlaps(position, position) ? source.read(position) : null;
+    } catch (IOException e) {
+      LOG.debug("cannot read the body at position {}: {}", position, e.toString());
+      return null;
+    }
+  }
+
+  /** Neighbours in a group mostly share a file, so the source that had one is asked first next. */
+  private static List<byte[]> readRun(List<BodySource> sources, long[] positions, int bytes) {
+    sources.removeIf(source -> !source.overlaps(positions[0], positions[positions.length - 1]));
+    List<byte[]> records = new ArrayList<>();
+    int room = bytes;
+    for (int i = 0; i < sources.size() && room > 0 && records.size() < positions.length; ) {
+      byte[] record = read(sources.get(i), positions[records.size()]);
+      if (record == null) {
+        i++;
+      } else {
+        records.add(record);
+        room -= record.length;
+        Collections.rotate(sources.subList(0, i + 1), 1);
+        i = 0;
+      }
+    }
+    return records;
   }
 
   /** Makes all that was put so far visible to {@link #readInBulk}, and starts to write it. */
@@ -108,19 +134,7 @@ public final class BodyStore {
     int to = Math.min(positions.length, from + bytes / 64 + 1);
     env.loop()
         .offload(
-            () -> {
-              sources.removeIf(source -> !source.overlaps(positions[from], positions[to - 1]));
-              List<byte[]> records = new ArrayList<>();
-              for (int i = from, room = bytes; i < to && room > 0; i++) {
-                byte[] record = read(sources, positions[i]);
-                if (record == null) {
-                  break;
-                }
-                records.add(record);
-                room -= record.length;
-              }
-              return records;
-            },
+            () -> readRun(sources, Arrays.copyOfRange(positions, from, to), bytes),
             records -> {
               if (records.isEmpty() && !segments.equals(asked)) {
                 // Compaction may have closed a file under the read.

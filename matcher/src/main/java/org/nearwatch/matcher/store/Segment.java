@@ -21,7 +21,7 @@ import org.nearwatch.core.wire.WireWriter;
  *   frame(format, positions, each record's length)   then for each:  record  crc32c:4
  * </pre>
  *
- * <p>The index is held in the heap, at 12 bytes a body, so a read is one call to the disk and a
+ * <p>The index is held in the heap, at 13 bytes a body, so a read is one call to the disk and a
  * restart reads no bodies.
  */
 public final class Segment implements BodySource {
@@ -31,6 +31,7 @@ public final class Segment implements BodySource {
   private final String name;
   private final DiskFile file;
   private final long[] positions;
+  private final PositionFilter filter;
   private final long firstPosition;
   private final long lastPosition;
 
@@ -53,6 +54,7 @@ public final class Segment implements BodySource {
       throw new MalformedException("the file's length does not match its index");
     }
     offsets[positions.length] = (int) offset;
+    filter = new PositionFilter(positions);
     firstPosition = positions[0];
     lastPosition = positions[positions.length - 1];
   }
@@ -70,9 +72,10 @@ public final class Segment implements BodySource {
 
   /** Blocks until the bodies, of which there must be some, are durable. */
   static Segment write(Disk disk, String name, BodyBuffer bodies) throws IOException {
-    long[] positions = bodies.positions();
+    PositionList list = PositionList.of(bodies.positions());
+    long[] positions = list.toArray();
     WireWriter index = FORMAT.write(new WireWriter(4 * positions.length + 64));
-    PositionList.of(positions).write(index);
+    list.write(index);
     WireWriter records = new WireWriter(bodies.bytes());
     for (long position : positions) {
       byte[] record = requireNonNull(bodies.read(position));
@@ -133,7 +136,7 @@ public final class Segment implements BodySource {
 
   @Override
   public byte @Nullable [] read(long position) throws IOException {
-    int i = Arrays.binarySearch(positions, position);
+    int i = filter.mayHave(position) ? Arrays.binarySearch(positions, position) : -1;
     if (i < 0) {
       return null;
     }

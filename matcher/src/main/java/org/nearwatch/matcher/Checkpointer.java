@@ -1,0 +1,127 @@
+package org.nearwatch.matcher;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.matcher.store.Checkpoint;
+import org.nearwatch.matcher.store.Storage;
+
+/**
+ * Decides when each copy is checkpointed, and when bodies are compacted.
+ *
+ * <p>One checkpoint is under way at a time, since taking its snapshot holds the loop. A live copy
+ * with none of its own goes first. The others are spaced over half of the period, so that copies
+ * which began together drift apart and stay apart.
+ */
+final class Checkpointer {
+  /**
+   * A faster feed than this in a period brings checkpoints forward, to bound a restart's replay.
+   */
+  private static final long MAX_REPLAY_POSITIONS = 8_000_000;
+
+  private static final long LONGEST_POLL_MILLIS = 100;
+  private static final long RETRY_MILLIS = 1000;
+
+  /** Lets the feed in between one snapshot and the next. */
+  private static final long BREATH_MILLIS = 5;
+
+  private final Loop loop;
+  private final Storage storage;
+  private final Copies copies;
+  private final long periodMillis;
+  private final LongSupplier planVersion;
+  private final Consumer<Checkpoint> incomplete;
+  private boolean saving;
+  private long startedAtMillis;
+  private long compactedAtMillis;
+  private long changesCompacted = -1;
+
+  Checkpointer(
+      Loop loop,
+      Storage storage,
+      Copies copies,
+      long periodMillis,
+      LongSupplier planVersion,
+      Consumer<Checkpoint> incomplete) {
+    this.loop = loop;
+    this.storage = storage;
+    this.copies = copies;
+    this.periodMillis = periodMillis;
+    this.planVersion = planVersion;
+    this.incomplete = incomplete;
+    startedAtMillis = loop.nowMillis();
+    compactedAtMillis = startedAtMillis;
+    loop.every(
+        Math.min(periodMillis, LONGEST_POLL_MILLIS),
+        () -> {
+          saveNext();
+          compactIfDue();
+        });
+  }
+
+  private void saveNext() {
+    Copy copy = saving ? null : due();
+    if (copy == null) {
+      return;
+    }
+    saving = true;
+    long now = loop.nowMillis();
+    startedAtMillis = now;
+    storage.save(
+        copy.snapshot(),
+        planVersion.getAsLong(),
+        checkpoint -> {
+          copy.savedAtMillis = now;
+          copies.rebase(copy, checkpoint);
+          resumeAfter(BREATH_MILLIS);
+        },
+        () -> resumeAfter(RETRY_MILLIS));
+  }
+
+  private void resumeAfter(long millis) {
+    loop.schedule(
+        millis,
+        () -> {
+          saving = false;
+          saveNext();
+        });
+  }
+
+  private @Nullable Copy due() {
+    List<Copy> running = copies.all().stream().filter(Copy::isRunning).toList();
+    for (Copy copy : running) {
+      if (copy.caughtUp && !copy.hasOwnCheckpoint) {
+        return copy;
+      }
+    }
+    long now = loop.nowMillis();
+    boolean spaced = 2L * running.size() * (now - startedAtMillis) >= periodMillis;
+    return running.stream()
+        .filter(
+            copy ->
+                copy.position - copy.durablePosition >= MAX_REPLAY_POSITIONS
+                    || (spaced && copy.position > copy.durablePosition && isOld(copy, now)))
+        .min(Comparator.comparingLong(copy -> copy.durablePosition))
+        .orElse(null);
+  }
+
+  private boolean isOld(Copy copy, long nowMillis) {
+    return copy.savedAtMillis == null || nowMillis - copy.savedAtMillis >= periodMillis;
+  }
+
+  private void compactIfDue() {
+    long now = loop.nowMillis();
+    long waited = now - compactedAtMillis;
+    boolean due =
+        storage.isFailing()
+            ? waited >= Math.min(periodMillis, 10 * RETRY_MILLIS)
+            : waited >= periodMillis && copies.changes() != changesCompacted;
+    if (due && storage.compact(copies.durablePosition(), incomplete)) {
+      compactedAtMillis = now;
+      changesCompacted = copies.changes();
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package org.nearwatch.matcher;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.matcher.store.Checkpoint;
+import org.nearwatch.matcher.store.Storage;
+
+/**
+ * The matcher's copies, at most one to a group. A checkpoint is deleted here and nowhere else, once
+ * no copy rests on it: that is why a parent's stays until all of its heirs have their own.
+ */
+final class Copies {
+  private final Storage storage;
+  private final SortedMap<Integer, Copy> byGroup = new TreeMap<>();
+  private long changes;
+
+  Copies(Storage storage) {
+    this.storage = storage;
+    for (Checkpoint checkpoint : storage.checkpoints()) {
+      byGroup.put(checkpoint.group(), Copy.stored(checkpoint));
+    }
+  }
+
+  @Nullable Copy get(int group) {
+    return byGroup.get(group);
+  }
+
+  /** Whether the group has state here that can still be brought up to date. */
+  boolean hasUsable(int group) {
+    Copy copy = byGroup.get(group);
+    return copy != null && !copy.isBroken();
+  }
+
+  /** False once the copy has been replaced or dropped, as work off the loop may find. */
+  boolean contains(Copy copy) {
+    return copy.equals(byGroup.get(copy.group));
+  }
+
+  /** By group. The list does not change with the copies. */
+  List<Copy> all() {
+    return new ArrayList<>(byGroup.values());
+  }
+
+  /** Adds a copy, in place of any other of its group. */
+  void put(Copy copy) {
+    Copy replaced = byGroup.put(copy.group, copy);
+    if (replaced != null) {
+      release(replaced.basis);
+    }
+  }
+
+  void remove(Copy copy) {
+    byGroup.remove(copy.group, copy);
+    release(copy.basis);
+  }
+
+  /** Makes a new checkpoint the basis of its copy, or deletes it if the copy has gone. */
+  void rebase(Copy copy, Checkpoint checkpoint) {
+    List<Checkpoint> old = copy.basis;
+    copy.basis = List.of(checkpoint);
+    copy.hasOwnCheckpoint = true;
+    copy.durablePosition = checkpoint.position();
+    release(contains(copy) ? old : copy.basis);
+  }
+
+  /** The least position from which a restart would replay, or the greatest long if none would. */
+  long durablePosition() {
+    return byGroup.values().stream()
+        .filter(copy -> !copy.isBroken())
+        .mapToLong(copy -> copy.durablePosition)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Rises whenever bodies may have become garbage. */
+  long changes() {
+    return changes;
+  }
+
+  private void release(List<Checkpoint> checkpoints) {
+    changes++;
+    for (Checkpoint checkpoint : checkpoints) {
+      if (byGroup.values().stream().noneMatch(copy -> copy.basis.contains(checkpoint))) {
+        storage.delete(checkpoint);
+      }
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package org.nearwatch.matcher;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.engine.Engine;
+import org.nearwatch.matcher.store.Checkpoint;
+import org.nearwatch.matcher.store.Snapshot;
+
+/** What this matcher has of one group, which the plan may or may not still give to it. */
+final class Copy {
+  enum State {
+    /** On disk only. */
+    STORED,
+
+    /** Being read from the disk, or made from its parents, on another thread. */
+    FORMING,
+
+    /** One parent of a merge has retired, and the engine is that parent's. */
+    HALF,
+
+    /** It follows the feed. */
+    RUNNING,
+
+    /** It cannot be brought up to date. Its files stay until a fetched copy replaces them. */
+    BROKEN
+  }
+
+  final int group;
+  State state;
+  @Nullable Engine engine;
+
+  /** The parent whose engine it has, while it is half of a merge. */
+  int firstParent;
+
+  /** It has applied the feed through here. */
+  long position;
+
+  /**
+   * The checkpoints from which a restart would rebuild it: its own, or else its ancestors'. There
+   * are none while it, or its ancestors, have only the empty state of their birth.
+   */
+  List<Checkpoint> basis;
+
+  /** The position from which such a restart would replay. */
+  long durablePosition;
+
+  /** Whether its basis is a checkpoint of this very copy. */
+  boolean hasOwnCheckpoint;
+
+  /** The log has dropped what it would have to replay, and so has dropped its birth too. */
+  boolean trimmed;
+
+  /** When its own checkpoint was taken, if this process took it. */
+  @Nullable Long savedAtMillis;
+
+  /** It has caught up with the feed once, or all its parents had. It stays so if it lags later. */
+  boolean caughtUp;
+
+  /** When its route was opened, or was last seen caught up. */
+  long currentAtMillis;
+
+  private Copy(int group, State state, long position, List<Checkpoint> basis, long durable) {
+    this.group = group;
+    this.state = state;
+    this.position = position;
+    this.basis = basis;
+    this.durablePosition = durable;
+  }
+
+  static Copy stored(Checkpoint checkpoint) {
+    long position = checkpoint.position();
+    Copy copy = new Copy(checkpoint.group(), State.STORED, position, List.of(checkpoint), position);
+    copy.hasOwnCheckpoint = true;
+    return copy;
+  }
+
+  /** It keeps the files of a broken copy that it replaces, until it has a checkpoint itself. */
+  static Copy newborn(int group, long bornAt, @Nullable Copy broken) {
+    List<Checkpoint> kept = broken == null ? List.of() : broken.basis;
+    return new Copy(group, State.FORMING, bornAt, kept, bornAt);
+  }
+
+  /** A group made from this one at the position of its retirement. */
+  Copy heir(int child, State initial) {
+    Copy heir = new Copy(child, initial, position, basis, durablePosition);
+    heir.caughtUp = caughtUp;
+    return heir;
+  }
+
+  Engine engine() {
+    return requireNonNull(engine);
+  }
+
+  boolean isRunning() {
+    return state == State.RUNNING;
+  }
+
+  /** True also for the moment in which it is being made from live parents. */
+  boolean isLive() {
+    return caughtUp && !isBroken();
+  }
+
+  boolean isBroken() {
+    return state == State.BROKEN;
+  }
+
+  /** Holds the loop for two passes over the subscriptions. */
+  Snapshot snapshot() {
+    WireWriter out = new WireWriter(Math.toIntExact(engine().bytes()));
+    engine().write(out);
+    return new Snapshot(group, position, out.array(), out.size(), engine().referencedPositions());
+  }
+}

@@ -1,0 +1,93 @@
+package org.nearwatch.matcher;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.Branch;
+import org.nearwatch.core.plan.Step;
+import org.nearwatch.engine.Engine;
+
+/**
+ * Turns retired copies into their heirs. It goes by the step in the feed and never by the plan, so
+ * a copy that replays passes through groups that the plan has long forgotten.
+ *
+ * <p>The engines are rebuilt on another thread. Nothing else touches a retired engine, and the
+ * matcher's other groups go on meanwhile.
+ */
+final class Lineage {
+  private final Loop loop;
+  private final Copies copies;
+  private final BiConsumer<Copy, Engine> formed;
+
+  Lineage(Loop loop, Copies copies, BiConsumer<Copy, Engine> formed) {
+    this.loop = loop;
+    this.copies = copies;
+    this.formed = formed;
+  }
+
+  /** The parent has stopped, at the position of the step. */
+  void retire(Copy parent, Engine engine, Step step) {
+    switch (step) {
+      case Step.SplitGroup split -> split(parent, engine, split.into());
+      case Step.MergeGroups merge -> merge(parent, engine, merge.merged());
+      default -> throw new IllegalStateException(step + " cannot retire group " + parent.group);
+    }
+    copies.remove(parent);
+  }
+
+  private void split(Copy parent, Engine engine, Branch into) {
+    List<Integer> children = into.groups();
+    List<Copy> heirs = new ArrayList<>();
+    for (int child : children) {
+      heirs.add(parent.heir(child, Copy.State.FORMING));
+      // After a restart, some children may be here already, from checkpoints of their own.
+      if (!copies.hasUsable(child)) {
+        copies.put(heirs.getLast());
+      }
+    }
+    form(heirs, () -> engine.partition(children.size(), key -> children.indexOf(into.locate(key))));
+  }
+
+  private void merge(Copy parent, Engine engine, int merged) {
+    Copy heir = copies.get(merged);
+    if (heir == null || heir.isBroken()) {
+      Copy half = parent.heir(merged, Copy.State.HALF);
+      half.engine = engine;
+      half.firstParent = parent.group;
+      copies.put(half);
+    } else if (heir.state == Copy.State.HALF && heir.firstParent != parent.group) {
+      if (heir.position != parent.position) {
+        throw new IllegalStateException(
+            "the parents of group %d retired at %d and %d"
+                .formatted(merged, heir.position, parent.position));
+      }
+      Engine other = heir.engine();
+      heir.engine = null;
+      heir.state = Copy.State.FORMING;
+      heir.basis = Stream.concat(heir.basis.stream(), parent.basis.stream()).distinct().toList();
+      heir.durablePosition = Math.min(heir.durablePosition, parent.durablePosition);
+      heir.caughtUp &= parent.caughtUp;
+      form(List.of(heir), () -> List.of(Engine.merge(other, engine)));
+    }
+  }
+
+  private void form(List<Copy> heirs, Supplier<List<Engine>> build) {
+    loop.offload(
+        build::get,
+        engines -> {
+          for (int i = 0; i < heirs.size(); i++) {
+            Copy heir = heirs.get(i);
+            if (copies.contains(heir) && !heir.isBroken()) {
+              formed.accept(heir, engines.get(i));
+            }
+          }
+        },
+        e -> {
+          throw new UncheckedIOException(e);
+        });
+  }
+}

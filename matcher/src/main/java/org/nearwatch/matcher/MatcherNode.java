@@ -1,0 +1,97 @@
+package org.nearwatch.matcher;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.Node;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Group;
+import org.nearwatch.feed.PlanFollower;
+import org.nearwatch.matcher.store.Checkpoint;
+import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.matcher.transfer.TransferServer;
+
+/** A matcher. It reads its disk, then learns the plan, then runs the copies that it should have. */
+public final class MatcherNode implements Node {
+  /** Null while the disk is being read. */
+  private @Nullable Parts parts;
+
+  /** Starts on the loop. */
+  public MatcherNode(Env env, ClusterSpec cluster, NodeSpec self) {
+    Storage.open(env, storage -> parts = new Parts(env, cluster, self, storage));
+  }
+
+  /** Until it has read its disk and the plan, a matcher is not ready and needs all of the feed. */
+  @Override
+  public void report(NodeStatus.Builder status) {
+    if (parts != null) {
+      parts.report(status);
+    }
+  }
+
+  private static final class Parts {
+    private final String self;
+    private final Storage storage;
+    private final Copies copies;
+    private final Matching matching;
+    private final Reconciler reconciler;
+
+    Parts(Env env, ClusterSpec cluster, NodeSpec spec, Storage storage) {
+      this.self = spec.name();
+      this.storage = storage;
+      copies = new Copies(storage);
+      matching = new Matching(env, cluster, spec, storage.bodies(), copies, this::onChange);
+      reconciler = new Reconciler(env, spec, storage, copies, matching);
+      new Checkpointer(
+          env.loop(),
+          storage,
+          copies,
+          cluster.settings().get(Setting.CHECKPOINT_MILLIS),
+          () -> reconciler.plan().version(),
+          this::onIncomplete);
+      new TransferServer(
+          env, storage.bodies(), new Peers(self, copies, storage.bodies(), matching, reconciler));
+      new PlanFollower(env, cluster.logAddresses(), reconciler::onPlan);
+      storage.incompleteAtStart().forEach(this::onIncomplete);
+    }
+
+    private void onChange() {
+      reconciler.passSoon();
+    }
+
+    private void onIncomplete(Checkpoint checkpoint) {
+      for (Copy copy : copies.all()) {
+        if (copy.basis.contains(checkpoint)) {
+          matching.abandon(copy, checkpoint.file() + " names bodies that are lost");
+        }
+      }
+    }
+
+    void report(NodeStatus.Builder status) {
+      storage.report(status);
+      matching.report(status);
+      if (!reconciler.hasPlan()) {
+        return;
+      }
+      long planPosition = reconciler.plan().position();
+      List<Group> lacking = reconciler.lacking();
+      List<Copy> live = copies.all().stream().filter(Copy::isLive).toList();
+      long durable = copies.durablePosition();
+      for (Group group : lacking) {
+        durable = Math.min(durable, requireNonNull(group.holder(self)).since());
+      }
+      status
+          .ready(matching.keepsUp())
+          .position(live.stream().mapToLong(copy -> copy.position).min().orElse(planPosition))
+          .durablePosition(durable == Long.MAX_VALUE ? planPosition : durable)
+          .liveGroups(live.stream().mapToInt(copy -> copy.group).toArray())
+          .figure("copies_lacking", lacking.size())
+          .figure("copies_fetched_total", reconciler.fetcher().fetched());
+    }
+  }
+}

@@ -1,0 +1,278 @@
+package org.nearwatch.matcher;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.delivery.DeliveryServer;
+import org.nearwatch.engine.Engine;
+import org.nearwatch.matcher.store.BodyStore;
+import org.nearwatch.placement.LoadMeter;
+import org.nearwatch.routing.RouteClient;
+import org.nearwatch.routing.RouteStep;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the copies: each step of the feed goes to the engines, the body store and the watchers. */
+final class Matching implements RouteClient.Listener, LoadMeter.Copies {
+  private static final Logger LOG = LoggerFactory.getLogger(Matching.class);
+
+  /**
+   * With this much waiting for the disk the routes close, until half of it is written. Nothing is
+   * lost: the log keeps the feed from the last checkpoint, and watchers turn to the other copies.
+   */
+  private static final long MAX_UNWRITTEN_BYTES = 128 << 20;
+
+  private static final long RESUME_POLL_MILLIS = 200;
+
+  /** A live copy whose route has been behind for this long makes the matcher not ready. */
+  private static final long LAG_MILLIS = 2000;
+
+  private final Loop loop;
+  private final BodyStore bodies;
+  private final Copies copies;
+  private final Runnable changed;
+  private final RouteClient routes;
+  private final DeliveryServer delivery;
+  private final LoadMeter meter;
+  private final Lineage lineage;
+  private long planPosition;
+  private boolean paused;
+  private long postsReceived;
+  private long candidates;
+  private long insertions;
+  private long probes;
+  private long abandoned;
+
+  /** {@code changed} is run when a copy starts, retires or breaks. */
+  Matching(
+      Env env,
+      ClusterSpec cluster,
+      NodeSpec self,
+      BodyStore bodies,
+      Copies copies,
+      Runnable changed) {
+    this.loop = env.loop();
+    this.bodies = bodies;
+    this.copies = copies;
+    this.changed = changed;
+    routes = new RouteClient(env, cluster, self, this);
+    delivery = new DeliveryServer(env, this::readBody);
+    meter = new LoadMeter(env, this);
+    lineage = new Lineage(loop, copies, this::start);
+  }
+
+  void follow(Plan plan) {
+    planPosition = plan.position();
+    routes.follow(plan);
+  }
+
+  /** Follows the feed from the copy's position. It is served once it has caught up. */
+  void start(Copy copy, Engine engine) {
+    copy.engine = engine;
+    copy.state = Copy.State.RUNNING;
+    copy.currentAtMillis = loop.nowMillis();
+    meter.add(copy.group, engine);
+    if (copy.caughtUp) {
+      delivery.add(copy.group, engine, copy.position);
+    }
+    if (!paused) {
+      routes.open(copy.group, copy.position, engine);
+    }
+    changed.run();
+  }
+
+  void stop(Copy copy) {
+    if (copy.isRunning()) {
+      routes.close(copy.group);
+      delivery.remove(copy.group);
+      meter.remove(copy.group);
+    }
+    copy.engine = null;
+    copy.state = Copy.State.BROKEN;
+    changed.run();
+  }
+
+  /** Takes a copy out of service, so that it is got anew if the plan still wants it. */
+  void abandon(Copy copy, String reason) {
+    if (copies.contains(copy) && !copy.isBroken()) {
+      LOG.warn("giving up the copy of group {}: {}", copy.group, reason);
+      abandoned++;
+      stop(copy);
+    }
+  }
+
+  @Override
+  public void onStep(RouteStep step) {
+    RecordBatch batch = step.batch();
+    meter.received(batch.size());
+    for (int i = 0; i < step.copies(); i++) {
+      apply(step, i);
+    }
+    for (int i = 0; i < batch.size(); i++) {
+      postsReceived += batch.kind(i) == Records.POST ? 1 : 0;
+      if (batch.isKept(i) || batch.kind(i) == Records.SUBSCRIBE) {
+        bodies.put(batch.position(i), batch.array(i), batch.offset(i), batch.length(i));
+      }
+    }
+    for (int i = 0; i < step.copies(); i++) {
+      Copy copy = running(step.group(i));
+      if (!copy.caughtUp && routes.isCaughtUp(copy.group)) {
+        copy.caughtUp = true;
+        delivery.add(copy.group, copy.engine(), copy.position);
+      }
+      delivery.advanced(copy.group, step.tick(), step.position());
+    }
+    delivery.flush();
+    if (bodies.unwrittenBytes() > MAX_UNWRITTEN_BYTES) {
+      // Not at once: a route closed now would never hear of a retirement at the end of this step.
+      loop.execute(this::pause);
+    }
+  }
+
+  private void apply(RouteStep step, int index) {
+    Copy copy = running(step.group(index));
+    if (step.position() < copy.position) {
+      throw new IllegalStateException(
+          "group %d got position %d after %d"
+              .formatted(copy.group, step.position(), copy.position));
+    }
+    int[] picks = step.picks(index);
+    int count = step.pickCount(index);
+    long cpuNanos = 0;
+    if (count > 0) {
+      Engine engine = copy.engine();
+      countWork(engine, -1);
+      long before = loop.cpuNanos();
+      engine.apply(step.batch(), picks, count);
+      cpuNanos = loop.cpuNanos() - before;
+      countWork(engine, 1);
+    }
+    copy.position = step.position();
+    meter.observe(
+        copy.group, step.batch(), picks, count, step.position(), step.wallMillis(), cpuNanos);
+  }
+
+  private void countWork(Engine engine, int sign) {
+    probes += sign * engine.postsProbed();
+    candidates += sign * engine.candidates();
+    insertions += sign * engine.insertions();
+  }
+
+  @Override
+  public void onRetired(int group, long position, Step step) {
+    Copy copy = running(group);
+    if (copy.position != position) {
+      throw new IllegalStateException(
+          "group %d retired at %d, but stands at %d".formatted(group, position, copy.position));
+    }
+    Engine engine = copy.engine();
+    stop(copy);
+    LOG.debug("group {} retired at position {}", group, position);
+    lineage.retire(copy, engine, step);
+  }
+
+  @Override
+  public void onTrimmed(int group) {
+    Copy copy = running(group);
+    copy.trimmed = true;
+    abandon(copy, "the log no longer has the feed after position " + copy.position);
+  }
+
+  private byte @Nullable [] readBody(int group, long position) {
+    byte[] record = bodies.read(position);
+    Copy copy = record == null ? copies.get(group) : null;
+    if (copy != null) {
+      loop.execute(() -> abandon(copy, "the body at position " + position + " is damaged"));
+    }
+    return record;
+  }
+
+  private void pause() {
+    if (!paused) {
+      LOG.warn("the disk is not taking new bodies, so matching waits until it does");
+      paused = true;
+      running().forEach(copy -> routes.close(copy.group));
+      resumeOnceWritten();
+    }
+  }
+
+  private void resumeOnceWritten() {
+    if (bodies.unwrittenBytes() > MAX_UNWRITTEN_BYTES / 2) {
+      loop.schedule(RESUME_POLL_MILLIS, this::resumeOnceWritten);
+    } else {
+      paused = false;
+      running().forEach(copy -> routes.open(copy.group, copy.position, copy.engine()));
+    }
+  }
+
+  private Copy running(int group) {
+    return requireNonNull(copies.get(group));
+  }
+
+  private List<Copy> running() {
+    return copies.all().stream().filter(Copy::isRunning).toList();
+  }
+
+  /** Whether the feed is arriving, and no live copy has fallen far behind it. */
+  boolean keepsUp() {
+    long now = loop.nowMillis();
+    boolean keepsUp = !paused;
+    for (Copy copy : running()) {
+      if (!copy.caughtUp || (routes.isServed() && routes.isCaughtUp(copy.group))) {
+        copy.currentAtMillis = now;
+      }
+      keepsUp &= now - copy.currentAtMillis < LAG_MILLIS;
+    }
+    return keepsUp;
+  }
+
+  @Override
+  public boolean isLive(int group) {
+    Copy copy = copies.get(group);
+    return copy != null && copy.isLive();
+  }
+
+  @Override
+  public boolean isDurable(int group) {
+    Copy copy = copies.get(group);
+    return copy != null && copy.isRunning() && copy.hasOwnCheckpoint;
+  }
+
+  @Override
+  public int watchers(int group) {
+    return delivery.watchers(group);
+  }
+
+  @Override
+  public long planPosition() {
+    return planPosition;
+  }
+
+  void report(NodeStatus.Builder status) {
+    List<Engine> engines = running().stream().map(Copy::engine).toList();
+    status
+        .figure("copies", engines.size())
+        .figure("copies_abandoned_total", abandoned)
+        .figure("subscriptions", engines.stream().mapToLong(Engine::size).sum())
+        .figure("engine_bytes", engines.stream().mapToLong(Engine::bytes).sum())
+        .figure("posts_received", postsReceived)
+        .figure("probes_total", probes)
+        .figure("candidates_total", candidates)
+        .figure("insertions_total", insertions)
+        .figure("work_seconds_total", meter.countedWork())
+        .figure("expected_load", meter.expectedLoad())
+        .figure("measured_load", meter.measuredLoad());
+    routes.report(status);
+    delivery.report(status);
+  }
+}

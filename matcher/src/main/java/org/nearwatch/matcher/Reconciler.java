@@ -1,0 +1,220 @@
+package org.nearwatch.matcher;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.engine.Engine;
+import org.nearwatch.matcher.store.Checkpoint;
+import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.matcher.transfer.Fetcher;
+import org.nearwatch.matcher.transfer.Handover;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings the copies into line with the latest plan. It keeps no record of steps under way: each
+ * pass compares what is here with what should be, so it makes no difference which plans it missed,
+ * or who died in the middle of what.
+ *
+ * <pre>
+ *   here      in the plan             what happens
+ *   usable    given to this matcher   it runs
+ *   usable    retired, or too new     it runs, and the feed says what becomes of it
+ *   usable    given to others only    it runs until one of them says that it has the group
+ *   nothing   given to this matcher   wait for an ancestor, else fetch, else replay from birth
+ * </pre>
+ */
+final class Reconciler implements Fetcher.Listener, Handover.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
+  private static final long PASS_MILLIS = 500;
+  private static final int MAX_LOADS = 2;
+
+  /** A spare copy on disk is loaded only if no holder has spoken for its group in this time. */
+  private static final long SPARE_GRACE_MILLIS = 2000;
+
+  private final Loop loop;
+  private final String self;
+  private final Storage storage;
+  private final Copies copies;
+  private final Matching matching;
+  private final Fetcher fetcher;
+  private final Handover handover;
+
+  /** A plan older than one known before the restart comes from a log node that is behind. */
+  private final long leastPlanVersion;
+
+  private Plan plan = Plan.EMPTY;
+  private boolean hasPlan;
+  private long firstPlanAtMillis;
+  private long nextOfferAtMillis;
+  private boolean passPending;
+  private int loads;
+
+  Reconciler(Env env, NodeSpec self, Storage storage, Copies copies, Matching matching) {
+    this.loop = env.loop();
+    this.self = self.name();
+    this.storage = storage;
+    this.copies = copies;
+    this.matching = matching;
+    fetcher = new Fetcher(env, self.name(), storage, this);
+    handover = new Handover(env, self, this);
+    leastPlanVersion =
+        storage.checkpoints().stream().mapToLong(Checkpoint::planVersion).max().orElse(0);
+    loop.every(PASS_MILLIS, this::pass);
+  }
+
+  void onPlan(Plan latest) {
+    if (latest.version() >= leastPlanVersion) {
+      long now = loop.nowMillis();
+      firstPlanAtMillis = hasPlan ? firstPlanAtMillis : now;
+      nextOfferAtMillis = now;
+      hasPlan = true;
+      plan = latest;
+      matching.follow(latest);
+      passSoon();
+    }
+  }
+
+  boolean hasPlan() {
+    return hasPlan;
+  }
+
+  Plan plan() {
+    return plan;
+  }
+
+  Fetcher fetcher() {
+    return fetcher;
+  }
+
+  /** Asks for a pass, after the task that is running. */
+  void passSoon() {
+    if (!passPending) {
+      passPending = true;
+      loop.execute(
+          () -> {
+            passPending = false;
+            pass();
+          });
+    }
+  }
+
+  private void pass() {
+    if (!hasPlan) {
+      return;
+    }
+    List<Group> spares = new ArrayList<>();
+    for (Copy copy : copies.all()) {
+      Group group = plan.groups().get(copy.group);
+      boolean known = copy.group < plan.nextGroupId();
+      boolean mine = group != null && group.holder(self) != null;
+      if (copy.state == Copy.State.HALF && known && !hasAncestor(copy.group, copy.position)) {
+        matching.abandon(copy, "the other parent of its merge is not here");
+      }
+      if (copy.isBroken() && known && !mine) {
+        copies.remove(copy);
+      } else if (group != null && !mine) {
+        spares.add(group);
+      }
+      boolean waits = group != null && !mine && isInGrace();
+      if (copy.state == Copy.State.STORED && !waits && loads < MAX_LOADS) {
+        load(copy);
+      }
+    }
+    if (loop.nowMillis() >= nextOfferAtMillis) {
+      nextOfferAtMillis = loop.nowMillis() + PASS_MILLIS / 2;
+      handover.offer(plan, spares);
+    }
+    fetcher.want(
+        plan,
+        lacking().stream()
+            .filter(group -> group.parents().isEmpty() || !hasAncestor(group.id(), group.bornAt()))
+            .map(Group::id)
+            .toList());
+  }
+
+  private boolean isInGrace() {
+    return loop.nowMillis() - firstPlanAtMillis < SPARE_GRACE_MILLIS;
+  }
+
+  /** The groups that the plan gives to this matcher, and of which it has no usable state. */
+  List<Group> lacking() {
+    return plan.groups().values().stream()
+        .filter(group -> group.holder(self) != null && !copies.hasUsable(group.id()))
+        .toList();
+  }
+
+  /**
+   * Whether a copy here may yet turn into the group. The plan names only a group's parents, so any
+   * retired copy that has not come as far as the group's birth is taken for an ancestor.
+   */
+  private boolean hasAncestor(int group, long bornAt) {
+    return copies.all().stream()
+        .anyMatch(
+            copy ->
+                copy.group < group
+                    && copy.position < bornAt
+                    && !copy.isBroken()
+                    && !plan.groups().containsKey(copy.group));
+  }
+
+  private void load(Copy copy) {
+    loads++;
+    copy.state = Copy.State.FORMING;
+    storage.load(
+        copy.basis.getFirst(),
+        Engine::read,
+        engine -> afterLoad(copy, () -> matching.start(copy, engine)),
+        damage -> afterLoad(copy, () -> matching.abandon(copy, damage)));
+  }
+
+  private void afterLoad(Copy copy, Runnable action) {
+    loads--;
+    if (copies.contains(copy) && !copy.isBroken()) {
+      action.run();
+    }
+    passSoon();
+  }
+
+  @Override
+  public void onFetched(Engine engine, Checkpoint checkpoint) {
+    if (copies.hasUsable(checkpoint.group())) {
+      storage.delete(checkpoint);
+      return;
+    }
+    LOG.debug("fetched group {} at position {}", checkpoint.group(), checkpoint.position());
+    Copy copy = Copy.stored(checkpoint);
+    copy.savedAtMillis = loop.nowMillis();
+    copies.put(copy);
+    matching.start(copy, engine);
+  }
+
+  /**
+   * A group with no parents was empty at its birth, so replaying from there is exact. If the log no
+   * longer reaches back that far the route says so, before the copy is served, and it stays lost.
+   */
+  @Override
+  public void onNoSource(Group group) {
+    Copy old = copies.get(group.id());
+    if (group.parents().isEmpty() && (old == null || (old.isBroken() && !old.trimmed))) {
+      Copy copy = Copy.newborn(group.id(), group.bornAt(), old);
+      copies.put(copy);
+      matching.start(copy, new Engine());
+      passSoon();
+    }
+  }
+
+  @Override
+  public void onSafeElsewhere(int group, long planVersion) {
+    Copy copy = copies.get(group);
+    if (copy != null && planVersion == plan.version()) {
+      LOG.debug("dropping group {}", group);
+      matching.stop(copy);
+      copies.remove(copy);
+    }
+  }
+}
