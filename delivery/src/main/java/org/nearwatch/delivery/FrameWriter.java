@@ -10,6 +10,12 @@ final class FrameWriter {
   /** What may be queued on a link beyond the point where it stopped being writable. */
   private static final int OVERDRAFT_BYTES = 8 << 20;
 
+  /**
+   * Bodies have a limit of their own, well above the largest result. If they counted towards the
+   * frame's, a crowd that gained a few large posts would get them again for each of its members.
+   */
+  private static final int BODY_BYTES = 1 << 20;
+
   private final Link link;
   private final Bodies bodies;
   private final ServerTally tally;
@@ -17,6 +23,7 @@ final class FrameWriter {
   private final Long2IntOpenHashMap bodyNumbers = new Long2IntOpenHashMap();
   private long stepPosition = -1;
   private long stepPrevious;
+  private int bodyBytes;
   private long overdraft;
 
   FrameWriter(Link link, Bodies bodies, ServerTally tally) {
@@ -86,6 +93,7 @@ final class FrameWriter {
     tally.bytes += out.size();
     out.clear();
     bodyNumbers.clear();
+    bodyBytes = 0;
     stepPosition = -1;
   }
 
@@ -123,6 +131,7 @@ final class FrameWriter {
       }
       out.varint(position).bytes(record);
       bodyNumbers.put(position, bodyNumbers.size() + 1);
+      bodyBytes += record.length;
       tally.bodies++;
     }
     return true;
@@ -143,7 +152,7 @@ final class FrameWriter {
   }
 
   private void sendIfFull() {
-    if (out.size() >= Protocol.FRAME_BYTES) {
+    if (out.size() - bodyBytes >= Protocol.FRAME_BYTES || bodyBytes >= BODY_BYTES) {
       send();
     }
   }

@@ -49,7 +49,9 @@ final class Protocol {
   static final int GONE = 22;
   static final int FULL = 23;
 
-  /** A message is sent once it has this many bytes, which bounds the time to decode one. */
+  /**
+   * A message is sent once it has this many bytes of entries, which bounds the time to decode it.
+   */
   static final int FRAME_BYTES = 64 << 10;
 
   /** The least time between the frames of a link that has requests. */

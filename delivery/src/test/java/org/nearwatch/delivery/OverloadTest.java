@@ -97,6 +97,18 @@ class OverloadTest {
   }
 
   @Test
+  void largePostsThatEachChangeAWholeCrowdCrossTheLinkOnlyAFewTimes() {
+    Rig rig = new Rig(2, 1);
+    CheckedSink crowd = rig.watch(rig.subscribeMany(1000, 1, 20));
+    rig.awaitFresh(crowd, 500);
+    for (int n = 0; n < 20; n++) {
+      rig.postNearer(1, 16_000);
+    }
+    rig.awaitFresh(crowd, 900);
+    assertThat(rig.matchersFigure("delivery_bytes_total")).isLessThan(2 * 20 * 16_000);
+  }
+
+  @Test
   void aGatewayThatStopsReadingCostsTheMatcherBoundedMemory() {
     Rig rig = new Rig(2, 1);
     CheckedSink sink = rig.watch(rig.subscribeMany(1, 1, 20));
