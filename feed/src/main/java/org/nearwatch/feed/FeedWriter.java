@@ -245,8 +245,9 @@ public final class FeedWriter {
   }
 
   private static Outcome readOutcome(WireReader in, Write write, boolean resent) {
+    Verdict verdict = in.oneOf(VERDICTS);
     Status status =
-        switch (in.oneOf(VERDICTS)) {
+        switch (verdict) {
           case STORED -> Status.STORED;
           case SAME_ATTEMPT -> resent || !write.isKeyed() ? Status.STORED : Status.DUPLICATE;
           case DUPLICATE -> Status.DUPLICATE;
@@ -255,8 +256,7 @@ public final class FeedWriter {
         };
     long at = in.varlong();
     byte[] record = write.record();
-    boolean inFeed = status == Status.STORED || status == Status.DUPLICATE;
-    if (!inFeed || Records.kind(record, 0) != Records.SUBSCRIBE) {
+    if (!verdict.isInFeed() || Records.kind(record, 0) != Records.SUBSCRIBE) {
       return new Outcome(status, at, null);
     }
     int latE7 = Records.latE7(record, 0);

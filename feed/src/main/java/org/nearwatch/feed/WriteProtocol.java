@@ -39,7 +39,11 @@ final class WriteProtocol {
     SAME_ATTEMPT,
     DUPLICATE,
     CONFLICT,
-    REJECTED
+    REJECTED;
+
+    boolean isInFeed() {
+      return this != CONFLICT && this != REJECTED;
+    }
   }
 
   private WriteProtocol() {}

@@ -1,0 +1,48 @@
+package org.nearwatch.feed;
+
+import java.util.List;
+import java.util.regex.Pattern;
+import org.nearwatch.core.wire.Bytes;
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * A log node's state after one entry: the state machine's bytes, and which segments, at what
+ * lengths, go with them. It is the same on disk and on the way to another node.
+ */
+record Checkpoint(List<Listed> files, byte[] state) {
+  static final String FILE = "feed.checkpoint";
+  static final String TICKS = "ticks-";
+  static final String KEYS = "keys-";
+
+  private static final Format FORMAT = new Format("feed-checkpoint", 1);
+  private static final Pattern SEGMENT = Pattern.compile("(" + TICKS + "|" + KEYS + ")\\d{16}");
+
+  record Listed(String name, long length) {}
+
+  static boolean isSegment(String name) {
+    return SEGMENT.matcher(name).matches();
+  }
+
+  byte[] encode() {
+    WireWriter out = FORMAT.write(new WireWriter(state.length + 32 * files.size() + 64));
+    out.list(files, (file, _) -> out.string(file.name()).varint(file.length())).bytes(state);
+    return out.i32(Bytes.checksum(out.array(), 0, out.size())).toBytes();
+  }
+
+  static Checkpoint decode(byte[] data) {
+    int length = data.length - Integer.BYTES;
+    if (length < 0 || Bytes.checksum(data, 0, length) != Bytes.getInt(data, length)) {
+      throw new MalformedException("a checkpoint fails its checksum");
+    }
+    WireReader in = new WireReader(data, 0, length);
+    FORMAT.expect(in);
+    List<Listed> files = in.list(_ -> new Listed(in.string(), in.varlong()));
+    if (!files.stream().allMatch(file -> isSegment(file.name()) && file.length() > 0)) {
+      throw new MalformedException("a checkpoint lists something that is no segment");
+    }
+    return new Checkpoint(files, in.bytes());
+  }
+}

@@ -1,0 +1,36 @@
+package org.nearwatch.feed;
+
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * The layout of what the consensus orders.
+ *
+ * <pre>
+ *   format, id:8, the leader's time of day, then items to the end:
+ *   WRITES    count, then for each write: fingerprint, length, record
+ *   SEAL_KEY  the key, which counts only if there is none yet
+ *   LEAP      positions go on from far higher
+ * </pre>
+ *
+ * <p>The id lets the node that proposed an entry know it again.
+ */
+final class Entry {
+  static final Format FORMAT = new Format("feed-entry", 1);
+
+  enum Item {
+    WRITES,
+    SEAL_KEY,
+    LEAP
+  }
+
+  private Entry() {}
+
+  static WireWriter begin(long id, long wallMillis, int itemBytes) {
+    return FORMAT.write(new WireWriter(itemBytes + 96)).i64(id).varint(wallMillis);
+  }
+
+  static byte[] leap(long wallMillis) {
+    return begin(0, wallMillis, 1).u8(Item.LEAP.ordinal()).toBytes();
+  }
+}

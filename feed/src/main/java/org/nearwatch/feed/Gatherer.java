@@ -1,0 +1,250 @@
+package org.nearwatch.feed;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.PlanChange;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.WriteProtocol.Reply;
+
+/**
+ * The writers' door to the log. On the leader it gathers their requests into an entry each tick,
+ * and answers them when that entry is applied.
+ */
+final class Gatherer {
+  /*
+   * A barrier rides in an entry like any request. A leader that has been deposed without knowing it
+   * can commit nothing, so it can never answer one with a stale end of the feed.
+   *
+   * Nothing is retried here. Whenever an entry's fate is in doubt, all are forgotten and the
+   * writers are told to send again.
+   */
+
+  private static final long HEARTBEAT_MILLIS = 75;
+  private static final int ENTRY_BYTES = 1 << 20;
+  private static final long MAX_PROPOSED_BYTES = 8 << 20;
+  private static final int MAX_PROPOSED_ENTRIES = 64;
+  private static final long MAX_WAITING_BYTES = 48 << 20;
+  private static final int REQUEST_OVERHEAD_BYTES = 128;
+
+  /** A request's count and writes are the range {@code from} to {@code to} of {@code data}. */
+  private record Request(Link link, long id, byte[] data, int from, int to, WireWriter verdicts) {
+    int cost() {
+      return to - from + REQUEST_OVERHEAD_BYTES;
+    }
+  }
+
+  private record Proposal(long id, List<Request> requests, int bytes) {}
+
+  private final Loop loop;
+  private final Consensus consensus;
+  private final long tickMillis;
+  private final BooleanSupplier needsSealKey;
+  private final BooleanSupplier diskIsFull;
+  private final Set<Link> writers = new LinkedHashSet<>();
+  private final ArrayDeque<Request> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
+  private Loop.@Nullable Timer timer;
+  private long term;
+  private long nextId;
+  private long waitingBytes;
+  private long proposedBytes;
+  private long proposedAtMillis;
+  private long refusedBusy;
+  private long refusedFull;
+
+  Gatherer(
+      Env env,
+      Consensus consensus,
+      long tickMillis,
+      BooleanSupplier needsSealKey,
+      BooleanSupplier diskIsFull) {
+    this.loop = env.loop();
+    this.consensus = consensus;
+    this.tickMillis = tickMillis;
+    this.needsSealKey = needsSealKey;
+    this.diskIsFull = diskIsFull;
+    nextId = loop.random().nextLong();
+    proposedAtMillis = loop.nowMillis() - HEARTBEAT_MILLIS;
+    env.network().serve(WriteProtocol.SERVICE, _ -> new Writer());
+  }
+
+  /** Forgets every request, and tells the writers where things stand. */
+  void restart() {
+    waiting.clear();
+    proposed.clear();
+    waitingBytes = 0;
+    proposedBytes = 0;
+    term = consensus.leadingTerm();
+    writers.forEach(this::announce);
+    arm();
+  }
+
+  /** Where the verdicts of a request go, if this node proposed its entry. */
+  @Nullable WireWriter verdicts(long entryId, int request) {
+    Proposal oldest = proposed.peekFirst();
+    return oldest != null && oldest.id() == entryId
+        ? oldest.requests().get(request).verdicts()
+        : null;
+  }
+
+  void applied(long entryId, long endPosition) {
+    Proposal oldest = proposed.peekFirst();
+    if (oldest == null || oldest.id() != entryId) {
+      if (proposed.stream().anyMatch(later -> later.id() == entryId)) {
+        restart();
+      }
+      return;
+    }
+    boolean wasBlocked = !hasRoom();
+    proposed.removeFirst();
+    proposedBytes -= oldest.bytes();
+    for (Request request : oldest.requests()) {
+      WireWriter verdicts = request.verdicts();
+      WireWriter done = new WireWriter(verdicts.size() + 32).u8(Reply.DONE.ordinal());
+      done.varint(request.id()).varint(endPosition).raw(verdicts.array(), 0, verdicts.size());
+      request.link().send(done);
+    }
+    if (wasBlocked) {
+      arm();
+    }
+  }
+
+  long waitingBytes() {
+    return waitingBytes;
+  }
+
+  long refusedBusy() {
+    return refusedBusy;
+  }
+
+  long refusedFull() {
+    return refusedFull;
+  }
+
+  private void announce(Link link) {
+    Reply reply = term > 0 ? Reply.LEADING : Reply.NOT_LEADING;
+    link.send(new WireWriter().u8(reply.ordinal()).varint(term));
+  }
+
+  private boolean hasRoom() {
+    return proposedBytes < MAX_PROPOSED_BYTES && proposed.size() < MAX_PROPOSED_ENTRIES;
+  }
+
+  /** A tick is counted from the last entry, so a write that finds the log idle does not wait. */
+  private void arm() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+    if (term > 0 && hasRoom()) {
+      long gap = waiting.isEmpty() ? HEARTBEAT_MILLIS : tickMillis;
+      timer = loop.schedule(Math.max(0, proposedAtMillis + gap - loop.nowMillis()), this::tick);
+    }
+  }
+
+  private void tick() {
+    proposedAtMillis = loop.nowMillis();
+    do {
+      propose();
+    } while (!waiting.isEmpty() && hasRoom());
+    arm();
+  }
+
+  private void propose() {
+    List<Request> requests = new ArrayList<>();
+    int bytes = 0;
+    while (!waiting.isEmpty() && (bytes == 0 || bytes + waiting.getFirst().cost() <= ENTRY_BYTES)) {
+      bytes += waiting.getFirst().cost();
+      requests.add(waiting.removeFirst());
+    }
+    waitingBytes -= bytes;
+    WireWriter entry = Entry.begin(nextId, loop.wallMillis(), bytes);
+    if (needsSealKey.getAsBoolean()) {
+      byte[] key = new byte[PlanFollower.SEAL_KEY_BYTES];
+      loop.random().nextBytes(key);
+      entry.u8(Entry.Item.SEAL_KEY.ordinal()).bytes(key);
+    }
+    for (Request request : requests) {
+      entry.u8(Entry.Item.WRITES.ordinal());
+      entry.raw(request.data(), request.from(), request.to() - request.from());
+    }
+    proposed.addLast(new Proposal(nextId++, requests, bytes));
+    proposedBytes += bytes;
+    consensus.propose(entry.toBytes());
+  }
+
+  /**
+   * Throws unless the rest of the message is well-formed writes, since an entry that could not be
+   * applied would stop every log node. Says whether any is a user's.
+   */
+  private static boolean checkWrites(WireReader in) {
+    if (in.remaining() > WriteProtocol.MAX_REQUEST_BYTES) {
+      throw new MalformedException("a request of " + in.remaining() + " bytes is too long");
+    }
+    boolean users = false;
+    for (int left = in.varint(); left > 0; left--) {
+      in.skip(Fingerprint.BYTES);
+      int length = in.varint();
+      int at = in.skip(length);
+      if (length > 0 && Records.kind(in.array(), at) == Records.PLAN) {
+        PlanChange.fromRecord(in.array(), at, length);
+      } else {
+        Records.check(in.array(), at, length);
+        users = true;
+      }
+    }
+    if (in.hasMore()) {
+      throw new MalformedException("a request goes on past its last write");
+    }
+    return users;
+  }
+
+  private final class Writer implements LinkHandler {
+    @Override
+    public void onOpen(Link link) {
+      writers.add(link);
+      announce(link);
+    }
+
+    @Override
+    public void onMessage(Link link, WireReader in) {
+      if (term == 0) {
+        return;
+      }
+      long id = in.varlong();
+      int from = in.offset();
+      boolean users = checkWrites(in);
+      // Plan records pass a full disk: dropping a dead matcher is what lets the feed be trimmed.
+      if (users && diskIsFull.getAsBoolean()) {
+        refusedFull++;
+        link.send(new WireWriter().u8(Reply.DISK_FULL.ordinal()).varint(id));
+      } else if (waitingBytes >= MAX_WAITING_BYTES) {
+        refusedBusy++;
+        link.send(new WireWriter().u8(Reply.BUSY.ordinal()).varint(id));
+      } else {
+        waiting.addLast(new Request(link, id, in.array(), from, in.offset(), new WireWriter()));
+        waitingBytes += waiting.getLast().cost();
+        if (waiting.size() == 1) {
+          arm();
+        }
+      }
+    }
+
+    @Override
+    public void onClosed(Link link) {
+      writers.remove(link);
+    }
+  }
+}

@@ -1,0 +1,272 @@
+package org.nearwatch.feed;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.wire.MalformedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a log node's {@link Ledger}: opens it, checkpoints it, and mends it from another node when
+ * it is damaged or too old. It does one piece of disk work at a time, chosen by {@link #step}.
+ */
+final class Keeper {
+  private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+  private static final long STEP_MILLIS = 100;
+  private static final long CHECKPOINT_MILLIS = 1000;
+  private static final long IDLE_CHECKPOINT_MILLIS = 10_000;
+
+  /** The rest of the node. */
+  interface Owner {
+    /** The position at and before which no matcher needs the feed. */
+    long unneededPosition(FeedState state);
+
+    /** A ledger has been opened, perhaps past entries that were never applied here. */
+    void opened();
+
+    void durable(LogPoint point);
+  }
+
+  private record Waiter(long index, Consumer<LogPoint> done) {}
+
+  private final Env env;
+  private final Settings settings;
+  private final List<Address> peers;
+  private final Owner owner;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private final List<Runnable> resets = new ArrayList<>();
+  private @Nullable Ledger ledger;
+  private LogPoint durable = LogPoint.NONE;
+  private long neededIndex = -1;
+  private boolean toldWhatIsNeeded;
+  private boolean triedDisk;
+  private boolean damaged;
+  private boolean busy;
+  private boolean writeFailed;
+  private int copyAttempts;
+  private long checkpointAtMillis;
+  private long copies;
+  private long damages;
+
+  Keeper(Env env, Settings settings, List<Address> peers, Owner owner) {
+    this.env = env;
+    this.settings = settings;
+    this.peers = peers;
+    this.owner = owner;
+    env.loop().execute(this::step);
+    env.loop().every(STEP_MILLIS, this::step);
+  }
+
+  /** The ledger, unless it is being opened, mended or replaced. */
+  @Nullable Ledger ledger() {
+    boolean usable = ledger != null && !damaged && resets.isEmpty();
+    return usable && ledger != null && ledger.state().applied().index() >= neededIndex
+        ? ledger
+        : null;
+  }
+
+  /** The ledger with all its ticks in their files; null also while the disk refuses them. */
+  @Nullable Ledger flushed() {
+    Ledger open = ledger();
+    try {
+      if (open != null) {
+        open.flush();
+        writeFailed = false;
+      }
+      return open;
+    } catch (IOException e) {
+      if (!writeFailed) {
+        LOG.error("cannot write the feed, and will keep trying: {}", e.toString());
+      }
+      writeFailed = true;
+      return null;
+    }
+  }
+
+  void reach(long index, Consumer<LogPoint> done) {
+    neededIndex = Math.max(neededIndex, index);
+    toldWhatIsNeeded = true;
+    waiters.add(new Waiter(index, done));
+    env.loop().execute(this::step);
+  }
+
+  void reset(Runnable done) {
+    waiters.clear();
+    neededIndex = -1;
+    resets.add(done);
+    env.loop().execute(this::step);
+  }
+
+  /** A read of an open ledger's segment has failed. */
+  void readFailed(Ledger from, Segment segment, IOException cause) {
+    if (from.equals(ledger()) && segment.equals(from.segment(segment.name()))) {
+      LOG.warn("{}; mending it from another log node", cause.getMessage());
+      neededIndex = from.state().applied().index();
+      damaged = true;
+      damages++;
+    }
+  }
+
+  long copies() {
+    return copies;
+  }
+
+  long damages() {
+    return damages;
+  }
+
+  private void step() {
+    if (busy) {
+      return;
+    }
+    if (!resets.isEmpty()) {
+      List<Runnable> answered = List.copyOf(resets);
+      triedDisk = true;
+      create(
+          () -> {
+            resets.removeAll(answered);
+            answered.forEach(Runnable::run);
+          });
+    } else if (!triedDisk) {
+      openOwn();
+    } else if (ledger() != null) {
+      answerWaiters();
+      checkpointIfDue();
+    } else if (neededIndex >= 0) {
+      copy();
+    } else if (toldWhatIsNeeded) {
+      // The consensus log is whole, and will build the state again from its first entry.
+      create(() -> {});
+    }
+  }
+
+  private void create(Runnable then) {
+    long salt = env.loop().random().nextLong();
+    replace(() -> Ledger.create(env.disk(), settings, salt), then);
+  }
+
+  private void openOwn() {
+    long salt = env.loop().random().nextLong();
+    Disk disk = env.disk();
+    replace(
+        () -> {
+          if (!disk.list().contains(Checkpoint.FILE)) {
+            return Ledger.create(disk, settings, salt);
+          }
+          try {
+            return Ledger.open(
+                disk, settings, salt, Checkpoint.decode(disk.readAll(Checkpoint.FILE)));
+          } catch (MalformedException e) {
+            throw new Segment.DamagedException(Checkpoint.FILE, 0);
+          }
+        },
+        () -> triedDisk = true);
+  }
+
+  /** Followers are asked first, since the leader's network is the busiest. */
+  private void copy() {
+    if (copyAttempts == 0) {
+      LOG.info("copying the feed from another log node, to reach entry {}", neededIndex);
+    }
+    busy = true;
+    closeLedger();
+    Address source = peers.get(copyAttempts % peers.size());
+    boolean evenFromLeader = copyAttempts++ >= peers.size();
+    long salt = env.loop().random().nextLong();
+    var _ =
+        new Copy(
+            env,
+            source,
+            neededIndex,
+            evenFromLeader,
+            checkpoint -> {
+              busy = false;
+              if (checkpoint != null) {
+                replace(() -> Ledger.open(env.disk(), settings, salt, checkpoint), () -> copies++);
+              }
+            });
+  }
+
+  private void replace(Loop.Work<Ledger> work, Runnable then) {
+    busy = true;
+    closeLedger();
+    env.loop()
+        .offload(
+            work,
+            opened -> {
+              busy = false;
+              ledger = opened;
+              durable = opened.state().applied();
+              checkpointAtMillis = env.loop().nowMillis();
+              copyAttempts = 0;
+              then.run();
+              owner.opened();
+              step();
+            },
+            this::failed);
+  }
+
+  private void failed(IOException cause) {
+    busy = false;
+    if (cause instanceof Segment.DamagedException) {
+      LOG.warn("{}; it will be mended", cause.getMessage());
+      triedDisk = true;
+      damages++;
+    } else if (!writeFailed) {
+      LOG.error("cannot keep the feed on disk, and will keep trying: {}", cause.toString());
+      writeFailed = true;
+    }
+  }
+
+  private void closeLedger() {
+    Ledger old = ledger;
+    ledger = null;
+    damaged = false;
+    try {
+      if (old != null) {
+        old.close();
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot close the feed's files: {}", e.toString());
+    }
+  }
+
+  private void answerWaiters() {
+    List<Waiter> served = waiters.stream().filter(each -> each.index() <= durable.index()).toList();
+    waiters.removeAll(served);
+    served.forEach(each -> each.done().accept(durable));
+  }
+
+  private void checkpointIfDue() {
+    Ledger open = flushed();
+    if (open == null || open.state().applied().equals(durable)) {
+      return;
+    }
+    long period = open.hasUnsyncedRecords() ? CHECKPOINT_MILLIS : IDLE_CHECKPOINT_MILLIS;
+    if (waiters.isEmpty() && env.loop().nowMillis() - checkpointAtMillis < period) {
+      return;
+    }
+    busy = true;
+    checkpointAtMillis = env.loop().nowMillis();
+    env.loop()
+        .offload(
+            open.checkpoint(owner.unneededPosition(open.state())),
+            synced -> {
+              busy = false;
+              open.synced(synced);
+              durable = synced.point();
+              if (resets.isEmpty()) {
+                owner.durable(durable);
+              }
+            },
+            this::failed);
+  }
+}

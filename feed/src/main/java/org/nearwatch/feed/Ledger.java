@@ -1,0 +1,226 @@
+package org.nearwatch.feed;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * The state machine with its files: one series of ticks, by position, and one of retry keys, by
+ * ordinal. Appends are not synced, since the consensus log can replay all that follows a
+ * checkpoint.
+ */
+final class Ledger {
+  private static final long LARGEST_SEGMENT_BYTES = 32 << 20;
+  private static final long SMALLEST_SEGMENT_BYTES = 4 << 10;
+
+  private final Disk disk;
+  private final Settings settings;
+  private final RetryKeys retryKeys;
+  private final Series ticks;
+  private final Series keys;
+  private final WireWriter scratch = new WireWriter();
+  private FeedState state;
+  private long framedPosition;
+  private long syncedPosition;
+  private long syncedOrdinal;
+
+  private Ledger(Disk disk, Settings settings, long salt) {
+    this.disk = disk;
+    this.settings = settings;
+    int window = settings.getInt(Setting.RETRY_WINDOW_POSITIONS);
+    retryKeys = new RetryKeys(window, salt);
+    ticks = new Series(disk, Checkpoint.TICKS, segmentBytes(settings.get(Setting.RETENTION_BYTES)));
+    keys = new Series(disk, Checkpoint.KEYS, segmentBytes(16L * window));
+    state = new FeedState(retryKeys);
+  }
+
+  private static long segmentBytes(long keptBytes) {
+    return Math.clamp(keptBytes / 8, SMALLEST_SEGMENT_BYTES, LARGEST_SEGMENT_BYTES);
+  }
+
+  /** Deletes whatever the disk holds of a feed, and starts an empty one. Blocks. */
+  static Ledger create(Disk disk, Settings settings, long salt) throws IOException {
+    disk.delete(Checkpoint.FILE);
+    disk.syncNames();
+    Ledger ledger = new Ledger(disk, settings, salt);
+    ledger.discardUnlisted();
+    return ledger;
+  }
+
+  /**
+   * Checks every byte that a checkpoint lists, and makes it the disk's checkpoint. Blocks.
+   *
+   * @throws Segment.DamagedException after cutting each damaged file back to its sound part
+   */
+  static Ledger open(Disk disk, Settings settings, long salt, Checkpoint checkpoint)
+      throws IOException {
+    Ledger ledger = new Ledger(disk, settings, salt);
+    try {
+      ledger.load(checkpoint);
+      byte[] encoded = checkpoint.encode();
+      disk.writeAtomically(Checkpoint.FILE, encoded, encoded.length);
+      ledger.discardUnlisted();
+      return ledger;
+    } catch (IOException e) {
+      ledger.close();
+      throw e;
+    }
+  }
+
+  private void load(Checkpoint checkpoint) throws IOException {
+    state = FeedState.read(new WireReader(checkpoint.state()), retryKeys);
+    Segment.DamagedException damage = null;
+    for (Checkpoint.Listed listed : checkpoint.files()) {
+      Series series = keys.owns(listed.name()) ? keys : ticks;
+      Segment.Frames frames =
+          series.equals(keys) && damage == null
+              ? (start, _, rows) -> retryKeys.read(start, rows)
+              : (_, _, _) -> {};
+      if (!series.load(listed, frames)) {
+        Segment segment = series.segments().getLast();
+        segment.file().truncate(segment.length());
+        damage = new Segment.DamagedException(segment.name(), segment.length());
+      }
+    }
+    if (damage != null) {
+      throw damage;
+    }
+    for (Segment segment : segments()) {
+      segment.file().sync();
+    }
+    disk.syncNames();
+    framedPosition = state.position();
+    syncedPosition = state.position();
+    syncedOrdinal = state.ordinal();
+  }
+
+  private void discardUnlisted() throws IOException {
+    for (Segment segment : segments()) {
+      segment.file().truncate(segment.length());
+    }
+    for (String name : disk.list()) {
+      if (Checkpoint.isSegment(name) && segment(name) == null) {
+        disk.delete(name);
+      }
+    }
+    disk.syncNames();
+  }
+
+  FeedState state() {
+    return state;
+  }
+
+  Series ticks() {
+    return ticks;
+  }
+
+  Series keys() {
+    return keys;
+  }
+
+  @Nullable Segment segment(String name) {
+    return segments().stream().filter(each -> each.name().equals(name)).findAny().orElse(null);
+  }
+
+  private List<Segment> segments() {
+    return Stream.concat(ticks.segments().stream(), keys.segments().stream()).toList();
+  }
+
+  /** Queues the tick that the state machine has just made. */
+  void add(Tick tick, WireWriter keyRows) {
+    tick.write(scratch.clear());
+    // A leap belongs to the frame that follows it, so that frames leave no gap.
+    ticks.add(framedPosition, tick.endPosition(), scratch.array(), scratch.size());
+    framedPosition = tick.endPosition();
+    keys.add(state.ordinal() - tick.count(), state.ordinal(), keyRows.array(), keyRows.size());
+  }
+
+  void flush() throws IOException {
+    ticks.flush();
+    keys.flush();
+  }
+
+  /** The present state. All must have been flushed. */
+  Checkpoint describe() {
+    state.write(scratch.clear());
+    return new Checkpoint(
+        segments().stream().map(each -> new Checkpoint.Listed(each.name(), each.length())).toList(),
+        scratch.toBytes());
+  }
+
+  /**
+   * Trims what nobody needs, and returns the blocking work that makes the present state durable.
+   * Call {@link #synced} with its result. All must have been flushed.
+   *
+   * @param unneededPosition no matcher needs the feed at or before this
+   */
+  Loop.Work<Synced> checkpoint(long unneededPosition) {
+    long forgotten = state.ordinal() - settings.get(Setting.RETRY_WINDOW_POSITIONS);
+    List<Segment> dropped = new ArrayList<>(keys.trim(forgotten, 0));
+    dropped.addAll(ticks.trim(unneededPosition, settings.get(Setting.RETENTION_BYTES)));
+    List<Segment> grown =
+        Stream.concat(
+                ticks.segments().stream().filter(each -> each.end() > syncedPosition),
+                keys.segments().stream().filter(each -> each.end() > syncedOrdinal))
+            .toList();
+    Checkpoint checkpoint = describe();
+    Synced synced = new Synced(state.applied(), state.position(), state.ordinal());
+    return () -> {
+      byte[] encoded = checkpoint.encode();
+      for (Segment segment : dropped) {
+        segment.file().close();
+      }
+      for (Segment segment : grown) {
+        segment.file().sync();
+      }
+      disk.syncNames();
+      disk.writeAtomically(Checkpoint.FILE, encoded, encoded.length);
+      deleteTrimmed(checkpoint);
+      return synced;
+    };
+  }
+
+  /** Goes by name, so as to catch files that an earlier, failed checkpoint had unlisted too. */
+  private void deleteTrimmed(Checkpoint checkpoint) throws IOException {
+    for (String name : disk.list()) {
+      Series series = keys.owns(name) ? keys : ticks;
+      boolean trimmed =
+          Checkpoint.isSegment(name)
+              && checkpoint.files().stream()
+                  .filter(file -> series.owns(file.name()))
+                  .findFirst()
+                  .filter(first -> name.compareTo(first.name()) < 0)
+                  .isPresent();
+      if (trimmed) {
+        disk.delete(name);
+      }
+    }
+  }
+
+  /** How far a checkpoint reaches. */
+  record Synced(LogPoint point, long position, long ordinal) {}
+
+  void synced(Synced synced) {
+    syncedPosition = synced.position();
+    syncedOrdinal = synced.ordinal();
+  }
+
+  boolean hasUnsyncedRecords() {
+    return state.position() > syncedPosition;
+  }
+
+  void close() throws IOException {
+    for (Segment segment : segments()) {
+      segment.file().close();
+    }
+  }
+}

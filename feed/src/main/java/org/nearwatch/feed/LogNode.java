@@ -1,0 +1,225 @@
+package org.nearwatch.feed;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.Node;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.PresenceBoard;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * One of the nodes that keep the feed. Writes come in through the {@link Gatherer}, the consensus
+ * orders them, {@link FeedState} turns them into ticks, the {@link Keeper} holds those on disk, and
+ * a {@link FeedServer} and a {@link PlanServer} pass them on.
+ */
+public final class LogNode implements Node {
+  private static final long QUIET_MILLIS = 1000;
+  private static final long WATCH_MILLIS = 100;
+
+  private final Env env;
+  private final PresenceBoard board;
+  private final DiskSpace space;
+  private final Backlog backlog;
+  private final Keeper keeper;
+  private final StoredTicks stored;
+  private final FeedServer readers;
+  private final PlanServer plans;
+  private final Consensus consensus;
+  private final Gatherer gatherer;
+  private long appliedAtMillis;
+  private long entries;
+  private long records;
+  private long duplicates;
+
+  public LogNode(Env env, ClusterSpec spec, NodeSpec self, Consensus.Factory factory) {
+    this.env = env;
+    List<Address> peers =
+        spec.logAddresses().stream().filter(other -> !other.equals(self.address())).toList();
+    board = new PresenceBoard(env);
+    space = new DiskSpace(env, spec, board);
+    backlog = new Backlog(spec.settings());
+    keeper = new Keeper(env, spec.settings(), peers, new Housekeeping());
+    stored = new StoredTicks(env.loop(), keeper);
+    readers = new FeedServer(env, stored);
+    plans = new PlanServer(env);
+    consensus = factory.start(new State());
+    long tickMillis = spec.settings().get(Setting.TICK_MILLIS);
+    gatherer = new Gatherer(env, consensus, tickMillis, this::needsSealKey, space::isShort);
+    var _ = new CopyServer(env, keeper::flushed, () -> consensus.leadingTerm() > 0);
+    appliedAtMillis = env.loop().nowMillis() - QUIET_MILLIS;
+    env.loop().every(WATCH_MILLIS, this::dismissReadersIfBehind);
+  }
+
+  /** Whether it is a full member that hears a leader and keeps up. */
+  public boolean isReady() {
+    return keeper.ledger() != null
+        && consensus.hasJoined()
+        && !consensus.isBehind()
+        && env.loop().nowMillis() - appliedAtMillis < QUIET_MILLIS;
+  }
+
+  public boolean isLeader() {
+    return consensus.leadingTerm() > 0;
+  }
+
+  /** The end of the feed as this node has it; 0 while its state is being opened or copied. */
+  public long position() {
+    return Math.max(0, stored.position());
+  }
+
+  /** The position after which this node still has the feed. */
+  public long oldestPosition() {
+    return stored.oldestPosition();
+  }
+
+  @Override
+  public void report(NodeStatus.Builder status) {
+    Ledger ledger = keeper.ledger();
+    status.ready(isReady()).leader(isLeader()).position(position());
+    status.figure("feed_oldest_position", oldestPosition());
+    status.figure("feed_bytes", ledger == null ? 0 : ledger.ticks().bytes());
+    status.figure("feed_entries_total", entries);
+    status.figure("feed_records_total", records);
+    status.figure("feed_duplicates_total", duplicates);
+    status.figure("feed_readers", readers.readers());
+    status.figure("feed_sent_bytes_total", readers.bytesSent());
+    status.figure("feed_plan_followers", plans.followers());
+    status.figure("feed_waiting_bytes", gatherer.waitingBytes());
+    status.figure("feed_refused_busy_total", gatherer.refusedBusy());
+    status.figure("feed_refused_disk_full_total", gatherer.refusedFull());
+    status.figure("feed_copies_total", keeper.copies());
+    status.figure("feed_damaged_files_total", keeper.damages());
+    space.report(status);
+    consensus.report(status);
+  }
+
+  private boolean needsSealKey() {
+    Ledger ledger = keeper.ledger();
+    return ledger == null || ledger.state().sealKey().length == 0;
+  }
+
+  /** A node that lags is not silent, so its readers would not leave by themselves. */
+  private void dismissReadersIfBehind() {
+    if (consensus.isBehind()) {
+      readers.dismissReaders();
+    }
+  }
+
+  private void apply(Ledger ledger, LogPoint point, byte[] entry) {
+    FeedState state = ledger.state();
+    long positionBefore = state.position();
+    long duplicatesBefore = state.duplicates();
+    long id = state.apply(point, entry, new Publisher(ledger));
+    if (state.position() == positionBefore) {
+      readers.publish(state.heartbeat());
+    }
+    gatherer.applied(id, state.position());
+    backlog.applied(entry.length);
+    appliedAtMillis = env.loop().nowMillis();
+    entries++;
+    duplicates += state.duplicates() - duplicatesBefore;
+    if (isReady() && !needsSealKey()) {
+      plans.confirm(state.plan(), state.sealKey());
+    }
+  }
+
+  private final class Publisher implements FeedState.Effects {
+    private final Ledger ledger;
+
+    Publisher(Ledger ledger) {
+      this.ledger = ledger;
+    }
+
+    @Override
+    public @Nullable WireWriter verdicts(long entryId, int request) {
+      return gatherer.verdicts(entryId, request);
+    }
+
+    @Override
+    public void tick(Tick tick, WireWriter keyRows, Plan plan) {
+      records += tick.count();
+      ledger.add(tick, keyRows);
+      // If the disk refuses, the tick is committed all the same, and the next entry waits.
+      var _ = keeper.flushed();
+      readers.publish(tick);
+      if (tick.isPlan()) {
+        plans.changed(plan, tick);
+      }
+    }
+  }
+
+  private final class State implements Consensus.Replica {
+    @Override
+    public boolean apply(LogPoint point, byte[] entry) {
+      Ledger ledger = keeper.flushed();
+      if (ledger != null && point.index() > ledger.state().applied().index()) {
+        LogNode.this.apply(ledger, point, entry);
+      }
+      return ledger != null;
+    }
+
+    @Override
+    public void reach(long index, Consumer<LogPoint> done) {
+      keeper.reach(index, done);
+    }
+
+    @Override
+    public void reset(Runnable done) {
+      backlog.clear();
+      readers.dismissReaders();
+      keeper.reset(done);
+    }
+
+    @Override
+    public void leadershipChanged() {
+      gatherer.restart();
+    }
+
+    @Override
+    public byte[] leapEntry() {
+      return Entry.leap(env.loop().wallMillis());
+    }
+  }
+
+  private final class Housekeeping implements Keeper.Owner {
+    /** A matcher may not know of a copy yet, so one that is not live holds the feed by itself. */
+    @Override
+    public long unneededPosition(FeedState state) {
+      long least = state.position();
+      for (Group group : state.plan().groups().values()) {
+        for (Group.Holder holder : group.holders()) {
+          NodeStatus status = board.last(holder.matcher());
+          least = Math.min(least, status == null ? 0 : status.durablePosition());
+          if (status != null
+              && IntStream.of(status.liveGroups()).noneMatch(id -> id == group.id())) {
+            least = Math.min(least, holder.since());
+          }
+        }
+      }
+      return least;
+    }
+
+    @Override
+    public void opened() {
+      gatherer.restart();
+    }
+
+    @Override
+    public void durable(LogPoint point) {
+      LogPoint released = backlog.durable(point, env.loop().nowMillis());
+      if (released != null) {
+        consensus.release(released);
+      }
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package org.nearwatch.feed;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.Terms;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * The fingerprints of the newest records, found by key. Records are numbered by ordinal: their
+ * position, had the feed never leapt.
+ */
+final class RetryKeys {
+  /*
+   * The rows form a ring, so the oldest is forgotten by being passed. Each bucket names its newest
+   * row, and each row the distance to the one before it in the bucket. A search walks back in time
+   * and stops at the edge of the window, so nothing is ever deleted, and the answer depends on
+   * ordinals alone. A bucket keeps 32 bits of an ordinal. One that is left alone for 2^32 records
+   * leads into some other chain, where no key can match.
+   *
+   *   rows   key | check | anchor:32, distance:32        lanes   lane:16
+   *
+   * That is 26 bytes a record and 4 a bucket: 480 MB for 16 million. Both grow with the feed.
+   */
+
+  static final long ABSENT = 0;
+
+  private static final int CHUNK_BITS = 12;
+  private static final int CHUNK_ROWS = 1 << CHUNK_BITS;
+  private static final int GROWTH = 16;
+
+  private record Chunk(long[] rows, char[] lanes) {}
+
+  private final int window;
+  private final long salt;
+  private final @Nullable Chunk[] chunks;
+  private int[] buckets = new int[1 << 12];
+  private long first;
+  private long last;
+
+  /** The salt keeps users from choosing keys that share a bucket. It changes no answer. */
+  RetryKeys(int window, long salt) {
+    this.window = window;
+    this.salt = salt;
+    chunks = new Chunk[(window >> CHUNK_BITS) + 2];
+  }
+
+  /** The ordinal of the record with this key among the last {@code window}, or {@link #ABSENT}. */
+  long find(long key, long check) {
+    long oldest = oldest();
+    long ordinal = newestIn(bucket(key));
+    while (ordinal >= oldest) {
+      long[] rows = chunk(ordinal).rows;
+      int at = 3 * row(ordinal);
+      if (rows[at] == key && Fingerprint.sameKeyBits(rows[at + 1], check)) {
+        return ordinal;
+      }
+      ordinal -= (int) rows[at + 2];
+    }
+    return ABSENT;
+  }
+
+  long check(long ordinal) {
+    return chunk(ordinal).rows[3 * row(ordinal) + 1];
+  }
+
+  int anchor(long ordinal) {
+    return (int) (chunk(ordinal).rows[3 * row(ordinal) + 2] >>> 32);
+  }
+
+  int lane(long ordinal) {
+    return chunk(ordinal).lanes[row(ordinal)];
+  }
+
+  /** Remembers the next record. */
+  void add(long ordinal, long key, long check, int anchor, int lane) {
+    if (last == 0) {
+      first = ordinal;
+    } else if (ordinal != last + 1) {
+      throw new IllegalStateException("retry key " + ordinal + " follows " + last);
+    }
+    if (last - first >= buckets.length && buckets.length < window) {
+      grow();
+    }
+    int slot = slot(ordinal);
+    if (chunks[slot] == null) {
+      chunks[slot] = new Chunk(new long[3 * CHUNK_ROWS], new char[CHUNK_ROWS]);
+    }
+    Chunk chunk = chunk(ordinal);
+    chunk.rows[3 * row(ordinal)] = key;
+    chunk.rows[3 * row(ordinal) + 1] = check;
+    chunk.lanes[row(ordinal)] = (char) lane;
+    link(ordinal, anchor);
+  }
+
+  /** Writes a row as it is kept on disk. */
+  static void writeRow(WireWriter out, long key, long check, int anchor, int lane) {
+    out.i64(key).i64(check).i32(anchor).u16(lane);
+  }
+
+  /** Adds the rows that follow the ordinal {@code after}. */
+  void read(long after, WireReader in) {
+    for (long ordinal = after + 1; in.hasMore(); ordinal++) {
+      add(ordinal, in.i64(), in.i64(), in.i32(), in.u16());
+    }
+  }
+
+  private void link(long ordinal, int anchor) {
+    long[] rows = chunk(ordinal).rows;
+    int bucket = bucket(rows[3 * row(ordinal)]);
+    last = ordinal - 1;
+    long distance = Math.min(ordinal - newestIn(bucket), Integer.MAX_VALUE);
+    rows[3 * row(ordinal) + 2] = (long) anchor << 32 | distance;
+    buckets[bucket] = (int) ordinal;
+    last = ordinal;
+  }
+
+  private void grow() {
+    buckets = new int[Math.min(buckets.length * GROWTH, 2 * Integer.highestOneBit(window))];
+    for (long ordinal = oldest(), end = last; ordinal <= end; ordinal++) {
+      link(ordinal, anchor(ordinal));
+    }
+  }
+
+  private long oldest() {
+    return Math.max(Math.max(first, 1), last - window + 1);
+  }
+
+  private long newestIn(int bucket) {
+    return last - Integer.toUnsignedLong((int) last - buckets[bucket]);
+  }
+
+  private int bucket(long key) {
+    return (int) Terms.mix(key ^ salt) & (buckets.length - 1);
+  }
+
+  private Chunk chunk(long ordinal) {
+    return Objects.requireNonNull(chunks[slot(ordinal)]);
+  }
+
+  private int slot(long ordinal) {
+    return (int) ((ordinal >>> CHUNK_BITS) % chunks.length);
+  }
+
+  private static int row(long ordinal) {
+    return (int) ordinal & (CHUNK_ROWS - 1);
+  }
+}

@@ -1,0 +1,162 @@
+package org.nearwatch.feed;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.util.Arrays;
+import org.nearwatch.core.io.DiskFile;
+import org.nearwatch.core.wire.Bytes;
+import org.nearwatch.core.wire.WireReader;
+
+/**
+ * One file of checksummed frames, each of which covers a run of positions {@code (start, end]}.
+ *
+ * <pre>
+ *   0          4        8      16    24
+ *   checksum   length   start  end   payload      the checksum covers all that follows it
+ * </pre>
+ *
+ * <p>The file has no header: the checkpoint that lists it gives its format's version. Its bytes
+ * follow from the feed alone, so two nodes' files of one name differ only in length.
+ */
+final class Segment {
+  private static final int HEADER_BYTES = 24;
+  private static final int MARK_EVERY_BYTES = 64 << 10;
+  private static final int SCAN_BYTES = 1 << 20;
+
+  /** Hears frames in order. The payload's array is the hearer's to keep. */
+  interface Frames {
+    void frame(long start, long end, WireReader payload);
+  }
+
+  /** A file's bytes are not what was written. */
+  static final class DamagedException extends IOException {
+    DamagedException(String name, long offset) {
+      super(name + " is damaged at byte " + offset);
+    }
+  }
+
+  /** A run of whole frames, which any thread may read. */
+  record Range(Segment segment, long from, long to) {
+    void read(Frames frames) throws IOException {
+      byte[] data = new byte[(int) (to - from)];
+      segment.file.read(from, data, 0, data.length);
+      int sound = parse(data, frames);
+      if (sound < data.length) {
+        throw new DamagedException(segment.name, from + sound);
+      }
+    }
+  }
+
+  private final String name;
+  private final DiskFile file;
+  private final LongArrayList markedStarts = new LongArrayList();
+  private final LongArrayList markedOffsets = new LongArrayList();
+  private long length;
+  private long end;
+
+  Segment(String name, DiskFile file) {
+    this.name = name;
+    this.file = file;
+  }
+
+  static byte[] frame(long start, long end, byte[] payload, int payloadLength) {
+    byte[] frame = new byte[HEADER_BYTES + payloadLength];
+    Bytes.setInt(frame, 4, payloadLength);
+    Bytes.setLong(frame, 8, start);
+    Bytes.setLong(frame, 16, end);
+    System.arraycopy(payload, 0, frame, HEADER_BYTES, payloadLength);
+    Bytes.setInt(frame, 0, Bytes.checksum(frame, 4, frame.length - 4));
+    return frame;
+  }
+
+  static long startOf(byte[] frame) {
+    return Bytes.getLong(frame, 8);
+  }
+
+  String name() {
+    return name;
+  }
+
+  DiskFile file() {
+    return file;
+  }
+
+  long length() {
+    return length;
+  }
+
+  long start() {
+    return markedStarts.getLong(0);
+  }
+
+  long end() {
+    return end;
+  }
+
+  void append(byte[] frame) throws IOException {
+    file.append(frame, 0, frame.length);
+    note(startOf(frame), Bytes.getLong(frame, 16), frame.length);
+  }
+
+  /** Checks and indexes the first {@code wanted} bytes. It stops, short of them, at any damage. */
+  void load(long wanted, Frames frames) throws IOException {
+    long limit = Math.min(wanted, file.size());
+    long span = SCAN_BYTES;
+    while (limit - length >= HEADER_BYTES) {
+      byte[] data = new byte[(int) Math.min(span, limit - length)];
+      file.read(length, data, 0, data.length);
+      int sound =
+          parse(
+              data,
+              (start, through, payload) -> {
+                note(start, through, HEADER_BYTES + payload.remaining());
+                frames.frame(start, through, payload);
+              });
+      long claimed = HEADER_BYTES + Integer.toUnsignedLong(Bytes.getInt(data, 4));
+      if (sound == 0 && (claimed <= data.length || claimed > limit - length)) {
+        return;
+      }
+      span = sound == 0 ? claimed : SCAN_BYTES;
+    }
+  }
+
+  /** Frames from one that starts at or before {@code after}, for about {@code maxBytes} past it. */
+  Range rangeAfter(long after, int maxBytes) {
+    int count = markedStarts.size();
+    int found = Arrays.binarySearch(markedStarts.elements(), 0, count, after);
+    int mark = found >= 0 ? found : Math.max(0, -found - 2);
+    long from = markedOffsets.getLong(mark);
+    do {
+      mark++;
+    } while (mark < count && markedOffsets.getLong(mark) - from < maxBytes);
+    return new Range(this, from, mark < count ? markedOffsets.getLong(mark) : length);
+  }
+
+  private void note(long start, long through, int frameBytes) {
+    if (length == 0 || length - markedOffsets.topLong() >= MARK_EVERY_BYTES) {
+      markedStarts.add(start);
+      markedOffsets.add(length);
+    }
+    length += frameBytes;
+    end = through;
+  }
+
+  /** Passes on frames while they are whole and sound, and returns how many bytes they took. */
+  private static int parse(byte[] data, Frames frames) {
+    int at = 0;
+    while (data.length - at >= HEADER_BYTES) {
+      int size = Bytes.getInt(data, at + 4);
+      if (size < 0
+          || size > data.length - at - HEADER_BYTES
+          || Bytes.checksum(data, at + 4, HEADER_BYTES - 4 + size) != Bytes.getInt(data, at)) {
+        break;
+      }
+      frames.frame(
+          Bytes.getLong(data, at + 8),
+          Bytes.getLong(data, at + 16),
+          new WireReader(data, at + HEADER_BYTES, size));
+      at += HEADER_BYTES + size;
+    }
+    return at;
+  }
+}

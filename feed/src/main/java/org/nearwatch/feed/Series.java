@@ -1,0 +1,110 @@
+package org.nearwatch.feed;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.io.DiskFile;
+
+/** Segments that follow each other, growing at the end and trimmed at the start. */
+final class Series {
+  private final Disk disk;
+  private final String prefix;
+  private final long segmentBytes;
+  private final List<Segment> segments = new ArrayList<>();
+  private final ArrayDeque<byte[]> unwritten = new ArrayDeque<>();
+
+  Series(Disk disk, String prefix, long segmentBytes) {
+    this.disk = disk;
+    this.prefix = prefix;
+    this.segmentBytes = segmentBytes;
+  }
+
+  boolean owns(String name) {
+    return name.startsWith(prefix);
+  }
+
+  List<Segment> segments() {
+    return segments;
+  }
+
+  /** Where the first frame starts, or 0. */
+  long start() {
+    return segments.isEmpty() ? 0 : segments.getFirst().start();
+  }
+
+  /** Where the last written frame ends, or 0. */
+  long end() {
+    return segments.isEmpty() ? 0 : segments.getLast().end();
+  }
+
+  long bytes() {
+    return segments.stream().mapToLong(Segment::length).sum();
+  }
+
+  /** Takes in the next of a checkpoint's files, and says whether all of it is there and sound. */
+  boolean load(Checkpoint.Listed listed, Segment.Frames frames) throws IOException {
+    Segment segment = new Segment(listed.name(), disk.open(listed.name()));
+    segments.add(segment);
+    segment.load(listed.length(), frames);
+    return segment.length() == listed.length();
+  }
+
+  /** Queues a frame for {@link #flush}. */
+  void add(long start, long end, byte[] payload, int length) {
+    unwritten.addLast(Segment.frame(start, end, payload, length));
+  }
+
+  /** Writes what is queued, without syncing. After a failure it can be called again. */
+  void flush() throws IOException {
+    while (!unwritten.isEmpty()) {
+      byte[] frame = unwritten.getFirst();
+      if (segments.isEmpty() || segments.getLast().length() >= segmentBytes) {
+        begin(frame);
+      } else {
+        segments.getLast().append(frame);
+      }
+      unwritten.removeFirst();
+    }
+  }
+
+  private void begin(byte[] frame) throws IOException {
+    String digits = Long.toString(Segment.startOf(frame));
+    String name = prefix + "0".repeat(16 - digits.length()) + digits;
+    DiskFile file = disk.open(name);
+    Segment segment = new Segment(name, file);
+    try {
+      segment.append(frame);
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+    segments.add(segment);
+  }
+
+  /** Frames that include the first to end past {@code after}, which must be less than the end. */
+  Segment.Range rangeAfter(long after, int maxBytes) {
+    int index = segments.size() - 1;
+    while (index > 0 && segments.get(index - 1).end() > after) {
+      index--;
+    }
+    return segments.get(index).rangeAfter(after, maxBytes);
+  }
+
+  /**
+   * Unlists the segments that end by {@code through}, but for the last and for enough to hold
+   * {@code keepBytes}. The caller deletes them.
+   */
+  List<Segment> trim(long through, long keepBytes) {
+    List<Segment> dropped = new ArrayList<>();
+    long left = bytes();
+    while (segments.size() > 1
+        && segments.getFirst().end() <= through
+        && left - segments.getFirst().length() >= keepBytes) {
+      left -= segments.getFirst().length();
+      dropped.add(segments.removeFirst());
+    }
+    return dropped;
+  }
+}

@@ -1,0 +1,107 @@
+package org.nearwatch.feed;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.record.Tick;
+
+/**
+ * Reads a log node's ticks back from its files. It also reads through all the files slowly, again
+ * and again, so that rot is found while the other nodes can still mend it.
+ */
+final class StoredTicks implements TickSource {
+  private static final long SCRUB_MILLIS = 500;
+  private static final int SCRUB_BYTES = 512 << 10;
+
+  private final Loop loop;
+  private final Keeper keeper;
+  private final long[] scrubbed = new long[2];
+  private int scrubTurn;
+  private boolean scrubbing;
+
+  StoredTicks(Loop loop, Keeper keeper) {
+    this.loop = loop;
+    this.keeper = keeper;
+    loop.every(SCRUB_MILLIS, this::scrub);
+  }
+
+  @Override
+  public long position() {
+    Ledger ledger = keeper.ledger();
+    return ledger == null ? -1 : ledger.ticks().end();
+  }
+
+  @Override
+  public long oldestPosition() {
+    Ledger ledger = keeper.ledger();
+    return ledger == null ? 0 : ledger.ticks().start();
+  }
+
+  @Override
+  public boolean holds(long after) {
+    Ledger ledger = keeper.ledger();
+    return ledger != null && after >= oldestPosition() && !ledger.state().wasLeaptOver(after);
+  }
+
+  @Override
+  public boolean isLog() {
+    return true;
+  }
+
+  @Override
+  public void read(long after, int maxBytes, Consumer<List<Tick>> done) {
+    Ledger ledger = keeper.ledger();
+    if (ledger == null) {
+      done.accept(List.of());
+      return;
+    }
+    Segment.Range range = ledger.ticks().rangeAfter(after, maxBytes);
+    loop.offload(
+        () -> {
+          List<Tick> ticks = new ArrayList<>();
+          range.read(
+              (_, end, payload) -> {
+                if (end > after) {
+                  ticks.add(Tick.read(payload));
+                }
+              });
+          return ticks;
+        },
+        done,
+        cause -> {
+          keeper.readFailed(ledger, range.segment(), cause);
+          done.accept(List.of());
+        });
+  }
+
+  private void scrub() {
+    Ledger ledger = keeper.ledger();
+    if (ledger == null || scrubbing) {
+      return;
+    }
+    int turn = scrubTurn;
+    scrubTurn ^= 1;
+    Series series = turn == 0 ? ledger.ticks() : ledger.keys();
+    if (scrubbed[turn] >= series.end()) {
+      scrubbed[turn] = 0;
+      return;
+    }
+    Segment.Range range = series.rangeAfter(scrubbed[turn], SCRUB_BYTES);
+    scrubbing = true;
+    loop.offload(
+        () -> {
+          long[] reached = {0};
+          range.read((_, end, _) -> reached[0] = end);
+          return reached[0];
+        },
+        reached -> {
+          scrubbing = false;
+          scrubbed[turn] = reached;
+        },
+        cause -> {
+          scrubbing = false;
+          keeper.readFailed(ledger, range.segment(), cause);
+        });
+  }
+}
