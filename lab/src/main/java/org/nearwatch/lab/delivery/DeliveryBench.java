@@ -19,6 +19,10 @@ import picocli.CommandLine.Spec;
 public final class DeliveryBench implements Runnable {
   private static final int ARRIVAL_SECONDS = 10;
   private static final int RUN_SECONDS = 15;
+  private static final int STANDING_MATCHERS = 300;
+  private static final int STANDING_GROUPS = 8192;
+  private static final int STANDING_WATCHES = 100_000;
+  private static final int STANDING_SECONDS = 6;
 
   @Spec private CommandSpec spec;
 
@@ -58,18 +62,44 @@ public final class DeliveryBench implements Runnable {
         "worst lag ms");
     print(out, "trickle", play(workload, workload::subscription, 2500));
     print(out, "surge", play(workload, workload::surgeSubscription, crowd));
+    printStandingCost(out, workload);
     out.flush();
   }
 
   private DeliveryRun.Totals play(Tidewell workload, LongFunction<Subscription> source, int count) {
-    DeliveryRun run = new DeliveryRun(workload);
+    DeliveryRun run = new DeliveryRun(workload, 1, 16);
+    int posts = workload.options().postRate * DeliveryRun.TICK_MILLIS / 1000;
     long arrived = 0;
     for (int millis = 0; millis < RUN_SECONDS * 1000; millis += DeliveryRun.TICK_MILLIS) {
       long due = Math.min(count, (long) count * millis / (ARRIVAL_SECONDS * 1000));
-      run.tick((int) (due - arrived), source, streamSize);
+      run.tick(posts, (int) (due - arrived), source, streamSize);
       arrived = due;
     }
     return run.totals();
+  }
+
+  /** What a gateway of a large cluster spends while the feed moves and hardly a result changes. */
+  private void printStandingCost(PrintWriter out, Tidewell workload) {
+    DeliveryRun run = new DeliveryRun(workload, STANDING_MATCHERS, STANDING_GROUPS);
+    for (int tick = 0; tick < 100; tick++) {
+      run.tick(0, STANDING_WATCHES / 100, workload::subscription, streamSize);
+    }
+    int ticks = STANDING_SECONDS * 1000 / DeliveryRun.TICK_MILLIS;
+    DeliveryRun.Totals before = run.totals();
+    for (int tick = -ticks; tick < ticks; tick++) {
+      before = tick == 0 ? run.totals() : before;
+      run.tick(0, 1, workload::subscription, streamSize);
+    }
+    DeliveryRun.Totals after = run.totals();
+    out.printf(
+        "standing cost of %,d watches over %d matchers and %,d groups: %.1f%% of the gateway's"
+            + " core, %,d progress events and %,d link bytes a second%n",
+        STANDING_WATCHES,
+        STANDING_MATCHERS,
+        STANDING_GROUPS,
+        100 * (after.gatewaySeconds() - before.gatewaySeconds()) / STANDING_SECONDS,
+        (after.progresses() - before.progresses()) / STANDING_SECONDS,
+        (after.linkBytes() - before.linkBytes()) / STANDING_SECONDS);
   }
 
   private static void print(PrintWriter out, String name, DeliveryRun.Totals totals) {

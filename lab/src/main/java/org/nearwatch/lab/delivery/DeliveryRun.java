@@ -3,7 +3,6 @@ package org.nearwatch.lab.delivery;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongFunction;
@@ -20,6 +19,7 @@ import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.delivery.Bodies;
 import org.nearwatch.delivery.DeliveryClient;
 import org.nearwatch.delivery.DeliveryServer;
 import org.nearwatch.delivery.EventSink;
@@ -31,7 +31,9 @@ import org.nearwatch.workload.Spelling;
 import org.nearwatch.workload.Subscription;
 import org.nearwatch.workload.Tidewell;
 
-/** One matcher and one gateway, with every subscription watched from the moment that it is made. */
+/**
+ * Some matchers and one gateway, with every subscription watched from the moment that it is made.
+ */
 final class DeliveryRun {
   /** The totals since the run began. Times leave out matching, sockets and rendering. */
   record Totals(
@@ -42,15 +44,15 @@ final class DeliveryRun {
       double gatewaySeconds,
       long worstProgressMillis) {}
 
+  private record Matcher(NodeSpec spec, TimedEnv timer, DeliveryServer server) {}
+
   static final int TICK_MILLIS = 15;
 
-  private static final int GROUPS = 16;
   private static final byte[] BODY = new byte[80];
-  private static final NodeSpec MATCHER = new NodeSpec("m", Role.MATCHER, "m", address("m"), 0);
 
   private final Tidewell workload;
   private final SimWorld world = new SimWorld(1);
-  private final TimedEnv matcher = new TimedEnv(world.node(MATCHER.address()).boot());
+  private final List<Matcher> matchers = new ArrayList<>();
   private final TimedEnv gateway = new TimedEnv(world.node(address("g")).boot());
   private final List<byte[]> feed = new ArrayList<>();
 
@@ -59,8 +61,7 @@ final class DeliveryRun {
 
   private final List<Engine> engines = new ArrayList<>();
   private final RecordBatch batch = new RecordBatch();
-  private final Plan plan = plan();
-  private final DeliveryServer server;
+  private final Plan plan;
   private final DeliveryClient client;
   private List<SubscriptionKey> unwatched = new ArrayList<>();
   private long ticks;
@@ -70,22 +71,29 @@ final class DeliveryRun {
   private long progresses;
   private long worstProgressMillis;
 
-  DeliveryRun(Tidewell workload) {
+  /** The number of groups must be a power of two. Each has one copy. */
+  DeliveryRun(Tidewell workload, int matcherCount, int groups) {
     this.workload = workload;
-    server = new DeliveryServer(matcher.env(), (_, position) -> feed.get((int) position - 1));
-    for (int group = 1; group <= GROUPS; group++) {
-      engines.add(new Engine());
-      server.add(group, engines.getLast(), 0);
+    Bodies bodies = (_, position) -> feed.get((int) position - 1);
+    for (int m = 0; m < matcherCount; m++) {
+      NodeSpec spec = new NodeSpec("m" + m, Role.MATCHER, "m" + m, address("m" + m), 0);
+      TimedEnv timer = new TimedEnv(world.node(spec.address()).boot());
+      matchers.add(new Matcher(spec, timer, new DeliveryServer(timer.env(), bodies)));
     }
+    for (int group = 1; group <= groups; group++) {
+      engines.add(new Engine());
+      holder(group).server().add(group, engines.getLast(), 0);
+    }
+    plan = plan();
     client = new DeliveryClient(gateway.env(), 0);
     client.follow(plan);
     world.runFor(1000);
   }
 
   /** Plays one tick: posts, then newcomers, who share streams of {@code streamSize}. */
-  void tick(int newcomers, LongFunction<Subscription> source, int streamSize) {
+  void tick(int postCount, int newcomers, LongFunction<Subscription> source, int streamSize) {
     batch.clear();
-    for (int n = workload.options().postRate * TICK_MILLIS / 1000; n > 0; n--) {
+    for (int n = postCount; n > 0; n--) {
       var post = workload.post(posts++, 0);
       append(Records.post(post.latE7(), post.lonE7(), words(post.words(), " "), BODY));
     }
@@ -104,11 +112,19 @@ final class DeliveryRun {
   }
 
   Totals totals() {
-    NodeStatus.Builder status = new NodeStatus.Builder(MATCHER);
-    server.report(status);
-    long bytes = status.build().figures().getOrDefault("delivery_bytes_total", 0.0).longValue();
-    return new Totals(
-        results, progresses, bytes, matcher.seconds(), gateway.seconds(), worstProgressMillis);
+    long bytes = 0;
+    double seconds = 0;
+    for (Matcher matcher : matchers) {
+      NodeStatus.Builder status = new NodeStatus.Builder(matcher.spec());
+      matcher.server().report(status);
+      bytes += status.build().figures().getOrDefault("delivery_bytes_total", 0.0).longValue();
+      seconds += matcher.timer().seconds();
+    }
+    return new Totals(results, progresses, bytes, seconds, gateway.seconds(), worstProgressMillis);
+  }
+
+  private Matcher holder(int group) {
+    return matchers.get(group % matchers.size());
   }
 
   private void append(byte[] record) {
@@ -127,7 +143,7 @@ final class DeliveryRun {
       }
     }
     int[] picks = new int[batch.size()];
-    for (int index = 0; index < GROUPS; index++) {
+    for (int index = 0; index < engines.size(); index++) {
       int group = index + 1;
       int count = 0;
       for (int i = 0; i < batch.size(); i++) {
@@ -136,9 +152,10 @@ final class DeliveryRun {
         }
       }
       engines.get(index).apply(batch, picks, count);
-      matcher.time(() -> server.advanced(group, ticks, feed.size()));
+      Matcher matcher = holder(group);
+      matcher.timer().time(() -> matcher.server().advanced(group, ticks, feed.size()));
     }
-    matcher.time(server::flush);
+    matchers.forEach(matcher -> matcher.timer().time(matcher.server()::flush));
   }
 
   private static byte[] words(int[] words, String gap) {
@@ -149,11 +166,16 @@ final class DeliveryRun {
     return new Address(host, 1);
   }
 
-  private static Plan plan() {
-    Step member = new Step.PutMember(new Member(MATCHER, "", false));
-    Step lane = new Step.AddLane(tree(1, GROUPS), Collections.nCopies(GROUPS, List.of("m")));
+  private Plan plan() {
+    List<Step> steps = new ArrayList<>();
+    matchers.forEach(each -> steps.add(new Step.PutMember(new Member(each.spec(), "", false))));
+    List<List<String>> holders = new ArrayList<>();
+    for (int group = 1; group <= engines.size(); group++) {
+      holders.add(List.of(holder(group).spec().name()));
+    }
+    steps.add(new Step.AddLane(tree(1, engines.size()), holders));
     try {
-      return Plan.EMPTY.apply(new PlanChange(0, List.of(member, lane)), 1);
+      return Plan.EMPTY.apply(new PlanChange(0, steps), 1);
     } catch (Plan.RejectedException e) {
       throw new IllegalStateException(e);
     }
