@@ -56,7 +56,7 @@ public final class ProcessFigures implements Node {
             .mapToLong(usage -> usage.getUsed())
             .sum();
     status
-        .figure("cpu_seconds", system.getProcessCpuTime() / 1e9)
+        .figure("cpu_seconds_total", system.getProcessCpuTime() / 1e9)
         .figure("loop_cpu_seconds_total", loop.cpuNanos() / 1e9)
         .figure("loop_stalls_total", stalls)
         .figure("loop_stalled_seconds_total", stalledMillis / 1e3)

@@ -1,0 +1,96 @@
+package org.nearwatch.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletionException;
+import org.nearwatch.bench.BenchCommand;
+import org.nearwatch.cli.cluster.KeysCommand;
+import org.nearwatch.cli.cluster.NodeCommand;
+import org.nearwatch.cli.cluster.UpCommand;
+import org.nearwatch.cli.user.StatusCommand;
+import org.nearwatch.cli.user.Typed;
+import org.nearwatch.cli.user.UnsubscribeCommand;
+import org.nearwatch.cli.user.WatchCommand;
+import org.nearwatch.cli.user.WriteCommand;
+import org.nearwatch.client.NearwatchException;
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.lab.delivery.DeliveryBench;
+import org.nearwatch.lab.engine.EngineBench;
+import org.nearwatch.lab.routing.RoutingBench;
+import org.nearwatch.workload.GenerateCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point. */
+@Command(
+    name = "nearwatch",
+    description = "Keeps the k nearest posts that mention your keywords, exactly and live.",
+    mixinStandardHelpOptions = true,
+    versionProvider = Main.Version.class,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      UpCommand.class,
+      NodeCommand.class,
+      KeysCommand.class,
+      WriteCommand.SubscribeCommand.class,
+      WriteCommand.PostCommand.class,
+      WatchCommand.class,
+      UnsubscribeCommand.class,
+      StatusCommand.class,
+      GenerateCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    CommandLine bench =
+        new CommandLine(new BenchCommand())
+            .addSubcommand(new EngineBench())
+            .addSubcommand(new RoutingBench())
+            .addSubcommand(new DeliveryBench());
+    return new CommandLine(new Main())
+        .addSubcommand(bench)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler((failure, command, _) -> explain(failure, command));
+  }
+
+  /** A mistake of the user's or the machine's gets one line; a bug gets its stack trace. */
+  private static int explain(Throwable failure, CommandLine command) {
+    if ((failure instanceof CompletionException || failure instanceof UncheckedIOException)
+        && failure.getCause() != null) {
+      return explain(failure.getCause(), command);
+    }
+    String message =
+        switch (failure) {
+          case NoSuchFileException e -> e.getFile() + " does not exist";
+          case AccessDeniedException e -> "no permission for " + e.getFile();
+          case FileAlreadyExistsException e -> e.getFile() + " exists already";
+          case NearwatchException e -> Typed.printable(String.valueOf(e.getMessage()));
+          case IOException _, IllegalArgumentException _, Format.UnknownVersionException _ ->
+              failure.getMessage();
+          default -> null;
+        };
+    if (message == null) {
+      failure.printStackTrace(command.getErr());
+    } else {
+      command.getErr().println("nearwatch: " + message);
+    }
+    return 1;
+  }
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"nearwatch " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package org.nearwatch.cli.cluster;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.io.Address;
+
+/** The JSON description of a cluster. */
+record ClusterFile(
+    @Nullable Integer version,
+    @Nullable List<Entry> nodes,
+    @Nullable Map<String, Long> settings,
+    @Nullable List<String> origins) {
+
+  static final int DEFAULT_HTTP_PORT = 7700;
+
+  private static final int VERSION = 1;
+  private static final ObjectMapper JSON =
+      new ObjectMapper().setDefaultPropertyInclusion(JsonInclude.Include.NON_EMPTY);
+
+  /** One node. The host label defaults to the host in its address. */
+  record Entry(
+      @Nullable String name,
+      @Nullable String role,
+      @Nullable String address,
+      @Nullable String host,
+      @JsonProperty("http_port") @Nullable Integer httpPort) {
+
+    NodeSpec toSpec() {
+      if (name == null || role == null || address == null) {
+        throw new IllegalArgumentException("each node needs a name, a role and an address");
+      }
+      if (!name.matches("[A-Za-z0-9][\\w.-]{0,62}")) {
+        throw new IllegalArgumentException(
+            "a node's name has up to 63 letters, digits, '.', '_' and '-', got \"" + name + "\"");
+      }
+      Role parsed = parseRole(role);
+      Address at = Address.parse(address);
+      int http =
+          parsed == Role.GATEWAY ? Objects.requireNonNullElse(httpPort, DEFAULT_HTTP_PORT) : 0;
+      if (http < 0 || http > 65_535) {
+        throw new IllegalArgumentException("http_port must be from 1 to 65535, got " + http);
+      }
+      return new NodeSpec(name, parsed, Objects.requireNonNullElse(host, at.host()), at, http);
+    }
+
+    private static Role parseRole(String label) {
+      return Arrays.stream(Role.values())
+          .filter(each -> each.label().equals(label))
+          .findAny()
+          .orElseThrow(
+              () ->
+                  new IllegalArgumentException(
+                      "role must be log, gateway, router, matcher or planner, got \"%s\""
+                          .formatted(label)));
+    }
+  }
+
+  ClusterFile(List<Entry> nodes, Map<String, Long> settings, List<String> origins) {
+    this(VERSION, nodes, new TreeMap<>(settings), origins);
+  }
+
+  static ClusterFile read(Path file) throws IOException {
+    try {
+      ClusterFile read = JSON.readValue(Files.readAllBytes(file), ClusterFile.class);
+      if (read == null) {
+        throw new IllegalArgumentException("expected an object with nodes");
+      }
+      read.check();
+      return read;
+    } catch (UnrecognizedPropertyException e) {
+      throw new IOException(
+          "%s: unknown field \"%s\"; expected one of %s"
+              .formatted(file, e.getPropertyName(), e.getKnownPropertyIds()),
+          e);
+    } catch (JsonProcessingException e) {
+      throw new IOException(
+          "%s, line %d: %s".formatted(file, e.getLocation().getLineNr(), e.getOriginalMessage()),
+          e);
+    } catch (IllegalArgumentException e) {
+      throw new IOException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Replaces a file with pretty JSON in one step, so that no reader sees half of it. */
+  static void writeJson(Path file, Object content) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".tmp");
+    Files.writeString(
+        draft, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(content) + "\n");
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  List<Entry> entries() {
+    return Objects.requireNonNullElse(nodes, List.of());
+  }
+
+  List<String> allowedOrigins() {
+    return Objects.requireNonNullElse(origins, List.of());
+  }
+
+  Map<String, Long> givenSettings() {
+    return Objects.requireNonNullElse(settings, Map.of());
+  }
+
+  ClusterSpec toSpec() {
+    Settings parsed = Settings.DEFAULTS;
+    for (Map.Entry<String, Long> each : givenSettings().entrySet()) {
+      parsed = parsed.with(Setting.labelled(each.getKey()), each.getValue());
+    }
+    return new ClusterSpec(entries().stream().map(Entry::toSpec).toList(), parsed);
+  }
+
+  /** Throws unless nodes could run from this description. */
+  void check() {
+    if (version != null && version != VERSION) {
+      throw new IllegalArgumentException(
+          "cluster file version %d is unknown: this release reads version %d"
+              .formatted(version, VERSION));
+    }
+    ClusterSpec spec = toSpec();
+    int logs = spec.withRole(Role.LOG).size();
+    if (logs != 3) {
+      throw new IllegalArgumentException("a cluster has 3 log nodes, got " + logs);
+    }
+    Set<String> names = new HashSet<>();
+    Set<Address> taken = new HashSet<>();
+    for (NodeSpec node : spec.nodes()) {
+      if (!names.add(node.name())) {
+        throw new IllegalArgumentException("two nodes are called " + node.name());
+      }
+      int ports = node.role() == Role.LOG ? NodeSpec.LOG_PORTS : 1;
+      for (int i = 0; i < ports; i++) {
+        claim(taken, node, node.address().port() + i);
+      }
+      if (node.role() == Role.GATEWAY) {
+        claim(taken, node, node.httpPort());
+      }
+    }
+  }
+
+  private static void claim(Set<Address> taken, NodeSpec node, int port) {
+    Address address = new Address(node.address().host(), port);
+    if (!taken.add(address)) {
+      throw new IllegalArgumentException(
+          "%s needs %s, which is taken; a log node uses %d ports from its own"
+              .formatted(node.name(), address, NodeSpec.LOG_PORTS));
+    }
+  }
+}

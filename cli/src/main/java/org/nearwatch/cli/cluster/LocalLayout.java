@@ -1,0 +1,107 @@
+package org.nearwatch.cli.cluster;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
+import picocli.CommandLine.Option;
+
+/** The options that describe a cluster on loopback. Those left out are as in the last run. */
+final class LocalLayout {
+  private static final int PLANNERS = 2;
+
+  @Option(names = "--port", description = "The first of 1,000 ports, and the API's (7700).")
+  @Nullable Integer port;
+
+  @Option(names = "--matchers", description = "How many matchers (4).")
+  @Nullable Integer matchers;
+
+  @Option(names = "--routers", description = "How many routers (2).")
+  @Nullable Integer routers;
+
+  @Option(names = "--gateways", description = "How many gateways (2).")
+  @Nullable Integer gateways;
+
+  @Option(names = "--set", paramLabel = "NAME=N", description = "Change a setting.")
+  Map<String, Long> settings = new LinkedHashMap<>();
+
+  @Option(names = "--origin", paramLabel = "URL", description = "Allow this web origin.")
+  List<String> origins = new ArrayList<>();
+
+  boolean isGiven() {
+    return port != null
+        || matchers != null
+        || routers != null
+        || gateways != null
+        || !settings.isEmpty()
+        || !origins.isEmpty();
+  }
+
+  ClusterFile describe(@Nullable ClusterFile last) {
+    int first = firstPort(last);
+    List<ClusterFile.Entry> nodes = new ArrayList<>();
+    add(nodes, Role.LOG, 3, first + 100, NodeSpec.LOG_PORTS, first);
+    add(nodes, Role.PLANNER, PLANNERS, first + 190, 1, first);
+    add(nodes, Role.GATEWAY, count(Role.GATEWAY, gateways, 2, 100, last), first + 200, 1, first);
+    add(nodes, Role.ROUTER, count(Role.ROUTER, routers, 2, 100, last), first + 300, 1, first);
+    add(nodes, Role.MATCHER, count(Role.MATCHER, matchers, 4, 600, last), first + 400, 1, first);
+    Map<String, Long> merged = new LinkedHashMap<>(last == null ? Map.of() : last.givenSettings());
+    merged.putAll(settings);
+    ClusterFile file =
+        new ClusterFile(
+            nodes, merged, origins.isEmpty() && last != null ? last.allowedOrigins() : origins);
+    file.check();
+    return file;
+  }
+
+  private int firstPort(@Nullable ClusterFile last) {
+    if (last == null) {
+      int first = port == null ? ClusterFile.DEFAULT_HTTP_PORT : port;
+      if (first < 1 || first > 64_536) {
+        throw new IllegalArgumentException("--port must be from 1 to 64536, got " + first);
+      }
+      return first;
+    }
+    int before = last.toSpec().withRole(Role.GATEWAY).getFirst().httpPort();
+    if (port != null && port != before) {
+      throw new IllegalArgumentException(
+          "the cluster in this folder lives on port %d, got --port %d; use another --dir"
+              .formatted(before, port));
+    }
+    return before;
+  }
+
+  private static int count(
+      Role role, @Nullable Integer given, int usual, int most, @Nullable ClusterFile last) {
+    int before = last == null ? 0 : last.toSpec().withRole(role).size();
+    if (given == null) {
+      return before > 0 ? before : usual;
+    }
+    if (given < 1 || given > most) {
+      throw new IllegalArgumentException(
+          "--%ss must be from 1 to %d, got %d".formatted(role.label(), most, given));
+    }
+    if (given < before) {
+      throw new IllegalArgumentException(
+          "the cluster in this folder has %d %ss, got --%ss %d; it can only grow"
+              .formatted(before, role.label(), role.label(), given));
+    }
+    return given;
+  }
+
+  private static void add(
+      List<ClusterFile.Entry> nodes, Role role, int count, int port, int stride, int httpPort) {
+    for (int i = 0; i < count; i++) {
+      nodes.add(
+          new ClusterFile.Entry(
+              role.label() + "-" + (i + 1),
+              role.label(),
+              "127.0.0.1:" + (port + i * stride),
+              null,
+              role == Role.GATEWAY ? httpPort + i : null));
+    }
+  }
+}

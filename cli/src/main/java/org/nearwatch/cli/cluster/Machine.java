@@ -1,0 +1,133 @@
+package org.nearwatch.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.client.Nearwatch;
+import org.nearwatch.client.NearwatchException;
+import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.Keys;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
+
+/** Starts the nodes of one machine, which stop when this process does. */
+final class Machine {
+  private static final Duration COMPLAIN_AFTER = Duration.ofSeconds(30);
+
+  /** The content of {@code cluster.json}. */
+  record Manifest(List<String> gateways, List<NodeProcesses.Listing> nodes) {}
+
+  private Machine() {}
+
+  /** Starts a whole cluster on loopback, and returns its gateways' URLs once it is healthy. */
+  static List<String> startLocal(Path dir, LocalLayout layout, @Nullable Path keys)
+      throws IOException, InterruptedException {
+    Path description = dir.resolve("description.json");
+    ClusterFile file =
+        layout.describe(Files.exists(description) ? ClusterFile.read(description) : null);
+    ClusterSpec cluster = file.toSpec();
+    check(cluster.nodes(), keys);
+    Files.createDirectories(dir);
+    ClusterFile.writeJson(description, file);
+    NodeProcesses processes = start(dir, description, cluster, cluster.nodes(), keys);
+    System.err.println(
+        cluster.withRole(Role.MATCHER).size() == 1
+            ? "With one matcher, each group has a single copy."
+            : "All nodes share this machine, so a group's copies are only in separate processes.");
+    List<String> urls = urls(cluster, keys);
+    for (String url : urls) {
+      awaitHealthy(url, keys, processes);
+    }
+    return urls;
+  }
+
+  /** Starts the nodes that a description puts on a host, and returns their names. */
+  static List<String> startShare(Path dir, Path description, String host, @Nullable Path keys)
+      throws IOException {
+    ClusterSpec cluster = ClusterFile.read(description).toSpec();
+    List<NodeSpec> share = cluster.nodes().stream().filter(n -> n.host().equals(host)).toList();
+    if (share.isEmpty()) {
+      throw new IllegalArgumentException(description + " has no node on the host " + host);
+    }
+    check(share, keys);
+    start(dir, description, cluster, share, keys);
+    return share.stream().map(NodeSpec::name).toList();
+  }
+
+  /** Fails before anything is written or started, so that a running cluster is left alone. */
+  private static void check(List<NodeSpec> nodes, @Nullable Path keys) throws IOException {
+    for (NodeSpec node : nodes) {
+      NodeCommand.keys(keys, node);
+      InetAddress host = InetAddress.getByName(node.address().host());
+      for (int port : new int[] {node.httpPort(), node.address().port()}) {
+        try (var _ = new ServerSocket(port, 1, host)) {
+          // It is free. A node without an API has the port 0, which always is.
+        } catch (IOException e) {
+          throw new IOException(
+              "%s cannot listen on %s:%d (%s). Is a cluster running already?"
+                  .formatted(node.name(), node.address().host(), port, e.getMessage()),
+              e);
+        }
+      }
+    }
+  }
+
+  private static NodeProcesses start(
+      Path dir, Path description, ClusterSpec cluster, List<NodeSpec> nodes, @Nullable Path keys)
+      throws IOException {
+    NodeProcesses processes = new NodeProcesses(dir, description, keys);
+    Runtime.getRuntime().addShutdownHook(new Thread(processes::stop));
+    processes.start(nodes);
+    ClusterFile.writeJson(
+        dir.resolve("cluster.json"), new Manifest(urls(cluster, keys), processes.listings()));
+    return processes;
+  }
+
+  private static List<String> urls(ClusterSpec cluster, @Nullable Path keys) {
+    String scheme = keys == null ? "http://" : "https://";
+    return cluster.withRole(Role.GATEWAY).stream()
+        .map(gateway -> scheme + gateway.address().host() + ":" + gateway.httpPort())
+        .toList();
+  }
+
+  private static void awaitHealthy(String url, @Nullable Path keysDir, NodeProcesses processes)
+      throws IOException, InterruptedException {
+    Nearwatch.Builder settings = Nearwatch.at(url).patience(Duration.ZERO);
+    if (keysDir != null) {
+      Keys keys = new Keys(keysDir);
+      String token =
+          Files.readAllLines(keys.tokens("operate")).stream()
+              .filter(line -> !line.isBlank() && !line.startsWith("#"))
+              .findFirst()
+              .orElseThrow(() -> new IOException(keys.tokens("operate") + " holds no token"));
+      settings.trust(keys.authority()).token(token);
+    }
+    try (Nearwatch client = settings.connect()) {
+      long complainAt = System.nanoTime() + COMPLAIN_AFTER.toNanos();
+      for (String problem = problem(client); problem != null; problem = problem(client)) {
+        processes.requireAlive();
+        if (System.nanoTime() - complainAt > 0) {
+          System.err.println("still waiting: " + problem);
+          complainAt += COMPLAIN_AFTER.toNanos();
+        }
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  private static @Nullable String problem(Nearwatch client) throws InterruptedException {
+    try {
+      client.call("GET", "/readyz");
+      JsonNode cluster = client.call("GET", "/v1/cluster");
+      return cluster.path("healthy").asBoolean() ? null : cluster.path("problems").toString();
+    } catch (NearwatchException e) {
+      return String.valueOf(e.getMessage());
+    }
+  }
+}

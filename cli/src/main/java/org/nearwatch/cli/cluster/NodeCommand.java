@@ -1,0 +1,135 @@
+package org.nearwatch.cli.cluster;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.Keys;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code nearwatch node}. */
+@Command(
+    name = "node",
+    sortOptions = false,
+    description = {
+      "Run one node, described by a cluster file or by options.",
+      "A node that is not in the file joins with --role and --address."
+    })
+public final class NodeCommand implements Callable<Integer> {
+  private static final int BROKEN_INVARIANT = 70;
+
+  @Option(names = "--name", required = true, description = "This node's name.")
+  String name;
+
+  @Option(names = "--dir", required = true, description = "The folder for its data.")
+  Path dir;
+
+  @Option(names = "--cluster", paramLabel = "FILE", description = "The cluster's description.")
+  @Nullable Path clusterFile;
+
+  @Option(names = "--keys", paramLabel = "DIR", description = "From `keys`; needed off loopback.")
+  @Nullable Path keysDir;
+
+  @Option(names = "--role", description = "log, gateway, router, matcher or planner.")
+  @Nullable String role;
+
+  @Option(names = "--address", paramLabel = "HOST:PORT", description = "Where others reach it.")
+  @Nullable String address;
+
+  @Option(names = "--host", description = "A label shared by nodes that fail together.")
+  @Nullable String host;
+
+  @Option(names = "--http-port", description = "A gateway's API port (7700).")
+  @Nullable Integer httpPort;
+
+  @Option(
+      names = "--log",
+      split = ",",
+      paramLabel = "NAME=HOST:PORT",
+      description = "The three log nodes, if there is no file.")
+  Map<String, String> logs = new LinkedHashMap<>();
+
+  @Option(
+      names = "--without",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Go on without log nodes that are gone for good. What only they held is lost.")
+  Set<String> without = new TreeSet<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterFile file = describe();
+    ClusterSpec cluster = file.toSpec();
+    NodeSpec self =
+        cluster.nodes().stream()
+            .filter(node -> node.name().equals(name))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "the cluster has no node \"%s\"; give --role and --address to join"
+                            .formatted(name)));
+    Thread.setDefaultUncaughtExceptionHandler((_, cause) -> stop(cause));
+    new Wiring(cluster, self, dir, keys(keysDir, self), file.allowedOrigins(), without)
+        .start(NodeCommand::stop);
+    new CountDownLatch(1).await();
+    return 0;
+  }
+
+  private ClusterFile describe() throws IOException {
+    if ((clusterFile == null) == logs.isEmpty()) {
+      throw new IllegalArgumentException("give either --cluster or --log");
+    }
+    ClusterFile file =
+        clusterFile == null
+            ? new ClusterFile(List.of(), Map.of(), List.of())
+            : ClusterFile.read(clusterFile);
+    List<ClusterFile.Entry> nodes = new ArrayList<>(file.entries());
+    logs.forEach((log, at) -> nodes.add(new ClusterFile.Entry(log, "log", at, null, null)));
+    if (role != null || address != null || host != null || httpPort != null) {
+      nodes.removeIf(entry -> name.equals(entry.name()));
+      nodes.add(new ClusterFile.Entry(name, role, address, host, httpPort));
+    }
+    ClusterFile whole = new ClusterFile(nodes, file.givenSettings(), file.allowedOrigins());
+    whole.check();
+    return whole;
+  }
+
+  /** The keys for a node, which it may lack only on loopback. */
+  static @Nullable Keys keys(@Nullable Path folder, NodeSpec node) throws IOException {
+    if (folder != null) {
+      Keys keys = new Keys(folder);
+      for (Path file : List.of(keys.authority(), keys.nodeCertificate(), keys.nodeKey())) {
+        if (!Files.isReadable(file)) {
+          throw new IOException("cannot read " + file + "; `nearwatch keys` makes such a folder");
+        }
+      }
+      return keys;
+    }
+    if (!InetAddress.getByName(node.address().host()).isLoopbackAddress()) {
+      throw new IllegalArgumentException(
+          "%s will not listen on %s without --keys; make them with `nearwatch keys`"
+              .formatted(node.name(), node.address().host()));
+    }
+    return null;
+  }
+
+  /** Late results are allowed and wrong ones are not, so nothing runs on after a surprise. */
+  private static void stop(Throwable cause) {
+    LoggerFactory.getLogger(NodeCommand.class).error("stopping: {}", cause.getMessage(), cause);
+    Runtime.getRuntime().halt(BROKEN_INVARIANT);
+  }
+}

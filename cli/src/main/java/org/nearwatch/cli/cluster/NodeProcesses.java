@@ -1,0 +1,119 @@
+package org.nearwatch.cli.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.NodeSpec;
+
+/** The processes of one machine's nodes, each a JVM like this one. */
+final class NodeProcesses {
+  private static final Duration STOP_WAIT = Duration.ofSeconds(10);
+  private static final long LEAST_HEAP_MIB = 512;
+
+  /** A node's entry in {@code cluster.json}. */
+  record Listing(String name, String role, long pid, String dir, List<String> command) {}
+
+  private record Child(Listing listing, Process process) {}
+
+  private final Path dir;
+  private final Path description;
+  private final @Nullable Path keys;
+  private final List<Child> children = new CopyOnWriteArrayList<>();
+  private volatile boolean stopping;
+
+  NodeProcesses(Path dir, Path description, @Nullable Path keys) {
+    this.dir = dir.toAbsolutePath().normalize();
+    this.description = description.toAbsolutePath().normalize();
+    this.keys = keys == null ? null : keys.toAbsolutePath().normalize();
+  }
+
+  synchronized void start(List<NodeSpec> nodes) throws IOException {
+    Files.createDirectories(dir.resolve("logs"));
+    for (NodeSpec node : nodes) {
+      Path nodeDir = Files.createDirectories(dir.resolve(node.name()));
+      List<String> command = jvm(nodes.size());
+      command.addAll(List.of("node", "--cluster", description.toString()));
+      command.addAll(List.of("--name", node.name(), "--dir", nodeDir.toString()));
+      if (keys != null) {
+        command.addAll(List.of("--keys", keys.toString()));
+      }
+      Process process =
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.appendTo(log(node.name()).toFile()))
+              .start();
+      Listing listing =
+          new Listing(node.name(), node.role().label(), process.pid(), nodeDir.toString(), command);
+      children.add(new Child(listing, process));
+      process.onExit().thenAccept(_ -> announceExit(node.name(), process.exitValue()));
+    }
+  }
+
+  /** This JVM's command, with limits that suit a machine shared by several nodes. */
+  private static List<String> jvm(int sharers) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    if (sharers > 1) {
+      long memoryMib =
+          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+              >> 20;
+      int cores = Runtime.getRuntime().availableProcessors();
+      command.add("-Xmx" + Math.max(LEAST_HEAP_MIB, memoryMib * 7 / 10 / sharers) + "m");
+      command.add("-Xms256m");
+      command.add("-XX:ActiveProcessorCount=" + Math.clamp(2L * cores / sharers, 1, cores));
+    }
+    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    command.add("-jar");
+    command.add(Path.of(System.getProperty("java.class.path")).toAbsolutePath().toString());
+    return command;
+  }
+
+  List<Listing> listings() {
+    return children.stream().map(Child::listing).toList();
+  }
+
+  /** Throws, with the end of its log, if a node has ended. */
+  void requireAlive() throws IOException {
+    Optional<Child> dead = children.stream().filter(each -> !each.process().isAlive()).findFirst();
+    if (dead.isPresent()) {
+      String name = dead.get().listing().name();
+      List<String> lines = Files.readAllLines(log(name));
+      throw new IOException(
+          name
+              + " could not start:\n  "
+              + String.join("\n  ", lines.subList(Math.max(0, lines.size() - 3), lines.size())));
+    }
+  }
+
+  synchronized void stop() {
+    stopping = true;
+    children.forEach(child -> child.process().destroy());
+    long deadline = System.nanoTime() + STOP_WAIT.toNanos();
+    for (Child child : children) {
+      try {
+        child.process().waitFor(Duration.ofNanos(deadline - System.nanoTime()));
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+      child.process().destroyForcibly();
+    }
+  }
+
+  private Path log(String name) {
+    return dir.resolve("logs").resolve(name + ".log");
+  }
+
+  private void announceExit(String name, int status) {
+    if (!stopping) {
+      System.err.printf("%s ended with status %d; its log is %s%n", name, status, log(name));
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package org.nearwatch.cli.cluster;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.Keys;
+import org.nearwatch.core.cluster.Node;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.PresenceReporter;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.gateway.http.HttpFront;
+import org.nearwatch.matcher.MatcherNode;
+import org.nearwatch.placement.PlannerNode;
+import org.nearwatch.routing.RouterNode;
+import org.nearwatch.runtime.NodeRuntime;
+import org.nearwatch.runtime.ProcessFigures;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Joins one role's logic to the real clock, network and disk. Stopping needs no steps, since every
+ * node must survive a crash; a gateway only answers what it owes first.
+ */
+record Wiring(
+    ClusterSpec cluster,
+    NodeSpec self,
+    Path dir,
+    @Nullable Keys keys,
+    List<String> origins,
+    Set<String> without) {
+
+  void start(Consumer<Throwable> fatal) throws IOException {
+    NodeRuntime runtime = new NodeRuntime(dir, keys, fatal);
+    Node node = runtime.start(this::boot);
+    runtime.listen(new InetSocketAddress(self.address().host(), self.address().port()));
+    if (node instanceof GatewayNode gateway) {
+      HttpFront front = new HttpFront(gateway, self, keys, origins);
+      Runtime.getRuntime().addShutdownHook(new Thread(front::close));
+    }
+    LoggerFactory.getLogger(Wiring.class).info("{} listens on {}", self.name(), self.address());
+  }
+
+  private Node boot(Env env) {
+    Node node =
+        switch (self.role()) {
+          case LOG -> throw new UnsupportedOperationException("consensus is not wired in");
+          case GATEWAY -> new GatewayNode(env, cluster, self);
+          case ROUTER -> new RouterNode(env, cluster, self);
+          case MATCHER -> new MatcherNode(env, cluster, self);
+          case PLANNER -> new PlannerNode(env, cluster, self);
+        };
+    PresenceReporter.start(env, cluster, self, new ProcessFigures(node, env.loop(), dir));
+    return node;
+  }
+}

@@ -1,0 +1,106 @@
+package org.nearwatch.cli.user;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.nearwatch.client.Nearwatch;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code nearwatch status}. */
+@Command(
+    name = "status",
+    description = {
+      "Show the nodes, each matcher's load, and why groups were split or moved.",
+      "Exits with 1 unless the cluster is healthy."
+    })
+public final class StatusCommand implements Callable<Integer> {
+  private static final int EVENTS_SHOWN = 10;
+
+  @Spec CommandSpec spec;
+  @Mixin Connection connection;
+
+  @Option(names = "--json", description = "Print all of /v1/cluster instead.")
+  boolean json;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    PrintWriter out = spec.commandLine().getOut();
+    try (Nearwatch client = connection.open()) {
+      JsonNode cluster = client.call("GET", "/v1/cluster");
+      if (json) {
+        out.println(cluster.toPrettyString());
+      } else {
+        print(cluster, out);
+      }
+      out.flush();
+      return cluster.path("healthy").asBoolean() ? 0 : 1;
+    }
+  }
+
+  private static void print(JsonNode cluster, PrintWriter out) {
+    out.printf(
+        Locale.ROOT,
+        "%s at position %,d: %d groups, %d moves%s%n",
+        cluster.path("healthy").asBoolean() ? "healthy" : "NOT HEALTHY",
+        cluster.path("position").asLong(),
+        cluster.path("groups").asInt(),
+        cluster.path("moves").asLong(),
+        cluster.path("paused").asBoolean() ? ", planner paused" : "");
+    cluster.path("problems").forEach(each -> out.println("  " + Typed.printable(each.asText())));
+    String row = "%-16s %-8s %-12s %13s %13s %13s";
+    out.println();
+    out.println(
+        row.formatted("node", "role", "state", "subscriptions", "expected load", "measured load"));
+    for (JsonNode node : cluster.path("nodes")) {
+      boolean matcher = node.path("role").asText().equals("matcher");
+      out.println(
+          row.formatted(
+                  Typed.printable(node.path("name").asText()),
+                  node.path("role").asText(),
+                  state(node),
+                  matcher
+                      ? String.format(Locale.ROOT, "%,d", node.path("subscriptions").asLong())
+                      : "",
+                  matcher ? cores(node.path("expected_load")) : "",
+                  matcher ? cores(node.path("measured_load")) : "")
+              .stripTrailing());
+    }
+    JsonNode events = cluster.path("events");
+    if (!events.isEmpty()) {
+      out.println("\nlatest splits and moves");
+    }
+    for (int i = Math.max(0, events.size() - EVENTS_SHOWN); i < events.size(); i++) {
+      JsonNode event = events.path(i);
+      out.println(
+          Typed.printable(
+              "  at %d, %s: %s"
+                  .formatted(
+                      event.path("position").asLong(),
+                      event.path("action").asText(),
+                      event.path("reason").asText())));
+    }
+  }
+
+  private static String state(JsonNode node) {
+    if (!node.path("up").asBoolean()) {
+      return "DOWN";
+    }
+    if (node.path("draining").asBoolean()) {
+      return "draining";
+    }
+    if (!node.path("ready").asBoolean()) {
+      return "catching up";
+    }
+    return node.path("leader").asBoolean() ? "leader" : "up";
+  }
+
+  private static String cores(JsonNode load) {
+    return String.format(Locale.ROOT, "%.3f cores", load.asDouble());
+  }
+}

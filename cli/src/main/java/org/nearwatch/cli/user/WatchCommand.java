@@ -1,0 +1,94 @@
+package org.nearwatch.cli.user;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.nearwatch.client.Json;
+import org.nearwatch.client.Match;
+import org.nearwatch.client.Nearwatch;
+import org.nearwatch.client.NearwatchException;
+import org.nearwatch.client.Result;
+import org.nearwatch.client.Watch;
+import org.nearwatch.client.WatchListener;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code nearwatch watch}. */
+@Command(name = "watch", description = "Print the results of subscriptions as they change.")
+public final class WatchCommand implements Callable<Integer>, WatchListener {
+  @Spec CommandSpec spec;
+  @Mixin Connection connection;
+
+  @Parameters(paramLabel = "ID", arity = "1..*")
+  List<String> ids;
+
+  @Option(names = "--once", description = "Print the present results, and stop.")
+  boolean once;
+
+  @Option(names = "--json", description = "Print each result as a line of JSON.")
+  boolean json;
+
+  private volatile boolean sawUnknown;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (Nearwatch client = connection.open()) {
+      if (once) {
+        for (String id : ids) {
+          onResult(client.read(id));
+        }
+        return 0;
+      }
+      try (Watch watch = client.watch(ids, this)) {
+        watch.done().join();
+      }
+    }
+    return sawUnknown ? 1 : 0;
+  }
+
+  @Override
+  public void onResult(Result result) {
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      out.println(Json.MAPPER.valueToTree(result).toString());
+    } else {
+      out.printf(
+          "%sas of position %d%s%n",
+          ids.size() > 1 ? result.id() + " " : "",
+          result.position(),
+          result.matches().isEmpty() ? ": no matches yet" : "");
+      result.matches().forEach(match -> out.println(describe(match)));
+    }
+    if (out.checkError()) {
+      throw new IllegalArgumentException("the output was closed");
+    }
+  }
+
+  private static String describe(Match match) {
+    double meters = match.distanceMeters();
+    String distance =
+        meters < 1000
+            ? String.format(Locale.ROOT, "%.0f m ", meters)
+            : String.format(Locale.ROOT, "%.1f km", meters / 1000);
+    String text = match.text();
+    String said = text == null || text.isEmpty() ? String.join(", ", match.keywords()) : text;
+    return "%10s  %s".formatted(distance, Typed.printable(said));
+  }
+
+  @Override
+  public void onEnd(String id, String reason) {
+    sawUnknown |= reason.equals("unknown");
+    spec.commandLine().getErr().println(Typed.printable(id + " ended: " + reason));
+  }
+
+  @Override
+  public void onInterruption(NearwatchException cause) {
+    spec.commandLine().getErr().println(Typed.printable("trying again: " + cause.getMessage()));
+  }
+}

@@ -1,0 +1,131 @@
+package org.nearwatch.cli.user;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.client.Json;
+import org.nearwatch.client.Nearwatch;
+import org.nearwatch.client.Receipt;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Sends one write given by options, or all those in a file. */
+public abstract sealed class WriteCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+  @Mixin Connection connection;
+
+  @Parameters(arity = "0..1", paramLabel = "FILE", description = "NDJSON or CSV; - for stdin.")
+  @Nullable Path file;
+
+  @Option(names = "--lat", description = "Latitude in decimal degrees.")
+  @Nullable String lat;
+
+  @Option(names = "--lon", description = "Longitude in decimal degrees.")
+  @Nullable String lon;
+
+  @Option(names = "--keywords", description = "Words or phrases, with commas between.")
+  List<String> keywords = new ArrayList<>();
+
+  abstract WriteKind kind();
+
+  /** Adds the fields that only this kind of write has. */
+  abstract void addOwnFields(ObjectNode fields) throws IOException;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    PrintWriter out = spec.commandLine().getOut();
+    PrintWriter err = spec.commandLine().getErr();
+    ObjectNode fields = givenFields();
+    if (fields.isEmpty() == (file == null)) {
+      throw new ParameterException(
+          spec.commandLine(), "Give either a FILE, or --lat, --lon and the other fields.");
+    }
+    try (Nearwatch client = connection.open()) {
+      if (file != null) {
+        return new FileImport(client, kind(), out, err).run(file);
+      }
+      Receipt receipt = kind().send(client, fields).join();
+      out.println(Typed.printable(receipt.id()));
+      err.println(
+          (receipt.duplicate() ? "there already" : "stored")
+              + ", at position "
+              + receipt.position());
+      return 0;
+    }
+  }
+
+  private ObjectNode givenFields() throws IOException {
+    ObjectNode fields = Json.MAPPER.createObjectNode();
+    if (lat != null) {
+      fields.put("lat", Typed.degrees("lat", lat));
+    }
+    if (lon != null) {
+      fields.put("lon", Typed.degrees("lon", lon));
+    }
+    for (String keyword : Typed.keywords(String.join(",", keywords))) {
+      fields.withArrayProperty("keywords").add(keyword);
+    }
+    addOwnFields(fields);
+    return fields.removeNulls();
+  }
+
+  /** {@code nearwatch post}. */
+  @Command(name = "post", description = "Send a post, or a file of them, and print the ids.")
+  public static final class PostCommand extends WriteCommand {
+    @Option(names = "--text", description = "What the post says.")
+    @Nullable String text;
+
+    @Option(names = "--id", description = "An id of your own, which makes a repeat harmless.")
+    @Nullable String id;
+
+    @Option(names = "--data", paramLabel = "JSON", description = "Any JSON to return with it.")
+    @Nullable String data;
+
+    @Override
+    WriteKind kind() {
+      return WriteKind.POST;
+    }
+
+    @Override
+    void addOwnFields(ObjectNode fields) {
+      fields.put("text", text).put("id", id);
+      try {
+        fields.set("data", data == null ? null : Json.MAPPER.readTree(data));
+      } catch (IOException e) {
+        throw new IllegalArgumentException("--data must be JSON, got " + data, e);
+      }
+    }
+  }
+
+  /** {@code nearwatch subscribe}. */
+  @Command(name = "subscribe", description = "Subscribe once, or from a file, and print the ids.")
+  public static final class SubscribeCommand extends WriteCommand {
+    @Option(
+        names = {"-k", "--k"},
+        description = "How many of the nearest posts to keep: 1 to 20.")
+    @Nullable Integer k;
+
+    @Option(names = "--key", description = "A key of your own, which makes a repeat harmless.")
+    @Nullable String key;
+
+    @Override
+    WriteKind kind() {
+      return WriteKind.SUBSCRIBE;
+    }
+
+    @Override
+    void addOwnFields(ObjectNode fields) {
+      fields.put("k", k).put("key", key);
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package org.nearwatch.cli.user;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.nearwatch.client.Nearwatch;
+import org.nearwatch.client.Receipt;
+
+/** What a file's rows are. */
+enum WriteKind {
+  POST,
+  SUBSCRIBE;
+
+  String op() {
+    return this == POST ? "post" : "subscribe";
+  }
+
+  List<String> fields() {
+    return this == POST
+        ? List.of("id", "lat", "lon", "text", "keywords", "data")
+        : List.of("key", "lat", "lon", "keywords", "k");
+  }
+
+  CompletableFuture<Receipt> send(Nearwatch client, ObjectNode fields) throws InterruptedException {
+    return this == POST ? client.post(fields) : client.subscribe(fields);
+  }
+}

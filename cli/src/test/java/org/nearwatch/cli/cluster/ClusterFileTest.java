@@ -1,0 +1,74 @@
+package org.nearwatch.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.io.Address;
+
+class ClusterFileTest {
+  private static final String GOOD =
+      """
+      {"version": 1, "settings": {"copies": 2}, "nodes": [
+        {"name": "a", "role": "log", "address": "one:7800"},
+        {"name": "b", "role": "log", "address": "two:7800"},
+        {"name": "c", "role": "log", "address": "three:7800"},
+        {"name": "g", "role": "gateway", "address": "one:7900"}]}
+      """;
+
+  @TempDir Path folder;
+
+  @Test
+  void theHostLabelAndTheApiPortHaveDefaults() throws IOException {
+    assertThat(read(GOOD).toSpec().withRole(Role.GATEWAY))
+        .containsExactly(new NodeSpec("g", Role.GATEWAY, "one", new Address("one", 7900), 7700));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "\"version\": 1 | \"version\": 2 | cluster file version 2 is unknown",
+        "one:7900 | one:7810 | g needs one:7810",
+        "one:7900 | one | an address must be host:port",
+        "gateway | log | a cluster has 3 log nodes, got 4",
+        "gateway | proxy | role must be",
+        "\"g\" | \"../g\" | a node's name",
+        "\"g\" | \"a\" | two nodes are called a",
+        "\"copies\": 2 | \"copies\": 9 | copies must be from 1 to 3, got 9",
+        "copies | copy | no setting is called \"copy\"",
+        "settings | setings | unknown field \"setings\"",
+      })
+  void aMistakeIsNamed(String right, String wrong, String message) {
+    assertThatThrownBy(() -> read(GOOD.replace(right, wrong))).hasMessageContaining(message);
+  }
+
+  @Test
+  void aNodeOffLoopbackNeedsKeys() {
+    NodeSpec node = new NodeSpec("m", Role.MATCHER, "h", new Address("0.0.0.0", 7900), 0);
+    assertThatThrownBy(() -> NodeCommand.keys(null, node)).hasMessageContaining("without --keys");
+  }
+
+  @Test
+  void aLocalClusterResumesAsItWasAndOnlyGrows() {
+    LocalLayout first = new LocalLayout();
+    first.matchers = 6;
+    first.port = 9000;
+    ClusterFile last = first.describe(null);
+    assertThat(new LocalLayout().describe(last)).isEqualTo(last);
+    first.matchers = 5;
+    assertThatThrownBy(() -> first.describe(last)).hasMessageContaining("has 6 matchers");
+  }
+
+  private ClusterFile read(String json) throws IOException {
+    return ClusterFile.read(Files.writeString(folder.resolve("cluster.json"), json));
+  }
+}

@@ -1,0 +1,81 @@
+package org.nearwatch.cli.user;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RowsTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lat,lon,keywords,k\n52.52,-13.4,\"bike, coffee table\",5",
+        "\uFEFFLatitude;Longitude;Keywords;K\r\n52,52;-13,4;bike, coffee table;5,0\r\n;;;\r\n",
+        "sep=;\nlat;lon;keywords;k\n52.52;−13.4;bike|coffee table;5\n",
+        "My \"pins\n\n lat \tlng\tkeyword\tk\t\n52.52° N\t13.4 W\tbike; coffee table\t 5\t\n",
+        "\uFEFF\r\n{\"lat\":52.52,\"lon\":-13.4,\"keywords\":[\"bike\",\"coffee table\"],\"k\":5}\r\n",
+      })
+  void aFileReadsTheSameHoweverItWasSaved(String file) throws Exception {
+    assertThat(read(WriteKind.SUBSCRIBE, file))
+        .singleElement()
+        .asString()
+        .endsWith(" {'lat':52.52,'lon':-13.4,'keywords':['bike','coffee table'],'k':5}");
+  }
+
+  @Test
+  void aBadRowFailsAloneAndNamesItsLine() throws Exception {
+    String file =
+        "Sale\nlat,lon,text,price\n1,2,\"two\nlines\",80\n\n13.4 E,52 N,x\n1,2,a,b,c\n3,4,y";
+    assertThat(read(WriteKind.POST, file))
+        .containsExactly(
+            "3 {'lat':1,'lon':2,'text':'two\\nlines','data':{'price':'80'}}",
+            "6 lat cannot be \"13.4 E\"; are latitude and longitude swapped?",
+            "7 the row has 5 cells and the header 4; put quotes round a value with a \",\" in it",
+            "8 {'lat':3,'lon':4,'text':'y'}");
+  }
+
+  @Test
+  void jsonLinesKeepLongNumbersAndRefuseAnotherOp() throws Exception {
+    String file = "{\"data\":12345678901234567890123.10}\n{\"op\":\"subscribe\"}\n[1]";
+    assertThat(read(WriteKind.POST, file))
+        .containsExactly(
+            "1 {'data':12345678901234567890123.10}",
+            "2 op must be \"post\" here, got \"subscribe\"",
+            "3 each line must be one JSON object");
+  }
+
+  @Test
+  void aTableWithoutAHeaderIsRefused() {
+    assertThatThrownBy(() -> read(WriteKind.POST, "1,2,bike\n")).hasMessageContaining("header row");
+  }
+
+  private static List<String> read(WriteKind kind, String file)
+      throws IOException, InterruptedException {
+    List<String> rows = new ArrayList<>();
+    PrintWriter notes = new PrintWriter(Writer.nullWriter());
+    FileImport.rows(new ByteArrayInputStream(file.getBytes(UTF_8)), kind, notes)
+        .readInto(
+            new Rows.Sink() {
+              @Override
+              public void accept(long line, ObjectNode fields) {
+                rows.add(line + " " + fields.toString().replace('"', '\''));
+              }
+
+              @Override
+              public void reject(long line, String cause) {
+                rows.add(line + " " + cause);
+              }
+            });
+    return rows;
+  }
+}

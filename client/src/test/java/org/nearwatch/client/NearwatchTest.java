@@ -1,0 +1,112 @@
+package org.nearwatch.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The client against a scripted server, which stands in for two gateways under two paths. */
+@Timeout(60)
+class NearwatchTest {
+  private record Answer(int status, String body, boolean hangs) {}
+
+  private final Queue<Answer> script = new ConcurrentLinkedQueue<>();
+  private final List<String> paths = new CopyOnWriteArrayList<>();
+  private final List<String> bodies = new CopyOnWriteArrayList<>();
+  private HttpServer server;
+  private Nearwatch client;
+
+  @BeforeEach
+  void start() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", this::answer);
+    server.start();
+    String url = "http://127.0.0.1:" + server.getAddress().getPort();
+    client = Nearwatch.at(url + "/a", url + "/b/").silence(Duration.ofSeconds(2)).connect();
+  }
+
+  @AfterEach
+  void stop() {
+    client.close();
+    server.stop(0);
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    paths.add(exchange.getRequestURI().getPath());
+    bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+    Answer answer = script.remove();
+    exchange.sendResponseHeaders(answer.status(), 0);
+    exchange.getResponseBody().write(answer.body().replace('\'', '"').getBytes(UTF_8));
+    exchange.getResponseBody().flush();
+    if (!answer.hangs()) {
+      exchange.close();
+    }
+  }
+
+  @Test
+  void aWriteIsRetriedWithTheSameIdOnTheOtherGateway() throws InterruptedException {
+    script.add(new Answer(502, "<html>Bad Gateway</html>", false));
+    script.add(new Answer(200, "{'error':{'status':429,'detail':'busy'}}\n", false));
+    script.add(new Answer(200, "{'id':'p','position':7,'duplicate':true}\n", false));
+    assertThat(client.post(Post.of(1, 2, "bike")).join()).isEqualTo(new Receipt("p", 7, true));
+    assertThat(bodies).hasSize(3).containsOnly(bodies.get(0));
+    assertThat(bodies.get(0)).contains("\"id\":\"");
+    assertThat(paths.subList(0, 2)).containsExactlyInAnyOrder("/a/v1/batch", "/b/v1/batch");
+  }
+
+  @Test
+  void badInputIsNotRetried() {
+    script.add(new Answer(200, "{'error':{'status':400,'detail':'k is 0'}}\n", false));
+    assertThatThrownBy(() -> client.subscribe(Subscription.of(1, 2, 0, "bike")).join())
+        .hasRootCauseMessage("k is 0");
+    assertThat(bodies).hasSize(1);
+  }
+
+  @Test
+  void aWatchAppliesDeltasOutlivesSilenceAndNeverGoesBack() {
+    script.add(new Answer(200, delta(10, "5", 5) + delta(12, "11,5", 11), true));
+    script.add(new Answer(502, "<html>Bad Gateway</html>", false));
+    script.add(new Answer(200, delta(9, "5", 5), true));
+    String end = "event: end\ndata: {'id':'s','position':21,'reason':'unsubscribed'}\n\n";
+    script.add(new Answer(200, delta(20, "19", 19) + end, true));
+    List<List<Long>> seen = new CopyOnWriteArrayList<>();
+    client
+        .watch(
+            List.of("s"),
+            result -> seen.add(result.matches().stream().map(Match::position).toList()))
+        .done()
+        .join();
+    assertThat(seen).containsExactly(List.of(5L), List.of(11L, 5L), List.of(19L));
+    assertThat(bodies.subList(1, 4)).allMatch(body -> body.contains("\"min_position\":12"));
+  }
+
+  @Test
+  void aRefusedWatchFails() {
+    script.add(new Answer(401, "{'detail':'a token is needed'}", false));
+    assertThatThrownBy(() -> client.watch(List.of("s"), result -> {}).done().join())
+        .hasRootCauseMessage("a token is needed");
+  }
+
+  private static String delta(long position, String order, long added) {
+    return """
+    event: result
+    data: {'id':'s','position':%d,'order':[%s],'added':[{'id':'p','position':%d,'keywords':[]}]}
+
+    """
+        .formatted(position, order, added);
+  }
+}
