@@ -73,7 +73,7 @@ final class ClusterWatch {
                     node.path("name").asText(),
                     node.path("role").asText(),
                     node.path("cpu_seconds").asDouble(),
-                    node.path("work_total").asDouble(),
+                    node.path("work_seconds_total").asDouble(),
                     node.path("posts_received").asDouble(),
                     node.path("expected_load").asDouble()))
         .toList();
