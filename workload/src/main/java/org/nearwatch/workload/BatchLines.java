@@ -26,7 +26,7 @@ public final class BatchLines {
           "an id prefix must be at most 64 letters, digits, '-' or '_', got " + prefix);
     }
     this.prefix = prefix;
-    bytes = new byte[LONGEST_LINE + lines * 230];
+    bytes = new byte[LONGEST_LINE + lines * 210];
   }
 
   /** Adds a post, with its words as {@code text} and some {@code data}: about 200 bytes. */
@@ -114,7 +114,6 @@ public final class BatchLines {
   private BatchLines data(long number) {
     var dice = new Dice(0, Dice.Purpose.DATA, number);
     ascii("{\"price\":").digits(dice.between(1, 9_999), 1);
-    ascii(dice.chance(0.8) ? ",\"condition\":\"used\"" : ",\"condition\":\"new\"");
     ascii(",\"seller\":\"u").digits(dice.below(40_000_000), 8);
     return ascii("\",\"photo\":\"/i/").digits(dice.bits() >>> 12, 16).ascii(".jpg\"}");
   }

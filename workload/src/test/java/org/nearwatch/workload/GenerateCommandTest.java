@@ -44,7 +44,7 @@ class GenerateCommandTest {
       assertThat(line.get("text").asText()).isEqualTo(tidewell.post(n).text());
       assertThat(line.get("data").toString()).isEqualTo(BatchLines.dataOf(n));
     }
-    assertThat(Files.size(dir.resolve("out.ndjson")) / 1000).isBetween(190L, 210L);
+    assertThat(Files.size(dir.resolve("out.ndjson")) / 1000).isBetween(175L, 215L);
   }
 
   @Test
