@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Plan;
@@ -26,13 +27,7 @@ import org.slf4j.LoggerFactory;
 final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private static final Logger LOG = LoggerFactory.getLogger(Matching.class);
 
-  /**
-   * With this much waiting for the disk the routes close, until half of it is written. Nothing is
-   * lost: the log keeps the feed from the last checkpoint, and watchers turn to the other copies.
-   */
-  private static final long MAX_UNWRITTEN_BYTES = 128 << 20;
-
-  private static final long RESUME_POLL_MILLIS = 200;
+  private static final long REVIEW_MILLIS = 50;
 
   /** A live copy whose route has been behind for this long makes the matcher not ready. */
   private static final long LAG_MILLIS = 2000;
@@ -45,6 +40,13 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private final DeliveryServer delivery;
   private final LoadMeter meter;
   private final Lineage lineage;
+
+  /**
+   * With this much waiting for the disk the routes close, until half of it is written. Nothing is
+   * lost: the log keeps the feed from the last checkpoint, and watchers turn to the other copies.
+   */
+  private final long maxUnwrittenBytes;
+
   private long planPosition;
   private boolean paused;
   private long postsReceived;
@@ -65,10 +67,12 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     this.bodies = bodies;
     this.copies = copies;
     this.changed = changed;
+    maxUnwrittenBytes = cluster.settings().get(Setting.UNWRITTEN_BYTES);
     routes = new RouteClient(env, cluster, self, this);
     delivery = new DeliveryServer(env, this::readBody);
     meter = new LoadMeter(env, this);
     lineage = new Lineage(loop, copies, this::start);
+    loop.every(REVIEW_MILLIS, this::review);
   }
 
   void follow(Plan plan) {
@@ -125,18 +129,9 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       }
     }
     for (int i = 0; i < step.copies(); i++) {
-      Copy copy = running(step.group(i));
-      if (!copy.caughtUp && routes.isCaughtUp(copy.group)) {
-        copy.caughtUp = true;
-        delivery.add(copy.group, copy.engine(), copy.position);
-      }
-      delivery.advanced(copy.group, step.tick(), step.position());
+      delivery.advanced(step.group(i), step.tick(), step.position());
     }
     delivery.flush();
-    if (bodies.unwrittenBytes() > MAX_UNWRITTEN_BYTES) {
-      // Not at once: a route closed now would never hear of a retirement at the end of this step.
-      loop.execute(this::pause);
-    }
   }
 
   private void apply(RouteStep step, int index) {
@@ -197,21 +192,25 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     return record;
   }
 
-  private void pause() {
-    if (!paused) {
+  /** It runs on a timer, since a route can catch up with a resting feed and take no step. */
+  private void review() {
+    List<Copy> running = running();
+    for (Copy copy : running) {
+      if (routes.isServed() && routes.isCaughtUp(copy.group)) {
+        copy.currentAtMillis = loop.nowMillis();
+        if (!copy.caughtUp) {
+          copy.caughtUp = true;
+          delivery.add(copy.group, copy.engine(), copy.position);
+        }
+      }
+    }
+    if (!paused && bodies.unwrittenBytes() > maxUnwrittenBytes) {
       LOG.warn("the disk is not taking new bodies, so matching waits until it does");
       paused = true;
-      running().forEach(copy -> routes.close(copy.group));
-      resumeOnceWritten();
-    }
-  }
-
-  private void resumeOnceWritten() {
-    if (bodies.unwrittenBytes() > MAX_UNWRITTEN_BYTES / 2) {
-      loop.schedule(RESUME_POLL_MILLIS, this::resumeOnceWritten);
-    } else {
+      running.forEach(copy -> routes.close(copy.group));
+    } else if (paused && bodies.unwrittenBytes() <= maxUnwrittenBytes / 2) {
       paused = false;
-      running().forEach(copy -> routes.open(copy.group, copy.position, copy.engine()));
+      running.forEach(copy -> routes.open(copy.group, copy.position, copy.engine()));
     }
   }
 
@@ -226,14 +225,9 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   /** Whether the feed is arriving, and no live copy has fallen far behind it. */
   boolean keepsUp() {
     long now = loop.nowMillis();
-    boolean keepsUp = !paused;
-    for (Copy copy : running()) {
-      if (!copy.caughtUp || (routes.isServed() && routes.isCaughtUp(copy.group))) {
-        copy.currentAtMillis = now;
-      }
-      keepsUp &= now - copy.currentAtMillis < LAG_MILLIS;
-    }
-    return keepsUp;
+    return !paused
+        && running().stream()
+            .allMatch(copy -> !copy.caughtUp || now - copy.currentAtMillis < LAG_MILLIS);
   }
 
   @Override
@@ -262,6 +256,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     List<Engine> engines = running().stream().map(Copy::engine).toList();
     status
         .figure("copies", engines.size())
+        .figure("copies_durable", running().stream().filter(copy -> copy.hasOwnCheckpoint).count())
         .figure("copies_abandoned_total", abandoned)
         .figure("subscriptions", engines.stream().mapToLong(Engine::size).sum())
         .figure("engine_bytes", engines.stream().mapToLong(Engine::bytes).sum())

@@ -20,6 +20,9 @@ public enum Setting {
   /** How often a copy is checkpointed while the feed moves. */
   CHECKPOINT_MILLIS(90_000, 10, 3_600_000),
 
+  /** How many bytes of posts a matcher holds for a full or slow disk before it stops matching. */
+  UNWRITTEN_BYTES(128L << 20, 0, 1L << 34),
+
   /** The size at which a group is split whatever its load. */
   GROUP_SUBSCRIPTIONS(60_000, 2, 10_000_000),
 

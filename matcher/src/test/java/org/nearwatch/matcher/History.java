@@ -1,0 +1,132 @@
+package org.nearwatch.matcher;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.delivery.Post;
+import org.nearwatch.feed.FeedWriter;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.Write;
+
+/** Writes random posts and subscriptions, and knows every result by brute force. */
+final class History {
+  /** Places lie within this of latitude and longitude 0. */
+  static final int SPAN_E7 = 10_000_000;
+
+  private static final List<String> WORDS = List.of("bike", "lamp", "sofa", "desk");
+
+  private record Listing(long position, int latE7, int lonE7, String word, byte[] record) {}
+
+  private record Wish(String word, int k) {}
+
+  private final FeedWriter writer;
+  private final RandomGenerator random;
+  private final TreeMap<Long, Listing> posts = new TreeMap<>();
+  private final Map<SubscriptionKey, Wish> wishes = new HashMap<>();
+  private final List<SubscriptionKey> standing = new ArrayList<>();
+  private final List<SubscriptionKey> passing = new ArrayList<>();
+  private int pending;
+
+  History(FeedWriter writer, RandomGenerator random) {
+    this.writer = writer;
+    this.random = random;
+  }
+
+  void post() {
+    int lat = coordinate();
+    int lon = coordinate();
+    String word = word();
+    byte[] body = new byte[100];
+    random.nextBytes(body);
+    byte[] record = Records.post(lat, lon, word.getBytes(UTF_8), body);
+    append(
+        record, at -> posts.put(at.position(), new Listing(at.position(), lat, lon, word, record)));
+  }
+
+  /** A standing subscription is never ended. */
+  void subscribe(boolean stands) {
+    Wish wish = new Wish(word(), 1 + random.nextInt(5));
+    byte[] keyword = wish.word().getBytes(UTF_8);
+    append(
+        Records.subscribe(coordinate(), coordinate(), wish.k(), keyword, new byte[8]),
+        at -> {
+          wishes.put(at.key(), wish);
+          (stands ? standing : passing).add(at.key());
+        });
+  }
+
+  /** Adds a subscription, and ends the oldest that does not stand. */
+  void churn() {
+    subscribe(false);
+    if (passing.size() > 20) {
+      append(Records.unsubscribe(passing.removeFirst()), _ -> {});
+    }
+  }
+
+  boolean isQuiet() {
+    return pending == 0;
+  }
+
+  long position() {
+    return writer.position();
+  }
+
+  List<SubscriptionKey> standing() {
+    return List.copyOf(standing);
+  }
+
+  List<SubscriptionKey> subscriptions() {
+    List<SubscriptionKey> all = new ArrayList<>(standing);
+    all.addAll(passing);
+    return all;
+  }
+
+  /** Call it only while no write is pending. */
+  void assertExact(SubscriptionKey key, long position, List<Post> matches) {
+    Wish wish = wishes.get(key);
+    List<Listing> nearest =
+        posts.subMap(key.position(), false, position, true).values().stream()
+            .filter(post -> post.word().equals(wish.word()))
+            .sorted(
+                Comparator.comparingDouble(
+                    post -> Sphere.rank(key.latE7(), key.lonE7(), post.latE7(), post.lonE7())))
+            .limit(wish.k())
+            .toList();
+    assertThat(matches.stream().map(Post::position).toList())
+        .as("the result of %s at %d", key, position)
+        .isEqualTo(nearest.stream().map(Listing::position).toList());
+    for (int i = 0; i < nearest.size(); i++) {
+      assertThat(matches.get(i).record()).isEqualTo(nearest.get(i).record());
+    }
+  }
+
+  private void append(byte[] record, Consumer<Outcome> stored) {
+    pending++;
+    writer.append(
+        List.of(new Write(record, null)),
+        outcomes -> {
+          assertThat(outcomes.getFirst().isInFeed()).isTrue();
+          pending--;
+          stored.accept(outcomes.getFirst());
+        });
+  }
+
+  private int coordinate() {
+    return random.nextInt(-SPAN_E7, SPAN_E7);
+  }
+
+  private String word() {
+    return WORDS.get(random.nextInt(WORDS.size()));
+  }
+}
