@@ -5,6 +5,7 @@ import static jdk.incubator.vector.VectorOperators.ULE;
 import java.util.Arrays;
 import java.util.BitSet;
 import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 import org.nearwatch.core.geo.Box;
 
@@ -40,34 +41,53 @@ final class BoxList {
     return list.length / COLUMNS;
   }
 
-  /** Writes the routes whose boxes contain the cell to {@code hits}, and returns their number. */
-  static int scan(short[] list, int row, int column, int[] hits) {
+  /**
+   * Writes the routes whose boxes contain the cell to {@code hits}, and returns their number.
+   *
+   * <p>Most lists come from main memory, and a mispredicted branch stops the loads behind it. So
+   * the boxes are compared with no branch, and the routes are looked up in a loop of their own.
+   *
+   * @param masks scratch, with room for a mask for each vector of the list
+   */
+  static int scan(short[] list, int row, int column, int[] masks, int[] hits) {
     int size = size(list);
     int capacity = capacity(list);
-    int routes = 1 + 4 * capacity;
     int found = 0;
     if (capacity < BLOCK) {
       for (int slot = 0; slot < size; slot++) {
         if (Box.containsCell(box(list, slot), row, column)) {
-          hits[found++] = list[routes + slot] & 0xffff;
+          hits[found++] = slot;
         }
       }
-      return found;
+    } else {
+      int vectors = compare(list, row, column, masks);
+      for (int vector = 0; vector < vectors; vector++) {
+        for (int inside = masks[vector]; inside != 0; inside &= inside - 1) {
+          hits[found++] = vector * SPECIES.length() + Integer.numberOfTrailingZeros(inside);
+        }
+      }
     }
+    for (int i = 0; i < found; i++) {
+      hits[i] = list[1 + 4 * capacity + hits[i]] & 0xffff;
+    }
+    return found;
+  }
+
+  private static int compare(short[] list, int row, int column, int[] masks) {
+    int size = size(list);
+    int capacity = capacity(list);
     ShortVector rows = ShortVector.broadcast(SPECIES, (short) row);
     ShortVector columns = ShortVector.broadcast(SPECIES, (short) column);
+    int vectors = 0;
     for (int slot = 0; slot < size; slot += SPECIES.length()) {
       ShortVector south = ShortVector.fromArray(SPECIES, list, 1 + slot);
       ShortVector height = ShortVector.fromArray(SPECIES, list, 1 + capacity + slot);
       ShortVector west = ShortVector.fromArray(SPECIES, list, 1 + 2 * capacity + slot);
       ShortVector width = ShortVector.fromArray(SPECIES, list, 1 + 3 * capacity + slot);
-      long inside =
-          rows.sub(south).compare(ULE, height).and(columns.sub(west).compare(ULE, width)).toLong();
-      for (; inside != 0; inside &= inside - 1) {
-        hits[found++] = list[routes + slot + Long.numberOfTrailingZeros(inside)] & 0xffff;
-      }
+      VectorMask<Short> inRows = rows.sub(south).compare(ULE, height);
+      masks[vectors++] = (int) inRows.and(columns.sub(west).compare(ULE, width)).toLong();
     }
-    return found;
+    return vectors;
   }
 
   /** The slot of a route's box, or -1. */

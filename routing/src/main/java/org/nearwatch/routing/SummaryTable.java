@@ -28,6 +28,7 @@ public final class SummaryTable {
     void pick(int route, int record);
   }
 
+  private static final int PREFETCH_RECORDS = 16;
   private static final int IDLE = Integer.MAX_VALUE;
 
   private final TermBoxes boxes = new TermBoxes();
@@ -38,6 +39,7 @@ public final class SummaryTable {
   /** For each route of the current pass, the last record that it was given. Otherwise IDLE. */
   private int[] lastPick = new int[0];
 
+  private int[] masks = new int[0];
   private int[] hits = new int[0];
 
   public SummaryTable(Narrowing narrowing) {
@@ -56,6 +58,7 @@ public final class SummaryTable {
     if (route.id >= routes.length) {
       int before = routes.length;
       routes = Arrays.copyOf(routes, 2 * route.id + 16);
+      masks = new int[routes.length];
       hits = new int[routes.length];
       lastPick = Arrays.copyOf(lastPick, routes.length);
       Arrays.fill(lastPick, before, routes.length, IDLE);
@@ -149,6 +152,9 @@ public final class SummaryTable {
       lastPick[route.id] = -1;
     }
     for (int record = 0; record < batch.size(); record++) {
+      if (record % PREFETCH_RECORDS == 0) {
+        boxes.prefetch(batch, record, Math.min(record + PREFETCH_RECORDS, batch.size()));
+      }
       if (batch.kind(record) == Records.POST) {
         routePost(batch, record, picks);
       } else {
@@ -165,7 +171,7 @@ public final class SummaryTable {
     int column = Box.column(batch.lonE7(post));
     for (int t = batch.firstTerm(post); t < batch.firstTerm(post + 1); t++) {
       int term = batch.term(t);
-      int found = BoxList.scan(boxes.list(term), row, column, hits);
+      int found = BoxList.scan(boxes.list(term), row, column, masks, hits);
       for (int i = 0; i < found; i++) {
         pick(hits[i], post, picks);
       }

@@ -3,6 +3,7 @@ package org.nearwatch.routing;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
 import org.nearwatch.core.geo.Box;
+import org.nearwatch.core.record.RecordBatch;
 
 /**
  * The box of each route for each term, and the routes' ids. A term that no route has takes no
@@ -21,6 +22,8 @@ final class TermBoxes {
   private final BitSet taken = new BitSet();
   private final BitSet closed = new BitSet();
   private final BitSet sweeping = new BitSet();
+  private final short[][] prefetched = new short[128][];
+  private final int[] prefetchedSizes = new int[prefetched.length];
   private int[] termsToSweep = new int[0];
   private int swept;
   private long boxes;
@@ -48,6 +51,20 @@ final class TermBoxes {
 
   short[] list(int term) {
     return lists.get(term);
+  }
+
+  /** Reads the start of each list that some records will need, so that the cache misses overlap. */
+  void prefetch(RecordBatch batch, int fromRecord, int toRecord) {
+    int end = batch.firstTerm(toRecord);
+    for (int first = batch.firstTerm(fromRecord); first < end; first += prefetched.length) {
+      int count = Math.min(prefetched.length, end - first);
+      for (int i = 0; i < count; i++) {
+        prefetched[i] = lists.get(batch.term(first + i));
+      }
+      for (int i = 0; i < count; i++) {
+        prefetchedSizes[i] = BoxList.size(prefetched[i]);
+      }
+    }
   }
 
   long get(int route, int term) {

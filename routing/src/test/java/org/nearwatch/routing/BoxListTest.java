@@ -34,7 +34,7 @@ class BoxListTest {
       plain.put(route, box);
       int row = random.nextBoolean() ? south : random.nextInt(0xffff);
       int column = random.nextBoolean() ? Box.west(box) : random.nextInt(0x10000);
-      int found = BoxList.scan(boxes.list(7), row, column, hits);
+      int found = BoxList.scan(boxes.list(7), row, column, new int[routes], hits);
       assertThat(Arrays.stream(hits, 0, found).sorted().toArray())
           .isEqualTo(
               plain.entrySet().stream()
