@@ -1,0 +1,119 @@
+package org.nearwatch.lab.placement;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.engine.Engine;
+import org.nearwatch.routing.Narrowing;
+import org.nearwatch.routing.RouteClient;
+
+/** The routers, groups and matchers, and the passing of one tick through them. */
+final class SimCluster {
+  static final int COPIES = 2;
+  static final int MATCHERS_A_ROUTER = 20;
+
+  final List<SimMatcher> matchers = new ArrayList<>();
+
+  private final ForkJoinPool pool;
+  private final boolean broadcast;
+  private final List<SimRouter> routers = new ArrayList<>();
+  private final Int2ObjectLinkedOpenHashMap<SimGroup> groups = new Int2ObjectLinkedOpenHashMap<>();
+  private long position;
+  private long nowMillis;
+
+  SimCluster(int matcherCount, boolean broadcast, Narrowing narrowing, ForkJoinPool pool, long now) {
+    this.broadcast = broadcast;
+    this.pool = pool;
+    nowMillis = now;
+    for (int i = 0; i < matcherCount; i++) {
+      matchers.add(new SimMatcher("matcher-%04d".formatted(i), now));
+    }
+    for (int i = 0; i < Math.ceilDiv(routerCount(), COPIES); i++) {
+      routers.add(new SimRouter(narrowing));
+    }
+  }
+
+  /** How many routers a real cluster of this size would have. */
+  int routerCount() {
+    return Math.max(3, Math.ceilDiv(matchers.size(), MATCHERS_A_ROUTER));
+  }
+
+  long nowMillis() {
+    return nowMillis;
+  }
+
+  /** Gives the next record its position. */
+  long nextPosition() {
+    return ++position;
+  }
+
+  SimGroup open(int id, Engine engine) {
+    SimGroup group = new SimGroup(id, engine);
+    groups.put(id, group);
+    routers.get(id % routers.size()).add(group);
+    return group;
+  }
+
+  SimGroup group(int id) {
+    return groups.get(id);
+  }
+
+  boolean has(int id) {
+    return groups.containsKey(id);
+  }
+
+  int groupCount() {
+    return groups.size();
+  }
+
+  void close(int id) {
+    routers.get(id % routers.size()).remove(groups.remove(id));
+  }
+
+  void tick(RecordBatch batch, long endMillis) {
+    long start = batch.size() == 0 ? position : batch.position(0) - 1;
+    long end = batch.size() == 0 ? position : batch.position(batch.size() - 1);
+    long every = RouteClient.NARROW_EVERY_MILLIS;
+    boolean narrow =
+        !broadcast && batch.size() > 0 && Math.floorDiv(endMillis, every) > Math.floorDiv(nowMillis, every);
+    nowMillis = endMillis;
+    List<SimGroup> all = List.copyOf(groups.values());
+    if (broadcast) {
+      inParallel(all, group -> pickEveryPost(batch, group));
+    } else {
+      inParallel(routers, router -> router.route(batch, start));
+    }
+    inParallel(all, group -> group.match(batch, end, narrow));
+    inParallel(matchers, matcher -> matcher.step(batch, end, endMillis));
+  }
+
+  private static void pickEveryPost(RecordBatch batch, SimGroup group) {
+    group.picks.clear();
+    for (int i = 0; i < batch.size(); i++) {
+      if (batch.kind(i) == Records.POST || Records.group(batch.array(i), 0) == group.id) {
+        group.picks.add(i);
+      }
+    }
+  }
+
+  <T> void inParallel(List<T> items, Consumer<T> action) {
+    AtomicInteger next = new AtomicInteger();
+    Runnable worker =
+        () -> {
+          for (int i = next.getAndIncrement(); i < items.size(); i = next.getAndIncrement()) {
+            action.accept(items.get(i));
+          }
+        };
+    IntStream.range(0, Math.min(items.size(), pool.getParallelism()))
+        .mapToObj(_ -> pool.submit(worker))
+        .toList()
+        .forEach(ForkJoinTask::join);
+  }
+}

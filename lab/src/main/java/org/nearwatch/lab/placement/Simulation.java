@@ -1,0 +1,103 @@
+package org.nearwatch.lab.placement;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.nearwatch.core.plan.Admission;
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.lab.placement.Traffic.Write;
+import org.nearwatch.placement.meter.LoadReport;
+import org.nearwatch.workload.Schedule;
+import org.nearwatch.workload.Tidewell;
+
+/** Plays the log's part: loads the workload into a cluster from nothing, and then runs it. */
+final class Simulation {
+  private final Traffic traffic;
+  private final SimCluster cluster;
+  private final Placement placement;
+  private final int tickMillis;
+  private final int seconds;
+  private final Admission admission = new Admission();
+  private final RecordBatch batch = new RecordBatch();
+
+  /** The keys of the subscriptions that will leave during the run, by number. */
+  private final Long2ObjectOpenHashMap<SubscriptionKey> leaving = new Long2ObjectOpenHashMap<>();
+
+  private final long churned;
+  private long posts;
+  private long dealt;
+
+  Simulation(Tidewell tidewell, SimCluster cluster, Placement placement, int tickMillis, int seconds) {
+    this.cluster = cluster;
+    this.placement = placement;
+    this.tickMillis = tickMillis;
+    this.seconds = seconds;
+    traffic = new Traffic(tidewell);
+    churned = tidewell.schedule().newcomersBefore(seconds);
+  }
+
+  /** Runs to the end. Time 0 is the end of loading. */
+  void run(Consumer<Recording.Moment> eachSecond) {
+    CompletableFuture<List<Write>> next = generate(cluster.nowMillis());
+    while (cluster.nowMillis() < 1000L * seconds) {
+      long end = cluster.nowMillis() + tickMillis;
+      List<Write> writes = next.join();
+      next = generate(end);
+      batch.clear();
+      admission.beginTick(end);
+      writes.forEach(this::append);
+      cluster.tick(batch, end);
+      if (end % 1000 != 0) {
+        placement.afterTick(List.of());
+        continue;
+      }
+      LoadReport[] reports = new LoadReport[cluster.matchers.size()];
+      Arrays.setAll(reports, i -> cluster.matchers.get(i).closeSecond());
+      eachSecond.accept(
+          new Recording.Moment(
+              (int) (end / 1000),
+              cluster.matchers.stream().map(SimMatcher::lastSecond).toList(),
+              posts,
+              dealt,
+              cluster.groupCount(),
+              placement.activity()));
+      posts = 0;
+      placement.afterTick(List.of(reports));
+    }
+  }
+
+  private CompletableFuture<List<Write>> generate(long fromMillis) {
+    return CompletableFuture.supplyAsync(() -> traffic.between(fromMillis, fromMillis + tickMillis));
+  }
+
+  private void append(Write write) {
+    long position = cluster.nextPosition();
+    byte[] record = write.record();
+    if (record.length > 0 && Records.kind(record, 0) == Records.POST) {
+      admission.observePost(position, record, 0);
+      batch.vector(batch.add(position, record));
+      posts++;
+      return;
+    }
+    SubscriptionKey key;
+    if (record.length == 0) {
+      key = leaving.remove(write.number());
+      record = Records.unsubscribe(key);
+    } else {
+      key = admission.admit(placement.plan(), position, record, 0);
+      dealt += key.lane() > 0 ? 1 : 0;
+      if (write.number() < churned || write.number() >= Schedule.FIRST_SURGE_SUBSCRIPTION) {
+        leaving.put(write.number(), key);
+      }
+    }
+    int group = placement.groupOf(key);
+    if (cluster.has(group)) {
+      Records.stamp(record, 0, key.anchor(), key.lane(), group);
+      batch.vector(batch.add(position, record));
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package org.nearwatch.lab.placement;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Terms;
+import org.nearwatch.workload.Post;
+import org.nearwatch.workload.Schedule;
+import org.nearwatch.workload.Script;
+import org.nearwatch.workload.Spelling;
+import org.nearwatch.workload.Subscription;
+import org.nearwatch.workload.Tidewell;
+
+/** The workload as records, a tick at a time: first the loading, and then the run. */
+final class Traffic {
+  private static final byte[] NONE = {};
+
+  /** A post, a subscribe of a number, or, with no bytes, an unsubscribe of a number. */
+  record Write(byte[] record, long number) {}
+
+  private final Tidewell tidewell;
+  private final Schedule schedule;
+
+  Traffic(Tidewell tidewell) {
+    this.tidewell = tidewell;
+    schedule = tidewell.schedule();
+  }
+
+  /** How many whole seconds the loading takes. */
+  int loadSeconds() {
+    return (int) Math.ceilDiv(tidewell.options().subscriptions, tidewell.options().loadRate);
+  }
+
+  /** The writes between two times, counted from the end of loading. */
+  List<Write> between(long fromMillis, long toMillis) {
+    if (fromMillis < 0) {
+      return loading(loadSeconds() + fromMillis / 1e3, loadSeconds() + toMillis / 1e3);
+    }
+    List<Write> writes = new ArrayList<>();
+    new Script(tidewell)
+        .play(
+            fromMillis,
+            toMillis,
+            new Script.Sink() {
+              @Override
+              public void post(Post post) {
+                writes.add(write(post));
+              }
+
+              @Override
+              public void subscribe(Subscription subscription) {
+                writes.add(write(subscription));
+              }
+
+              @Override
+              public void unsubscribe(long number) {
+                writes.add(new Write(NONE, number));
+              }
+            });
+    return writes;
+  }
+
+  private List<Write> loading(double from, double to) {
+    List<Write> writes = new ArrayList<>();
+    LongStream.range(schedule.loadedBefore(from), schedule.loadedBefore(to))
+        .forEach(number -> writes.add(write(tidewell.subscription(number))));
+    LongStream.range(schedule.loadPostsBefore(from), schedule.loadPostsBefore(to))
+        .forEach(number -> writes.add(write(tidewell.post(Schedule.FIRST_LOAD_POST + number))));
+    return writes;
+  }
+
+  static Write write(Post post) {
+    byte[] words = spell(post.words(), Terms.WORD_GAP);
+    return new Write(Records.post(post.latE7(), post.lonE7(), words, NONE), post.number());
+  }
+
+  static Write write(Subscription each) {
+    byte[] words = spell(each.words(), Terms.FIELD_GAP);
+    return new Write(
+        Records.subscribe(each.latE7(), each.lonE7(), each.k(), words, NONE), each.number());
+  }
+
+  private static byte[] spell(int[] words, byte gap) {
+    byte[] bytes = new byte[words.length * (Spelling.MAX_BYTES + 1)];
+    int end = 0;
+    for (int word : words) {
+      end = Spelling.write(word, bytes, end);
+      bytes[end++] = gap;
+    }
+    return Arrays.copyOf(bytes, end - 1);
+  }
+}
