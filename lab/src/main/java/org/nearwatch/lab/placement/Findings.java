@@ -50,11 +50,22 @@ final class Findings {
   }
 
   void compare(List<Recording> runs) {
-    line("%nIn cores, over windows of %d s. Settled windows end %d s or more after any jump or surge.",
+    line(
+        "%nIn cores, over windows of %d s. Settled windows end %d s or more after any jump or"
+            + " surge.",
         WINDOW_SECONDS, RECOVERY_SECONDS);
     String row = "%-15s %8s %8s %8s %8s %18s %18s %8s";
     line(row, "", "matchers", "busiest", "the same", "", "settled balance", "settled balance", "");
-    line(row, "strategy", "run", "at worst", "no surge", "mean", "CPU: median worst", "work: median worst", "fan-out");
+    line(
+        row,
+        "strategy",
+        "run",
+        "at worst",
+        "no surge",
+        "mean",
+        "CPU: median worst",
+        "work: median worst",
+        "fan-out");
     for (Recording run : runs) {
       IntPredicate noSurge = end -> !surgeWithin(end, WINDOW_SECONDS + 5);
       double[] cpu = over(run, this::isSettled, end -> run.balance(end, Second::cpu));
@@ -101,8 +112,13 @@ final class Findings {
     double[] settled = run.errors(forecast, end -> isMeasured(end) && isSettled(end));
     double[] all = run.errors(forecast, this::isMeasured);
     line(
-        "  error of %-16s settled: median %4.1f%%, 9 in 10 within %4.1f%%; always: %4.1f%%, %4.1f%%",
-        name, 100 * rank(settled, 0.5), 100 * rank(settled, 0.9), 100 * rank(all, 0.5), 100 * rank(all, 0.9));
+        "  error of %-16s settled: median %4.1f%%, 9 in 10 within %4.1f%%; always: %4.1f%%,"
+            + " %4.1f%%",
+        name,
+        100 * rank(settled, 0.5),
+        100 * rank(settled, 0.9),
+        100 * rank(all, 0.5),
+        100 * rank(all, 0.9));
   }
 
   private boolean isMeasured(int end) {

@@ -30,7 +30,8 @@ final class LineChart {
     to = runs.getFirst().end();
     var powers =
         runs.stream()
-            .flatMapToDouble(run -> IntStream.rangeClosed(from, to).mapToDouble(at -> power(run, at)))
+            .flatMapToDouble(
+                run -> IntStream.rangeClosed(from, to).mapToDouble(at -> power(run, at)))
             .summaryStatistics();
     lowPower = (int) Math.floor(powers.getMin());
     highPower = (int) Math.floor(powers.getMax()) + 1;

@@ -37,9 +37,19 @@ final class PartitionMap {
     double across = CITY_DEGREES / Math.cos(Math.toRadians(city.lat()));
     Area whole = new Area(map.south, map.north, map.west, map.east);
     Area near =
-        new Area(city.lat() - CITY_DEGREES, city.lat() + CITY_DEGREES, city.lon() - across, city.lon() + across);
+        new Area(
+            city.lat() - CITY_DEGREES,
+            city.lat() + CITY_DEGREES,
+            city.lon() - across,
+            city.lon() + across);
     Svg svg = new Svg(1090, TOP + HEIGHT + 10);
-    svg.text(10, 24, "start", "#111", plan.groups().size() + " groups, coloured by matcher; dark ones are cut by keyword or hash");
+    svg.text(
+        10,
+        24,
+        "start",
+        "#111",
+        plan.groups().size()
+            + " groups, coloured by matcher; dark ones are cut by keyword or hash");
     svg.text(720, 24, "start", "#111", "The largest city, 90 km across");
     new PartitionMap(plan, svg, whole, 10, 690).draw(plan.lanes().getFirst(), whole);
     new PartitionMap(plan, svg, near, 720, HEIGHT).draw(plan.lanes().getFirst(), near);

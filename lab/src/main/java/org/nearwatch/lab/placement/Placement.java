@@ -8,7 +8,13 @@ import org.nearwatch.placement.meter.LoadReport;
 /** A way of putting subscriptions on matchers. */
 interface Placement {
   /** What a placement has done so far. A return is a move to a matcher that the group had left. */
-  record Activity(long splits, long merges, long moves, long returns, long movedSubscriptions, double longestRoundSeconds) {
+  record Activity(
+      long splits,
+      long merges,
+      long moves,
+      long returns,
+      long movedSubscriptions,
+      double longestRoundSeconds) {
     static final Activity NONE = new Activity(0, 0, 0, 0, 0, 0);
   }
 

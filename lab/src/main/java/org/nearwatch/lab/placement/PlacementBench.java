@@ -31,13 +31,18 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
     name = "placement",
     sortOptions = false,
-    description = "Simulates a large cluster in one process, with the real planner, summaries and engine, beside other ways of placing subscriptions.")
+    description =
+        "Simulates a large cluster in one process, with the real planner, summaries and engine,"
+            + " beside other ways of placing subscriptions.")
 public final class PlacementBench implements Callable<Integer> {
   private static final Rules DEFAULTS = Rules.of(Settings.DEFAULTS);
 
   @Spec private CommandSpec spec;
 
-  @Option(names = {"-h", "--help"}, usageHelp = true, description = "Shows this help.")
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Shows this help.")
   boolean help;
 
   @Option(names = "--matchers", description = "Matchers in the cluster (${DEFAULT-VALUE}).")
@@ -47,13 +52,17 @@ public final class PlacementBench implements Callable<Integer> {
       names = "--strategies",
       split = ",",
       converter = StrategyConverter.class,
-      description = "Any of nearwatch, area-cost, no-lanes, hybrid-static, area-count, keyword-count, hash-broadcast (all).")
+      description =
+          "Any of nearwatch, area-cost, no-lanes, hybrid-static, area-count, keyword-count,"
+              + " hash-broadcast (all).")
   List<Strategy> strategies = List.of(Strategy.values());
 
   @Option(names = "--seconds", description = "Seconds of feed after loading (${DEFAULT-VALUE}).")
   int seconds = 120;
 
-  @Option(names = "--warm-up", description = "How many of them are not measured (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--warm-up",
+      description = "How many of them are not measured (${DEFAULT-VALUE}).")
   int warmUp = 30;
 
   @Option(names = "--hold-until", description = "Keep the planner from acting until this second.")
@@ -65,19 +74,30 @@ public final class PlacementBench implements Callable<Integer> {
   @Option(names = "--threads", description = "Threads that do the work (${DEFAULT-VALUE}).")
   int threads = Math.min(12, Runtime.getRuntime().availableProcessors());
 
-  @Option(names = "--dead-band", description = "The planner's tolerance above the mean (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--dead-band",
+      description = "The planner's tolerance above the mean (${DEFAULT-VALUE}).")
   double deadBand = DEFAULTS.deadBand();
 
-  @Option(names = "--affinity", description = "Its liking for neighbours; 1 for none (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--affinity",
+      description = "Its liking for neighbours; 1 for none (${DEFAULT-VALUE}).")
   double affinity = DEFAULTS.affinity();
 
-  @Option(names = "--balance-floor", description = "The load in cores below which it balances loosely (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--balance-floor",
+      description = "The load in cores below which it balances loosely (${DEFAULT-VALUE}).")
   double balanceFloor = DEFAULTS.leastUnit();
 
-  @Option(names = "--matcher-narrowing", description = "Routers do not narrow for newcomers by themselves.")
+  @Option(
+      names = "--matcher-narrowing",
+      description = "Routers do not narrow for newcomers by themselves.")
   boolean matcherNarrowing;
 
-  @Option(names = "--charts", paramLabel = "DIR", description = "Write charts and a map there, as SVG.")
+  @Option(
+      names = "--charts",
+      paramLabel = "DIR",
+      description = "Write charts and a map there, as SVG.")
   @Nullable Path charts;
 
   @Mixin WorkloadOptions workload = new WorkloadOptions();
@@ -121,7 +141,8 @@ public final class PlacementBench implements Callable<Integer> {
       WorkloadOptions.require("--balance-floor", balanceFloor, 0, 1);
       WorkloadOptions.require("--subscriptions", (double) workload.subscriptions, 1_000, 1e9);
       if (!List.of(10, 20, 25, 50, 100).contains(tickMillis)) {
-        throw new IllegalArgumentException("--tick-millis must be 10, 20, 25, 50 or 100, got " + tickMillis);
+        throw new IllegalArgumentException(
+            "--tick-millis must be 10, 20, 25, 50 or 100, got " + tickMillis);
       }
       return new Tidewell(workload);
     } catch (IllegalArgumentException e) {
@@ -175,7 +196,8 @@ public final class PlacementBench implements Callable<Integer> {
       return new PlannedPlacement(cluster, rules, false, 1000L * warmUp, Long.MAX_VALUE);
     }
     long holdTo = holdUntil > 0 ? 1000L * holdUntil : Long.MIN_VALUE;
-    return new PlannedPlacement(cluster, rules, strategy != Strategy.NO_LANES, Long.MIN_VALUE, holdTo);
+    return new PlannedPlacement(
+        cluster, rules, strategy != Strategy.NO_LANES, Long.MIN_VALUE, holdTo);
   }
 
   private void save(String name, String svg) throws IOException {

@@ -114,7 +114,8 @@ final class PlannedPlacement implements Placement {
     }
     for (int i = 0; i < cluster.matchers.size(); i++) {
       SimMatcher matcher = cluster.matchers.get(i);
-      planner.onReport(matcher.name, reports.isEmpty() ? matcher.meter.interim() : reports.get(i), now);
+      planner.onReport(
+          matcher.name, reports.isEmpty() ? matcher.meter.interim() : reports.get(i), now);
       matcher.meter.setModel(planner.model());
     }
     if (now < holdFromMillis || now >= holdToMillis) {
@@ -164,7 +165,8 @@ final class PlannedPlacement implements Placement {
       }
     }
     for (Group group : plan.groups().tailMap(before.nextGroupId()).values()) {
-      SimGroup opened = cluster.open(group.id(), born.computeIfAbsent(group.id(), _ -> new Engine()));
+      SimGroup opened =
+          cluster.open(group.id(), born.computeIfAbsent(group.id(), _ -> new Engine()));
       group.matchers().forEach(name -> matcher(name).hold(opened, cluster.nowMillis()));
     }
     change.steps().forEach(step -> account(before, step));

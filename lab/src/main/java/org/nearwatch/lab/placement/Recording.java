@@ -9,7 +9,9 @@ import java.util.stream.IntStream;
 import org.nearwatch.lab.placement.Placement.Activity;
 import org.nearwatch.lab.placement.SimMatcher.Second;
 
-/** Every second of one run, and the figures that follow from them. Windows are named by their end. */
+/**
+ * Every second of one run, and the figures that follow from them. Windows are named by their end.
+ */
 final class Recording {
   static final int WINDOW_SECONDS = 10;
 
@@ -18,7 +20,8 @@ final class Recording {
    *
    * @param dealt the subscriptions that have gone into lanes so far
    */
-  record Moment(int second, List<Second> matchers, long posts, long dealt, int groups, Activity activity) {}
+  record Moment(
+      int second, List<Second> matchers, long posts, long dealt, int groups, Activity activity) {}
 
   /** A way of foreseeing a matcher's load in the window after a second. */
   interface Forecast {
@@ -27,7 +30,8 @@ final class Recording {
 
   static final Forecast MODEL = (all, second, matcher) -> all.of(second, matcher).expected();
   static final Forecast LAST_SECOND = (all, second, matcher) -> all.of(second, matcher).cpu();
-  static final Forecast LAST_WINDOW = (all, second, matcher) -> all.mean(second, matcher, Second::cpu);
+  static final Forecast LAST_WINDOW =
+      (all, second, matcher) -> all.mean(second, matcher, Second::cpu);
 
   final Strategy strategy;
 

@@ -28,7 +28,8 @@ final class SimCluster {
   private long position;
   private long nowMillis;
 
-  SimCluster(int matcherCount, boolean broadcast, Narrowing narrowing, ForkJoinPool pool, long now) {
+  SimCluster(
+      int matcherCount, boolean broadcast, Narrowing narrowing, ForkJoinPool pool, long now) {
     this.broadcast = broadcast;
     this.pool = pool;
     nowMillis = now;
@@ -82,7 +83,9 @@ final class SimCluster {
     long end = batch.size() == 0 ? position : batch.position(batch.size() - 1);
     long every = RouteClient.NARROW_EVERY_MILLIS;
     boolean narrow =
-        !broadcast && batch.size() > 0 && Math.floorDiv(endMillis, every) > Math.floorDiv(nowMillis, every);
+        !broadcast
+            && batch.size() > 0
+            && Math.floorDiv(endMillis, every) > Math.floorDiv(nowMillis, every);
     nowMillis = endMillis;
     List<SimGroup> all = List.copyOf(groups.values());
     if (broadcast) {

@@ -31,7 +31,8 @@ final class Simulation {
   private long posts;
   private long dealt;
 
-  Simulation(Tidewell tidewell, SimCluster cluster, Placement placement, int tickMillis, int seconds) {
+  Simulation(
+      Tidewell tidewell, SimCluster cluster, Placement placement, int tickMillis, int seconds) {
     this.cluster = cluster;
     this.placement = placement;
     this.tickMillis = tickMillis;
@@ -71,7 +72,8 @@ final class Simulation {
   }
 
   private CompletableFuture<List<Write>> generate(long fromMillis) {
-    return CompletableFuture.supplyAsync(() -> traffic.between(fromMillis, fromMillis + tickMillis));
+    return CompletableFuture.supplyAsync(
+        () -> traffic.between(fromMillis, fromMillis + tickMillis));
   }
 
   private void append(Write write) {

@@ -110,7 +110,8 @@ final class StaticPlacement implements Placement {
     double stretch = Math.cos(keys.getFirst().latE7() * Sphere.RADIANS_PER_E7);
     boolean tall =
         spread(keys, SubscriptionKey::latE7) > spread(keys, SubscriptionKey::lonE7) * stretch;
-    ToIntFunction<SubscriptionKey> coordinate = tall ? SubscriptionKey::latE7 : SubscriptionKey::lonE7;
+    ToIntFunction<SubscriptionKey> coordinate =
+        tall ? SubscriptionKey::latE7 : SubscriptionKey::lonE7;
     keys.sort(Comparator.comparingInt(coordinate));
     int low = pieces / 2;
     int middle = (int) ((long) keys.size() * low / pieces);

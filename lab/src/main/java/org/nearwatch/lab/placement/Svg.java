@@ -14,7 +14,8 @@ final class Svg {
   }
 
   Svg text(double x, double y, String anchor, String colour, String text) {
-    return add("<text x='%.0f' y='%.0f' text-anchor='%s' fill='%s'>%s</text>", x, y, anchor, colour, text);
+    return add(
+        "<text x='%.0f' y='%.0f' text-anchor='%s' fill='%s'>%s</text>", x, y, anchor, colour, text);
   }
 
   Svg line(double x1, double y1, double x2, double y2, String colour) {
@@ -22,7 +23,9 @@ final class Svg {
   }
 
   Svg polyline(String points, String colour, double width) {
-    return add("<polyline points='%s' fill='none' stroke='%s' stroke-width='%.1f'/>", points, colour, width);
+    return add(
+        "<polyline points='%s' fill='none' stroke='%s' stroke-width='%.1f'/>",
+        points, colour, width);
   }
 
   Svg box(double x1, double y1, double x2, double y2, String fill) {

@@ -6,38 +6,35 @@ import java.util.Locale;
 /** Something that takes a matcher's time. The order is part of the wire format. */
 public enum Cause {
   /** A run of the feed that brought a group something. */
-  STEP(3_000),
+  STEP(5_000, 3_000),
   /** A post that a group's summary let through. */
-  PROBE(500),
+  PROBE(800, 0),
   /** A subscription that the index put to the exact test. */
-  CANDIDATE(60),
+  CANDIDATE(40, 0),
   /** A post entering a result. */
-  INSERTION(120),
+  INSERTION(150, 50),
   /** A subscribe or an unsubscribe. */
-  ARRIVAL(3_000),
+  ARRIVAL(3_000, 4_000),
   /** A record that reached the matcher, however many of its groups want it. */
-  RECEIPT(1_000),
+  RECEIPT(0, 600),
   /** An insertion into a watched result. */
-  DELIVERY(1_000),
+  DELIVERY(0, 1_000),
   /** A second of keeping one subscription: checkpoints and compaction. */
-  SUBSCRIPTION(10),
+  SUBSCRIPTION(0, 20),
   /** A second of keeping one copy: its route and its positions. */
-  COPY(100_000),
+  COPY(0, 200_000),
   /** A second of being a matcher. */
-  MATCHER(10_000_000);
+  MATCHER(0, 10_000_000);
 
   public static final List<Cause> ALL = List.of(values());
 
-  /** Those whose time is spent in the engine, where it is measured for each group. */
-  public static final List<Cause> MATCHING = ALL.subList(0, RECEIPT.ordinal());
+  private final double engineNanos;
+  private final double otherNanos;
 
-  /** Those whose time is measured only for the matcher as a whole. */
-  public static final List<Cause> OVERHEAD = ALL.subList(RECEIPT.ordinal(), ALL.size());
-
-  private final double usualNanos;
-
-  Cause(double usualNanos) {
-    this.usualNanos = usualNanos;
+  /** The usual prices, from which a fit starts: in the engine, and elsewhere in the matcher. */
+  Cause(double engineNanos, double otherNanos) {
+    this.engineNanos = engineNanos;
+    this.otherNanos = otherNanos;
   }
 
   /** The name that users see. */
@@ -45,8 +42,11 @@ public enum Cause {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  /** The price from which a fit starts. */
-  double usualSeconds() {
-    return usualNanos / 1e9;
+  double engineSeconds() {
+    return engineNanos / 1e9;
+  }
+
+  double otherSeconds() {
+    return otherNanos / 1e9;
   }
 }

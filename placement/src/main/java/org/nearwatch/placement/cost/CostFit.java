@@ -2,19 +2,20 @@ package org.nearwatch.placement.cost;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Fits the prices to measured processor time, forgetting old measurements slowly.
  *
- * <p>There are two regressions: a group's time in the engine on the causes of matching, and the
- * rest of a matcher's time on the causes of overhead. Groups differ far more than well-balanced
- * matchers do, so the first is what tells a probe's price from an insertion's.
+ * <p>There are two regressions: one for each group's time in the engine, and one for the rest of
+ * each matcher's time. Groups differ far more than well-balanced matchers do, so the first is what
+ * tells a probe's price from an insertion's.
  */
 public final class CostFit {
-  private static final double MEMORY_SECONDS = 120;
+  private static final double MEMORY_SECONDS = 30;
 
-  private final Regression matching = new Regression(Cause.MATCHING);
-  private final Regression overhead = new Regression(Cause.OVERHEAD);
+  private final Regression matching = new Regression(Cause::engineSeconds);
+  private final Regression overhead = new Regression(Cause::otherSeconds);
 
   /** Takes what a group did in some interval, and the engine's time for it. */
   public void addGroup(Work done, double engineSeconds) {
@@ -31,10 +32,7 @@ public final class CostFit {
     double kept = StrictMath.exp(-elapsedSeconds / MEMORY_SECONDS);
     matching.solve(kept);
     overhead.solve(kept);
-    return CostModel.of(
-        cause ->
-            cause.usualSeconds()
-                * (Cause.MATCHING.contains(cause) ? matching : overhead).factor(cause));
+    return CostModel.of(cause -> matching.price(cause) + overhead.price(cause));
   }
 
   /**
@@ -50,6 +48,7 @@ public final class CostFit {
     private static final double RANGE = 8;
     private static final int SWEEPS = 50;
 
+    private final ToDoubleFunction<Cause> usualPrice;
     private final List<Cause> causes;
     private final double[][] products;
     private final double[] moments;
@@ -58,8 +57,9 @@ public final class CostFit {
     private double usualSum;
     private double measuredSum;
 
-    Regression(List<Cause> causes) {
-      this.causes = causes;
+    Regression(ToDoubleFunction<Cause> usualPrice) {
+      this.usualPrice = usualPrice;
+      causes = Cause.ALL.stream().filter(cause -> usualPrice.applyAsDouble(cause) > 0).toList();
       products = new double[causes.size()][causes.size()];
       moments = new double[causes.size()];
       usual = new double[causes.size()];
@@ -67,14 +67,15 @@ public final class CostFit {
       Arrays.fill(factors, 1);
     }
 
-    double factor(Cause cause) {
-      return factors[causes.indexOf(cause)];
+    double price(Cause cause) {
+      int i = causes.indexOf(cause);
+      return i < 0 ? 0 : factors[i] * usualPrice.applyAsDouble(cause);
     }
 
     void add(Work done, double seconds) {
       double total = 0;
       for (int i = 0; i < usual.length; i++) {
-        usual[i] = done.get(causes.get(i)) * causes.get(i).usualSeconds();
+        usual[i] = done.get(causes.get(i)) * usualPrice.applyAsDouble(causes.get(i));
         total += usual[i];
       }
       if (total <= 0 || seconds <= 0) {

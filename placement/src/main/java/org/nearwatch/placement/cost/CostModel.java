@@ -8,7 +8,7 @@ import org.nearwatch.core.wire.WireWriter;
 /** A price in seconds of processor time for each {@link Cause}. Immutable. */
 public final class CostModel {
   /** The prices before any fit. They never change, so they also serve to add up counted work. */
-  public static final CostModel USUAL = of(Cause::usualSeconds);
+  public static final CostModel USUAL = of(cause -> cause.engineSeconds() + cause.otherSeconds());
 
   private final Work prices;
 

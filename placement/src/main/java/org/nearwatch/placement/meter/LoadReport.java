@@ -11,6 +11,7 @@ import org.nearwatch.placement.cost.Work;
  * @param planPosition the report says nothing of a copy that was added after this position
  * @param roomBytes the memory that its copies may take
  * @param sharing records received, over records handed to groups: neighbours make it small
+ * @param slowness its processor time of late, over the fitted price of what it did
  * @param matching what each busy group did since the last report, and its time in the engine
  * @param overhead what the matcher did since then, and the rest of its time
  */
@@ -18,6 +19,7 @@ public record LoadReport(
     long planPosition,
     long roomBytes,
     double sharing,
+    double slowness,
     List<CopyReport> copies,
     List<Measured> matching,
     Measured overhead) {
@@ -35,7 +37,7 @@ public record LoadReport(
   }
 
   public void write(WireWriter out) {
-    out.varint(planPosition).varint(roomBytes).f32((float) sharing);
+    out.varint(planPosition).varint(roomBytes).f32((float) sharing).f32((float) slowness);
     overhead.write(out.list(copies, CopyReport::write).list(matching, Measured::write));
   }
 
@@ -43,6 +45,7 @@ public record LoadReport(
     return new LoadReport(
         in.varlong(),
         in.varlong(),
+        Work.readAmount(in),
         Work.readAmount(in),
         in.list(CopyReport::read),
         in.list(Measured::read),

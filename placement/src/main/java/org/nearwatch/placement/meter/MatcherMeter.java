@@ -30,6 +30,7 @@ public final class MatcherMeter {
   private double meanReceived;
   private double meanHanded;
   private double measuredLoad;
+  private Work doneOfLate = new Work();
   private long startedAtMillis;
 
   public MatcherMeter(CopyStates copies, long roomBytes, long nowMillis) {
@@ -101,6 +102,7 @@ public final class MatcherMeter {
     meanReceived += SHARING_SMOOTHING * (received - meanReceived);
     measuredLoad += SMOOTHING * (cpuSeconds / Math.max(seconds, 1e-3) - measuredLoad);
     total.add(done.set(Cause.RECEIPT, (double) received), 1);
+    doneOfLate = doneOfLate.times(1 - SMOOTHING).add(done, SMOOTHING / Math.max(seconds, 1e-3));
     received = 0;
     return report(matching, new Measured(done, Math.max(0, otherSeconds)));
   }
@@ -112,7 +114,8 @@ public final class MatcherMeter {
 
   private LoadReport report(List<Measured> matching, Measured overhead) {
     List<CopyReport> reports = meters.values().stream().map(each -> each.report(copies)).toList();
-    return new LoadReport(copies.planPosition(), roomBytes, sharing(), reports, matching, overhead);
+    return new LoadReport(
+        copies.planPosition(), roomBytes, sharing(), slowness(), reports, matching, overhead);
   }
 
   /** A number that changes when a copy comes, goes, or becomes live or durable. */
@@ -123,6 +126,11 @@ public final class MatcherMeter {
       digest = 31 * digest + 4L * meter.group + state;
     }
     return digest;
+  }
+
+  private double slowness() {
+    double priced = model.cost(doneOfLate);
+    return priced > 0 && measuredLoad > 0 ? measuredLoad / priced : 1;
   }
 
   private double sharing() {
@@ -147,9 +155,9 @@ public final class MatcherMeter {
     return sum.set(Cause.RECEIPT, sum.get(Cause.RECEIPT) * sharing());
   }
 
-  /** The same in cores, at the fitted prices. */
+  /** The same in cores: at the fitted prices, corrected for this matcher's own speed. */
   public double expectedLoad() {
-    return model.cost(expectedWork());
+    return model.cost(expectedWork()) * slowness();
   }
 
   /** The cores used over about the last ten intervals. */

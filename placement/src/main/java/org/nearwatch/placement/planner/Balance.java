@@ -111,7 +111,7 @@ final class Balance {
         move = bestMove(layout, from, (piece, to) -> relieves(layout, piece, from, to, true));
       } else {
         double limit = mean + FILLED * layout.unit;
-        move = bestMove(layout, from, (piece, to) -> to.load + piece.load <= limit);
+        move = bestMove(layout, from, (piece, to) -> to.loadWith(piece) <= limit);
         if (move == null && from.load > mean + URGENT * layout.unit) {
           move = bestMove(layout, from, (piece, to) -> relieves(layout, piece, from, to, false));
         }
@@ -125,7 +125,7 @@ final class Balance {
 
   /** Whether a move that overloads its receiver is still a clear gain. */
   private static boolean relieves(Layout layout, Piece piece, Site from, Site to, boolean toIdle) {
-    return to.load + piece.load < 0.75 * from.load
+    return to.loadWith(piece) < 0.75 * from.load
         && (!toIdle || to.load < HUNGRY / 2 * layout.meanLoad);
   }
 
@@ -139,7 +139,7 @@ final class Balance {
               (piece, to) ->
                   hungry.contains(to.name)
                       && to.load < FED * mean
-                      && to.load + piece.load <= (1 + FILLED) * mean
+                      && to.loadWith(piece) <= (1 + FILLED) * mean
                       && from.load - piece.load > HUNGRY * mean);
       if (move == null) {
         return;
@@ -187,7 +187,7 @@ final class Balance {
         continue;
       }
       for (Site to : receivers(layout, piece, from)) {
-        double gain = piece.load * (from.load - to.load - piece.load);
+        double gain = piece.load * (from.load - to.loadWith(piece));
         int joined = piece.neighboursOn(to) - piece.neighboursOn(from);
         double merit = gain / piece.bulk() * StrictMath.pow(layout.rules.affinity(), joined);
         if (gain > 0 && (best == null || merit > best.merit()) && fit.test(piece, to)) {

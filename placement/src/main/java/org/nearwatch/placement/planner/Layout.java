@@ -89,6 +89,7 @@ final class Layout {
       if (report != null && liveness.isUp(site.name)) {
         site.reporting = true;
         site.sharing = report.sharing();
+        site.slowness = book.handicap(site.name);
         site.roomBytes = report.roomBytes();
       }
       sites.add(site);
@@ -162,7 +163,7 @@ final class Layout {
       piece.load = unshared - (1 - sharing) * receiptLoad(piece);
       double error = piece.load * piece.estimate.noise();
       for (Site site : piece.sites) {
-        site.load += unshared - (1 - site.sharing) * receiptLoad(piece);
+        site.load += (unshared - (1 - site.sharing) * receiptLoad(piece)) * site.slowness;
         site.variance += error * error;
         site.bytes += piece.bytes();
         site.laneCopies += piece.lane > 0 ? 1 : 0;
@@ -208,7 +209,7 @@ final class Layout {
 
   private void charge(Site site, Piece piece, int sign) {
     boolean listed = lightestFirst.remove(site);
-    site.load += sign * piece.load;
+    site.load += sign * piece.load * site.slowness;
     site.bytes += sign * piece.bytes();
     site.laneCopies += piece.lane > 0 ? sign : 0;
     if (listed) {

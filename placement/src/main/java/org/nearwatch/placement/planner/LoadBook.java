@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.placement.cost.Cause;
 import org.nearwatch.placement.cost.CostFit;
 import org.nearwatch.placement.cost.CostModel;
 import org.nearwatch.placement.cost.Work;
@@ -20,6 +21,11 @@ final class LoadBook {
   /** Until a copy has been metered for this long, what was known before is the better guess. */
   private static final double TRUSTED_SECONDS = 2;
 
+  /** Slowness is averaged over about a minute of reports, and heeded only beyond this. */
+  private static final double PLAINLY_SLOW = 1.15;
+
+  private static final double SLOWNESS_SMOOTHING = 1 / 60.0;
+
   /**
    * What is believed of a group.
    *
@@ -33,6 +39,7 @@ final class LoadBook {
 
   private final Map<String, Filed> reports = new HashMap<>();
   private final Int2ObjectOpenHashMap<Estimate> estimates = new Int2ObjectOpenHashMap<>();
+  private final Map<String, Double> slowness = new HashMap<>();
   private final CostFit fit = new CostFit();
   private CostModel model = CostModel.USUAL;
   private long now = Long.MIN_VALUE / 2;
@@ -42,6 +49,11 @@ final class LoadBook {
     report.copies().forEach(copy -> copies.put(copy.group(), copy));
     reports.put(matcher, new Filed(report, copies, nowMillis));
     report.matching().forEach(group -> fit.addGroup(group.done(), group.cpuSeconds()));
+    if (report.overhead().done().get(Cause.MATCHER) > 0) {
+      double before = slowness.getOrDefault(matcher, 1.0);
+      double latest = Math.clamp(report.slowness(), 0.5, 2.5);
+      slowness.put(matcher, before + SLOWNESS_SMOOTHING * (latest - before));
+    }
     fit.addMatcher(report.overhead().done(), report.overhead().cpuSeconds());
   }
 
@@ -54,6 +66,7 @@ final class LoadBook {
     model = fit.refit(Math.min(10, (nowMillis - now) / 1e3));
     now = nowMillis;
     reports.values().removeIf(filed -> now - filed.at() > STALE_MILLIS);
+    slowness.keySet().retainAll(plan.members().keySet());
     estimates.keySet().removeIf((int group) -> !plan.groups().containsKey(group));
     for (Group group : plan.groups().values()) {
       CopyReport best = null;
@@ -78,6 +91,11 @@ final class LoadBook {
   /** Gives a group that is about to be made a first estimate. */
   void bequeath(int group, Estimate estimate) {
     estimates.put(group, estimate);
+  }
+
+  /** The factor on the load of a matcher whose machine is slower than the rest. */
+  double handicap(String matcher) {
+    return Math.max(1, slowness.getOrDefault(matcher, 1.0) / PLAINLY_SLOW);
   }
 
   CostModel model() {

@@ -29,6 +29,10 @@ final class Site {
   boolean reporting;
   boolean dead;
   double sharing = 1;
+
+  /** How much longer work takes here than on the others: 1, unless that is plain. */
+  double slowness = 1;
+
   long roomBytes = Long.MAX_VALUE;
   double load;
   double variance;
@@ -58,6 +62,10 @@ final class Site {
 
   boolean canSend() {
     return outgoing < OUTGOING_BULK;
+  }
+
+  double loadWith(Piece piece) {
+    return load + piece.load * slowness;
   }
 
   /** The share of its room that it would use with more bytes. */
