@@ -22,7 +22,12 @@ final class UnicodeFolder {
   private static final UnicodeSet INVISIBLE =
       set("[[[:Default_Ignorable_Code_Point:]\\u0640]-[\\u200B]]");
 
-  private static final UnicodeSet MARK = set("[:M:]");
+  /** The two half-width voicing signs count as letters, but fold to marks. */
+  private static final UnicodeSet MARK = set("[[:M:]\\uFF9E\\uFF9F]");
+
+  /** Normalizing a run of marks takes quadratic time, and no language stacks this many. */
+  private static final int MOST_MARKS = 30;
+
   private static final UnicodeSet LATIN = set("[:Script=Latin:]");
 
   /** Thai, Lao, Khmer, Burmese and their like, which ICU does not part from a Latin neighbour. */
@@ -48,13 +53,19 @@ final class UnicodeFolder {
   /** Symbols go before folding, which would turn "bike™" into "biketm". */
   private static StringBuilder withoutSymbols(String text) {
     var out = new StringBuilder(text.length());
+    int marks = 0;
     for (int at = 0; at < text.length(); ) {
       int c = text.codePointAt(at);
       at += Character.charCount(c);
-      if (c < 0x80 || (WORD.contains(c) && !INVISIBLE.contains(c))) {
-        out.appendCodePoint(c);
+      if (c < 0x80) {
+        marks = 0;
+        out.append((char) c);
       } else if (!INVISIBLE.contains(c)) {
-        out.append(standIn(c));
+        int kept = WORD.contains(c) ? c : standIn(c);
+        marks = MARK.contains(kept) ? marks + 1 : 0;
+        if (marks <= MOST_MARKS) {
+          out.appendCodePoint(kept);
+        }
       }
     }
     return out;

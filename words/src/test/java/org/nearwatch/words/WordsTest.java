@@ -105,6 +105,16 @@ class WordsTest {
     assertThat(words.addField("")).isFalse();
     assertThat(words.addField("Table, é")).isTrue();
     assertThat(words).hasToString("old coffee\ntable e");
+    var more = new Words();
+    more.addField("Lamp");
+    words.addAll(new Words());
+    words.addAll(more);
+    assertThat(words).hasToString("old coffee\ntable e\nlamp");
+  }
+
+  @Test
+  void aLetterKeepsAtMostThirtyMarks() {
+    assertThat(Words.of("я" + "\u0301\u00AD".repeat(4000))).isEqualTo("я" + "\u0301".repeat(30));
   }
 
   private static String spaced(String text) {
