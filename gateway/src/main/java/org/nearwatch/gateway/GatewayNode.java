@@ -21,6 +21,7 @@ import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.delivery.DeliveryClient;
 import org.nearwatch.delivery.EventSink;
+import org.nearwatch.delivery.Limits;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.WatchStream;
 import org.nearwatch.feed.FeedWriter;
@@ -49,12 +50,18 @@ public final class GatewayNode implements Node {
   private final List<Node> parts = new ArrayList<>();
   private volatile @Nullable Seal seal;
 
+  /** Starts a gateway whose reads and watches may fill part of this process's heap. */
   public GatewayNode(Env env, ClusterSpec cluster, NodeSpec self) {
+    this(env, cluster, self, limitsForHeap(Runtime.getRuntime().maxMemory()));
+  }
+
+  public GatewayNode(Env env, ClusterSpec cluster, NodeSpec self, Limits limits) {
     this.loop = env.loop();
     this.self = self;
     int listed = cluster.withRole(Role.GATEWAY).indexOf(self);
     writer = new FeedWriter(env, cluster.logAddresses());
-    delivery = new DeliveryClient(env, listed >= 0 ? listed : loop.random().nextInt(1 << 16));
+    int seat = listed >= 0 ? listed : loop.random().nextInt(1 << 16);
+    delivery = new DeliveryClient(env, seat, limits);
     plans = new PlanFollower(env, cluster.logAddresses(), this::follow);
     roster = new RosterClient(env, cluster);
     pages = new FeedPages(env, cluster.logAddresses(), writer);
@@ -169,6 +176,11 @@ public final class GatewayNode implements Node {
     parts.forEach(part -> part.report(status));
     status.figure("write_queue_bytes", writer.queuedBytes());
     status.ready(whyUnable() == null).position(writer.position());
+  }
+
+  /** Together with the server's share, delivery's defaults take about half of a 2 GiB heap. */
+  private static Limits limitsForHeap(long heapBytes) {
+    return Limits.DEFAULT.dividedBy(Math.max(1, Math.round((float) (2L << 30) / heapBytes)));
   }
 
   private @Nullable String whyUnable() {

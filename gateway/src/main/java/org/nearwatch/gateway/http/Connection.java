@@ -239,11 +239,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
     quietSeconds += SWEEP_SECONDS;
     if (stream != null) {
       stream.sweep();
-    } else if (ageSeconds >= PATIENCE_SECONDS || !admitted) {
+    } else if (ageSeconds >= PATIENCE_SECONDS || !admitted || hoardsAnAnswer()) {
       channel.close();
     } else if (exchange != null && !requestRead && quietSeconds > STALLED_BODY_SECONDS) {
       abort(exchange, new Problem(408, "the body stalled for " + STALLED_BODY_SECONDS + " s"));
     }
+  }
+
+  private boolean hoardsAnAnswer() {
+    return exchange != null
+        && exchange.isAnswered()
+        && !answerSent
+        && quietSeconds > 2 * SWEEP_SECONDS
+        && shared.unsentBytes().isOverdrawn();
   }
 
   /** The cause's own message is left out: it may quote a line that holds a token. */

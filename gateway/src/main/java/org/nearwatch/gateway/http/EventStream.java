@@ -82,7 +82,7 @@ final class EventStream implements EventSink {
       unanswered = null;
     }
     if (forEventSource) {
-      append(scratch.clear().raw(Exchange.jitteredRetry()));
+      write(Unpooled.copiedBuffer(Exchange.jitteredRetry(), UTF_8));
     }
   }
 

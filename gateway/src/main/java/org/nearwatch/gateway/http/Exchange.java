@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -126,8 +127,15 @@ final class Exchange {
     on(channel().eventLoop(), work);
   }
 
+  /** Work for a client that has left meanwhile is skipped. */
   void onWorker(Runnable work) {
-    on(shared.worker(), work);
+    on(
+        shared.worker(),
+        () -> {
+          if (channel().isActive()) {
+            work.run();
+          }
+        });
   }
 
   /** Goes on on the node's loop, where anything worse than a problem stops the node. */
@@ -184,11 +192,16 @@ final class Exchange {
   }
 
   void answer(int status, String type, byte[] content) {
-    shared.unsentBytes().take(content.length);
+    answer(status, type, content, shared.unsentBytes());
+  }
+
+  /** Counts the content against a budget until it has left. */
+  void answer(int status, String type, byte[] content, Budget unsent) {
+    unsent.take(content.length);
     inOrder(
         () -> {
           if (!finish()) {
-            shared.unsentBytes().give(content.length);
+            unsent.give(content.length);
             return;
           }
           shared.metrics().answered(status);
@@ -205,7 +218,7 @@ final class Exchange {
                   Unpooled.wrappedBuffer(content),
                   headers,
                   EmptyHttpHeaders.INSTANCE);
-          connection.send(response).addListener(_ -> shared.unsentBytes().give(content.length));
+          connection.send(response).addListener(_ -> unsent.give(content.length));
         });
   }
 
@@ -246,14 +259,22 @@ final class Exchange {
   }
 
   private void on(Executor executor, Runnable work) {
-    executor.execute(() -> attempt(work));
+    handOver(executor, () -> attempt(work));
   }
 
   private void inOrder(Runnable action) {
     if (channel().eventLoop().inEventLoop()) {
       action.run();
     } else {
-      channel().eventLoop().execute(action);
+      handOver(channel().eventLoop(), action);
+    }
+  }
+
+  private static void handOver(Executor executor, Runnable task) {
+    try {
+      executor.execute(task);
+    } catch (RejectedExecutionException closed) {
+      // The server has shut down, and the connection that wanted this answer with it.
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -32,6 +33,7 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.access.Origins;
 import org.nearwatch.gateway.access.Tokens;
+import org.nearwatch.words.Words;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +43,9 @@ public final class HttpFront implements AutoCloseable {
 
   /** Connections past the limit that are kept long enough to be told so. Further ones are shut. */
   private static final int TOLD_CONNECTIONS = 1024;
+
+  /** Of up to 64 KiB each: a few milliseconds of parsing, and then the streams get their turn. */
+  private static final int READS_A_TURN = 2;
 
   private static final int CLOSING_SECONDS = 5;
 
@@ -94,6 +99,8 @@ public final class HttpFront implements AutoCloseable {
     int threads = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 4);
     loops = new MultiThreadIoEventLoopGroup(threads, threads("http"), NioIoHandler.newFactory());
     listener = listen(address);
+    // ICU loads its tables on first use, which would otherwise hold up an event loop.
+    worker.execute(() -> Words.of("é 自転車 จักรยาน"));
     worker.scheduleWithFixedDelay(this::reloadTokens, 1, 1, SECONDS);
     node.loop().execute(() -> node.reportAlso(this::report));
   }
@@ -128,6 +135,9 @@ public final class HttpFront implements AutoCloseable {
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(READS_A_TURN))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override

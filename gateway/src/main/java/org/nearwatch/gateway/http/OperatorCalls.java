@@ -66,6 +66,7 @@ final class OperatorCalls {
   }
 
   void plan(Exchange exchange) {
+    exchange.requireRoomToAnswer();
     show(exchange, Exchange.JSON, view -> ClusterJson.plan(view.plan()));
   }
 
@@ -107,7 +108,6 @@ final class OperatorCalls {
   }
 
   private void show(Exchange exchange, String type, Function<ClusterView, byte[]> render) {
-    exchange.requireRoomToAnswer();
     exchange.onNode(
         () -> {
           ClusterView view = node.view();

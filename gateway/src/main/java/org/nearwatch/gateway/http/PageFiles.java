@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.nearwatch.gateway.Problem;
 
 /** Serves the live page: the files under {@code web/} on the class path. */
 final class PageFiles {
@@ -36,6 +37,9 @@ final class PageFiles {
   /** Holds only files that exist, so the jar bounds it. */
   private final Map<String, byte[]> loaded = new ConcurrentHashMap<>();
 
+  /** Apart from the API's, since anyone may ask for the page and then not read it. */
+  private final Budget unsent = new Budget(16 << 20);
+
   /** Answers with the file at a path, or returns false if there is none. */
   boolean serve(Exchange exchange, String requested) {
     String path = requested.equals("/") ? "/index.html" : requested;
@@ -45,11 +49,15 @@ final class PageFiles {
     if (type == null || file == null) {
       return false;
     }
-    exchange.requireRoomToAnswer();
     exchange.headers.set(CONTENT_SECURITY_POLICY, POLICY).set(CACHE_CONTROL, "no-cache");
     exchange.headers.set("referrer-policy", "no-referrer");
     exchange.onWorker(
-        () -> exchange.answer(200, type, loaded.computeIfAbsent(path, _ -> read(file))));
+        () -> {
+          if (unsent.isOverdrawn()) {
+            throw Problem.busy("too many of the page's files are on their way already");
+          }
+          exchange.answer(200, type, loaded.computeIfAbsent(path, _ -> read(file)), unsent);
+        });
     return true;
   }
 

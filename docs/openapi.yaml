@@ -1,0 +1,594 @@
+openapi: 3.1.0
+info:
+  title: Nearwatch
+  version: 0.1.0
+  description: Standing k-nearest keyword subscriptions. api.md explains the promises behind these shapes.
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+servers:
+  - url: http://127.0.0.1:7700
+    description: A local cluster, which needs no token.
+
+paths:
+  /v1/posts:
+    post:
+      operationId: post
+      summary: Add a post
+      security: [{ post: [] }, { operate: [] }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Post" } } }
+      responses:
+        "201":
+          description: Stored.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Receipt" } } }
+        "200":
+          description: Stored before, by an earlier try.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Receipt" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/subscriptions:
+    post:
+      operationId: subscribe
+      summary: Subscribe
+      description: The Location header has the path of the result.
+      security: [{ subscribe: [] }, { operate: [] }]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Subscription" } } }
+      responses:
+        "201":
+          description: Stored.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Receipt" } } }
+        "200":
+          description: Stored before, by an earlier try.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Receipt" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/subscriptions/{id}:
+    get:
+      operationId: read
+      summary: Read a result
+      security: [{ subscribe: [] }, { read: [] }, { operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+        - { $ref: "#/components/parameters/MinPosition" }
+      responses:
+        "200":
+          description: The exact result as of its position.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Result" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "410": { $ref: "#/components/responses/Gone" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+    delete:
+      operationId: unsubscribe
+      summary: Unsubscribe
+      security: [{ subscribe: [] }, { operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+      responses:
+        "200":
+          description: Ended, now or before.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Receipt" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/subscriptions/{id}/events:
+    get:
+      operationId: events
+      summary: Watch one subscription
+      security: [{ subscribe: [] }, { read: [] }, { operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+        - { $ref: "#/components/parameters/MinPosition" }
+        - { $ref: "#/components/parameters/ProgressMs" }
+        - { $ref: "#/components/parameters/LastEventId" }
+      responses:
+        "200":
+          description: Events named result, progress and end; see the schemas of those names. A gateway that cannot start the stream just now sends only a retry field.
+          content: { text/event-stream: { schema: { type: string } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+  /v1/subscriptions/{id}/token:
+    post:
+      operationId: readToken
+      summary: Get a read token for one subscription
+      security: [{ subscribe: [] }, { operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+        - { $ref: "#/components/parameters/Ttl" }
+      responses:
+        "200":
+          description: The token.
+          content: { application/json: { schema: { $ref: "#/components/schemas/ReadToken" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/batch:
+    post:
+      operationId: batch
+      summary: Make up to 10,000 writes
+      description: The schemas describe one line. Each line needs the token of its own kind.
+      security: [{ post: [] }, { subscribe: [] }, { operate: [] }]
+      requestBody:
+        required: true
+        content: { application/x-ndjson: { schema: { $ref: "#/components/schemas/BatchLine" } } }
+      responses:
+        "200":
+          description: One line for each line that was not blank, in order.
+          content: { application/x-ndjson: { schema: { $ref: "#/components/schemas/BatchAnswer" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "413": { $ref: "#/components/responses/TooLarge" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/watch:
+    post:
+      operationId: watch
+      summary: Watch many subscriptions
+      security: [{ subscribe: [] }, { operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/ProgressMs" }
+        - { $ref: "#/components/parameters/LastEventId" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Watch" } } }
+      responses:
+        "200":
+          description: Events named result, progress and end; see the schemas of those names.
+          content: { text/event-stream: { schema: { type: string } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/feed:
+    get:
+      operationId: feed
+      summary: Read the feed
+      security: [{ operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/After" }
+        - { $ref: "#/components/parameters/Limit" }
+      responses:
+        "200":
+          description: One line for each write. A page may be short; only an empty one is the end.
+          content: { application/x-ndjson: { schema: { $ref: "#/components/schemas/FeedLine" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "410": { $ref: "#/components/responses/Gone" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/cluster:
+    get:
+      operationId: cluster
+      summary: Health and figures of every node
+      security: [{ operate: [] }]
+      responses:
+        "200":
+          description: The cluster.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Cluster" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "429": { $ref: "#/components/responses/Busy" }
+  /v1/plan:
+    get:
+      operationId: plan
+      summary: The groups and who holds them
+      security: [{ operate: [] }]
+      responses:
+        "200":
+          description: The plan.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Plan" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "429": { $ref: "#/components/responses/Busy" }
+  /v1/planner/pause:
+    post:
+      operationId: pausePlanner
+      summary: Stop tuning; repairs go on
+      security: [{ operate: [] }]
+      responses:
+        "200":
+          description: The change is in the feed.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Change" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/planner/resume:
+    post:
+      operationId: resumePlanner
+      summary: Tune again
+      security: [{ operate: [] }]
+      responses:
+        "200":
+          description: The change is in the feed.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Change" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/nodes/{name}/drain:
+    post:
+      operationId: drain
+      summary: Move a node's work elsewhere
+      security: [{ operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/Name" }
+      responses:
+        "200":
+          description: The change is in the feed.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Change" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/nodes/{name}/undrain:
+    post:
+      operationId: undrain
+      summary: Give a node work again
+      security: [{ operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/Name" }
+      responses:
+        "200":
+          description: The change is in the feed.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Change" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/nodes/{name}:
+    delete:
+      operationId: forget
+      summary: Forget a stopped node that holds nothing
+      security: [{ operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/Name" }
+      responses:
+        "200":
+          description: The change is in the feed.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Change" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+  /metrics:
+    get:
+      operationId: metrics
+      summary: Prometheus metrics
+      security: [{ operate: [] }]
+      responses:
+        "200":
+          description: This gateway's metrics and every node's figures.
+          content: { text/plain: { schema: { type: string } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "429": { $ref: "#/components/responses/Busy" }
+  /healthz:
+    get:
+      operationId: health
+      summary: The process lives
+      security: []
+      responses:
+        "200":
+          description: Alive. The Nearwatch-Time header has the gateway's clock in epoch milliseconds.
+          content: { text/plain: { schema: { type: string } } }
+        "403": { $ref: "#/components/responses/Forbidden" }
+  /readyz:
+    get:
+      operationId: ready
+      summary: The gateway can serve
+      security: []
+      responses:
+        "200":
+          description: Ready.
+          content: { text/plain: { schema: { type: string } } }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+
+components:
+  securitySchemes:
+    post: { type: http, scheme: bearer, description: A line of post.tokens. }
+    subscribe: { type: http, scheme: bearer, description: A line of subscribe.tokens. }
+    operate: { type: http, scheme: bearer, description: A line of operate.tokens. }
+    read: { type: apiKey, in: query, name: token, description: Expires and shows one subscription. }
+
+  parameters:
+    Id: { name: id, in: path, required: true, schema: { type: string } }
+    Name: { name: name, in: path, required: true, schema: { type: string } }
+    MinPosition:
+      name: min_position
+      in: query
+      description: Settle for this position or any later one, instead of the newest.
+      schema: { $ref: "#/components/schemas/Position" }
+    LastEventId:
+      name: Last-Event-ID
+      in: header
+      description: Like min_position. The later of the two counts.
+      schema: { $ref: "#/components/schemas/Position" }
+    ProgressMs:
+      name: progress_ms
+      in: query
+      description: Time between progress events, never under 50. The default is 1000 for one subscription and 50 for a watch.
+      schema: { type: integer, minimum: 0, maximum: 3600000 }
+    Ttl: { name: ttl_s, in: query, schema: { type: integer, minimum: 1, maximum: 604800, default: 3600 } }
+    After: { name: after, in: query, schema: { $ref: "#/components/schemas/Position" } }
+    Limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000000, default: 1000 } }
+
+  responses:
+    Invalid:
+      description: A field, a query value or a size breaks a rule. Nothing was stored.
+      content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+    NoCredential:
+      description: No token, or one that is not accepted.
+      content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+    Forbidden:
+      description: The wrong kind of token, or a foreign origin or host name.
+      content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+    NotFound:
+      description: No such subscription was ever issued, or no such node.
+      content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+    Conflict:
+      description: The id or key was used with other content, or the node cannot be forgotten yet.
+      content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+    Gone:
+      description: Unsubscribed, or older than the retained feed.
+      content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+    TooLarge:
+      description: More than 10,000 lines or 16 MiB. Nothing was stored.
+      content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+    Busy:
+      description: Full. Nothing was stored. See Retry-After.
+      content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+    Unavailable:
+      description: Not possible just now. A write may or may not have been stored. See Retry-After.
+      content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+
+  schemas:
+    Position: { type: integer, format: int64, minimum: 0, maximum: 9007199254740991 }
+    Lat: { type: number, minimum: -90, maximum: 90 }
+    Lon: { type: number, minimum: -180, maximum: 180 }
+    K: { type: integer, minimum: 1, maximum: 20 }
+    Name: { type: string, minLength: 1, maxLength: 128, description: At most 128 bytes of UTF-8. }
+    Strings: { type: array, items: { type: string } }
+    Post:
+      type: object
+      description: At most 16 KiB and 32 levels deep.
+      required: [lat, lon]
+      anyOf: [{ required: [text] }, { required: [keywords] }]
+      properties:
+        id: { $ref: "#/components/schemas/Name" }
+        lat: { $ref: "#/components/schemas/Lat" }
+        lon: { $ref: "#/components/schemas/Lon" }
+        text: { type: string }
+        keywords: { $ref: "#/components/schemas/Strings" }
+        data: { description: Any JSON. It is returned but never searched. }
+    Subscription:
+      type: object
+      required: [lat, lon, keywords, k]
+      properties:
+        key: { $ref: "#/components/schemas/Name" }
+        lat: { $ref: "#/components/schemas/Lat" }
+        lon: { $ref: "#/components/schemas/Lon" }
+        keywords: { type: array, minItems: 1, maxItems: 5, items: { $ref: "#/components/schemas/Name" } }
+        k: { $ref: "#/components/schemas/K" }
+    BatchLine:
+      type: object
+      required: [op]
+      oneOf:
+        - allOf: [{ properties: { op: { const: post } } }, { $ref: "#/components/schemas/Post" }]
+        - allOf: [{ properties: { op: { const: subscribe } } }, { $ref: "#/components/schemas/Subscription" }]
+        - { required: [id], properties: { op: { const: unsubscribe }, id: { type: string } } }
+    FeedLine:
+      allOf:
+        - { $ref: "#/components/schemas/BatchLine" }
+        - required: [id, position]
+          properties:
+            id: { type: string }
+            position: { $ref: "#/components/schemas/Position" }
+    Receipt:
+      type: object
+      required: [id, position]
+      additionalProperties: false
+      properties:
+        id: { type: string }
+        position: { $ref: "#/components/schemas/Position" }
+        duplicate: { const: true }
+    BatchAnswer:
+      oneOf:
+        - { $ref: "#/components/schemas/Receipt" }
+        - { type: object, required: [error], properties: { error: { $ref: "#/components/schemas/Problem" } } }
+    Problem:
+      type: object
+      required: [type, title, status, detail]
+      additionalProperties: false
+      properties:
+        type: { type: string }
+        title: { type: string }
+        status: { type: integer }
+        detail: { type: string }
+    Matches:
+      type: array
+      maxItems: 20
+      items:
+        type: object
+        required: [id, position, lat, lon, distance_m, text, keywords]
+        additionalProperties: false
+        properties:
+          id: { type: string }
+          position: { $ref: "#/components/schemas/Position" }
+          lat: { $ref: "#/components/schemas/Lat" }
+          lon: { $ref: "#/components/schemas/Lon" }
+          distance_m: { type: number, minimum: 0 }
+          text: { type: string }
+          keywords: { $ref: "#/components/schemas/Strings" }
+          data: { description: Absent if the post had none. }
+    Result:
+      type: object
+      required: [id, position, since, lat, lon, keywords, k, matches]
+      additionalProperties: false
+      properties:
+        id: { type: string }
+        position: { $ref: "#/components/schemas/Position" }
+        since: { $ref: "#/components/schemas/Position" }
+        lat: { $ref: "#/components/schemas/Lat" }
+        lon: { $ref: "#/components/schemas/Lon" }
+        keywords: { $ref: "#/components/schemas/Strings" }
+        k: { $ref: "#/components/schemas/K" }
+        matches: { $ref: "#/components/schemas/Matches" }
+    Watch:
+      type: object
+      required: [subscriptions]
+      additionalProperties: false
+      properties:
+        subscriptions: { type: array, minItems: 1, maxItems: 100000, items: { $ref: "#/components/schemas/Name" } }
+        min_position: { $ref: "#/components/schemas/Position" }
+        delta: { type: boolean, default: false }
+    ResultEvent:
+      type: object
+      required: [id, position]
+      oneOf: [{ required: [matches] }, { required: [order, added] }]
+      additionalProperties: false
+      properties:
+        id: { type: string }
+        position: { $ref: "#/components/schemas/Position" }
+        matches: { $ref: "#/components/schemas/Matches" }
+        order: { type: array, items: { $ref: "#/components/schemas/Position" } }
+        added: { $ref: "#/components/schemas/Matches" }
+    ProgressEvent:
+      type: object
+      required: [position]
+      additionalProperties: false
+      properties:
+        position: { $ref: "#/components/schemas/Position" }
+    EndEvent:
+      type: object
+      required: [id, position, reason]
+      additionalProperties: false
+      properties:
+        id: { type: string }
+        position: { $ref: "#/components/schemas/Position" }
+        reason: { enum: [unsubscribed, unknown] }
+    ReadToken:
+      type: object
+      required: [token, expires_at]
+      additionalProperties: false
+      properties:
+        token: { type: string }
+        expires_at: { type: string, format: date-time }
+    Change:
+      type: object
+      required: [position]
+      additionalProperties: false
+      properties:
+        position: { $ref: "#/components/schemas/Position" }
+    Reasons:
+      type: array
+      description: The latest splits, merges and moves, oldest first.
+      items:
+        type: object
+        required: [position, action, reason]
+        properties:
+          position: { $ref: "#/components/schemas/Position" }
+          action: { type: string }
+          reason: { type: string }
+    Cluster:
+      type: object
+      required: [position, healthy, problems, moves, groups, copies, paused, nodes, events]
+      additionalProperties: false
+      properties:
+        position: { $ref: "#/components/schemas/Position" }
+        healthy: { type: boolean }
+        problems: { $ref: "#/components/schemas/Strings" }
+        moves: { type: integer }
+        groups: { type: integer }
+        copies: { type: integer }
+        paused: { type: boolean }
+        nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
+        events: { $ref: "#/components/schemas/Reasons" }
+    Node:
+      type: object
+      description: Each further property is one of the node's figures.
+      required: [name, role, up, ready, host, address, position, draining, cpu_seconds]
+      additionalProperties: { type: number }
+      if: { properties: { role: { const: matcher } } }
+      then: { required: [subscriptions, expected_load, posts_received] }
+      properties:
+        name: { type: string }
+        role: { enum: [log, gateway, router, matcher, planner] }
+        up: { type: boolean }
+        ready: { type: boolean }
+        host: { type: string }
+        address: { type: string }
+        position: { $ref: "#/components/schemas/Position" }
+        draining: { type: boolean }
+        upstream: { type: string, description: A matcher's router or a router's source. }
+        leader: { type: boolean, description: On log nodes and planners. }
+    Plan:
+      type: object
+      required: [version, position, planner, paused, copies, lanes, groups, events]
+      additionalProperties: false
+      properties:
+        version: { type: integer }
+        position: { $ref: "#/components/schemas/Position" }
+        planner: { type: string }
+        paused: { type: boolean }
+        copies: { type: integer }
+        lanes: { type: integer }
+        groups: { type: array, items: { $ref: "#/components/schemas/Group" } }
+        events: { $ref: "#/components/schemas/Reasons" }
+    Group:
+      type: object
+      description: Groups share an area if they are in different lanes, or were split by keyword or hash.
+      required: [id, lane, born_at, area, keyword_splits, hash_splits, holders]
+      additionalProperties: false
+      properties:
+        id: { type: integer }
+        lane: { type: integer }
+        born_at: { $ref: "#/components/schemas/Position" }
+        area:
+          type: object
+          required: [south, west, north, east]
+          properties:
+            south: { $ref: "#/components/schemas/Lat" }
+            west: { $ref: "#/components/schemas/Lon" }
+            north: { $ref: "#/components/schemas/Lat" }
+            east: { $ref: "#/components/schemas/Lon" }
+        keyword_splits: { type: integer }
+        hash_splits: { type: integer }
+        holders: { $ref: "#/components/schemas/Strings" }

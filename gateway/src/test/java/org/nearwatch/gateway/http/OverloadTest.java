@@ -1,0 +1,123 @@
+package org.nearwatch.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nearwatch.gateway.http.TestCluster.await;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class OverloadTest {
+  private static final String POST = "{\"lat\":0,\"lon\":0,\"text\":\"x\"}";
+
+  private TestCluster cluster;
+  private Client client;
+
+  @AfterEach
+  void stop() {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void aBodyPastItsLimitIsRefusedBeforeItIsSent() throws IOException {
+    start(TestCluster.ROOMY);
+    String head = "POST %s HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n";
+    assertThat(client.rawAnswer(head.formatted("/v1/batch", (16 << 20) + 1)))
+        .startsWith("HTTP/1.1 413");
+    assertThat(client.rawAnswer(head.formatted("/v1/posts", (16 << 10) + 1)))
+        .startsWith("HTTP/1.1 400");
+    assertThat(client.rawAnswer(head.formatted("/v1/watch", 1L << 40))).startsWith("HTTP/1.1 400");
+    String chunked =
+        "POST /v1/posts HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n";
+    assertThat(client.rawAnswer(chunked + "5000\r\n" + " ".repeat(0x5000) + "\r\n0\r\n\r\n"))
+        .contains("at most 16 KiB");
+  }
+
+  @Test
+  void aRefusedBatchStoresNothingAndLeavesItsConnectionUsable() throws IOException {
+    start(TestCluster.ROOMY);
+    String line = "{\"op\":\"post\",\"lat\":0,\"lon\":0,\"text\":\"x\"}\n";
+    client.post("/v1/batch", line.repeat(30_000)).expect(413);
+    client
+        .post("/v1/watch", "{\"subscriptions\":[" + "\"a\",".repeat(100_000) + "\"a\"]}")
+        .expect(400);
+    assertThat(client.get("/v1/feed").expect(200).body()).isEmpty();
+  }
+
+  @Test
+  void bodiesShareOneBudgetWhichAVanishedSenderGivesBack() throws Exception {
+    start(new Capacity(100, 100_000, 1 << 20));
+    try (Socket _ = client.raw("POST /v1/batch HTTP/1.1\r\nContent-Length: 100000\r\n\r\n")) {
+      await("the budget to be taken", () -> client.figure("http_request_bytes") == 100_000);
+      assertThat(client.post("/v1/posts", POST).expect(429).header("retry-after")).isEqualTo("1");
+    }
+    await("room", () -> client.post("/v1/posts", POST).status() == 201);
+  }
+
+  @Test
+  void aConnectionPastTheLimitIsToldSoAndAnEventSourceToReturn() throws Exception {
+    start(new Capacity(1, 1 << 20, 1 << 20));
+    String id = client.subscribe("bike", 1);
+    assertThat(client.rawAnswer("GET /v1/cluster HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 429");
+    assertThat(client.rawAnswer("GET /v1/subscriptions/" + id + "/events HTTP/1.1\r\n\r\n"))
+        .startsWith("HTTP/1.1 200")
+        .containsPattern("retry: \\d+\n\n$");
+    assertThat(client.rawAnswer("GET /healthz HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void withoutALeaderOnlyReadsWithALeastPositionWork() throws Exception {
+    start(TestCluster.ROOMY);
+    String id = client.subscribe("bike", 1);
+    String path = "/v1/subscriptions/" + id;
+    client.get(path).expect(200);
+    cluster.setLogPaused(true);
+    assertThat(client.post("/v1/posts", POST).expect(503).body())
+        .contains("may or may not be stored");
+    client.get(path).expect(503);
+    client.post("/v1/watch", "{\"subscriptions\":[\"" + id + "\"]}").expect(503);
+    assertThat(client.get(path + "/events").expect(200).body()).contains("retry: ");
+    client.get(path + "?min_position=1").expect(200);
+    try (Client.Stream stream = client.stream("GET", path + "/events", "", "Last-Event-ID", "1")) {
+      assertThat(stream.next("result").get("id").asText()).isEqualTo(id);
+    }
+  }
+
+  @Test
+  void aReaderThatIsStuckWhileMemoryIsShortIsCutOffAndOthersGoOn() throws Exception {
+    start(new Capacity(100, 20 << 20, 200_000));
+    String subscribe =
+        "{\"op\":\"subscribe\",\"lat\":0,\"lon\":0,\"keywords\":[\"big\"],\"k\":20}\n";
+    List<String> ids =
+        client.post("/v1/batch", subscribe.repeat(200)).lines().stream()
+            .map(answer -> answer.get("id").toString())
+            .toList();
+    String head = "{\"op\":\"post\",\"lat\":0,\"lon\":1,\"text\":\"big\",\"data\":\"";
+    client.post("/v1/batch", (head + "x".repeat(15_000) + "\"}\n").repeat(20)).expect(200);
+    String small = client.subscribe("small", 1);
+    String body = "{\"subscriptions\":" + ids + "}";
+    String watch = "POST /v1/watch HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n";
+
+    try (Client.Stream other = client.stream("GET", "/v1/subscriptions/" + small + "/events", "");
+        Socket stuck = client.raw(watch + body)) {
+      other.next("result");
+      await("the budget to run out", () -> client.get("/v1/plan").status() == 429);
+      long position = client.postAt(1, "small");
+      assertThat(other.next("result").at("/matches/0/position").asLong()).isEqualTo(position);
+      await("the cut", () -> client.get("/v1/plan").status() == 200);
+      assertThat(new String(stuck.getInputStream().readAllBytes(), UTF_8))
+          .doesNotContain("progress");
+    }
+  }
+
+  private void start(Capacity capacity) throws IOException {
+    cluster = new TestCluster(null, capacity);
+    client = new Client(cluster, null);
+  }
+}

@@ -1,0 +1,154 @@
+package org.nearwatch.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.nearwatch.gateway.http.TestCluster.await;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.nearwatch.core.cluster.Keys;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.gateway.access.Right;
+import org.nearwatch.runtime.KeyMaker;
+
+@Timeout(120)
+class SecurityTest {
+  private static Keys keys;
+  private static TestCluster cluster;
+  private static Client client;
+  private static String id;
+  private static String readToken;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws IOException {
+    keys = KeyMaker.make(folder.resolve("keys"), List.of("127.0.0.1"));
+    for (String kind : List.of("post", "subscribe", "operate")) {
+      Files.writeString(keys.tokens(kind), kind + "\n");
+    }
+    cluster = new TestCluster(keys, TestCluster.ROOMY);
+    SslContextBuilder trust = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
+    var tls = (JdkSslContext) trust.trustManager(keys.authority().toFile()).build();
+    client = new Client(cluster, tls.context());
+    id = client.subscribe("bike", 1, bearer("subscribe"));
+    readToken = readToken(3600);
+  }
+
+  @AfterAll
+  static void stop() {
+    client.close();
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"HEALTH", "READY"})
+  void aRouteRefusesEveryCredentialButItsOwnAndTheOperators(Route route) {
+    String path = route.template.replace("{id}", id).replace("{name}", "matcher-1");
+    assertThat(client.call(route.method, path, "").expect(401).header("www-authenticate"))
+        .isEqualTo("Bearer");
+    client.call(route.method, path, "", bearer("wrong")).expect(401);
+    client.call(route.method, path, "", bearer(readToken)).expect(401);
+    if (route != Route.RESULT && route != Route.EVENTS) {
+      client.call(route.method, path + "?token=" + readToken, "").expect(401);
+    }
+    // A caller who is let in gets as far as the unknown parameter, and so changes nothing.
+    for (Right right : List.of(Right.POST, Right.SUBSCRIBE, Right.OPERATE)) {
+      boolean allowed = right == Right.OPERATE || List.of(route.rights).contains(right);
+      client
+          .call(route.method, path + "?probe", "", bearer(right.label()))
+          .expect(allowed ? 400 : 403);
+    }
+  }
+
+  @Test
+  void probesAndThePageNeedNoToken() {
+    client.get("/healthz").expect(200);
+    client.get("/readyz").expect(200);
+    client.get("/sample.html").expect(200);
+  }
+
+  @Test
+  void eachLineOfABatchNeedsItsOwnRight() {
+    String lines =
+        """
+        {"op":"post","lat":0,"lon":0,"text":"x"}
+        {"op":"subscribe","lat":0,"lon":0,"keywords":["x"],"k":1}
+        {"op":"unsubscribe","id":"%s"}
+        """
+            .formatted(client.subscribe("x", 1, bearer("operate")));
+    assertThat(errors(lines, "post")).containsExactly(0, 403, 403);
+    assertThat(errors(lines, "subscribe")).containsExactly(403, 0, 0);
+    assertThat(errors(lines, "operate")).containsExactly(0, 0, 0);
+  }
+
+  @Test
+  void aReadTokenShowsOnlyItsSubscriptionAndIsNeverEchoed() {
+    client.get("/v1/subscriptions/" + id + "?token=" + readToken).expect(200);
+    String other = client.subscribe("bike", 1, bearer("subscribe"));
+    for (String path : List.of(other, other + "/events", id + "/nothing")) {
+      Client.Answer answer = client.get("/v1/subscriptions/" + path + "?token=" + readToken);
+      assertThat(answer.status()).isIn(401, 404);
+      assertThat(answer.body()).doesNotContain(readToken);
+    }
+  }
+
+  @Test
+  void aStreamEndsWhenItsTokenExpires() throws IOException {
+    String events = "/v1/subscriptions/" + id + "/events?token=" + readToken(4);
+    try (Client.Stream stream = client.stream("GET", events, "")) {
+      assertThat(stream.next("result")).isNotNull();
+      assertThat(stream.next("end")).isNull();
+    }
+    client.get(events).expect(401);
+  }
+
+  @Test
+  void tokensRotateWithoutARestart() throws Exception {
+    Files.writeString(keys.tokens("post"), "post\nnext\n");
+    await("the new token", () -> client.post("/v1/batch", "", bearer("next")).status() == 200);
+    Files.writeString(keys.tokens("post"), "post\n");
+    await("its removal", () -> client.post("/v1/batch", "", bearer("next")).status() == 401);
+  }
+
+  @Test
+  void plainHttpIsNotServed() throws IOException {
+    assertThat(client.rawAnswer("GET /healthz HTTP/1.0\r\n\r\n")).doesNotContain("HTTP");
+  }
+
+  @Test
+  void withoutKeysItWillNotListenOffLoopback() {
+    var everywhere = new NodeSpec("g", Role.GATEWAY, "g", new Address("0.0.0.0", 7000), 0);
+    assertThatThrownBy(() -> new HttpFront(null, everywhere, null, List.of()))
+        .hasMessageContaining("only on loopback");
+  }
+
+  private static List<Integer> errors(String lines, String token) {
+    return client.post("/v1/batch", lines, bearer(token)).expect(200).lines().stream()
+        .map(line -> line.at("/error/status").asInt())
+        .toList();
+  }
+
+  private static String readToken(int seconds) {
+    String path = "/v1/subscriptions/" + id + "/token?ttl_s=" + seconds;
+    return client.post(path, "", bearer("subscribe")).expect(200).json().get("token").asText();
+  }
+
+  private static String[] bearer(String token) {
+    return new String[] {"Authorization", "Bearer " + token};
+  }
+}

@@ -1,0 +1,219 @@
+package org.nearwatch.gateway.json;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+import net.jqwik.api.constraints.StringLength;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.gateway.Problem;
+import org.nearwatch.gateway.Seal;
+
+class WriteParserTest {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final Seal SEAL = new Seal(new byte[32]);
+
+  private final WriteParser parser = new WriteParser(new SplittableRandom(1), () -> SEAL);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          {"op":"post","lat":90.5,"lon":100,"text":"x"}            | lat must be from -90 to 90, got 90.5
+          {"op":"post","lat":-122.4,"lon":37.7,"text":"x"}         | lat and lon look swapped, since lon is 37.7
+          {"op":"post","lat":0,"lon":-181,"text":"x"}              | lon must be from -180 to 180, got -181
+          {"op":"post","lat":"52.5","lon":0,"text":"x"}            | lat must be a finite number of degrees, got "52.5"
+          {"op":"post","lat":1e999,"lon":0,"text":"x"}             | lat must be a finite number of degrees, got 1e999
+          {"op":"post","lat":0,"text":"x"}                         | lon must be from -180 to 180, got none
+          {"op":"post","lat":0,"lon":0,"keywords":[]}              | a post must have text or keywords
+          {"op":"post","lat":0,"lon":0,"text":5}                   | text must be a string, got 5
+          {"op":"post","lat":0,"lon":0,"keywords":"bike"}          | keywords must be an array of strings, got "bike"
+          {"op":"post","lat":0,"lon":0,"keywords":["a",1]}         | keywords must hold only strings, got 1
+          {"op":"post","id":"","lat":0,"lon":0,"text":"x"}         | id must be 1 to 128 bytes long, got 0 bytes
+          {"op":"post","lat":0,"lat":1,"lon":0,"text":"x"}         | field lat must be given once
+          {"op":"post","lat":0,"lon":0,"text":"x","colour":1}      | field "colour" is unknown
+          {"k":3,"op":"post","lat":0,"lon":0,"text":"x"}           | field "k" is unknown; the fields are id, lat
+          {"op":"post","lat":0,"lon":0,"text":"x"} {}              | must be one JSON object, but goes on
+          {"op":"post","lat":NaN}                                  | must be valid JSON, but fails at byte
+          {"op":"post","text":"open                                | in or after text: it ends too soon
+          {"op":"subscribe","lat":0,"lon":0,"keywords":["a"]}      | k must be a whole number from 1 to 20, got none
+          {"op":"subscribe","lat":0,"lon":0,"k":1.5}               | k must be a whole number from 1 to 20, got 1.5
+          {"op":"subscribe","lat":0,"lon":0,"k":1}                 | keywords must be 1 to 5 strings, got 0
+          {"keywords":["a","?"],"op":"subscribe","lat":0,"lon":0}  | keywords[1] must be at least one word, got "?"
+          {"op":"unsubscribe","id":"nope"}                         | id "nope" was never issued
+          {"op":"shout"}                                           | op must be post, subscribe or unsubscribe, got "shout"
+          {"lat":0}                                                | op must be post, subscribe or unsubscribe, got none
+          [1]                                                      | the body must be a JSON object, got an array
+          """)
+  void anErrorNamesFieldValueAndRule(String line, String detail) {
+    assertThatThrownBy(() -> record(null, line))
+        .isInstanceOf(Problem.class)
+        .hasMessageContaining(detail);
+  }
+
+  @Test
+  void nestingStopsAtThirtyTwoLevels() {
+    assertThat(shown(withData("[".repeat(31) + "]".repeat(31)))).contains("[".repeat(31));
+    assertThatThrownBy(() -> shown(withData("[".repeat(32) + "]".repeat(32))))
+        .hasMessageContaining("data is nested too deep");
+  }
+
+  @Test
+  void textInAnotherEncodingIsRefused() {
+    byte[] latin1 = withData("\"café\"").getBytes(ISO_8859_1);
+    assertThatThrownBy(() -> parser.parse(Op.POST, latin1, 0, latin1.length))
+        .hasMessageContaining("must be UTF-8");
+  }
+
+  @Test
+  void ligaturesCannotOverflowTheRecord() {
+    String post = "{\"lat\":0,\"lon\":0,\"text\":\"" + "ﷺ".repeat(5000) + "\"}";
+    assertThatThrownBy(() -> record(Op.POST, post)).isInstanceOf(Problem.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "12345678901234567890123",
+        "1.50",
+        "-0",
+        "1E400",
+        "null",
+        "false",
+        "\"\"",
+        "[]",
+        "\"a \\\" \\\\\"",
+        "\"\\u00e9é\"",
+        "{\"b\":1,\"b\":[2.0,\" \"]}"
+      })
+  void dataComesBackAsItWasSpelledWhereverItStands(String data) {
+    for (String post :
+        List.of(
+            withData(data),
+            "\uFEFF {\"data\" : " + data + " ,\"lat\":0,\"lon\":0,\"text\":\"x\"}",
+            "{\"data\":" + data + ",\"lat\":0,\"lon\":0,\"text\":\"x\"}")) {
+      assertThat(shown(post)).endsWith(",\"data\":" + data + "}");
+    }
+  }
+
+  @Test
+  void dataOnManyLinesComesBackOnOne() {
+    assertThat(shown(withData("{\r\n\t\"a b\": [1,\n 2]\n}"))).endsWith("{\"a b\":[1,2]}}");
+  }
+
+  @Test
+  void halfASurrogatePairSurvives() {
+    assertThat(shown("{\"lat\":0,\"lon\":0,\"text\":\"cut \\ud83d\"}")).contains("cut \\ud83d\"");
+  }
+
+  @Test
+  void equalContentGivesEqualBytesHoweverItIsSpelled() {
+    assertThat(
+            record(
+                Op.POST, "{\"id\":\"a\",\"lat\":1,\"lon\":2,\"text\":\"é/\",\"keywords\":[\"b\"]}"))
+        .isEqualTo(
+            record(
+                null,
+                "{\"keywords\": [\"b\"], \"text\": \"\\u00e9\\/\", \"lon\": 2.00000001, \"lat\":"
+                    + " 1.0, \"id\": \"a\", \"op\": \"post\"}"));
+  }
+
+  @Test
+  void aTextThatEqualsItsWordsIsStoredOnce() {
+    String post = "{\"id\":\"a\",\"lat\":0,\"lon\":0,\"text\":\"%s\",\"keywords\":[\"old\"]}";
+    int saved =
+        record(Op.POST, post.formatted("Red bike")).length
+            - record(Op.POST, post.formatted("red bike")).length;
+    assertThat(saved).isEqualTo(1 + "red bike".length());
+    assertThat(shown(post.formatted("red bike"))).contains("\"text\":\"red bike\"");
+  }
+
+  @Test
+  void aBodyOfAnotherVersionIsRefusedByName() {
+    byte[] record = Records.post(0, 0, new byte[0], new byte[] {2 << 5});
+    assertThatThrownBy(() -> new RecordBody(record, 0, record.length))
+        .hasMessageContaining("record body version 2 is unknown");
+  }
+
+  @Property(tries = 2000)
+  void aPostComesBackAsItWasGiven(
+      @ForAll @StringLength(min = 1, max = 30) String id,
+      @ForAll @StringLength(min = 1, max = 100) String text,
+      @ForAll @Size(max = 4) List<@StringLength(max = 20) String> keywords,
+      @ForAll @IntRange(min = -900_000_000, max = 900_000_000) int latE7,
+      @ForAll @IntRange(min = -1_800_000_000, max = 1_800_000_000) int lonE7)
+      throws IOException {
+    ObjectNode post = JSON.createObjectNode().put("id", id).put("text", text + "🚲");
+    keywords.forEach(
+        post.put("lat", latE7 / 1e7).put("lon", lonE7 / 1e7).putArray("keywords")::add);
+    JsonNode shown = JSON.readTree(shown(post.toString()));
+    for (String field : List.of("id", "text", "keywords")) {
+      assertThat(shown.get(field)).isEqualTo(post.get(field));
+    }
+    assertThat(shown.get("lat").doubleValue()).isEqualTo(latE7 / 1e7);
+    assertThat(shown.get("lon").doubleValue()).isEqualTo(lonE7 / 1e7);
+  }
+
+  @Test
+  void aDamagedPostIsRefusedOrComesBackAsValidJson() throws IOException {
+    byte[] good =
+        ("{\"id\":\"p\",\"lat\":1.5,\"lon\":-2e1,\"text\":\"é \\n\",\"keywords\":[\"k\"],"
+                + "\"data\":{\"a\":[1,\"\\\"\",true]}}")
+            .getBytes(UTF_8);
+    var random = new SplittableRandom(7);
+    int taken = 0;
+    for (int round = 0; round < 100_000; round++) {
+      byte[] bytes = good.clone();
+      for (int left = 1 + random.nextInt(3); left > 0; left--) {
+        bytes[random.nextInt(bytes.length)] =
+            random.nextBoolean() ? (byte) random.nextInt() : good[random.nextInt(good.length)];
+      }
+      try {
+        String shown = shown(parser.parse(Op.POST, bytes, 0, bytes.length).write().record());
+        assertThat(shown).doesNotContain("\n", "\r");
+        assertThat(JSON.readTree(shown).get("position").asInt()).isEqualTo(1);
+        taken++;
+      } catch (Problem problem) {
+        assertThat(problem.status()).isEqualTo(400);
+      }
+    }
+    assertThat(taken).isGreaterThan(1000);
+  }
+
+  private static String withData(String data) {
+    return "{\"lat\":0,\"lon\":0,\"text\":\"x\",\"data\":" + data + "}";
+  }
+
+  /** Parses from the middle of an array, as a batch does. */
+  private byte[] record(Op op, String json) {
+    byte[] bytes = ("###" + json + "###").getBytes(UTF_8);
+    return parser.parse(op, bytes, 3, bytes.length - 3).write().record();
+  }
+
+  private String shown(String post) {
+    return shown(record(Op.POST, post));
+  }
+
+  private static String shown(byte[] record) {
+    JsonOut out = new JsonOut().raw('{');
+    RecordJson.post(out, 1, record, 0, record.length);
+    return out.raw('}').toString();
+  }
+}
