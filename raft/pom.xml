@@ -29,8 +29,15 @@
     </dependency>
     <dependency>
       <groupId>org.nearwatch</groupId>
-      <artifactId>nearwatch-testkit</artifactId>
+      <artifactId>nearwatch-runtime</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.nearwatch</groupId>
+      <artifactId>nearwatch-feed</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
       <scope>test</scope>
     </dependency>
   </dependencies>

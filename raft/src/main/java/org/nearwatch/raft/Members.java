@@ -1,0 +1,95 @@
+package org.nearwatch.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.Redial;
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.LogPoint;
+
+/**
+ * How the log nodes ask each other where they stand. It runs beside Ratis, on the nodes' own ports,
+ * so it works before Ratis has started and whichever peers the nodes are.
+ *
+ * <pre>
+ *   question   round, the asker's standing, a floor to hold, whether it wants to be swapped in
+ *   answer     round, an {@link Answer}
+ * </pre>
+ */
+final class Members {
+  private static final Format SERVICE = new Format("log-members", 1);
+
+  record Question(Standing asker, LogPoint floor, boolean wantsToJoin) {}
+
+  interface Listener {
+    /** It may answer later, or never. */
+    void asked(Question question, Consumer<Answer> reply);
+
+    void answered(Answer answer, @Nullable Answer before, long silenceMillis);
+  }
+
+  private final Env env;
+  private final Listener listener;
+  private final List<Redial> links = new ArrayList<>();
+  private final SortedMap<String, Answer> answers = new TreeMap<>();
+  private final SortedMap<String, Long> heardAtMillis = new TreeMap<>();
+  private long round;
+
+  Members(Env env, List<NodeSpec> others, Listener listener) {
+    this.env = env;
+    this.listener = listener;
+    env.network().serve(SERVICE, _ -> this::hearQuestion);
+    for (NodeSpec other : others) {
+      links.add(new Redial(env, other::address, SERVICE, (_, in) -> hearAnswer(other.name(), in)));
+    }
+  }
+
+  /** From now on only answers to later questions count. */
+  void forget() {
+    round++;
+    answers.clear();
+  }
+
+  void ask(Question question) {
+    WireWriter out = new WireWriter().varint(round);
+    question.asker().write(out);
+    question.floor().write(out);
+    out.bool(question.wantsToJoin());
+    links.stream().filter(Redial::isWritable).forEach(link -> link.send(out));
+  }
+
+  /** The latest answer of each node, by name. */
+  SortedMap<String, Answer> answers() {
+    return answers;
+  }
+
+  private void hearQuestion(Link link, WireReader in) {
+    long asked = in.varlong();
+    listener.asked(
+        new Question(Standing.read(in), LogPoint.read(in), in.bool()),
+        answer -> {
+          WireWriter out = new WireWriter().varint(asked);
+          answer.write(out);
+          link.send(out);
+        });
+  }
+
+  private void hearAnswer(String name, WireReader in) {
+    if (in.varlong() != round) {
+      return;
+    }
+    Answer answer = Answer.read(in);
+    long now = env.loop().nowMillis();
+    long silenceMillis = now - heardAtMillis.getOrDefault(name, now);
+    heardAtMillis.put(name, now);
+    listener.answered(answer, answers.put(name, answer), silenceMillis);
+  }
+}

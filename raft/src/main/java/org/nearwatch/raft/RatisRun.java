@@ -1,0 +1,191 @@
+package org.nearwatch.raft;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Keys;
+import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.feed.LogPoint;
+
+/**
+ * One run of a Ratis server, in this project's terms. The calls that throw {@link IOException} may
+ * block and belong to one thread; the rest only look, and any thread may make them.
+ */
+final class RatisRun {
+  private static final long SNAPSHOT_TIMEOUT_MILLIS = 10_000;
+
+  private final Peer peer;
+  private final Relay relay;
+  private final PeerStore store;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final ClientId client = ClientId.randomId();
+  private long calls;
+
+  RatisRun(
+      Peer peer,
+      Relay relay,
+      PeerStore store,
+      Settings settings,
+      @Nullable Keys keys,
+      Supplier<LogPoint> floor)
+      throws IOException {
+    this.peer = peer;
+    this.relay = relay;
+    this.store = store;
+    Parameters parameters = new Parameters();
+    PortGuard guard = new PortGuard(peer, floor);
+    GrpcConfigKeys.Server.setServicesCustomizer(parameters, (port, _) -> port.intercept(guard));
+    if (keys != null) {
+      GrpcConfigKeys.TLS.setConf(parameters, NodeTrust.mutualTls(keys));
+    }
+    List<RaftPeer> members = store.firstMembers(peer).stream().map(Peer::toRaft).toList();
+    server =
+        RaftServer.newBuilder()
+            .setServerId(peer.raftId())
+            .setGroup(RaftGroup.valueOf(RatisSettings.GROUP, members))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(RatisSettings.of(peer, store.ratisFolder(), settings))
+            .setParameters(parameters)
+            .setStateMachine(relay)
+            .build();
+    server.start();
+    division = server.getDivision(RatisSettings.GROUP);
+  }
+
+  Peer peer() {
+    return peer;
+  }
+
+  Relay relay() {
+    return relay;
+  }
+
+  /** Why it must be restarted, if it must. Ratis closes itself after a long pause or a failure. */
+  @Nullable String failure() {
+    boolean alive = division.getInfo().isAlive() && division.getRaftLog().isOpened();
+    return alive || relay.failure() != null ? relay.failure() : "it closed itself";
+  }
+
+  long term() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  boolean isLeading() {
+    return division.getInfo().isLeader() && division.getInfo().isLeaderReady();
+  }
+
+  /** Null if the server has closed. */
+  @Nullable Standing standing() {
+    TermIndex last;
+    try {
+      last = division.getRaftLog().getLastEntryTermIndex();
+    } catch (IllegalStateException closed) {
+      return null;
+    }
+    LogPoint end = last == null ? LogPoint.NONE : new LogPoint(last.getTerm(), last.getIndex());
+    List<Peer> members = division.getRaftConf().getAllPeers().stream().map(Peer::of).toList();
+    return new Standing(peer, term(), end.max(store.released()), members);
+  }
+
+  boolean hasSynced(LogPoint end) {
+    return Math.max(division.getRaftLog().getFlushIndex(), store.released().index()) >= end.index();
+  }
+
+  /** Whether a committed configuration that is not changing has this peer in it. */
+  boolean isSettledMember() {
+    RaftConfiguration configuration = division.getRaftConf();
+    return configuration.getPeer(peer.raftId()) != null
+        && configuration.getPreviousPeers().isEmpty()
+        && configuration.getLogEntryIndex() <= division.getRaftLog().getLastCommittedIndex();
+  }
+
+  /** The last index that a follower has acknowledged to this leader, or -1. */
+  long acknowledgedBy(Peer follower) {
+    List<String> followers = followers();
+    long[] indexes = division.getInfo().getFollowerMatchIndices();
+    int at = followers.indexOf(follower.id());
+    boolean alike =
+        indexes != null && indexes.length == followers.size() && followers.equals(followers());
+    return alike && at >= 0 ? indexes[at] : -1;
+  }
+
+  private List<String> followers() {
+    return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+        .map(ServerRpcProto::getId)
+        .map(proto -> proto.getId().toStringUtf8())
+        .toList();
+  }
+
+  /** Straight into the server: Ratis's own client takes seconds to leave a frozen leader. */
+  CompletableFuture<RaftClientReply> propose(byte[] entry) throws IOException {
+    return server.submitClientRequestAsync(
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(peer.raftId())
+            .setGroupId(RatisSettings.GROUP)
+            .setCallId(++calls)
+            .setType(RaftClientRequest.writeRequestType())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+            .build());
+  }
+
+  /** Puts a peer in the place of any other of its name. Ratis fills it before it counts. */
+  CompletableFuture<RaftClientReply> swapIn(Peer fresh) throws IOException {
+    List<RaftPeer> before = List.copyOf(division.getRaftConf().getCurrentPeers());
+    List<RaftPeer> after = new ArrayList<>(before);
+    after.removeIf(member -> Peer.of(member).name().equals(fresh.name()));
+    after.add(fresh.toRaft());
+    var arguments =
+        SetConfigurationRequest.Arguments.newBuilder()
+            .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+            .setServersInCurrentConf(before)
+            .setServersInNewConf(after)
+            .build();
+    return server.setConfigurationAsync(
+        new SetConfigurationRequest(
+            client, peer.raftId(), RatisSettings.GROUP, ++calls, arguments));
+  }
+
+  /** Has Ratis drop the segments that {@link PeerStore#released} covers. */
+  CompletableFuture<RaftClientReply> purge() throws IOException {
+    return server.snapshotManagementAsync(
+        SnapshotManagementRequest.newCreate(
+            client, peer.raftId(), RatisSettings.GROUP, ++calls, SNAPSHOT_TIMEOUT_MILLIS, 1));
+  }
+
+  /**
+   * Replaces the channel to a peer that is back. The old one may be waiting out a back-off of
+   * minutes, and would fail every vote meanwhile. Closing it takes seconds.
+   */
+  void reconnect(Peer other) {
+    IOException why = new IOException(other.id() + " is back");
+    Thread.ofPlatform()
+        .daemon()
+        .name("raft-reconnect")
+        .start(() -> server.getServerRpc().handleException(other.raftId(), why, true));
+  }
+
+  void close() throws IOException {
+    server.close();
+  }
+}

@@ -1,0 +1,65 @@
+package org.nearwatch.raft;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.Settings;
+
+/** Where Ratis's defaults do not suit the feed, and why. Its syncing is left as it is: safe. */
+final class RatisSettings {
+  static final RaftGroupId GROUP =
+      RaftGroupId.valueOf(UUID.fromString("6e656172-7761-7463-682d-666565642d31"));
+  static final SizeInBytes MAX_ENTRY = SizeInBytes.valueOf("4MB");
+
+  private RatisSettings() {}
+
+  static RaftProperties of(Peer peer, Path folder, Settings settings) {
+    RaftProperties properties = new RaftProperties();
+    RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
+    GrpcConfigKeys.Server.setHost(properties, peer.address().host());
+    GrpcConfigKeys.Server.setPort(properties, peer.address().port());
+    GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
+    GrpcConfigKeys.Server.setWorkerGroupSize(properties, 1);
+    GrpcConfigKeys.Client.setWorkerGroupSize(properties, 1);
+    GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("8MB"));
+
+    // Writes must resume within a second. By default a leader that lost its majority sits out 10 s,
+    // and a follower that failed is retried ever more rarely.
+    Rpc.setTimeoutMin(properties, millis(150));
+    Rpc.setTimeoutMax(properties, millis(300));
+    LeaderElection.setLeaderStepDownWaitTime(properties, millis(300));
+    Log.Appender.setRetryPolicy(properties, "1ms,10, 50ms,2000000000");
+
+    // The replica copies its own state, and says how much of the log may go, even past a dead peer.
+    Log.Appender.setInstallSnapshotEnabled(properties, false);
+    Log.setPurgeUptoSnapshotIndex(properties, true);
+    Log.setPurgeGap(properties, 1);
+    long segmentBytes = Math.clamp(settings.get(Setting.RETENTION_BYTES) / 8, 16 << 10, 16 << 20);
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
+    Log.setSegmentCacheNumMax(properties, 2);
+    Log.Appender.setBufferByteLimit(properties, MAX_ENTRY);
+
+    // Preallocation writes filler first, so a large step would double the disk's work.
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf("4KB"));
+
+    // A new peer counts only once it is within half a second of the leader.
+    RaftServerConfigKeys.setStagingCatchupGap(properties, 100);
+    RaftServerConfigKeys.setStagingTimeout(properties, millis(3000));
+    return properties;
+  }
+
+  private static TimeDuration millis(long count) {
+    return TimeDuration.valueOf(count, TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,231 @@
+package org.nearwatch.raft;
+
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.feed.Consensus;
+import org.nearwatch.feed.LogPoint;
+
+/**
+ * What Ratis takes for its state machine. It holds no state: it carries committed entries from
+ * Ratis's thread to the replica's loop, through a short queue that blocks Ratis when full. Its
+ * "snapshot" is only the point through which the replica is durable.
+ */
+final class Relay extends BaseStateMachine {
+  private static final int QUEUE_ENTRIES = 16;
+  private static final long RETRY_MILLIS = 20;
+
+  /** Ratis takes up a copy only if the leader that asked for it asks again. */
+  private static final long TAKE_UP_MILLIS = 3000;
+
+  private record Committed(LogPoint point, byte[] entry) {}
+
+  private final Loop loop;
+  private final Consensus.Replica replica;
+  private final PeerStore store;
+  private final Peer peer;
+  private final Runnable changed;
+  private final BlockingQueue<Committed> queue = new ArrayBlockingQueue<>(QUEUE_ENTRIES);
+  private volatile boolean detached;
+  private volatile @Nullable String failure;
+  private volatile long copiesMade;
+  private volatile long copiesTakenUp;
+  private LogPoint applied = LogPoint.NONE;
+  private boolean retrying;
+
+  /** {@code changed} runs on the loop when this peer's role or health may have changed. */
+  Relay(Loop loop, Consensus.Replica replica, PeerStore store, Peer peer, Runnable changed) {
+    this.loop = loop;
+    this.replica = replica;
+    this.store = store;
+    this.peer = peer;
+    this.changed = changed;
+  }
+
+  /** The last entry that the replica has taken. For the loop. */
+  LogPoint applied() {
+    return applied;
+  }
+
+  /** Why the server must be restarted, if it must. */
+  @Nullable String failure() {
+    return failure;
+  }
+
+  /** The replica hears nothing more. For the loop. */
+  void detach() {
+    detached = true;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, group, storage);
+    reinitialize();
+  }
+
+  @Override
+  public void pause() {
+    getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING);
+    getLifeCycle().compareAndTransition(LifeCycle.State.PAUSING, LifeCycle.State.PAUSED);
+    copiesTakenUp = copiesMade;
+  }
+
+  @Override
+  public void reinitialize() {
+    SnapshotInfo snapshot = getLatestSnapshot();
+    if (snapshot != null) {
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+    }
+    getLifeCycle().transition(LifeCycle.State.STARTING);
+    getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    LogPoint point = store.released();
+    return point.index() < 0
+        ? null
+        : new FileListSnapshotInfo(List.of(), point.term(), point.index());
+  }
+
+  @Override
+  public long takeSnapshot() {
+    long index = store.released().index();
+    return index <= getLastAppliedTermIndex().getIndex() ? index : RaftLog.INVALID_LOG_INDEX;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    Committed committed =
+        new Committed(
+            new LogPoint(entry.getTerm(), entry.getIndex()),
+            entry.getStateMachineLogEntry().getLogData().toByteArray());
+    try {
+      while (!detached) {
+        if (queue.offer(committed, RETRY_MILLIS, TimeUnit.MILLISECONDS)) {
+          loop.execute(this::drain);
+          break;
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted with entry " + entry.getIndex() + " in hand", e);
+    }
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  private void drain() {
+    for (int left = queue.size(); left > 0 && !detached && !retrying; left--) {
+      Committed next = queue.element();
+      if (replica.apply(next.point(), next.entry())) {
+        applied = queue.remove().point();
+      } else {
+        retrying = true;
+        loop.schedule(RETRY_MILLIS, this::retry);
+      }
+    }
+  }
+
+  private void retry() {
+    retrying = false;
+    drain();
+  }
+
+  /** The leader says this to a peer that it cannot serve from its log, and to every new peer. */
+  @Override
+  public CompletableFuture<@Nullable TermIndex> notifyInstallSnapshotFromLeader(
+      RoleInfoProto role, TermIndex firstInLeadersLog) {
+    CompletableFuture<@Nullable TermIndex> copied = new CompletableFuture<>();
+    long committed;
+    try {
+      committed = getServer().join().getDivision(getGroupId()).getRaftLog().getLastCommittedIndex();
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    long first = firstInLeadersLog.getIndex();
+    if (first == 0 || first <= committed) {
+      copied.complete(null);
+      return copied;
+    }
+    onLoop(() -> replica.reach(first - 1, point -> keep(point, copied)));
+    return copied;
+  }
+
+  private void keep(LogPoint point, CompletableFuture<@Nullable TermIndex> copied) {
+    if (detached) {
+      return;
+    }
+    loop.offload(
+        () -> {
+          store.release(peer, point);
+          return TermIndex.valueOf(point.term(), point.index());
+        },
+        reached -> {
+          long number = copiesTakenUp + 1;
+          copiesMade = number;
+          copied.complete(reached);
+          loop.schedule(TAKE_UP_MILLIS, () -> checkTakenUp(number));
+        },
+        cause -> fail(cause.toString()));
+  }
+
+  private void checkTakenUp(long number) {
+    if (copiesTakenUp < number) {
+      fail("the leader changed while the feed was being copied");
+    }
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    onLoop(changed);
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pending) {
+    onLoop(changed);
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    fail("its log failed: " + cause);
+  }
+
+  private void fail(String reason) {
+    failure = reason;
+    onLoop(changed);
+  }
+
+  /** Runs a task on the loop, unless this has been detached by then. */
+  void onLoop(Runnable task) {
+    if (!detached) {
+      loop.execute(
+          () -> {
+            if (!detached) {
+              task.run();
+            }
+          });
+    }
+  }
+}

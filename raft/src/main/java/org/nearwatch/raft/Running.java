@@ -1,0 +1,163 @@
+package org.nearwatch.raft;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.feed.LogPoint;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a log node does while its Ratis server runs. Confined to the loop. */
+final class Running {
+  private static final Logger LOG = LoggerFactory.getLogger(Running.class);
+  private static final long SYNC_POLL_MILLIS = 2;
+  private static final long SYNC_PATIENCE_MILLIS = 2000;
+
+  private interface Call {
+    CompletableFuture<RaftClientReply> start() throws IOException;
+  }
+
+  private final Loop loop;
+  private final Executor control;
+  private final RatisRun ratis;
+  private final PeerStore store;
+  private final LogPoint joinPoint;
+  private final long id;
+  private long doubts;
+  private boolean swapping;
+  private boolean releasing;
+
+  /** {@code joinPoint} is at or past all that was committed when this run began. */
+  Running(Loop loop, Executor control, RatisRun ratis, PeerStore store, LogPoint joinPoint) {
+    this.loop = loop;
+    this.control = control;
+    this.ratis = ratis;
+    this.store = store;
+    this.joinPoint = joinPoint;
+    id = loop.random().nextLong() | 1;
+  }
+
+  RatisRun ratis() {
+    return ratis;
+  }
+
+  long appliedIndex() {
+    return ratis.relay().applied().index();
+  }
+
+  boolean hasJoined() {
+    return ratis.isSettledMember() && !ratis.relay().applied().isBefore(joinPoint);
+  }
+
+  /** {@code lost} runs once for all the proposals that are outstanding when one fails. */
+  void propose(byte[] entry, Runnable lost) {
+    long doubtsBefore = doubts;
+    call(
+        () -> ratis.propose(entry),
+        succeeded -> {
+          if (!succeeded && doubts == doubtsBefore) {
+            doubts++;
+            lost.run();
+          }
+        });
+  }
+
+  /** A replica that was mended is ahead of Ratis for a while, and Ratis must not skip entries. */
+  void release(LogPoint point) {
+    if (releasing || point.index() > appliedIndex()) {
+      return;
+    }
+    releasing = true;
+    loop.offload(
+        () -> {
+          store.release(ratis.peer(), point);
+          return point;
+        },
+        _ -> call(ratis::purge, _ -> releasing = false),
+        _ -> releasing = false);
+  }
+
+  void answer(Members.Question question, LogPoint floor, Consumer<Answer> reply) {
+    Standing standing = ratis.standing();
+    if (standing == null) {
+      return;
+    }
+    Peer asker = question.asker().peer();
+    boolean leading = ratis.isLeading();
+    if (leading && asker != null && question.wantsToJoin() && !standing.members().contains(asker)) {
+      swapIn(asker);
+    }
+    long acknowledged = leading && asker != null ? ratis.acknowledgedBy(asker) : -1;
+    Answer answer = new Answer(standing, floor, leading, acknowledged, appliedIndex(), id);
+    replyOnceSynced(answer, reply, loop.nowMillis() + SYNC_PATIENCE_MILLIS);
+  }
+
+  /** The end may become a floor, which nobody could meet if a crash then took it from this disk. */
+  private void replyOnceSynced(Answer answer, Consumer<Answer> reply, long deadlineMillis) {
+    if (ratis.hasSynced(answer.standing().end())) {
+      reply.accept(answer);
+    } else if (loop.nowMillis() < deadlineMillis) {
+      loop.schedule(SYNC_POLL_MILLIS, () -> replyOnceSynced(answer, reply, deadlineMillis));
+    }
+  }
+
+  void noticeReturn(Answer answer, @Nullable Answer before, long silenceMillis) {
+    Peer other = answer.standing().peer();
+    if (other == null || before == null || answer.run() == 0) {
+      return;
+    }
+    // A leader redials a restarted peer by itself, but not one whose connection has merely stalled.
+    boolean restarted = answer.run() != before.run();
+    if (restarted ? !ratis.isLeading() : silenceMillis > Link.SILENCE_MILLIS) {
+      ratis.reconnect(other);
+    }
+  }
+
+  /**
+   * Whether the others have gone on without this peer, which still believes that it is a member.
+   */
+  boolean isLeftOut(Answer answer) {
+    Standing own = ratis.standing();
+    return own != null
+        && own.isMember()
+        && answer.leading()
+        && answer.standing().term() > own.term()
+        && !answer.standing().members().contains(ratis.peer());
+  }
+
+  private void swapIn(Peer fresh) {
+    if (swapping) {
+      return;
+    }
+    swapping = true;
+    call(
+        () -> ratis.swapIn(fresh),
+        succeeded -> {
+          swapping = false;
+          if (succeeded) {
+            LOG.info("{} is a member, as {} at {}", fresh.name(), fresh.id(), fresh.address());
+          }
+        });
+  }
+
+  /** Calls start in order, off the loop. */
+  private void call(Call call, Consumer<Boolean> done) {
+    control.execute(
+        () -> {
+          CompletableFuture<RaftClientReply> reply;
+          try {
+            reply = call.start();
+          } catch (IOException e) {
+            reply = CompletableFuture.failedFuture(e);
+          }
+          reply.whenComplete(
+              (answer, failure) ->
+                  ratis.relay().onLoop(() -> done.accept(failure == null && answer.isSuccess())));
+        });
+  }
+}
