@@ -23,7 +23,7 @@ the result" needed no code of its own. Ignoring open gaps, planted as a bug, als
 
 Gaps of different groups could overlap for ever. Three places skip states, and all keep the roundest tick numbers: the
 router's steps, the matcher's rounds, and the gateway, which keeps 12 versions a watch while it waits for a slow group.
-Dropping the oldest version instead, which was my first thought, starves progress: with one group 60 ticks behind,
+Dropping the oldest version instead starves progress: with one group 60 ticks behind,
 `TrapsTest.versionsThinnedWhileOneGroupLagsStillMeet` times out.
 
 A reader slower than its subscriptions has the same problem in another form. If the stream chose the newest versions
