@@ -1,6 +1,7 @@
 package org.nearwatch.routing;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** The router's end of one route. */
@@ -14,6 +15,9 @@ final class Route {
 
   /** Indexes into its convoy's records, for the tick in hand. */
   final IntArrayList picks = new IntArrayList();
+
+  /** The terms of its summary so far. Emptied when it starts. */
+  final IntOpenHashSet openingTerms = new IntOpenHashSet();
 
   /** Null while its summary is still arriving. */
   @Nullable Convoy convoy;

@@ -139,6 +139,10 @@ final class RouteServer {
       if (convoys.isEmpty()) {
         break;
       }
+      if (!ring.holds(position)) {
+        convoys.forEach(convoy -> convoy.session.refuse(convoy));
+        break;
+      }
       Tick tick = ring.after(position);
       work += catchUp(tick, position, convoys);
       position = tick.endPosition();

@@ -96,9 +96,10 @@ final class RouterChoice {
     return current != null && current.address.equals(planned) ? null : planned;
   }
 
+  /** A router that has fallen silent comes last. One that hung up may well answer a new link. */
   private @Nullable Address nextInTurn() {
     List<Address> order = new ArrayList<>(routers);
-    if (current != null && order.remove(current.address)) {
+    if (current != null && !current.isClosed() && order.remove(current.address)) {
       order.add(current.address);
     }
     return order.isEmpty() ? null : order.get(Math.floorMod(turn++, order.size()));

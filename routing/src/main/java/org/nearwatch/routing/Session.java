@@ -79,13 +79,22 @@ final class Session implements LinkHandler {
     if (route == null || route.convoy != null) {
       throw new MalformedException("a summary came for a route that is not opening");
     }
-    int count = Boxes.read(in, (term, box) -> dispatcher.table.summarize(route.id, term, box));
+    int count = Boxes.read(in, (term, box) -> summarize(route, term, box));
     link.send(new WireWriter().u8(Reply.SUMMARY_TAKEN.ordinal()).varint(count));
+  }
+
+  private void summarize(Route route, int term, long box) {
+    if (!route.openingTerms.add(term)) {
+      throw new MalformedException("the summary of group " + route.group + " repeats a term");
+    }
+    dispatcher.table.summarize(route.id, term, box);
   }
 
   private void start() {
     for (Route route : routes.values()) {
       if (route.convoy == null) {
+        route.openingTerms.clear();
+        route.openingTerms.trim();
         convoyAt(route.openedAt).join(List.of(route));
       }
     }

@@ -80,6 +80,14 @@ final class TickRing implements TickSource {
     return oldest;
   }
 
+  /** It does not hold a position that the feed leapt over: whoever is there saw what is lost. */
+  @Override
+  public boolean holds(long after) {
+    return after == oldest
+        || byEnd.containsKey(after)
+        || (after > oldest && after >= after(after).startPosition());
+  }
+
   @Override
   public void read(long after, int maxBytes, Consumer<List<Tick>> done) {
     List<Tick> ticks = new ArrayList<>();

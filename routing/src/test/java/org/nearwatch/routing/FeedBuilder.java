@@ -58,6 +58,10 @@ final class FeedBuilder {
     return tick;
   }
 
+  void leap() {
+    position += 1L << 30;
+  }
+
   long position() {
     return position;
   }

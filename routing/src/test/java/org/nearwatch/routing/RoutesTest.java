@@ -140,6 +140,19 @@ class RoutesTest {
   }
 
   @Test
+  void routesFollowALeapOfTheFeedUnlessTheyStandWhereItLeapt() {
+    Matcher matcher = caughtUp("m", 1);
+    cluster.play(3);
+    matcher.copy(2).position = writes.position() + 7;
+    matcher.open(2);
+    writes.leap();
+    cluster.play(10);
+    assertThat(matcher.events).containsExactly("trimmed 2");
+    matcher.copies.remove(2);
+    matcher.awaitExact();
+  }
+
+  @Test
   void aMatcherLeavesAFrozenRouterWithinTwoSecondsAndLaterReturns() {
     Matcher matcher = caughtUp("m", 1, 2, 3);
     cluster.node(ROUTER_A).setPaused(true);

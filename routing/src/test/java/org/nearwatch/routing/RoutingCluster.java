@@ -72,7 +72,11 @@ final class RoutingCluster {
   }
 
   void startRouter(NodeSpec spec) {
-    routers.put(spec, new RouterNode(node(spec).boot(), cluster, spec));
+    startRouter(spec, node(spec).boot());
+  }
+
+  void startRouter(NodeSpec spec, Env env) {
+    routers.put(spec, new RouterNode(env, cluster, spec));
   }
 
   RouterNode router(NodeSpec spec) {
