@@ -197,13 +197,23 @@ public final class LogNode implements Node {
     public long unneededPosition(FeedState state) {
       long least = state.position();
       for (Group group : state.plan().groups().values()) {
+        boolean held = false;
         for (Group.Holder holder : group.holders()) {
           NodeStatus status = board.last(holder.matcher());
-          least = Math.min(least, status == null ? 0 : status.durablePosition());
-          if (status != null
-              && IntStream.of(status.liveGroups()).noneMatch(id -> id == group.id())) {
-            least = Math.min(least, holder.since());
+          if (status == null) {
+            return 0;
           }
+          least = Math.min(least, status.durablePosition());
+          if (IntStream.of(status.liveGroups()).anyMatch(id -> id == group.id())) {
+            held = true;
+          } else {
+            least = Math.min(least, holder.since());
+            held = held || IntStream.of(status.liveGroups()).anyMatch(group.parents()::contains);
+          }
+        }
+        if (!held) {
+          // Its last state may be on a matcher that the plan has dropped, at any position.
+          return 0;
         }
       }
       return least;

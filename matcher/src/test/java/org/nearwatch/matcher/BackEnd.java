@@ -37,6 +37,8 @@ import org.nearwatch.routing.RouterNode;
 import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimNode;
 import org.nearwatch.testkit.SimWorld;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The production log, routers r1 and r2, and matchers m1 to m3 in a simulated world, under load and
@@ -54,6 +56,7 @@ final class BackEnd {
           .with(Setting.ROUTER_RING_BYTES, 16 << 10);
 
   static final List<String> MATCHERS = List.of("m1", "m2", "m3");
+  private static final Logger LOG = LoggerFactory.getLogger(BackEnd.class);
   private static final long LIMIT_MILLIS = 60_000;
 
   final SimWorld world;
@@ -123,6 +126,7 @@ final class BackEnd {
   void start(String name) {
     NodeSpec spec =
         cluster.nodes().stream().filter(each -> each.name().equals(name)).findAny().orElseThrow();
+    LOG.debug("starting {} with {}", name, node(name).disk().list());
     Env env = node(name).boot();
     Node node =
         spec.role() == Role.ROUTER
@@ -174,6 +178,7 @@ final class BackEnd {
       throw new AssertionError(e);
     }
     assertThat(outcome.isInFeed()).isTrue();
+    LOG.debug("at position {}: {}", outcome.position(), change);
     gateway.follow(plan);
     return outcome.position();
   }
@@ -202,9 +207,22 @@ final class BackEnd {
   /** Looks every 10 ms, since a status is costly to make after each event. */
   void await(String what, BooleanSupplier condition) {
     for (long waited = 0; !condition.getAsBoolean(); waited += 10) {
-      assertThat(waited).as("the wait for %s", what).isLessThan(LIMIT_MILLIS);
+      if (waited > LIMIT_MILLIS) {
+        throw new AssertionError("waited in vain for " + what + describe());
+      }
       world.runFor(10);
     }
+  }
+
+  private String describe() {
+    StringBuilder text = new StringBuilder("\n" + plan.groups().values());
+    for (String name : MATCHERS) {
+      NodeStatus status = status(name);
+      text.append(
+          "\n%s: live %s at %d, %s"
+              .formatted(name, liveGroups(name), status.position(), status.figures()));
+    }
+    return text.toString();
   }
 
   /** Waits until each running matcher has just its groups, live, with one checkpoint each. */
