@@ -17,6 +17,7 @@ import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.http.HttpFront;
 import org.nearwatch.matcher.MatcherNode;
 import org.nearwatch.placement.PlannerNode;
+import org.nearwatch.raft.RaftLogNode;
 import org.nearwatch.routing.RouterNode;
 import org.nearwatch.runtime.NodeRuntime;
 import org.nearwatch.runtime.ProcessFigures;
@@ -48,7 +49,7 @@ record Wiring(
   private Node boot(Env env) {
     Node node =
         switch (self.role()) {
-          case LOG -> throw new UnsupportedOperationException("consensus is not wired in");
+          case LOG -> RaftLogNode.start(env, cluster, self, dir, keys, without);
           case GATEWAY -> new GatewayNode(env, cluster, self);
           case ROUTER -> new RouterNode(env, cluster, self);
           case MATCHER -> new MatcherNode(env, cluster, self);
