@@ -17,7 +17,6 @@ import org.nearwatch.core.wire.WireReader;
 public final class TimedEnv implements Loop, Network {
   private final Env inner;
   private long spentNanos;
-  private long longestNanos;
 
   public TimedEnv(Env inner) {
     this.inner = inner;
@@ -34,16 +33,7 @@ public final class TimedEnv implements Loop, Network {
   public void time(Runnable task) {
     long start = System.nanoTime();
     task.run();
-    long nanos = System.nanoTime() - start;
-    spentNanos += nanos;
-    longestNanos = Math.max(longestNanos, nanos);
-  }
-
-  /** The longest single task or message since the last call. */
-  public double takeLongestMillis() {
-    double millis = longestNanos / 1e6;
-    longestNanos = 0;
-    return millis;
+    spentNanos += System.nanoTime() - start;
   }
 
   @Override

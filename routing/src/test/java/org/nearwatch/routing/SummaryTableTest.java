@@ -149,6 +149,21 @@ class SummaryTableTest {
   }
 
   @Test
+  void aHeldNarrowingDoesNotUndoALaterWidening() {
+    table = new SummaryTable(new Narrowing(1, 0));
+    int route = table.open(1, 0);
+    long followed = feed.subscribe(1, 0, 0, 1, "bike");
+    given(route);
+    table.narrow(route, followed, BIKE, NEAR_ORIGIN);
+    feed.subscribe(1, 40 * DEGREE, 0, 1, "bike");
+    given(route);
+    table.settle(route, followed);
+    long far = feed.post(41 * DEGREE, 0, "bike");
+    assertThat(given(route)).containsExactly(far);
+    assertThat(table.followedKeywords()).isZero();
+  }
+
+  @Test
   void aWordThatIsNeverPostedBringsNoOtherPosts() {
     table = new SummaryTable(Narrowing.MATCHER_ALONE);
     int route = table.open(1, 0);

@@ -36,12 +36,13 @@ final class RoutedFleet implements Fleet {
 
   private static final int MATCHERS_PER_ROUTER = 30;
   private static final long PATIENCE_MILLIS = 60_000;
-  private static final NodeSpec LOG = spec("log", Role.LOG);
+  static final NodeSpec LOG = spec("log", Role.LOG);
 
   private final SimWorld world = new SimWorld(1);
   private final List<Engine> engines;
   private final long[] positions;
   private final List<RouterNode> routers = new ArrayList<>();
+  private final List<Tape> tapes = new ArrayList<>();
   private final List<TimedEnv> routerTimes = new ArrayList<>();
   private final List<TimedEnv> matcherTimes = new ArrayList<>();
   private final List<RouteClient> clients = new ArrayList<>();
@@ -70,7 +71,7 @@ final class RoutedFleet implements Fleet {
     world.network().setSlowestMillis(setup.linkMillis());
   }
 
-  private static NodeSpec spec(String name, Role role) {
+  static NodeSpec spec(String name, Role role) {
     return new NodeSpec(name, role, name, new Address(name, 1), 0);
   }
 
@@ -78,7 +79,10 @@ final class RoutedFleet implements Fleet {
     NodeSpec router = spec("router-" + clients.size() / MATCHERS_PER_ROUTER, Role.ROUTER);
     ClusterSpec cluster = new ClusterSpec(List.of(LOG, router), Settings.DEFAULTS);
     if (clients.size() % MATCHERS_PER_ROUTER == 0) {
-      routers.add(new RouterNode(boot(router, routerTimes), cluster, router, setup.narrowing()));
+      Env env = boot(router, routerTimes);
+      tapes.add(new Tape(env.network()));
+      Env taped = new Env(env.loop(), tapes.getLast(), env.disk());
+      routers.add(new RouterNode(taped, cluster, router, setup.narrowing()));
     }
     NodeSpec matcher = spec("matcher-" + clients.size(), Role.MATCHER);
     Env env = boot(matcher, matcherTimes);
@@ -120,24 +124,20 @@ final class RoutedFleet implements Fleet {
         figure("route_bytes_total"));
   }
 
-  int routers() {
-    return routers.size();
-  }
-
-  /** The longest that a router's loop was busy with one thing, since the last call. */
-  double takeLongestRouterMillis() {
-    return routerTimes.stream().mapToDouble(TimedEnv::takeLongestMillis).max().orElse(0);
+  /** What the first router has received since the last call. */
+  List<Tape.Message> takeTape() {
+    return tapes.getFirst().take();
   }
 
   /** The sum of one figure over the routers. */
-  double figure(String name) {
-    double sum = 0;
-    for (RouterNode router : routers) {
-      NodeStatus.Builder status = new NodeStatus.Builder(LOG);
-      router.report(status);
-      sum += status.build().figures().getOrDefault(name, Double.NaN);
-    }
-    return sum;
+  private double figure(String name) {
+    return routers.stream().mapToDouble(router -> figure(router, name)).sum();
+  }
+
+  static double figure(RouterNode router, String name) {
+    NodeStatus.Builder status = new NodeStatus.Builder(LOG);
+    router.report(status);
+    return status.build().figures().getOrDefault(name, Double.NaN);
   }
 
   private final class Apply implements RouteClient.Listener {

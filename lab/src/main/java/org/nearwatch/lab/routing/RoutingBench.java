@@ -23,6 +23,7 @@ public final class RoutingBench implements Runnable {
   private static final int SETTLE_SECONDS = 3;
   private static final int BULK_SECONDS = 2;
   private static final int BULK_RATE = 150_000;
+  private static final int REPLAYS = 3;
   private static final int SLOW_LINK_MILLIS = 100;
   private static final String ROW = "%-44s %8s %8s %10s %10s %10s %11s";
 
@@ -95,7 +96,7 @@ public final class RoutingBench implements Runnable {
     if (narrowing) {
       compareNarrowing();
     }
-    timeRouter(feed.play(BULK_SECONDS, options.loadPostRate, BULK_RATE, 0));
+    timeRouter(measureDefault(feed.play(BULK_SECONDS, options.loadPostRate, BULK_RATE, 0)));
   }
 
   private void compareNarrowing() {
@@ -121,10 +122,17 @@ public final class RoutingBench implements Runnable {
     return new RoutedFleet(groups.engines(), groupsPerMatcher, settling.getFirst(), setup);
   }
 
-  private Costs compare(String name, Fleet fleet) {
+  private void compare(String name, Fleet fleet) {
     fleet.play(settling);
-    int postsPerTick = options.postRate / AreaFeed.TICKS_PER_SECOND;
-    Costs each = fleet.measure(measured, (double) postsPerTick * measured.size());
+    measure(name, fleet);
+  }
+
+  private int measuredPosts() {
+    return options.postRate / AreaFeed.TICKS_PER_SECOND * measured.size();
+  }
+
+  private void measure(String name, Fleet fleet) {
+    Costs each = fleet.measure(measured, measuredPosts());
     print(
         ROW.formatted(
             name,
@@ -134,29 +142,45 @@ public final class RoutingBench implements Runnable {
             decimal(each.insertions()),
             decimal(1e6 * each.routerSeconds()),
             decimal(1e6 * each.matcherSeconds())));
-    return each;
   }
 
-  private void timeRouter(List<Tick> bulkLoad) {
+  private record Tapes(
+      List<Tape.Message> opening,
+      List<Tape.Message> settling,
+      List<Tape.Message> posts,
+      List<Tape.Message> bulkLoad) {}
+
+  private Tapes measureDefault(List<Tick> bulkLoad) {
     RoutedFleet fleet = routed(Setup.DEFAULT);
-    double openingSeconds = fleet.totals().routerSeconds();
-    double longestOpening = fleet.takeLongestRouterMillis();
-    double boxes = fleet.figure("summary_boxes");
-    Costs post = compare("summaries, as shipped", fleet);
-    Costs subscribe = fleet.measure(bulkLoad, (double) BULK_RATE * BULK_SECONDS);
-    print(
-        String.format(
-            Locale.ROOT,
-            """
-            a router on one core, without sockets:
-              %,.0f posts/s with their churn, or %,.0f subscribes/s in a bulk load
-              %,.0f boxes, taken in %.2f s, at most %.1f ms at a time\
-            """,
-            fleet.routers() / post.routerSeconds(),
-            fleet.routers() / subscribe.routerSeconds(),
-            boxes / fleet.routers(),
-            openingSeconds / fleet.routers(),
-            longestOpening));
+    List<Tape.Message> opening = fleet.takeTape();
+    fleet.play(settling);
+    List<Tape.Message> settled = fleet.takeTape();
+    measure("summaries, as shipped", fleet);
+    List<Tape.Message> posts = fleet.takeTape();
+    fleet.play(bulkLoad);
+    return new Tapes(opening, settled, posts, fleet.takeTape());
+  }
+
+  private void timeRouter(Tapes tapes) {
+    print("the first router alone on one core, replayed with no sockets:");
+    for (int round = 0; round < REPLAYS; round++) {
+      Replay replay = new Replay();
+      Replay.Timing opening = replay.play(tapes.opening());
+      replay.play(tapes.settling());
+      double boxes = RoutedFleet.figure(replay.router(), "summary_boxes");
+      double postRate = measuredPosts() / replay.play(tapes.posts()).seconds();
+      double bulkRate = BULK_RATE * BULK_SECONDS / replay.play(tapes.bulkLoad()).seconds();
+      print(
+          String.format(
+              Locale.ROOT,
+              "  %,.0f posts/s with their churn; %,.0f subscribes/s in a bulk load;"
+                  + " %,.0f boxes opened in %.1f s, at most %.0f ms at a time",
+              postRate,
+              bulkRate,
+              boxes,
+              opening.seconds(),
+              opening.longestMessageMillis()));
+    }
   }
 
   private static String decimal(double value) {
