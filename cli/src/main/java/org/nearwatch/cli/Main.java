@@ -19,6 +19,8 @@ import org.nearwatch.client.NearwatchException;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.lab.delivery.DeliveryBench;
 import org.nearwatch.lab.engine.EngineBench;
+import org.nearwatch.lab.gateway.GatewayBench;
+import org.nearwatch.lab.placement.PlacementBench;
 import org.nearwatch.lab.routing.RoutingBench;
 import org.nearwatch.workload.GenerateCommand;
 import picocli.CommandLine;
@@ -54,6 +56,8 @@ public final class Main {
     CommandLine bench =
         new CommandLine(new BenchCommand())
             .addSubcommand(new EngineBench())
+            .addSubcommand(new PlacementBench())
+            .addSubcommand(new GatewayBench())
             .addSubcommand(new RoutingBench())
             .addSubcommand(new DeliveryBench());
     return new CommandLine(new Main())
