@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -177,7 +178,13 @@ final class PlannedPlacement implements Placement {
     long start = CpuClock.nanos();
     switch (step) {
       case Step.SplitGroup(int group, Branch into, _) -> {
-        divide(cluster.group(group).engine, into, born);
+        List<Integer> children = into.groups();
+        List<Engine> engines =
+            cluster
+                .group(group)
+                .engine
+                .partition(children.size(), key -> children.indexOf(into.locate(key)));
+        IntStream.range(0, children.size()).forEach(i -> born.put(children.get(i), engines.get(i)));
         charge(holders(before, group), start);
       }
       case Step.MergeGroups(int low, int high, int merged, _) -> {
@@ -193,17 +200,6 @@ final class PlannedPlacement implements Placement {
         charge(List.of(matcher), written);
       }
       default -> {}
-    }
-  }
-
-  private static void divide(Engine engine, Branch branch, Map<Integer, Engine> born) {
-    switch (branch) {
-      case Branch.Leaf(int group) -> born.put(group, engine);
-      case Branch.Fork fork -> {
-        Engine.Halves halves = engine.split(fork.split()::isHigh);
-        divide(halves.rest(), fork.low(), born);
-        divide(halves.matching(), fork.high(), born);
-      }
     }
   }
 

@@ -107,7 +107,7 @@ public final class CostFit {
           }
           double pull = PULL * (products[i][i] + usualSum / 100) + 1e-12;
           double best = (rest + pull * scale) / (products[i][i] + pull);
-          factors[i] = Math.clamp(best, scale / RANGE, scale * RANGE);
+          factors[i] = Math.clamp(best, scale / RANGE / RANGE, scale * RANGE);
         }
       }
       for (int i = 0; i < factors.length; i++) {

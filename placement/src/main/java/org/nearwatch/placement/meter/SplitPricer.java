@@ -29,8 +29,8 @@ import org.nearwatch.placement.cost.Work;
  */
 final class SplitPricer {
   /**
-   * A cut by keyword must be this much cheaper than one by area. Radii shrink for as long as the
-   * cut stands, and each shrinking makes a cut by area better and does nothing for the other.
+   * A cut by area may let this many times more posts through. Radii shrink for as long as the cut
+   * stands, and each shrinking makes a cut by area better and does nothing for the other.
    */
   private static final double KEYWORD_HANDICAP = 1.1;
 
@@ -49,6 +49,11 @@ final class SplitPricer {
   private record Cut(Split split, Part low, Part high) {
     double load() {
       return low.load() + high.load();
+    }
+
+    /** The posts that the sides receive, and a few more, so that a handful decides nothing. */
+    int posts() {
+      return low.posts().length + high.posts().length + 16;
     }
   }
 
@@ -135,7 +140,7 @@ final class SplitPricer {
   }
 
   private static @Nullable Cut cheaper(@Nullable Cut usual, @Nullable Cut other, double handicap) {
-    return usual == null || (other != null && other.load() * handicap < usual.load())
+    return usual == null || (other != null && other.posts() * handicap < usual.posts())
         ? other
         : usual;
   }

@@ -35,6 +35,9 @@ final class Balance {
 
   private static final double FED = 0.92;
 
+  /** Only a matcher with less than this share of the mean takes a group that is yet to be split. */
+  private static final double IDLE = 0.25;
+
   /** Shares of a matcher's room: where it sheds for memory, and how far a receiver is filled. */
   private static final double FULL = 0.95;
 
@@ -59,7 +62,11 @@ final class Balance {
 
   /** Moves groups. An overloaded matcher first waits for its {@code tooHeavy} ones to be split. */
   void run(Layout layout, Predicate<Piece> tooHeavy, long now) {
-    List<Site> busiestFirst = List.copyOf(layout.lightestFirst.descendingSet());
+    // After a restart the first matchers to report would seem to have all the load.
+    boolean informed =
+        layout.pieces.stream().allMatch(piece -> piece.estimate.isKnown() || piece.sites.isEmpty());
+    List<Site> busiestFirst =
+        informed ? List.copyOf(layout.lightestFirst.descendingSet()) : List.of();
     judge(layout, busiestFirst, now);
     for (Site site : busiestFirst) {
       freeMemory(layout, site);
@@ -69,7 +76,7 @@ final class Balance {
         shed(layout, site, tooHeavy);
       }
     }
-    if (shedding.isEmpty() && !hungry.isEmpty()) {
+    if (!hungry.isEmpty() && !isUrgent(layout, layout.lightestFirst.last())) {
       busiestFirst.forEach(site -> feedTheHungry(layout, site));
     }
   }
@@ -108,25 +115,54 @@ final class Balance {
     while (from.load > mean + SETTLED * layout.unit) {
       Move move;
       if (from.pieces.stream().anyMatch(tooHeavy)) {
-        move = bestMove(layout, from, (piece, to) -> relieves(layout, piece, from, to, true));
+        move =
+            bestMove(
+                layout,
+                from,
+                (piece, to) -> to.load < IDLE * mean && relieves(layout, piece, from, to));
       } else {
-        double limit = mean + FILLED * layout.unit;
-        move = bestMove(layout, from, (piece, to) -> to.loadWith(piece) <= limit);
-        if (move == null && from.load > mean + URGENT * layout.unit) {
-          move = bestMove(layout, from, (piece, to) -> relieves(layout, piece, from, to, false));
-        }
+        move = anyMove(layout, from);
       }
       if (move == null) {
+        from.stuck = from.outgoing == 0 && isOver(layout, from);
         return;
       }
       layout.move(move.piece(), from, move.to(), reason);
     }
   }
 
+  /** The worse off the matcher is, the fuller it may make another. */
+  private static @Nullable Move anyMove(Layout layout, Site from) {
+    double filled = layout.meanLoad + FILLED * layout.unit;
+    Move move = bestMove(layout, from, (piece, to) -> to.loadWith(piece) <= filled);
+    if (move == null && isOver(layout, from)) {
+      double band = layout.meanLoad + layout.rules.deadBand() * layout.unit;
+      move = bestMove(layout, from, (piece, to) -> to.loadWith(piece) <= band);
+    }
+    if (move == null && isOver(layout, from)) {
+      // The receiver may have to pass something on: it can reach matchers that this one cannot.
+      move = bestMove(layout, from, (piece, to) -> relieves(layout, piece, from, to));
+    }
+    return move;
+  }
+
+  private static boolean isOver(Layout layout, Site site) {
+    return site.load > layout.meanLoad + layout.rules.deadBand() * layout.unit;
+  }
+
+  private static boolean isUrgent(Layout layout, Site site) {
+    return site.load > layout.meanLoad + URGENT * layout.unit;
+  }
+
+  /** Whether a part of the group could go to a matcher that has clearly less. */
+  static boolean couldShedPart(Layout layout, Piece piece, Site from) {
+    return receivers(layout, piece, from).stream()
+        .anyMatch(to -> to.load < from.load - 2 * FILLED * layout.unit);
+  }
+
   /** Whether a move that overloads its receiver is still a clear gain. */
-  private static boolean relieves(Layout layout, Piece piece, Site from, Site to, boolean toIdle) {
-    return to.loadWith(piece) < 0.75 * from.load
-        && (!toIdle || to.load < HUNGRY / 2 * layout.meanLoad);
+  private static boolean relieves(Layout layout, Piece piece, Site from, Site to) {
+    return to.loadWith(piece) < from.load - Math.max(FILLED * layout.unit, piece.load / 3);
   }
 
   private void feedTheHungry(Layout layout, Site from) {
@@ -178,7 +214,7 @@ final class Balance {
     if (!from.canSend() || !layout.hasRoomForSteps()) {
       return null;
     }
-    boolean urgent = from.load > layout.meanLoad + URGENT * layout.unit;
+    boolean urgent = isUrgent(layout, from);
     Move best = null;
     for (Piece piece : from.pieces) {
       if (piece.load < LEAST_LOAD_A_BULK * piece.bulk()

@@ -43,7 +43,7 @@ final class Layout {
   /** How many copies each group can have. */
   final int copies;
 
-  /** Over the usable sites. */
+  /** Over the sites that are neither dead nor draining. */
   final double meanLoad;
 
   final double meanSize;
@@ -68,7 +68,7 @@ final class Layout {
     }
     weigh();
     sites.stream().filter(Site::isUsable).forEach(lightestFirst::add);
-    int usable = Math.max(1, lightestFirst.size());
+    long usable = Math.max(1, sites.stream().filter(site -> !site.dead && !site.draining).count());
     meanLoad = sites.stream().mapToDouble(site -> site.load).sum() / usable;
     meanSize = (double) copies * pieces.stream().mapToLong(Piece::size).sum() / usable;
     unit = Math.max(meanLoad, rules.leastUnit());

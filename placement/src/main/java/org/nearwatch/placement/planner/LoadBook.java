@@ -33,6 +33,11 @@ final class LoadBook {
    */
   record Estimate(Work forecast, double noise, int size, long bytes, boolean metered) {
     static final Estimate UNKNOWN = new Estimate(new Work(), 0, 0, 0, false);
+
+    /** Whether it is metered or inherited. Every such forecast counts the copy itself. */
+    boolean isKnown() {
+      return forecast.get(Cause.COPY) > 0;
+    }
   }
 
   private record Filed(LoadReport report, Int2ObjectOpenHashMap<CopyReport> copies, long at) {}

@@ -41,6 +41,9 @@ final class Site {
   int incoming;
   int outgoing;
 
+  /** It is overloaded, and none of its groups fits anywhere. */
+  boolean stuck;
+
   /** The last three number the things that it fails together with. */
   Site(int index, Member member, int host, int router, int root) {
     this.index = index;

@@ -35,6 +35,9 @@ final class Splitting {
 
   static final double PIECE = 0.1;
 
+  /** The pieces into which a matcher cuts a group when none of its groups fits anywhere. */
+  private static final double CHIP = 0.045;
+
   /** Groups are not split for their relative size below this many subscriptions. */
   private static final int SMALL = 1_000;
 
@@ -89,6 +92,7 @@ final class Splitting {
     asked.values().removeIf(each -> now - each.atMillis() > ANSWER_MILLIS);
     offers.keySet().retainAll(asked.keySet());
     int[] busy = splitsUnderWay(layout);
+    layout.sites.forEach(site -> site.stuck &= busy[site.index] == 0);
     List<Planner.Ask> asks = new ArrayList<>();
     List<Piece> heaviestFirst = new ArrayList<>(layout.pieces);
     heaviestFirst.sort(Comparator.comparingDouble(piece -> -piece.load));
@@ -123,13 +127,23 @@ final class Splitting {
   private @Nullable SplitAsk wanted(Layout layout, Piece piece, Predicate<Site> overloaded) {
     boolean heavy = isTooHeavy(layout, piece) && piece.sites.stream().anyMatch(overloaded);
     boolean large = isTooLarge(layout, piece) && !refusedAt.containsKey(piece.id());
-    if (!(heavy || large) || !piece.isSettled()) {
+    boolean chip = !heavy && !large && shouldChip(layout, piece);
+    if (!(heavy || large || chip) || !piece.isSettled()) {
       return null;
     }
-    double forLoad = heavy ? Math.min(piece.size(), piece.load / (PIECE * layout.unit)) : 0;
+    piece.sites.forEach(site -> site.stuck = false);
+    double aim = (chip ? CHIP : PIECE) * layout.unit;
+    double forLoad = heavy || chip ? Math.min(piece.size(), piece.load / aim) : 0;
     double forSize = large ? piece.size() / pieceSize(layout) : 0;
     int pieces = Math.clamp(Math.round(Math.max(forLoad, forSize)), 2, SplitAsk.MAX_PIECES);
     return new SplitAsk(piece.id(), pieces, forSize >= forLoad, layout.rules.keywordSplits());
+  }
+
+  private boolean shouldChip(Layout layout, Piece piece) {
+    return piece.load > 2 * CHIP * layout.unit
+        && !refusedAt.containsKey(piece.id())
+        && piece.sites.stream()
+            .anyMatch(site -> site.stuck && Balance.couldShedPart(layout, piece, site));
   }
 
   /** The holder with the best sample of posts. */

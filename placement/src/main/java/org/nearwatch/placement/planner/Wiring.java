@@ -85,6 +85,7 @@ final class Wiring {
                 Comparator.comparing(this::isFull)
                     .thenComparingInt(source -> chain(members, source).size())
                     .thenComparingInt(source -> routersFed.getOrDefault(source.name(), 0))
+                    .thenComparingLong(this::routersUnderSameLog)
                     .thenComparing(this::leadsTheLog))
             .ifPresent(source -> connect(router, source));
       }
@@ -94,6 +95,12 @@ final class Wiring {
   private boolean canFeed(Member source, Member router) {
     boolean fed = source.node().role() == Role.LOG || members.containsKey(source.upstream());
     return fed && !chain(members, source).contains(router.name());
+  }
+
+  /** A group's copies hang from different log nodes, so those should have equal shares. */
+  private long routersUnderSameLog(Member source) {
+    String log = root(members, source);
+    return withRole(Role.ROUTER).stream().filter(each -> root(members, each).equals(log)).count();
   }
 
   private boolean isFull(Member source) {

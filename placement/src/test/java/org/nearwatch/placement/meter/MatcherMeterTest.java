@@ -1,0 +1,182 @@
+package org.nearwatch.placement.meter;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.plan.Branch;
+import org.nearwatch.core.plan.Split;
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Terms;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.engine.Engine;
+import org.nearwatch.placement.cost.Cause;
+
+/** One real engine under a meter. */
+class MatcherMeterTest implements CopyStates {
+  private static final int GROUP = 7;
+  private static final int CITY = 2_000_000;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Engine engine = new Engine();
+  private final RecordBatch batch = new RecordBatch();
+  private final MatcherMeter meter = new MatcherMeter(this, 1 << 30, 0);
+  private boolean live = true;
+  private long position;
+  private long nowMillis;
+  private long feedMillis = 1;
+
+  MatcherMeterTest() {
+    meter.add(GROUP, engine, 0);
+  }
+
+  private void subscribe(int count, int spread, int words, int lane) {
+    for (int i = 0; i < count; i++) {
+      String word = "w" + random.nextInt(words);
+      byte[] record =
+          Records.subscribe(near(spread), near(spread), 10, word.getBytes(UTF_8), new byte[0]);
+      Records.stamp(record, 0, Terms.ofKeyword(word), lane, GROUP);
+      batch.add(++position, record);
+    }
+  }
+
+  private void post(int count, int words) {
+    for (int i = 0; i < count; i++) {
+      byte[] word = ("w" + random.nextInt(words)).getBytes(UTF_8);
+      batch.add(++position, Records.post(near(CITY), near(CITY), word, new byte[0]));
+    }
+  }
+
+  private int near(int spread) {
+    return random.nextInt(-spread, spread + 1);
+  }
+
+  /** Ends a second of the matcher's clock, in which it got through so much of the feed. */
+  private CopyReport second(long ofTheFeedMillis) {
+    int[] picks = IntStream.range(0, batch.size()).toArray();
+    engine.apply(batch, picks, picks.length);
+    feedMillis += ofTheFeedMillis;
+    meter.received(picks.length);
+    meter.observe(GROUP, batch, picks, picks.length, position, feedMillis, 1);
+    batch.clear();
+    WireWriter out = new WireWriter();
+    nowMillis += 1000;
+    meter.close(nowMillis, 0.1).write(out);
+    return LoadReport.read(new WireReader(out.toBytes())).copies().getFirst();
+  }
+
+  private CopyReport seconds(int count, int posts, int words) {
+    CopyReport report = null;
+    for (int i = 0; i < count; i++) {
+      post(posts, words);
+      report = second(1000);
+    }
+    return report;
+  }
+
+  private SplitOffer offer(int pieces) {
+    WireWriter out = new WireWriter();
+    meter.price(new SplitAsk(GROUP, pieces, false, true), random).write(out);
+    return SplitOffer.read(new WireReader(out.toBytes()));
+  }
+
+  @Test
+  void aShiftOfLevelIsSeenInThreeSecondsAndASpikeHardlyAtAll() {
+    seconds(30, 100, 1);
+
+    assertThat(seconds(1, 1000, 1).forecast().get(Cause.PROBE)).isLessThan(140);
+    assertThat(seconds(30, 100, 1).forecast().get(Cause.PROBE)).isCloseTo(100, withinPercentage(1));
+    assertThat(seconds(3, 1000, 1).forecast().get(Cause.PROBE))
+        .isCloseTo(1000, withinPercentage(1));
+  }
+
+  @Test
+  void aCopyThatIsBehindReportsWhatKeepingUpWouldTake() {
+    live = false;
+    second(0);
+    CopyReport report = null;
+    for (int i = 0; i < 20; i++) {
+      post(100, 1);
+      report = second(100);
+    }
+
+    assertThat(report.forecast().get(Cause.PROBE)).isCloseTo(1000, withinPercentage(1));
+  }
+
+  @Test
+  void aCrowdsWorkIsForecastToFade() {
+    for (int i = 0; i < 5; i++) {
+      subscribe(500, 1000, 1, 1);
+      assertThat(seconds(1, 500, 1).crowding()).isTrue();
+    }
+    double forecast = seconds(2, 500, 1).forecast().get(Cause.INSERTION);
+    long before = engine.insertions();
+
+    assertThat(seconds(20, 500, 1).crowding()).isFalse();
+
+    double actual = (engine.insertions() - before) / 20.0;
+    assertThat(before / 7.0).as("the rate so far").isGreaterThan(4 * actual);
+    assertThat(forecast).isBetween(actual / 2, 2 * actual);
+  }
+
+  @Test
+  void smallCirclesAreCutByAreaIntoEvenPieces() {
+    subscribe(3000, CITY, 2, 0);
+    seconds(20, 1000, 2);
+
+    SplitOffer offer = offer(6);
+
+    assertThat(((Branch.Fork) offer.tree()).split())
+        .isInstanceOfAny(Split.Latitude.class, Split.Longitude.class);
+    assertThat(offer.shares()).hasSize(6).allMatch(share -> share.load() < 0.3);
+  }
+
+  @Test
+  void circlesThatCoverEachOtherAreCutByKeyword() {
+    subscribe(3000, CITY / 10, 200, 0);
+    seconds(4, 500, 200);
+
+    SplitOffer offer = offer(2);
+
+    assertThat(((Branch.Fork) offer.tree()).split()).isInstanceOf(Split.Keyword.class);
+    assertThat(offer.keywordPrice()).isLessThan(offer.areaPrice());
+  }
+
+  @Test
+  void aCrowdOnOnePinWithOneWordIsCutByHash() {
+    subscribe(3000, 0, 1, 0);
+    seconds(3, 100, 1);
+
+    assertThat(((Branch.Fork) offer(2).tree()).split()).isInstanceOf(Split.Hash.class);
+  }
+
+  @Test
+  void anEmptyGroupHasNoSplitToOffer() {
+    assertThat(offer(4).shares()).hasSize(1);
+  }
+
+  @Override
+  public boolean isLive(int group) {
+    return live;
+  }
+
+  @Override
+  public boolean isDurable(int group) {
+    return true;
+  }
+
+  @Override
+  public int watchers(int group) {
+    return 0;
+  }
+
+  @Override
+  public long planPosition() {
+    return 0;
+  }
+}

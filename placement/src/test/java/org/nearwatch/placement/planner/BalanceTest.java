@@ -1,0 +1,150 @@
+package org.nearwatch.placement.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.plan.Step;
+
+class BalanceTest {
+  private static final double EVEN = 0.25 / 200;
+
+  /** Three tenths of the load goes to forty blocks. */
+  private static void heat(Rig rig, int firstBlock) {
+    double hot = 0.3 * EVEN * rig.blocks / 40;
+    rig.loadOfBlock =
+        block -> 0.7 * EVEN + (block >= firstBlock && block < firstBlock + 40 ? hot : 0);
+  }
+
+  @Test
+  void aLoadThatLandsInOneGroupIsSpreadInRunsOfNeighbours() {
+    Rig rig = Rig.settled(60);
+
+    assertThat(rig.imbalance()).isLessThan(1.15);
+    List<Integer> order = rig.plan.lanes().getFirst().groups();
+    int together = 0;
+    int copies = 0;
+    for (int i = 1; i < order.size(); i++) {
+      if (rig.size(rig.plan.groups().get(order.get(i))) > 0) {
+        for (String matcher : rig.plan.groups().get(order.get(i)).matchers()) {
+          together += rig.plan.groups().get(order.get(i - 1)).holder(matcher) == null ? 0 : 1;
+          copies++;
+        }
+      }
+    }
+    assertThat(together).isGreaterThan(copies * 2 / 3);
+  }
+
+  @Test
+  void tenSteadyMinutesMoveNothing() {
+    Rig rig = Rig.settled(12);
+
+    rig.run(600);
+
+    assertThat(rig.steps(Step.AddCopy.class)).isEmpty();
+  }
+
+  @Test
+  void aHotspotIsSpreadWithinThirtySeconds() {
+    Rig rig = Rig.settled(12);
+
+    heat(rig, 500);
+
+    assertThat(rig.imbalance()).isGreaterThan(2);
+    rig.await(30, "balance", () -> rig.isAtRest() && rig.imbalance() < 1.25);
+    assertThat(rig.steps(Step.AddCopy.class)).allMatch(step -> step.reason().contains("the mean"));
+  }
+
+  @Test
+  void aHotspotThatFlipsCausesNoPingPong() {
+    Rig rig = Rig.settled(12);
+    for (int flip = 0; flip < 30; flip++) {
+      if (flip == 8) {
+        rig.steps.clear();
+      }
+      heat(rig, flip % 2 == 0 ? 500 : 1700);
+      rig.run(20);
+    }
+
+    assertThat(rig.steps(Step.AddCopy.class)).isEmpty();
+    assertThat(rig.imbalance()).isLessThan(1.25);
+  }
+
+  @Test
+  void aNewMatcherGetsAboutItsShareAndLittleElseMoves() {
+    Rig rig = Rig.settled(12);
+
+    rig.join("new", Role.MATCHER, "its-own");
+    rig.run(60);
+
+    assertThat(rig.load("new") / rig.meanLoad()).isBetween(0.8, 1.15);
+    List<Step.AddCopy> moves = rig.steps(Step.AddCopy.class);
+    assertThat(moves.stream().filter(move -> move.matcher().equals("new")).count())
+        .isGreaterThan(moves.size() * 2L / 3);
+  }
+
+  @Test
+  void anIdleClusterStillSpreadsItsSubscriptionsInGroupsOfBoundedSize() {
+    Rig rig = new Rig(6, 6, 3);
+    rig.blockSize = 5_000;
+
+    rig.run(120);
+
+    assertThat(rig.plan.groups().values()).allMatch(group -> rig.size(group) <= 60_000);
+    long mean = (long) rig.matchers().stream().mapToLong(rig::bytes).average().orElseThrow();
+    assertThat(rig.matchers()).allMatch(name -> rig.bytes(name) < 1.2 * mean);
+  }
+
+  @Test
+  void memoryComesBeforeEqualWork() {
+    Rig rig = new Rig(6, 6, 3);
+    rig.loadOfBlock = block -> block < 100 ? 0.02 : 1e-5;
+    rig.roomBytes = 18 << 20;
+
+    rig.run(120);
+
+    assertThat(rig.matchers()).allMatch(name -> rig.bytes(name) <= rig.roomBytes);
+  }
+
+  @Test
+  void aSlowMachineGetsLess() {
+    Rig rig = Rig.settled(12);
+
+    rig.slowness.put("m3", 2.0);
+    rig.run(180);
+
+    assertThat(rig.load("m3") / rig.meanLoad()).isBetween(0.45, 0.8);
+  }
+
+  @Test
+  void thePiecesOfPastHotspotsAreMergedAgain() {
+    Rig rig = Rig.settled(6);
+    for (int block = 0; block < rig.blocks - 40; block += 50) {
+      heat(rig, block);
+      rig.run(15);
+    }
+    int most = rig.plan.groups().size();
+
+    rig.loadOfBlock = _ -> EVEN;
+    rig.run(900);
+
+    assertThat(rig.steps(Step.MergeGroups.class)).isNotEmpty();
+    assertThat(rig.plan.groups().size()).isLessThan(most).isLessThanOrEqualTo(6 * 26 / 2);
+    assertThat(rig.imbalance()).isLessThan(1.25);
+  }
+
+  @Test
+  void aPausedPlannerRepairsButDoesNotTune() {
+    Rig rig = Rig.settled(12);
+    rig.change(new Step.SetPaused(true));
+    heat(rig, 500);
+    rig.run(30);
+    assertThat(rig.steps).hasSize(1);
+
+    rig.down.add("m1");
+
+    rig.await(30, "repair", () -> rig.groupsOn("m1").isEmpty());
+    assertThat(rig.steps(Step.SplitGroup.class)).isEmpty();
+  }
+}

@@ -1,0 +1,179 @@
+package org.nearwatch.placement.planner;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.Step;
+
+class RepairTest {
+  private static void assertIndependent(Rig rig) {
+    List<Function<Member, String>> fates =
+        List.of(
+            member -> member.node().host(),
+            Member::upstream,
+            member -> rig.plan.members().get(member.upstream()).upstream());
+    for (Group group : rig.plan.groups().values()) {
+      for (Function<Member, String> fate : fates) {
+        assertThat(group.matchers().stream().map(rig.plan.members()::get).map(fate))
+            .doesNotHaveDuplicates();
+      }
+    }
+  }
+
+  @Test
+  void theFirstPlanWaitsForListedNodesButNotForever() {
+    Rig rig = new Rig(4, 4, 2);
+    rig.down.add("m3");
+
+    rig.run(19);
+    assertThat(rig.plan.lanes()).isEmpty();
+    rig.run(2);
+    assertThat(rig.plan.lanes()).hasSizeGreaterThan(1);
+    assertThat(rig.plan.members()).doesNotContainKey("m3");
+
+    rig.down.clear();
+    rig.run(1);
+    assertThat(rig.plan.members().get("m3").upstream()).startsWith("r");
+  }
+
+  @Test
+  void oneMatcherHasOneCopyUntilAnotherJoins() {
+    Rig rig = new Rig(1, 1, 1);
+    rig.run(3);
+    assertThat(rig.plan.copies()).isEqualTo(1);
+
+    rig.join("second", Role.MATCHER, "h0");
+    rig.run(10);
+
+    assertThat(rig.plan.copies()).isEqualTo(2);
+    assertThat(rig.isAtRest()).isTrue();
+  }
+
+  @Test
+  void noNodeFeedsMoreThanTwoRoutersNorTheLogsLeaderMoreThanOne() {
+    Rig rig = new Rig(4, 4, 40);
+    rig.run(1);
+
+    Map<String, Long> readers =
+        rig.plan.withRole(Role.ROUTER).stream().collect(groupingBy(Member::upstream, counting()));
+
+    assertThat(readers).containsEntry("log0", 1L).doesNotContainKey("");
+    assertThat(readers.values()).allMatch(count -> count <= 2);
+  }
+
+  @Test
+  void copiesShareNoHostRouterOrSource() {
+    Rig rig = new Rig(24, 8, 6);
+    rig.loadOfBlock = _ -> 1e-3;
+
+    rig.run(60);
+
+    assertIndependent(rig);
+  }
+
+  @Test
+  void aDeadMatchersCopiesGoToManySurvivorsWithinSeconds() {
+    Rig rig = Rig.settled(24);
+
+    rig.down.add("m5");
+
+    rig.await(8, "repair", () -> rig.groupsOn("m5").isEmpty());
+    assertThat(rig.steps(Step.AddCopy.class).stream().map(Step.AddCopy::matcher).distinct())
+        .hasSizeGreaterThan(4);
+    assertThat(rig.steps(Step.AddCopy.class).getFirst().reason()).isEqualTo("m5 is down");
+    assertIndependent(rig);
+  }
+
+  @Test
+  void aGroupWhoseHoldersAreAllDownKeepsThem() {
+    Rig rig = Rig.settled(12);
+    Group group = rig.plan.groups().firstEntry().getValue();
+
+    rig.down.addAll(group.matchers());
+    rig.run(300);
+
+    assertThat(rig.plan.groups().get(group.id())).isEqualTo(group);
+  }
+
+  @Test
+  void aGeneralRestartMovesNothing() {
+    Rig rig = Rig.settled(12);
+    List<String> matchers = rig.matchers();
+
+    rig.down.addAll(matchers);
+    rig.restartPlanners();
+    for (String matcher : matchers) {
+      rig.run(2);
+      rig.down.remove(matcher);
+    }
+    rig.run(30);
+
+    assertThat(rig.steps(Step.AddCopy.class)).isEmpty();
+  }
+
+  @Test
+  void aPlannerThatWasFrozenDoesNotCountTheTimeAgainstOthers() {
+    Rig rig = Rig.settled(12);
+    rig.down.add("m2");
+    rig.run(1);
+
+    rig.now += 60_000;
+    rig.run(1);
+    rig.down.clear();
+    rig.run(10);
+
+    assertThat(rig.steps(Step.AddCopy.class)).isEmpty();
+  }
+
+  @Test
+  void theStandbyTakesOverOnlyFromADeadLeaderAndSeesItsMovesOut() {
+    Rig rig = Rig.settled(12);
+    assertThat(rig.plan.planner()).isEqualTo("p0");
+    rig.join("new", Role.MATCHER, "its-own");
+    rig.await(10, "a move", () -> !rig.isAtRest());
+
+    rig.down.add("p0");
+    rig.run(60);
+    rig.down.clear();
+    rig.run(10);
+
+    assertThat(rig.plan.planner()).isEqualTo("p1");
+    assertThat(rig.isAtRest()).isTrue();
+    assertThat(rig.load("new")).isGreaterThan(0.5 * rig.meanLoad());
+  }
+
+  @Test
+  void aCopyThatNeverLoadsIsMadeElsewhere() {
+    Rig rig = Rig.settled(12);
+    rig.neverDurable.add("full-disk");
+    rig.join("full-disk", Role.MATCHER, "its-own");
+    rig.await(10, "a move", () -> !rig.isAtRest());
+    int group = rig.steps(Step.AddCopy.class).getFirst().group();
+
+    rig.await(130, "giving up", () -> rig.plan.groups().get(group).holder("full-disk") == null);
+  }
+
+  @Test
+  void drainedNodesAreEmptiedAndForgottenOnceStopped() {
+    Rig rig = Rig.settled(12);
+
+    rig.drain("m0");
+    rig.drain("r0");
+    rig.run(30);
+    assertThat(rig.groupsOn("m0")).isEmpty();
+    assertThat(rig.plan.members().values()).noneMatch(member -> member.upstream().equals("r0"));
+    assertIndependent(rig);
+
+    rig.down.addAll(List.of("m0", "r0"));
+    rig.run(5);
+    assertThat(rig.plan.members()).doesNotContainKeys("m0", "r0");
+  }
+}
