@@ -63,7 +63,7 @@ class RestlessPlanTest {
       Branch next = random.nextBoolean() ? fork.low() : fork.high();
       fork = next instanceof Branch.Fork deeper ? deeper : fork;
     }
-    List<Group> pair = fork.groups().stream().map(cluster.plan().groups()::get).toList();
+    List<Group> pair = fork.groups().stream().map(id -> cluster.plan().groups().get(id)).toList();
     move(cluster, pair.get(0), pair.get(1).matchers());
     cluster.merge(pair.get(0).id(), pair.get(1).id());
   }

@@ -15,15 +15,15 @@ import org.nearwatch.core.plan.Step;
 
 class RepairTest {
   private static void assertIndependent(Rig rig) {
+    Map<String, Member> members = rig.plan.members();
     List<Function<Member, String>> fates =
         List.of(
             member -> member.node().host(),
             Member::upstream,
-            member -> rig.plan.members().get(member.upstream()).upstream());
+            member -> members.get(member.upstream()).upstream());
     for (Group group : rig.plan.groups().values()) {
       for (Function<Member, String> fate : fates) {
-        assertThat(group.matchers().stream().map(rig.plan.members()::get).map(fate))
-            .doesNotHaveDuplicates();
+        assertThat(group.matchers().stream().map(members::get).map(fate)).doesNotHaveDuplicates();
       }
     }
   }
