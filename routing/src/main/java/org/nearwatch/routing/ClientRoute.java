@@ -17,7 +17,7 @@ final class ClientRoute {
   long receivedThrough;
 
   boolean caughtUp;
-  long narrowedAtMillis = Long.MIN_VALUE / 2;
+  long narrowedInPeriod = Long.MIN_VALUE;
   @Nullable RouterLink link;
 
   /** Its name on the link, once the router has been told of it. */

@@ -44,7 +44,10 @@ public final class RouteClient {
   }
 
   /** How often a route's narrowings are sent while the feed moves. */
-  public static final long NARROW_EVERY_MILLIS = 50;
+  public static final long NARROW_EVERY_MILLIS = 200;
+
+  /** Spreads the routes' narrowings over the period, so that no one step pays for them all. */
+  private static final long STAGGER_MILLIS = 77;
 
   private static final long REVIEW_MILLIS = 25;
 
@@ -257,8 +260,9 @@ public final class RouteClient {
     long now = loop.nowMillis();
     List<ClientRoute> due = new ArrayList<>();
     for (ClientRoute route : moved) {
-      if (link.equals(route.link) && now - route.narrowedAtMillis >= narrowEveryMillis) {
-        route.narrowedAtMillis = now;
+      long period = Math.floorDiv(now + route.group * STAGGER_MILLIS, narrowEveryMillis);
+      if (link.equals(route.link) && period != route.narrowedInPeriod) {
+        route.narrowedInPeriod = period;
         due.add(route);
       }
     }
