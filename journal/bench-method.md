@@ -48,7 +48,9 @@ break. Posts that arrive before the first result stay in the headline, and are a
 
 **A frozen gateway is found by probing, not by a time-out on writes.** A time-out short enough for "writes resume within
 1 s" would double the load on a cluster that is merely slow. A gateway is left only if another has been ready 0.6 s more
-recently.
+recently. At first that rule was always on, which was a mistake: in the first run against real nodes, on a machine with
+more than twice as many runnable threads as cores and no fault at all, the bench gave up on 225 batches and 225 streams and sent
+26,660 writes again. Now any successful answer counts as a sign of life, and the rule applies only with `--faults`.
 
 **Refusals are excused by a flag, not by the cluster's own health.** An overloaded cluster calls itself unhealthy, which
 would have excused just the refusals that the gate is there to catch.

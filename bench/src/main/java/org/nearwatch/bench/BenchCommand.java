@@ -133,7 +133,8 @@ public final class BenchCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Report report =
         Run.perform(
-            new Run.Request(new Gateways(gateways, token, caFile), tidewell, run, part, startAt),
+            new Run.Request(
+                new Gateways(gateways, token, caFile, run.faults), tidewell, run, part, startAt),
             out);
     if (output.directory != null) {
       out.println("wrote " + ReportFiles.write(report, output.directory));

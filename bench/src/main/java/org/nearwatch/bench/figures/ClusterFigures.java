@@ -18,7 +18,7 @@ import org.nearwatch.workload.WorkloadOptions;
  *
  * @param cpuSeconds by role, over the measured time
  * @param balanceByCpu the worst 10 s of the busiest matcher's CPU time over the mean
- * @param fanOut the mean of the windows that no surge or burst touches
+ * @param fanOut the mean of the windows that no surge or burst touches, or 0 if there are none
  * @param modelError nine matchers in ten had a share of the expected load this close to their share
  *     of the CPU time, relative to the latter
  * @param windows all windows of 10 s since loading, one every 5 s

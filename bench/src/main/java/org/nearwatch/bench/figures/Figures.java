@@ -140,6 +140,12 @@ public record Figures(
           "share %d used %.0f%% of its machine's cores"
               .formatted(report.share(), 100 * report.effort().cpuUse()));
     }
+    long skipped = report.effort().counts().getOrDefault(Counter.SKIPPED_READS, 0L);
+    if (skipped > 0) {
+      warnings.add(
+          "share %d skipped %,d reads, since too many were unanswered"
+              .formatted(report.share(), skipped));
+    }
     return warnings;
   }
 

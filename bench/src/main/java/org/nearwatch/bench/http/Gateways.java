@@ -60,8 +60,8 @@ public final class Gateways {
       return url;
     }
 
-    /** Notes that it has just said that it is ready. */
-    public void markReady() {
+    /** Notes that it has just answered a probe, a write or a read with a 200. */
+    void markReady() {
       readyNanos = System.nanoTime();
       refusing = false;
     }
@@ -70,11 +70,14 @@ public final class Gateways {
   private final List<Gateway> all;
   private final @Nullable String authorization;
   private final JdkSslContext tls;
+  private final boolean expectFaults;
   private final AtomicInteger turn = new AtomicInteger();
 
   /** Resolves the gateways' names. With no CA file, TLS trusts what the JDK trusts. */
-  public Gateways(List<URI> urls, @Nullable String token, @Nullable Path caFile)
+  public Gateways(
+      List<URI> urls, @Nullable String token, @Nullable Path caFile, boolean expectFaults)
       throws IOException {
+    this.expectFaults = expectFaults;
     all = urls.stream().map(Gateway::new).toList();
     authorization = token == null ? null : "Bearer " + token;
     SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
@@ -100,10 +103,13 @@ public final class Gateways {
   /**
    * Tells whether another gateway was ready this much later than the given one last was. When all
    * fall silent together, as in a pause of this process, none is down: leaving would gain nothing.
+   * Nor is any when no faults are expected: leaving one that is only slow adds retries and
+   * reconnections to the load, and hides the slowness that the run should show.
    */
   public boolean isDown(Gateway gateway, int millis) {
     for (Gateway other : all) {
-      if (other.readyNanos - gateway.readyNanos > TimeUnit.MILLISECONDS.toNanos(millis)) {
+      if (expectFaults
+          && other.readyNanos - gateway.readyNanos > TimeUnit.MILLISECONDS.toNanos(millis)) {
         return true;
       }
     }

@@ -15,12 +15,12 @@ public final class ReadinessProbe implements RequestPool.Call {
   private static final int TIMEOUT_MILLIS = 2_000;
 
   private final EventLoop loop;
-  private final Gateway gateway;
+
   private final RequestPool pool;
 
   private ReadinessProbe(EventLoop loop, Gateways gateways, Gateway gateway) {
     this.loop = loop;
-    this.gateway = gateway;
+
     pool = new RequestPool(loop, gateways, () -> gateway, 1, TIMEOUT_MILLIS);
   }
 
@@ -45,10 +45,7 @@ public final class ReadinessProbe implements RequestPool.Call {
 
   @Override
   public void onAnswer(int status, byte[] body) {
-    if (status == 200) {
-      gateway.markReady();
-    }
-    askSoon();
+    askSoon(); // The pool has noted a 200.
   }
 
   @Override

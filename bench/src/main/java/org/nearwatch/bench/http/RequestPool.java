@@ -154,6 +154,9 @@ public final class RequestPool {
       call = null;
       busy--;
       sinceNanos = System.nanoTime();
+      if (response.status().code() == 200) {
+        gateway.markReady();
+      }
       if (HttpUtil.isKeepAlive(response)) {
         idleTo(gateway).addLast(this);
       } else {

@@ -39,7 +39,11 @@ final class Reader {
   }
 
   void readOne(int dueMillis) {
-    while (!candidates.isEmpty() && pool.waiting() < MAX_WAITING) {
+    if (pool.waiting() >= MAX_WAITING) {
+      seen.count(Counter.SKIPPED_READS, 1);
+      return;
+    }
+    while (!candidates.isEmpty()) {
       int index = random.nextInt(candidates.size());
       Issued issued = candidates.get(index);
       if (!issued.dropSent) {
@@ -49,7 +53,6 @@ final class Reader {
       candidates.set(index, candidates.getLast());
       candidates.removeLast();
     }
-    seen.count(Counter.SKIPPED_READS, 1);
   }
 
   private final class Read implements RequestPool.Call {

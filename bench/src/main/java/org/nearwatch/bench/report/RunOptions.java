@@ -64,7 +64,8 @@ public final class RunOptions {
   @Option(
       names = "--faults",
       description =
-          "You will cause faults: count refusals and closed streams, but let them pass the gate.")
+          "You will cause faults: leave a silent gateway quickly, and let refusals and closed"
+              + " streams pass the gate.")
   public boolean faults = false;
 
   /** Throws an {@link IllegalArgumentException} that names the first option out of its range. */
