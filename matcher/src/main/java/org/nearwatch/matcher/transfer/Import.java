@@ -11,6 +11,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -90,7 +91,14 @@ final class Import implements LinkHandler {
   @Override
   public void onMessage(Link from, WireReader in) {
     heardAtMillis = loop.nowMillis();
-    Message kind = Message.read(in);
+    try {
+      receive(Message.read(in), in);
+    } catch (MalformedException e) {
+      onUnusable(e);
+    }
+  }
+
+  private void receive(Message kind, WireReader in) {
     boolean begun = position >= 0;
     switch (kind) {
       case ABSENT -> fail(Failure.ABSENT);
@@ -175,14 +183,13 @@ final class Import implements LinkHandler {
 
   private void checkOnceWritten() {
     if (received && writes == 0) {
-      loop.offload(
-          this::decode,
-          this::install,
-          e -> {
-            LOG.warn("a snapshot of group {} is unusable: {}", request.group(), e.getMessage());
-            fail(Failure.UNREACHABLE);
-          });
+      loop.offload(this::decode, this::install, this::onUnusable);
     }
+  }
+
+  private void onUnusable(Exception cause) {
+    LOG.warn("a snapshot of group {} is unusable: {}", request.group(), cause.getMessage());
+    fail(Failure.UNREACHABLE);
   }
 
   /** Runs off the loop, once nothing more can arrive. */
@@ -192,7 +199,7 @@ final class Import implements LinkHandler {
       long[] named = PositionList.of(engine.referencedPositions()).toArray();
       require(Arrays.equals(named, positions.toLongArray()), "its bodies are not those it names");
       return engine;
-    } catch (MalformedException e) {
+    } catch (MalformedException | Format.UnknownVersionException e) {
       throw new IOException(e.getMessage(), e);
     }
   }

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.io.Address;
+import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -133,6 +134,34 @@ class StorageTest {
         }
       }
     }
+  }
+
+  @Test
+  void nonsenseUnderAGoodChecksumIsRefusedOrHarmless() throws IOException {
+    put(1, 3);
+    save(1, 3, 1, 2, 3);
+    SimDisk sound = node.disk().copy();
+    int refused = 0;
+    for (int trial = 0; trial < 2000; trial++) {
+      node.kill();
+      node.replaceDisk(sound.copy());
+      String name = sound.list().get(trial % 2);
+      byte[] file = sound.readAll(name);
+      int length = Bytes.getInt(file, 0);
+      // Past the format's name and version, which have a test of their own.
+      int from = Frames.HEADER_BYTES + file[Frames.HEADER_BYTES] + 2;
+      for (int edits = 1 + trial % 3; edits > 0; edits--) {
+        file[world.random().nextInt(from, Frames.HEADER_BYTES + length)] =
+            (byte) world.random().nextInt();
+      }
+      Bytes.setInt(file, Integer.BYTES, Bytes.checksum(file, Frames.HEADER_BYTES, length));
+      node.disk().writeAtomically(name, file, file.length);
+
+      storage = open();
+      refused += node.disk().list().contains(name) ? 0 : 1;
+      compact(3);
+    }
+    assertThat(refused).isBetween(500, 1999);
   }
 
   @Test

@@ -1,0 +1,166 @@
+package org.nearwatch.matcher.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.engine.Engine;
+import org.nearwatch.matcher.store.Snapshot;
+import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.testkit.SimNode;
+import org.nearwatch.testkit.SimWorld;
+
+/** One snapshot from one server, large enough for many chunks and several files. */
+class ImportTest {
+  private static final int SUBSCRIPTIONS = 20_000;
+
+  private final SimWorld world = new SimWorld(1);
+  private final SimNode source = world.node(new Address("source", 1));
+  private final SimNode target = world.node(new Address("target", 1));
+  private final Env sourceEnv = source.boot();
+  private final Env targetEnv = target.boot();
+  private final Storage sourceStorage = open(sourceEnv);
+  private final Storage targetStorage = open(targetEnv);
+  private final List<Import.Outcome> outcomes = new ArrayList<>();
+  private final Engine engine = new Engine();
+
+  @Test
+  void aSourceWithAFullDiskSendsEveryBodyToASlowTarget() {
+    source.disk().setCapacityBytes(0);
+    target.disk().setSlowestMillis(5000);
+    serve(SUBSCRIPTIONS);
+
+    assertThat(fetch(SUBSCRIPTIONS)).isInstanceOf(Import.Fetched.class);
+
+    assertThat(target.disk().list()).hasSizeGreaterThan(3);
+    for (long position = 1; position <= SUBSCRIPTIONS; position++) {
+      assertThat(targetStorage.bodies().read(position)).isEqualTo(record(position));
+    }
+  }
+
+  @Test
+  void aSnapshotFromBeforeTheCopyWasAddedIsRefused() {
+    serve(10);
+
+    assertThat(fetch(11)).isEqualTo(Import.Failure.UNREACHABLE);
+  }
+
+  @Test
+  void aTransferThatBreaksOffLeavesNothingBehind() {
+    serve(SUBSCRIPTIONS);
+    world.afterEachEvent(
+        () -> {
+          if (!target.disk().list().isEmpty()) {
+            source.cutPower();
+          }
+        });
+
+    assertThat(fetch(1)).isEqualTo(Import.Failure.UNREACHABLE);
+
+    world.await("the files to go", 1000, () -> target.disk().list().isEmpty());
+  }
+
+  @Test
+  void aTargetThatRunsOutOfRoomLeavesNothingBehind() {
+    serve(SUBSCRIPTIONS);
+    target.disk().setCapacityBytes(12 << 20);
+
+    assertThat(fetch(1)).isEqualTo(Import.Failure.OWN_DISK);
+
+    world.await("the files to go", 1000, () -> target.disk().list().isEmpty());
+  }
+
+  @Test
+  void aSourceThatSendsNonsenseIsGivenUp() {
+    sourceEnv
+        .network()
+        .serve(
+            Message.SERVICE,
+            _ ->
+                (link, _) -> {
+                  link.send(Message.BEGIN.start().varint(100).varint(world.random().nextInt(8)));
+                  WireWriter noise = new WireWriter().u8(world.random().nextInt(12));
+                  for (int left = world.random().nextInt(8); left > 0; left--) {
+                    noise.u8(world.random().nextInt(1 << world.random().nextInt(9)));
+                  }
+                  link.send(noise);
+                  link.send(Message.END.start());
+                });
+
+    for (int trial = 0; trial < 2000; trial++) {
+      assertThat(fetch(1)).isInstanceOf(Import.Failure.class);
+    }
+    world.await("the files to go", 1000, () -> target.disk().list().isEmpty());
+  }
+
+  private Import.Outcome fetch(long leastPosition) {
+    Import.Request request = new Import.Request(1, leastPosition, 1);
+    var _ = new Import(targetEnv, targetStorage, source.address(), request, outcomes::add);
+    world.await("the import", 120_000, () -> !outcomes.isEmpty());
+    return outcomes.removeFirst();
+  }
+
+  /** Serves a group of that many subscriptions, whatever position is asked for. */
+  private void serve(int subscriptions) {
+    RecordBatch batch = new RecordBatch();
+    for (long position = 1; position <= subscriptions; position++) {
+      byte[] record = record(position);
+      batch.add(position, record);
+      sourceStorage.bodies().put(position, record, 0, record.length);
+    }
+    engine.apply(batch);
+    var _ =
+        new TransferServer(
+            sourceEnv,
+            sourceStorage.bodies(),
+            new TransferServer.Source() {
+              @Override
+              public boolean mayHave(int group) {
+                return true;
+              }
+
+              @Override
+              public @Nullable Snapshot snapshot(int group, long leastPosition) {
+                WireWriter state = new WireWriter();
+                engine.write(state);
+                return new Snapshot(
+                    group,
+                    subscriptions,
+                    state.array(),
+                    state.size(),
+                    engine.referencedPositions());
+              }
+
+              @Override
+              public void onUnreadable(int group, long position) {
+                throw new AssertionError("the body at " + position + " was unreadable");
+              }
+
+              @Override
+              public boolean onOffer(int group, NodeSpec from, long planVersion) {
+                return false;
+              }
+            });
+  }
+
+  private static byte[] record(long position) {
+    byte[] body = "%020d".formatted(position).repeat(60).getBytes(UTF_8);
+    return Records.subscribe((int) position, 0, 1, "bike".getBytes(UTF_8), body);
+  }
+
+  private Storage open(Env env) {
+    List<Storage> opened = new ArrayList<>();
+    Storage.open(env, opened::add);
+    world.await("the storage", 1000, () -> !opened.isEmpty());
+    return opened.getFirst();
+  }
+}
