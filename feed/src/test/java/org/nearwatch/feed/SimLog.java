@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceReporter;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Settings;
@@ -78,6 +79,12 @@ public final class SimLog {
   /** The latest run of a node. */
   public LogNode node(NodeSpec node) {
     return nodes.get(node);
+  }
+
+  public double figure(NodeSpec node, String name) {
+    NodeStatus.Builder status = new NodeStatus.Builder(node);
+    node(node).report(status);
+    return status.build().figures().get(name);
   }
 
   /** Runs the world until all nodes are ready and just one leads, and returns that one. */

@@ -1,0 +1,41 @@
+package org.nearwatch.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RetryKeysTest {
+  /** The last case crosses 2^32, where a bucket's 32 bits wrap. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "5, 1", "4096, 1", "4097, 7", "70000, 1", "3000, 4294900000"})
+  void agreesWithAMapThatForgetsByOrdinal(int window, long first) {
+    SplittableRandom random = new SplittableRandom(window);
+    RetryKeys keys = new RetryKeys(window, random.nextLong());
+    Map<Long, Long> plain = new HashMap<>();
+    long last = first - 1;
+    int hits = 0;
+    for (int i = 0; i < 400_000; i++) {
+      // Pairs of keys differ only in the bits that the check holds.
+      long name = random.nextLong(3L * window);
+      long check = Fingerprint.check((int) name & 1, i);
+      long stored = plain.getOrDefault(name, RetryKeys.ABSENT);
+      long expected = stored > last - window ? stored : RetryKeys.ABSENT;
+
+      long found = keys.find(name >> 1, check);
+      assertThat(found).isEqualTo(expected);
+      if (found == RetryKeys.ABSENT) {
+        keys.add(++last, name >> 1, check, (int) -name, (int) name & 0xffff);
+        plain.put(name, last);
+      } else {
+        assertThat(keys.anchor(found)).isEqualTo((int) -name);
+        assertThat(keys.lane(found)).isEqualTo((int) name & 0xffff);
+        hits++;
+      }
+    }
+    assertThat(hits).isGreaterThan(50_000);
+  }
+}
