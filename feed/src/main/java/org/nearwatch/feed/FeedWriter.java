@@ -43,11 +43,12 @@ public final class FeedWriter {
   private static final long MAX_QUEUED_BYTES = 32 << 20;
   private static final long MAX_SENT_BYTES = 4 << 20;
   private static final long SWEEP_MILLIS = 50;
+  private static final long SILENCE_MILLIS = 6 * WriteProtocol.ALIVE_MILLIS;
   private static final Reply[] REPLIES = Reply.values();
   private static final Verdict[] VERDICTS = Verdict.values();
 
   private final Loop loop;
-  private final List<Redial> links = new ArrayList<>();
+  private final List<Line> lines = new ArrayList<>();
   private final Loop.Timer sweeper;
   private final Map<Long, Request> unsent = new LinkedHashMap<>();
   private final Map<Long, Request> sent = new LinkedHashMap<>();
@@ -67,7 +68,7 @@ public final class FeedWriter {
     nextWrite = loop.random().nextLong();
     ownKeyCheck = Fingerprint.check(loop.random().nextInt(1 << 16), 0);
     for (Address log : logs) {
-      links.add(new Redial(env, () -> log, WriteProtocol.SERVICE, new Answers()));
+      lines.add(new Line(env, log));
     }
     sweeper = loop.every(SWEEP_MILLIS, this::sweep);
   }
@@ -127,7 +128,7 @@ public final class FeedWriter {
   /** Stops for good. Callbacks that are still due never come. */
   public void close() {
     sweeper.cancel();
-    links.forEach(Redial::close);
+    lines.forEach(line -> line.redial.close());
   }
 
   private void sendBarrier() {
@@ -210,6 +211,7 @@ public final class FeedWriter {
 
   private void sweep() {
     long now = loop.nowMillis();
+    lines.forEach(line -> line.redialIfSilent(now));
     List<Request> all = new ArrayList<>(sent.values());
     all.addAll(unsent.values());
     for (Request request : all) {
@@ -278,10 +280,33 @@ public final class FeedWriter {
     batch.done.accept(batch);
   }
 
-  private final class Answers implements LinkHandler {
+  /** The link to one log node. */
+  private final class Line implements LinkHandler {
+    final Redial redial;
+    private @Nullable Link heardOn;
+    private long heardAtMillis = loop.nowMillis();
+
+    Line(Env env, Address log) {
+      redial = new Redial(env, () -> log, WriteProtocol.SERVICE, this);
+    }
+
+    /** A machine that lost power closes no link, and may be back long before one times out. */
+    void redialIfSilent(long nowMillis) {
+      if (nowMillis - heardAtMillis >= SILENCE_MILLIS) {
+        heardAtMillis = nowMillis;
+        redial.redial();
+        if (heardOn != null) {
+          onClosed(heardOn);
+        }
+      }
+    }
+
     @Override
     public void onMessage(Link link, WireReader in) {
+      heardOn = link;
+      heardAtMillis = loop.nowMillis();
       switch (in.oneOf(REPLIES)) {
+        case ALIVE -> {}
         case LEADING -> {
           long term = in.varlong();
           if (term >= leaderTerm) {

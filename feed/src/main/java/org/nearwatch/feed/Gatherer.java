@@ -78,6 +78,8 @@ final class Gatherer {
     nextId = loop.random().nextLong();
     proposedAtMillis = loop.nowMillis() - HEARTBEAT_MILLIS;
     env.network().serve(WriteProtocol.SERVICE, _ -> new Writer());
+    WireWriter alive = new WireWriter().u8(Reply.ALIVE.ordinal());
+    loop.every(WriteProtocol.ALIVE_MILLIS, () -> writers.forEach(link -> link.send(alive)));
   }
 
   /** Forgets every request, and tells the writers where things stand. */

@@ -12,12 +12,15 @@ import org.nearwatch.core.wire.Format;
  *   DONE           id, the feed's end, then for each write: verdict, position[, anchor, lane]
  *   BUSY           id
  *   DISK_FULL      id
+ *   ALIVE          four times a second
  * </pre>
  *
  * <p>A request with no writes is a barrier. Anchor and lane follow a subscribe that is in the feed.
  */
 final class WriteProtocol {
   static final Format SERVICE = new Format("feed-write", 1);
+
+  static final long ALIVE_MILLIS = 250;
 
   /** A writer closes a request once it is this long. */
   static final int REQUEST_BYTES = 512 << 10;
@@ -30,7 +33,8 @@ final class WriteProtocol {
     NOT_LEADING,
     DONE,
     BUSY,
-    DISK_FULL
+    DISK_FULL,
+    ALIVE
   }
 
   enum Verdict {
