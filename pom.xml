@@ -212,6 +212,9 @@
         <configuration>
           <fork>true</fork>
           <compilerArgs>
+            <!-- Each compiler lives for seconds, so optimising it costs more than it saves. -->
+            <arg>-J-XX:TieredStopAtLevel=1</arg>
+            <arg>-J-XX:+UseSerialGC</arg>
             <arg>${vector.module}</arg>
             <arg>-Xlint:all,-processing,-incubating,-serial,-classfile,-path</arg>
           </compilerArgs>
@@ -282,6 +285,8 @@
                 <id>default-testCompile</id>
                 <configuration>
                   <compilerArgs combine.self="override">
+                    <arg>-J-XX:TieredStopAtLevel=1</arg>
+                    <arg>-J-XX:+UseSerialGC</arg>
                     <arg>${vector.module}</arg>
                     <arg>-Werror</arg>
                     <arg>-Xlint:all,-processing,-incubating,-serial,-classfile,-path</arg>
