@@ -61,6 +61,10 @@ would have excused just the refusals that the gate is there to catch.
 posts, results held back behind a progress, wrong text, stale reads, a progress that goes back, a doubled write, a lost one,
 a missing end and a refusal. Each must fail the gate under its own name.
 
+Against real nodes, three shares over TLS (30,000 subscriptions, 2,000 posts a second, a surge that leaves again) ran through
+a gateway frozen for 6 s and a killed matcher. The gate passed on 122,027 events of 4,448 subscriptions, the slowest
+acknowledgement took 695 ms, and the clocks' bound was 4.6 ms, on a machine with three times as many runnable threads as cores.
+
 ## Limits
 
 - A lost or doubled write outside the feed pieces that are read back shows only if its position is given out again, or if

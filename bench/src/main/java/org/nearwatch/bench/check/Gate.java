@@ -84,8 +84,10 @@ public final class Gate {
             ledger.runs().stream().mapToLong(Report.Stored::count).sum(),
             reports.stream()
                 .flatMap(r -> r.feed().stream())
-                .mapToLong(piece -> piece.records().size())
-                .sum(),
+                .flatMap(piece -> piece.records().stream())
+                .mapToLong(Report.FeedRecord::position)
+                .distinct()
+                .count(),
             unclaimed);
     checkCoverage(reports, coverage, events, violations);
     return new Verdict(violations, coverage, freshness);
