@@ -2,6 +2,7 @@ package org.nearwatch.lab.routing;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,7 @@ final class Replay implements Network {
   private final SimWorld world = new SimWorld(1);
   private final Map<Format, LinkHandler> dialled = new HashMap<>();
   private final Map<Format, Function<Link, LinkHandler>> acceptors = new HashMap<>();
-  private final Map<Integer, LinkHandler> accepted = new HashMap<>();
+  private final List<LinkHandler> accepted = new ArrayList<>();
   private final Sink sink = new Sink();
   private final RouterNode router;
 
@@ -68,8 +69,11 @@ final class Replay implements Network {
     if (message.link() == Tape.DIALLED) {
       return Objects.requireNonNull(dialled.get(message.service()));
     }
-    return accepted.computeIfAbsent(
-        message.link(), _ -> Objects.requireNonNull(acceptors.get(message.service())).apply(sink));
+    // In the original order, on which the choice of newcomers to follow depends.
+    while (accepted.size() <= message.link()) {
+      accepted.add(Objects.requireNonNull(acceptors.get(message.service())).apply(sink));
+    }
+    return accepted.get(message.link());
   }
 
   @Override
