@@ -12,7 +12,9 @@ import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.PresenceReporter;
+import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.engine.WarmUp;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.http.HttpFront;
 import org.nearwatch.matcher.MatcherNode;
@@ -37,6 +39,9 @@ record Wiring(
 
   void start(Consumer<Throwable> fatal) throws IOException {
     NodeRuntime runtime = new NodeRuntime(dir, keys, fatal);
+    if (self.role() == Role.MATCHER) {
+      WarmUp.run(System::nanoTime);
+    }
     Node node = runtime.start(this::boot);
     runtime.listen(new InetSocketAddress(self.address().host(), self.address().port()));
     if (node instanceof GatewayNode gateway) {
