@@ -1,19 +1,15 @@
 package org.nearwatch.engine;
 
-import it.unimi.dsi.fastutil.HashCommon;
+import java.util.function.IntConsumer;
 
 /**
- * A hash table from 32-bit keys to {@link Arena} addresses, in which a key may repeat.
+ * A hash table from 32-bit hashes to {@link Arena} addresses, in which a key may repeat.
  *
  * <p>Key and address share one long, so a look-up costs one cache line, which a caller can {@link
  * #warm} ahead of time. The table grows and shrinks with its content. Slots are valid until the
  * next {@link #add} or {@link #remove}.
  */
 final class AddressTable {
-  interface Visitor {
-    void visit(int key, int address);
-  }
-
   static final int ABSENT = -1;
 
   private static final int MIN_SLOTS = 4;
@@ -97,10 +93,18 @@ final class AddressTable {
     }
   }
 
-  void forEach(Visitor visitor) {
-    for (int slot = 0; slot < slots.length; slot++) {
-      if (slots[slot] != 0) {
-        visitor.visit(key(slot), address(slot));
+  /** Visits {@code count} addresses from a slot onward, {@link Arena#warm warming} their blocks. */
+  void forEachWarmed(Arena arena, int lines, int firstSlot, int count, IntConsumer visitor) {
+    int[] blocks = new int[Math.min(count, 64)];
+    for (int slot = firstSlot, left = count; left > 0; left -= blocks.length) {
+      int taken = 0;
+      for (; taken < Math.min(left, blocks.length); slot = after(slot)) {
+        blocks[taken] = address(slot);
+        taken += blocks[taken] == Arena.NONE ? 0 : 1;
+      }
+      arena.warm(blocks, taken, lines);
+      for (int i = 0; i < taken; i++) {
+        visitor.accept(blocks[i]);
       }
     }
   }
@@ -137,10 +141,10 @@ final class AddressTable {
   }
 
   private int home(int key) {
-    return (int) ((Integer.toUnsignedLong(HashCommon.murmurHash3(key)) * slots.length) >>> 32);
+    return (int) ((Integer.toUnsignedLong(key) * slots.length) >>> 32);
   }
 
-  int after(int slot) {
+  private int after(int slot) {
     return slot + 1 == slots.length ? 0 : slot + 1;
   }
 

@@ -59,8 +59,8 @@ final class Arena {
   }
 
   /**
-   * Pulls the first cache lines of the blocks in, up to six of each. Java has no prefetch, but no
-   * branch here depends on a load, so the processor has dozens of misses under way at once.
+   * Pulls the first cache lines of the blocks in, two to seven of each. Java has no prefetch, but
+   * no branch here waits for a load, so many are under way at once: 10 ns a line instead of 200.
    */
   void warm(int[] blocks, int count, int lines) {
     int sum = 0;
@@ -72,8 +72,16 @@ final class Arena {
       sum += lines > 3 ? page[at + 192] : 0;
       sum += lines > 4 ? page[at + 256] : 0;
       sum += lines > 5 ? page[at + 320] : 0;
+      sum += lines > 6 ? page[at + 384] : 0;
     }
     warmed = sum;
+  }
+
+  /** Replaces each address with the int that lies there, with the misses overlapped likewise. */
+  void gather(int[] addresses, int count) {
+    for (int i = 0; i < count; i++) {
+      addresses[i] = Bytes.getInt(page(addresses[i]), at(addresses[i]));
+    }
   }
 
   /** Returns a block whose content is undefined. */

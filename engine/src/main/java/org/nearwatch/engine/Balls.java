@@ -50,6 +50,10 @@ final class Balls {
     return Float.intBitsToFloat(((z & CODE_MASK) << CODE_SHIFT) + CODE_BIAS);
   }
 
+  static int code(int z) {
+    return z & CODE_MASK;
+  }
+
   static int withCode(int z, int code) {
     return (z & ~CODE_MASK) | code;
   }

@@ -1,6 +1,7 @@
 package org.nearwatch.engine;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntIterator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -9,7 +10,6 @@ import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -45,7 +45,7 @@ public final class Engine {
   }
 
   public Engine(Tuning tuning) {
-    this(tuning, new Store(tuning.scan(), 0), 0);
+    this(tuning, new Store(tuning.scan()), 0);
   }
 
   private Engine(Tuning tuning, Store store, long lastPosition) {
@@ -82,13 +82,7 @@ public final class Engine {
     if (count == 0 || store.size() == 0) {
       return;
     }
-    Push push = new Push(batch, store, judge, summaries, tuning);
-    for (int i = 0; i < count; i++) {
-      if (batch.kind(picks[i]) == Records.POST) {
-        push.add(picks[i]);
-      }
-    }
-    push.finish();
+    new Push(batch, store, judge, summaries, tuning).run(picks, count);
   }
 
   /** Applies every record of a batch. */
@@ -105,18 +99,7 @@ public final class Engine {
   }
 
   private void subscribe(RecordBatch batch, int pick) {
-    byte[] data = batch.array(pick);
-    int at = batch.offset(pick);
-    int record =
-        store.create(
-            Records.key(data, at, batch.position(pick)),
-            Records.k(data, at),
-            data,
-            Records.wordsFrom(data, at),
-            Records.wordsTo(data, at),
-            batch.vector(pick),
-            3 * pick);
-    store.file(record);
+    int record = store.add(batch, pick);
     summaries.noteTerms(page(record), Arena.at(record));
     arrivals++;
   }
@@ -133,18 +116,10 @@ public final class Engine {
   }
 
   private void compact() {
-    Store old = store;
-    store = new Store(tuning.scan(), old.size());
-    WireWriter scratch = new WireWriter();
-    old.subscriptions.forEach(
-        record -> {
-          int copy = store.copy(old, record, scratch);
-          for (int flag = Subscriptions.WATCHED; flag <= Subscriptions.CHANGED; flag <<= 1) {
-            boolean on =
-                Subscriptions.has(old.subscriptions.arena.page(record), Arena.at(record), flag);
-            Subscriptions.set(page(copy), Arena.at(copy), flag, on);
-          }
-        });
+    Loader loader = new Loader(Dictionary.of(store.index), size());
+    int flags = Subscriptions.WATCHED | Subscriptions.CHANGED;
+    store.subscriptions.forEach(record -> loader.copy(store, record, flags));
+    store = loader.finish(tuning.scan());
     summaries.noteAll(store);
   }
 
@@ -260,20 +235,17 @@ public final class Engine {
    * @param partOf gives the index of a subscription's engine
    */
   public List<Engine> partition(int parts, ToIntFunction<SubscriptionKey> partOf) {
-    List<IntArrayList> records = Stream.generate(IntArrayList::new).limit(parts).toList();
-    store.subscriptions.forEach(
-        record -> {
-          SubscriptionKey key = Subscriptions.key(page(record), Arena.at(record));
-          records.get(partOf.applyAsInt(key)).add(record);
-        });
-    return records.stream().map(this::copyOf).toList();
-  }
-
-  private Engine copyOf(IntArrayList records) {
-    Store copy = new Store(tuning.scan(), records.size());
-    WireWriter scratch = new WireWriter();
-    records.forEach((int record) -> copy.copy(store, record, scratch));
-    return new Engine(tuning, copy, lastPosition);
+    IntArrayList partOfEach = new IntArrayList(size());
+    forEachSubscription(view -> partOfEach.add(partOf.applyAsInt(view.key())));
+    int[] sizes = new int[parts];
+    partOfEach.forEach((int part) -> sizes[part]++);
+    Dictionary dictionary = Dictionary.of(store.index);
+    List<Loader> loaders = Arrays.stream(sizes).mapToObj(n -> new Loader(dictionary, n)).toList();
+    IntIterator next = partOfEach.iterator();
+    store.subscriptions.forEach(record -> loaders.get(next.nextInt()).copy(store, record, 0));
+    return loaders.stream()
+        .map(loader -> new Engine(tuning, loader.finish(tuning.scan()), lastPosition))
+        .toList();
   }
 
   /**
@@ -283,17 +255,18 @@ public final class Engine {
    * @throws IllegalStateException if they share a subscription
    */
   public static Engine merge(Engine one, Engine other) {
-    Store merged = new Store(one.tuning.scan(), one.size() + other.size());
-    WireWriter scratch = new WireWriter();
-    one.store.subscriptions.forEach(record -> merged.copy(one.store, record, scratch));
+    Dictionary dictionary = Dictionary.of(one.store.index, other.store.index);
+    Loader loader = new Loader(dictionary, one.size() + other.size());
+    one.store.subscriptions.forEach(record -> loader.copy(one.store, record, 0));
     other.store.subscriptions.forEach(
         record -> {
           long position = Subscriptions.position(other.page(record), Arena.at(record));
           if (one.contains(position)) {
             throw new IllegalStateException("subscription " + position + " is in two groups");
           }
-          merged.copy(other.store, record, scratch);
+          loader.copy(other.store, record, 0);
         });
+    Store merged = loader.finish(one.tuning.scan());
     return new Engine(one.tuning, merged, Math.max(one.lastPosition, other.lastPosition));
   }
 

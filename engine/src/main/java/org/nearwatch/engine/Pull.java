@@ -93,7 +93,7 @@ final class Pull {
         int cell = runs.cell(run, Z, indexes[i]);
         summaries.tighten(store.index, term, directory, cell, Subscriptions.bound(page, at));
       }
-      store.index.refit(directory, leaf);
+      store.index.leafBalls.refit(directory, leaf);
     }
   }
 

@@ -3,9 +3,7 @@ package org.nearwatch.engine;
 import static org.nearwatch.engine.Runs.TARGET;
 import static org.nearwatch.engine.Runs.Z;
 
-import java.util.Arrays;
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.wire.Bytes;
 
 /**
  * Takes a batch's posts through the index, to the results that they may change.
@@ -22,15 +20,13 @@ import org.nearwatch.core.wire.Bytes;
  */
 final class Push {
   private static final int PROBES = Integer.getInteger("probes", 256);
+  private static final int LW = Integer.getInteger("lw", 5),
+      VW = Integer.getInteger("vw", 7),
+      CW = Integer.getInteger("cw", 4);
   private static final int VISITS = Integer.getInteger("visits", 64);
   private static final int CANDIDATES = Integer.getInteger("cands", 96);
-  private static final int LW = Integer.getInteger("lw", 3),
-      VW = Integer.getInteger("vw", 6),
-      CW = Integer.getInteger("cw", 4);
 
-  /** A probe meets a crowd if it touches this many leaves, and this share of its list's or more. */
-  private static final int CROWD_LEAVES = 8;
-
+  /** A probe that touches less than one in so many of its list's leaves meets no crowd. */
   private static final int CROWD_SHARE = 16;
 
   /** The leaf of a candidate whose list has no directory. */
@@ -46,7 +42,6 @@ final class Push {
     final int[] term = new int[PROBES];
     final int[] list = new int[PROBES];
     final int[] point = new int[3 * PROBES];
-    final boolean[] hasListWord = new boolean[PROBES];
 
     final int[] visitProbe = new int[VISITS + Scan.WIDTH];
     final int[] visitLeaf = new int[VISITS + Scan.WIDTH];
@@ -57,7 +52,7 @@ final class Push {
     final int[] candidateCell = new int[CANDIDATES + Scan.WIDTH];
     final int[] candidateRecord = new int[CANDIDATES + Scan.WIDTH];
 
-    final int[] lastWordByTerm = new int[256];
+    final Words words = new Words();
     long[] touched = new long[1];
   }
 
@@ -73,7 +68,7 @@ final class Push {
   private final Summaries summaries;
   private final Pull pull;
 
-  private boolean settingAside;
+  private int crowdLeaves;
   private int probes;
   private int visits;
   private int candidates;
@@ -87,29 +82,20 @@ final class Push {
     this.judge = judge;
     this.summaries = summaries;
     this.pull = new Pull(batch, store, judge, summaries, tuning.pullAtVisits());
-    this.settingAside = tuning.pullAtVisits() != Tuning.NEVER_PULL;
+    this.crowdLeaves = tuning.crowdLeaves();
   }
 
-  /** Adds a post. It may be matched at once, and is by the time that {@link #finish} returns. */
-  void add(int post) {
-    int first = batch.firstTerm(post);
-    int end = batch.firstTerm(post + 1);
-    for (int word = first; word < end; word++) {
-      // A repeat would change nothing. This spares nearly all of them in constant time.
-      int term = batch.term(word);
-      int earlier = queues.lastWordByTerm[term & 0xff];
-      queues.lastWordByTerm[term & 0xff] = word;
-      if (Integer.compareUnsigned(earlier - first, word - first) >= 0
-          || batch.term(earlier) != term
-          || !sameWord(post, earlier, word)) {
-        addProbe(post, word);
+  /** Matches the posts among the picks. */
+  void run(int[] picks, int count) {
+    Words words = queues.words;
+    words.sort(batch, picks, count);
+    for (int i = 0; i < words.size(); i++) {
+      if (!words.isRepeat(batch, i)) {
+        addProbe(words.post(i), words.word(i));
       }
     }
-  }
-
-  void finish() {
     runProbes();
-    settingAside = false;
+    crowdLeaves = Integer.MAX_VALUE;
     pull.finish(this);
     runProbes();
   }
@@ -121,17 +107,6 @@ final class Push {
     if (++probes == PROBES) {
       runProbes();
     }
-  }
-
-  private boolean sameWord(int post, int one, int other) {
-    byte[] words = batch.array(post);
-    return Arrays.equals(
-        words,
-        batch.termFrom(one),
-        batch.termTo(one),
-        words,
-        batch.termFrom(other),
-        batch.termTo(other));
   }
 
   private void runProbes() {
@@ -163,14 +138,18 @@ final class Push {
       q.point[3 * probe + axis] = Balls.coordinate(vector[3 * post + axis]);
     }
     int list = q.list[probe];
-    int from = batch.termFrom(q.word[probe]);
-    q.hasListWord[probe] =
-        index.keeps(list, batch.array(post), from, batch.termTo(q.word[probe]) - from);
     if (index.runs.isDirectory(list)) {
       scanDirectory(probe, list);
     } else {
       scanEntries(probe, NO_LEAF, list);
     }
+  }
+
+  private boolean hasListWord(int probe) {
+    int word = queues.word[probe];
+    int from = batch.termFrom(word);
+    byte[] data = batch.array(queues.post[probe]);
+    return index.keeps(queues.list[probe], data, from, batch.termTo(word) - from);
   }
 
   private void scanDirectory(int probe, int directory) {
@@ -194,16 +173,15 @@ final class Push {
       q.touched[block] = scan.touching(page, columns + 4 * first, stride, width, x, y, z, 0);
       leaves += Long.bitCount(q.touched[block]);
     }
-    if (leaves >= CROWD_LEAVES && leaves * CROWD_SHARE >= count && settingAside) {
-      pull.add(directory, q.post[probe], q.word[probe], q.hasListWord[probe], leaves);
+    if (leaves >= crowdLeaves && leaves * CROWD_SHARE >= count) {
+      pull.add(directory, q.post[probe], q.word[probe], hasListWord(probe), leaves);
       return;
     }
     for (int block = 0; block < blocks; block++) {
       for (long hits = q.touched[block]; hits != 0; hits &= hits - 1) {
         int leaf = block * Scan.WIDTH + Long.numberOfTrailingZeros(hits);
         q.visitProbe[visits] = probe;
-        q.visitLeaf[visits] = leaf;
-        q.visitRun[visits++] = Bytes.getInt(page, columns + TARGET * stride + 4 * leaf);
+        q.visitLeaf[visits++] = leaf;
       }
       if (visits >= VISITS) {
         runVisits();
@@ -213,6 +191,9 @@ final class Push {
 
   private void runVisits() {
     Queues q = queues;
+    for (int i = 0; i < visits; i++) {
+      q.visitRun[i] = index.runs.get(q.list[q.visitProbe[i]], TARGET, q.visitLeaf[i]);
+    }
     runs.warm(q.visitRun, visits, VW);
     for (int i = 0; i < visits; i++) {
       scanEntries(q.visitProbe[i], q.visitLeaf[i], q.visitRun[i]);
@@ -241,7 +222,7 @@ final class Push {
       q.candidateProbe[candidates] = probe;
       q.candidateLeaf[candidates] = leaf;
       q.candidateCell[candidates] = Arena.within(run, cell + Z * stride);
-      q.candidateRecord[candidates++] = Bytes.getInt(page, cell + TARGET * stride);
+      q.candidateRecord[candidates++] = Arena.within(run, cell + TARGET * stride);
     }
     if (candidates >= CANDIDATES) {
       runCandidates();
@@ -250,29 +231,44 @@ final class Push {
 
   private void runCandidates() {
     Queues q = queues;
+    runs.gather(q.candidateRecord, candidates);
     records.warm(q.candidateRecord, candidates, CW);
+    boolean hasListWord = false;
+    int previous = -1;
     for (int i = 0; i < candidates; i++) {
       int probe = q.candidateProbe[i];
+      if (probe != previous) {
+        hasListWord = hasListWord(probe);
+        previous = probe;
+      }
       int record = q.candidateRecord[i];
-      judge.offer(
-          records.page(record), Arena.at(record), batch, q.post[probe], q.hasListWord[probe]);
+      judge.offer(records.page(record), Arena.at(record), batch, q.post[probe], hasListWord);
     }
-    boolean shrunk = false;
+    tightenCandidates();
+    candidates = 0;
+  }
+
+  private void tightenCandidates() {
+    Queues q = queues;
+    int shrunk = 0;
     for (int i = 0; i < candidates; i++) {
       int probe = q.candidateProbe[i];
       int leaf = q.candidateLeaf[i];
       int record = q.candidateRecord[i];
       double bound = Subscriptions.bound(records.page(record), Arena.at(record));
-      shrunk |= summaries.tighten(index, q.term[probe], q.list[probe], q.candidateCell[i], bound);
-      if (i + 1 == candidates
-          || q.candidateLeaf[i + 1] != leaf
-          || q.candidateProbe[i + 1] != probe) {
-        if (shrunk && leaf != NO_LEAF) {
-          index.refit(q.list[probe], leaf);
-        }
-        shrunk = false;
+      boolean changed =
+          summaries.tighten(index, q.term[probe], q.list[probe], q.candidateCell[i], bound);
+      // The front of the queue is spent, and takes the leaves to refit.
+      q.candidateProbe[shrunk] = probe;
+      q.candidateLeaf[shrunk] = leaf;
+      shrunk += changed && leaf != NO_LEAF ? 1 : 0;
+    }
+    for (int i = 0; i < shrunk; i++) {
+      int probe = q.candidateProbe[i];
+      int leaf = q.candidateLeaf[i];
+      if (i == 0 || leaf != q.candidateLeaf[i - 1] || probe != q.candidateProbe[i - 1]) {
+        index.leafBalls.refit(q.list[probe], leaf);
       }
     }
-    candidates = 0;
   }
 }

@@ -81,6 +81,17 @@ final class Runs {
     Bytes.setInt(page, cell(page, Arena.at(run), column) + 4 * index, value);
   }
 
+  /** The index of the entry with the widest ball. */
+  int widestEntry(int run) {
+    byte[] page = arena.page(run);
+    int zs = cell(page, Arena.at(run), Z);
+    int best = 0;
+    for (int i = count(run) - 1; i >= 0; i--) {
+      best = Math.max(best, Balls.code(page[zs + 4 * i]) << 23 | i);
+    }
+    return best & ((1 << 23) - 1);
+  }
+
   /** The address of one cell of a run that is no directory. */
   int cell(int run, int column, int index) {
     return Arena.within(run, cell(arena.page(run), Arena.at(run), column) + 4 * index);

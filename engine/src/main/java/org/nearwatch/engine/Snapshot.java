@@ -3,7 +3,6 @@ package org.nearwatch.engine;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -14,8 +13,9 @@ import org.nearwatch.core.wire.WireWriter;
  * releases, and no bytes can corrupt it.
  *
  * <pre>
- * format    last position: varint    count: varint    then for each subscription:
- * {@link SubscriptionKey}    k: u8    keywords, after their length as a u16
+ * format    last position: varint    {@link Dictionary}    count: varint    then for each:
+ * {@link SubscriptionKey}    k: u8    term count: u8    terms: ints
+ * its keywords after their length as a u16, or none if they are its terms' words
  * filled: u8    that many {@link Results} entries, the worst first
  * </pre>
  *
@@ -24,21 +24,25 @@ import org.nearwatch.core.wire.WireWriter;
 record Snapshot(Store store, long lastPosition) {
   private static final Format FORMAT = new Format("engine snapshot", 1);
 
-  /** A key, k, a one-letter keyword and an empty result. */
-  private static final int MIN_SUBSCRIPTION_BYTES = 15 + 1 + 3 + 1;
+  /** A key, k, one term, no keywords and an empty result. */
+  private static final int MIN_SUBSCRIPTION_BYTES = 15 + 1 + 5 + 2 + 1;
 
   void write(WireWriter out) {
-    FORMAT.write(out).varint(lastPosition).varint(store.size());
-    store.subscriptions.forEach(record -> write(record, out));
+    FORMAT.write(out).varint(lastPosition);
+    Dictionary.write(out, store.index);
+    out.varint(store.size());
+    Arena arena = store.subscriptions.arena;
+    store.subscriptions.forEach(record -> write(arena.page(record), Arena.at(record), out));
   }
 
-  private void write(int record, WireWriter out) {
-    byte[] page = store.subscriptions.arena.page(record);
-    int at = Arena.at(record);
+  private static void write(byte[] page, int at, WireWriter out) {
     Subscriptions.key(page, at).write(out);
-    int length = out.u8(Subscriptions.k(page, at)).reserve(2);
-    store.writeKeywords(record, out);
-    Bytes.setU16(out.array(), length, out.size() - length - 2);
+    out.u8(Subscriptions.k(page, at)).u8(Subscriptions.termCount(page, at));
+    for (int i = 0; i < Subscriptions.termCount(page, at); i++) {
+      out.i32(Subscriptions.term(page, at, i));
+    }
+    int length = Subscriptions.keywordsLength(page, at);
+    out.u16(length).raw(page, Subscriptions.keywordsFrom(page, at), length);
     int filled = Subscriptions.filled(page, at);
     int bytes = filled * Results.ENTRY_BYTES;
     out.u8(filled).raw(page, Subscriptions.resultsEnd(page, at) - bytes, bytes);
@@ -47,44 +51,57 @@ record Snapshot(Store store, long lastPosition) {
   static Snapshot read(WireReader in, Scan scan) {
     FORMAT.expect(in);
     long lastPosition = in.varlong();
-    require(lastPosition >= 0 && lastPosition < Results.POSITION_LIMIT, 0, "a bad last position");
+    require(lastPosition >= 0 && lastPosition < Results.POSITION_LIMIT, lastPosition, "its end");
+    Dictionary dictionary = new Dictionary(in);
+    require(dictionary.disputed.isEmpty(), lastPosition, "two words for one term");
     int count = in.count(MIN_SUBSCRIPTION_BYTES);
-    Snapshot snapshot = new Snapshot(new Store(scan, count), lastPosition);
-    double[] vector = new double[3];
+    Loader loader = new Loader(dictionary, count);
     for (int i = 0; i < count; i++) {
-      snapshot.readSubscription(in, vector);
+      loader.file(readSubscription(in, loader.subscriptions, lastPosition));
     }
-    return snapshot;
+    return new Snapshot(loader.finish(scan), lastPosition);
   }
 
-  private void readSubscription(WireReader in, double[] vector) {
+  private static int readSubscription(WireReader in, Subscriptions into, long lastPosition) {
     SubscriptionKey key = SubscriptionKey.read(in);
     long position = key.position();
+    require(position > 0 && position <= lastPosition, position, "a subscription out of range");
+    require(into.find(position) == Arena.NONE, position, "two subscriptions");
+    require(Sphere.isPlace(key.latE7(), key.lonE7()), position, "a place off the globe");
     int k = in.u8();
+    require(k >= 1 && k <= Records.MAX_K, position, "a k out of range");
+    int[] terms = new int[in.u8()];
+    require(
+        terms.length >= 1 && terms.length <= Records.MAX_KEYWORDS, position, "a bad term count");
+    for (int i = 0; i < terms.length; i++) {
+      terms[i] = in.i32();
+      require(!Store.isRepeat(terms, i), position, "a term twice");
+    }
+    byte[] data = in.array();
     int length = in.u16();
-    int from = in.skip(length);
+    int words = in.skip(length);
+    require(
+        length == 0 || Records.areKeywords(data, words, words + length), position, "bad keywords");
     int filled = in.u8();
     int bytes = filled * Results.ENTRY_BYTES;
     int entries = in.skip(bytes);
-    byte[] data = in.array();
-
-    require(position > 0 && position <= lastPosition, position, "a position out of range");
-    require(store.subscriptions.find(position) == Arena.NONE, position, "a position twice");
-    require(Sphere.isPlace(key.latE7(), key.lonE7()), position, "a place off the globe");
-    require(k >= 1 && k <= Records.MAX_K && filled <= k, position, "a bad k or count of posts");
-    require(Records.areKeywords(data, from, from + length), position, "bad keywords");
     require(
-        Results.areSound(data, entries, entries + bytes, position, lastPosition),
+        filled <= k && Results.areSound(data, entries, entries + bytes, position, lastPosition),
         position,
         "a result out of order or range");
 
+    double[] vector = new double[3];
     Sphere.unitVector(key.latE7(), key.lonE7(), vector, 0);
-    int record = store.create(key, k, data, from, from + length, vector, 0);
-    byte[] page = store.subscriptions.arena.page(record);
+    int record = into.add(key, k, vector, 0, terms.length, length);
+    byte[] page = into.arena.page(record);
     int at = Arena.at(record);
+    for (int i = 0; i < terms.length; i++) {
+      Subscriptions.setTerm(page, at, i, terms[i]);
+    }
+    Subscriptions.spell(page, at, data, words, length);
     System.arraycopy(data, entries, page, Subscriptions.resultsEnd(page, at) - bytes, bytes);
     Subscriptions.setFilled(page, at, filled);
-    store.file(record);
+    return record;
   }
 
   private static void require(boolean sound, long position, String fault) {

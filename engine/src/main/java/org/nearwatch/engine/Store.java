@@ -1,5 +1,6 @@
 package org.nearwatch.engine;
 
+import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Terms;
@@ -15,9 +16,13 @@ final class Store {
 
   private final int[] terms = new int[Records.MAX_KEYWORDS];
 
-  Store(Scan scan, int expected) {
-    subscriptions = new Subscriptions(expected);
-    index = new TermIndex(scan);
+  Store(Scan scan) {
+    this(new Subscriptions(0), new TermIndex(scan, 0));
+  }
+
+  Store(Subscriptions subscriptions, TermIndex index) {
+    this.subscriptions = subscriptions;
+    this.index = index;
   }
 
   int size() {
@@ -41,120 +46,86 @@ final class Store {
     return used == 0 || reserved - used > used * 3 / 4 + SPARE_BYTES;
   }
 
-  /**
-   * Makes a record with an empty result. It must be given to {@link #file} next.
-   *
-   * @param words holds the keywords, as a subscribe record does
-   * @param vector holds the place's unit vector at {@code vectorAt}
-   */
-  int create(
-      SubscriptionKey key, int k, byte[] words, int from, int to, double[] vector, int vectorAt) {
+  /** Adds and indexes the subscribe that a batch has at {@code i}, and returns its record. */
+  int add(RecordBatch batch, int i) {
+    byte[] data = batch.array(i);
     int termCount = 0;
     boolean spelled = false;
-    for (int start = from, end; start < to; start = end + 1) {
-      end = Terms.fieldEnd(words, start, to);
-      int word = Terms.longestWord(words, start, end);
-      int wordEnd = Terms.wordEnd(words, word, end);
-      int term = Terms.ofWord(words, word, wordEnd);
-      int list = index.open(term, words, word, wordEnd - word);
-      spelled |= !index.keeps(list, words, start, end - start);
-      terms[termCount] = term;
-      int first = 0;
-      while (terms[first] != term) {
-        first++;
+    for (int keyword = batch.firstTerm(i); keyword < batch.firstTerm(i + 1); keyword++) {
+      int from = batch.termFrom(keyword);
+      int to = batch.termTo(keyword);
+      int term = batch.term(keyword);
+      int list = index.lists.get(term);
+      if (list == Arena.NONE) {
+        int word = Terms.longestWord(data, from, to);
+        list = index.open(term, data, word, Terms.wordEnd(data, word, to) - word);
       }
-      termCount += first == termCount ? 1 : 0;
+      spelled |= !index.keeps(list, data, from, to - from);
+      terms[termCount] = term;
+      termCount += isRepeat(terms, termCount) ? 0 : 1;
     }
 
-    int record = subscriptions.add(key, k, termCount, spelled ? to - from : 0);
+    int offset = batch.offset(i);
+    int words = Records.wordsFrom(data, offset);
+    int spelledBytes = spelled ? Records.wordsTo(data, offset) - words : 0;
+    SubscriptionKey key = Records.key(data, offset, batch.position(i));
+    int k = Records.k(data, offset);
+    int record = subscriptions.add(key, k, batch.vector(i), 3 * i, termCount, spelledBytes);
     byte[] page = subscriptions.arena.page(record);
     int at = Arena.at(record);
-    for (int axis = 0; axis < 3; axis++) {
-      Subscriptions.setPart(page, at, axis, vector[vectorAt + axis]);
-    }
-    for (int i = 0; i < termCount; i++) {
-      Subscriptions.setTerm(page, at, i, terms[i]);
-    }
-    if (spelled) {
-      System.arraycopy(words, from, page, Subscriptions.keywordsFrom(page, at), to - from);
+    Subscriptions.spell(page, at, data, words, spelledBytes);
+    int x = ballX(page, at);
+    int y = ballY(page, at);
+    int z = ballZ(page, at);
+    long place = Curve.key(x, y, z, record);
+    for (int t = 0; t < termCount; t++) {
+      Subscriptions.setTerm(page, at, t, terms[t]);
+      index.add(terms[t], place, x, y, z, record);
     }
     return record;
   }
 
-  /** Enters a new record in the index, with the circle that its result gives it. */
-  void file(int record) {
-    byte[] page = subscriptions.arena.page(record);
-    int at = Arena.at(record);
-    int x = coordinate(page, at, 0);
-    int y = coordinate(page, at, 1);
-    int z = coordinate(page, at, 2);
-    z = Balls.withCode(z, Balls.codeOfBound(Subscriptions.bound(page, at)));
-    for (int i = 0; i < Subscriptions.termCount(page, at); i++) {
-      index.add(Subscriptions.term(page, at, i), x, y, z, record);
+  /** Whether the value at this index also stands before it. */
+  static boolean isRepeat(int[] values, int index) {
+    int first = 0;
+    while (values[first] != values[index]) {
+      first++;
     }
+    return first < index;
   }
 
   void remove(int record) {
     byte[] page = subscriptions.arena.page(record);
     int at = Arena.at(record);
-    int x = coordinate(page, at, 0);
-    int y = coordinate(page, at, 1);
-    int z = coordinate(page, at, 2);
+    long place = Curve.key(ballX(page, at), ballY(page, at), ballZ(page, at), record);
     for (int i = 0; i < Subscriptions.termCount(page, at); i++) {
-      index.remove(Subscriptions.term(page, at, i), x, y, z, record);
+      index.remove(Subscriptions.term(page, at, i), place, record);
     }
     subscriptions.remove(record);
   }
 
-  /** Appends a record's keywords, as a subscribe record holds them but perhaps without repeats. */
-  void writeKeywords(int record, WireWriter out) {
-    byte[] page = subscriptions.arena.page(record);
-    int at = Arena.at(record);
-    if (Subscriptions.has(page, at, Subscriptions.SPELLED)) {
-      out.raw(page, Subscriptions.keywordsFrom(page, at), Subscriptions.keywordsLength(page, at));
-      return;
-    }
+  /** The words that the lists of a record's terms keep, joined as keywords. */
+  byte[] listWords(byte[] page, int at) {
+    WireWriter out = new WireWriter();
     for (int i = 0; i < Subscriptions.termCount(page, at); i++) {
       int list = index.lists.get(Subscriptions.term(page, at, i));
       byte[] listPage = index.runs.arena.page(list);
-      if (i > 0) {
-        out.u8(Terms.FIELD_GAP);
-      }
       out.raw(listPage, Arena.at(list) + Runs.WORD, Runs.wordLength(listPage, Arena.at(list)));
+      out.u8(Terms.FIELD_GAP);
     }
+    return out.truncate(out.size() - 1).toBytes();
   }
 
-  /**
-   * Adds a copy of another store's subscription, unwatched, and returns its record.
-   *
-   * @param scratch any writer, which is overwritten
-   */
-  int copy(Store source, int sourceRecord, WireWriter scratch) {
-    byte[] from = source.subscriptions.arena.page(sourceRecord);
-    int fromAt = Arena.at(sourceRecord);
-    source.writeKeywords(sourceRecord, scratch.clear());
-    double[] vector = {
-      Subscriptions.part(from, fromAt, 0),
-      Subscriptions.part(from, fromAt, 1),
-      Subscriptions.part(from, fromAt, 2)
-    };
-    int k = Subscriptions.k(from, fromAt);
-    int record =
-        create(Subscriptions.key(from, fromAt), k, scratch.array(), 0, scratch.size(), vector, 0);
-    byte[] page = subscriptions.arena.page(record);
-    int at = Arena.at(record);
-    System.arraycopy(
-        from,
-        fromAt + Subscriptions.RESULTS,
-        page,
-        at + Subscriptions.RESULTS,
-        k * Results.ENTRY_BYTES);
-    Subscriptions.setFilled(page, at, Subscriptions.filled(from, fromAt));
-    file(record);
-    return record;
+  static int ballX(byte[] page, int at) {
+    return Balls.coordinate(Subscriptions.part(page, at, 0));
   }
 
-  private static int coordinate(byte[] page, int at, int axis) {
-    return Balls.coordinate(Subscriptions.part(page, at, axis));
+  static int ballY(byte[] page, int at) {
+    return Balls.coordinate(Subscriptions.part(page, at, 1));
+  }
+
+  static int ballZ(byte[] page, int at) {
+    int z = Balls.coordinate(Subscriptions.part(page, at, 2));
+    return Balls.withCode(z, Balls.codeOfBound(Subscriptions.bound(page, at)));
   }
 }

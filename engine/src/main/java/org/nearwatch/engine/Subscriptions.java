@@ -2,6 +2,7 @@ package org.nearwatch.engine;
 
 import java.util.function.IntConsumer;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.Bytes;
 
 /**
@@ -57,18 +58,23 @@ final class Subscriptions {
   }
 
   /**
-   * Adds a record with an empty result. The caller fills in its vector, terms and keywords.
+   * Adds a record with an empty result. The caller fills in its terms.
    *
+   * @param vector holds the place's unit vector at {@code vectorAt}
    * @param spelledBytes the length of its keywords if it is {@link #SPELLED}, or else 0
    */
-  int add(SubscriptionKey key, int k, int termCount, int spelledBytes) {
-    int record = arena.allocate(bytes(k, termCount, spelledBytes));
+  int add(
+      SubscriptionKey key, int k, double[] vector, int vectorAt, int termCount, int spelledBytes) {
+    int record = allocate(key.position(), k, termCount, spelledBytes);
     byte[] page = arena.page(record);
     int at = Arena.at(record);
+    for (int axis = 0; axis < 3; axis++) {
+      Bytes.setLong(page, at + 8 * axis, Double.doubleToRawLongBits(vector[vectorAt + axis]));
+    }
     Bytes.setLong(page, at + POSITION, key.position());
     page[at + K] = (byte) k;
     page[at + FILLED] = 0;
-    page[at + FLAGS] = (byte) (spelledBytes > 0 ? SPELLED : 0);
+    page[at + FLAGS] = 0;
     page[at + TERM_COUNT] = (byte) termCount;
     Results.clear(page, at + RESULTS, k);
     int tail = resultsEnd(page, at);
@@ -76,21 +82,50 @@ final class Subscriptions {
     Bytes.setInt(page, tail + LON, key.lonE7());
     Bytes.setInt(page, tail + ANCHOR, key.anchor());
     Bytes.setU16(page, tail + LANE, key.lane());
-    if (spelledBytes > 0) {
-      Bytes.setU16(page, keywordsFrom(page, at) - 2, spelledBytes);
-    }
-    byPosition.add(Long.hashCode(key.position()), record);
+    return record;
+  }
+
+  /**
+   * Adds a copy of the record at {@code from[fromAt]}.
+   *
+   * @param flags those to keep, besides {@link #SPELLED}
+   * @param keywords to spell out if it has none of its own; may be empty
+   */
+  int copy(byte[] from, int fromAt, int flags, byte[] keywords) {
+    int k = k(from, fromAt);
+    int termCount = termCount(from, fromAt);
+    int own = keywordsLength(from, fromAt);
+    int record = allocate(position(from, fromAt), k, termCount, own > 0 ? own : keywords.length);
+    byte[] page = arena.page(record);
+    int at = Arena.at(record);
+    System.arraycopy(from, fromAt, page, at, bytes(k, termCount, own));
+    page[at + FLAGS] = (byte) (page[at + FLAGS] & (flags | SPELLED));
+    spell(page, at, keywords, 0, own > 0 ? 0 : keywords.length);
+    return record;
+  }
+
+  private int allocate(long position, int k, int termCount, int spelledBytes) {
+    int record = arena.allocate(bytes(k, termCount, spelledBytes));
+    byPosition.add(hash(position), record);
     referenceLimit += 1 + k;
     return record;
+  }
+
+  /** Gives a record the keywords that it has room for. With none, it does nothing. */
+  static void spell(byte[] page, int at, byte[] keywords, int from, int length) {
+    if (length > 0) {
+      set(page, at, SPELLED, true);
+      Bytes.setU16(page, keywordsFrom(page, at) - 2, length);
+      System.arraycopy(keywords, from, page, keywordsFrom(page, at), length);
+    }
   }
 
   void remove(int record) {
     byte[] page = arena.page(record);
     int at = Arena.at(record);
     byPosition.remove(slotOf(position(page, at)));
-    int spelledBytes = has(page, at, SPELLED) ? keywordsLength(page, at) : 0;
     referenceLimit -= 1 + k(page, at);
-    arena.free(record, bytes(k(page, at), termCount(page, at), spelledBytes));
+    arena.free(record, bytes(k(page, at), termCount(page, at), keywordsLength(page, at)));
   }
 
   /** The number of subscriptions and of the posts that their results would hold when full. */
@@ -105,22 +140,15 @@ final class Subscriptions {
 
   /** Visits {@code count} records in that order, from a slot of {@link #byPosition} onward. */
   void forEach(int firstSlot, int count, IntConsumer visitor) {
-    int[] records = new int[Math.min(count, 32)];
-    for (int slot = firstSlot, left = count; left > 0; left -= records.length) {
-      int taken = 0;
-      for (; taken < Math.min(left, records.length); slot = byPosition.after(slot)) {
-        records[taken] = byPosition.address(slot);
-        taken += records[taken] == Arena.NONE ? 0 : 1;
-      }
-      arena.warm(records, taken, 5);
-      for (int i = 0; i < taken; i++) {
-        visitor.accept(records[i]);
-      }
-    }
+    byPosition.forEachWarmed(arena, 6, firstSlot, count, visitor);
+  }
+
+  private static int hash(long position) {
+    return (int) Terms.mix(position);
   }
 
   private int slotOf(long position) {
-    int hash = Long.hashCode(position);
+    int hash = hash(position);
     int slot = byPosition.find(hash);
     while (slot != AddressTable.ABSENT) {
       int record = byPosition.address(slot);
@@ -140,10 +168,6 @@ final class Subscriptions {
   /** A part of the unit vector: 0 for x, 1 for y, 2 for z. */
   static double part(byte[] page, int at, int axis) {
     return Double.longBitsToDouble(Bytes.getLong(page, at + 8 * axis));
-  }
-
-  static void setPart(byte[] page, int at, int axis, double part) {
-    Bytes.setLong(page, at + 8 * axis, Double.doubleToRawLongBits(part));
   }
 
   static long position(byte[] page, int at) {
@@ -224,7 +248,8 @@ final class Subscriptions {
     return resultsEnd(page, at) + TERMS + 4 * termCount(page, at) + 2;
   }
 
+  /** Zero unless the record is {@link #SPELLED}. */
   static int keywordsLength(byte[] page, int at) {
-    return Bytes.getU16(page, keywordsFrom(page, at) - 2);
+    return has(page, at, SPELLED) ? Bytes.getU16(page, keywordsFrom(page, at) - 2) : 0;
   }
 }

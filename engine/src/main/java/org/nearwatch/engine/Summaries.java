@@ -6,6 +6,7 @@ import static org.nearwatch.engine.Runs.Y;
 import static org.nearwatch.engine.Runs.Z;
 
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import java.util.Arrays;
 import org.nearwatch.core.geo.Box;
 
 /**
@@ -53,15 +54,44 @@ final class Summaries {
 
   /** Notes every term of a store that has just been rebuilt, and so forgot its widest balls. */
   void noteAll(Store store) {
-    if (published) {
-      store.index.lists.forEach((term, _) -> due.add(term));
+    AddressTable lists = store.index.lists;
+    for (int slot = 0; published && slot < lists.slots(); slot++) {
+      if (lists.address(slot) != Arena.NONE) {
+        due.add(lists.key(slot));
+      }
     }
   }
 
+  /** Goes by subscription, which works out each circle's box only once. */
   void summarize(Store store, SummarySink sink) {
     published = true;
-    Cover cover = new Cover(store);
-    store.index.lists.forEach((term, list) -> sink.accept(term, cover.of(list)));
+    AddressTable lists = store.index.lists;
+    long[] boxes = new long[lists.slots()];
+    byte[] widest = new byte[boxes.length];
+    Arrays.fill(boxes, Box.EMPTY);
+    store.subscriptions.forEach(
+        record -> {
+          byte[] page = store.subscriptions.arena.page(record);
+          int at = Arena.at(record);
+          long box = boxOf(page, at);
+          int code = Balls.codeOfBound(Subscriptions.bound(page, at));
+          for (int i = 0; i < Subscriptions.termCount(page, at); i++) {
+            int slot = lists.find(Subscriptions.term(page, at, i));
+            boxes[slot] = Box.union(boxes[slot], box);
+            widest[slot] = (byte) Math.max(code, widest[slot] & Balls.CODE_MASK);
+          }
+        });
+    for (int slot = 0; slot < boxes.length; slot++) {
+      if (lists.address(slot) != Arena.NONE) {
+        store.index.runs.setWidest(lists.address(slot), widest[slot]);
+        sink.accept(lists.key(slot), boxes[slot]);
+      }
+    }
+  }
+
+  private static long boxOf(byte[] page, int at) {
+    int latE7 = Subscriptions.latE7(page, at);
+    return Box.ofCircle(latE7, Subscriptions.lonE7(page, at), Subscriptions.bound(page, at));
   }
 
   void drain(Store store, SummarySink sink) {
@@ -106,8 +136,8 @@ final class Summaries {
       box = Box.EMPTY;
       widest = 0;
       boolean directory = runs.isDirectory(list);
-      int run = directory ? runs.get(list, TARGET, widestIn(list)) : list;
-      int first = widestIn(run);
+      int run = directory ? runs.get(list, TARGET, runs.widestEntry(list)) : list;
+      int first = runs.widestEntry(run);
       x = runs.get(run, X, first);
       y = runs.get(run, Y, first);
       z = runs.get(run, Z, first);
@@ -118,19 +148,11 @@ final class Summaries {
       for (int i = 0; directory && box != Box.EVERYWHERE && i < runs.count(list); i++) {
         if (sticksOut(list, i)) {
           addOutliers(runs.get(list, TARGET, i), -1);
-          store.index.refit(list, i);
+          store.index.leafBalls.refit(list, i);
         }
       }
       runs.setWidest(list, widest);
       return box;
-    }
-
-    private int widestIn(int run) {
-      int best = 0;
-      for (int i = runs.count(run) - 1; i >= 0; i--) {
-        best = Math.max(best, (runs.get(run, Z, i) & Balls.CODE_MASK) << 23 | i);
-      }
-      return best & (1 << 23) - 1;
     }
 
     private boolean sticksOut(int run, int i) {
@@ -162,8 +184,7 @@ final class Summaries {
       int code = Balls.codeOfBound(bound);
       runs.set(run, Z, i, Balls.withCode(runs.get(run, Z, i), code));
       widest = Math.max(widest, code);
-      int latE7 = Subscriptions.latE7(page, at);
-      box = Box.union(box, Box.ofCircle(latE7, Subscriptions.lonE7(page, at), bound));
+      box = Box.union(box, boxOf(page, at));
       return bound;
     }
   }

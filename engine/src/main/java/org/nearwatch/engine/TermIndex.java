@@ -6,7 +6,6 @@ import static org.nearwatch.engine.Runs.Y;
 import static org.nearwatch.engine.Runs.Z;
 
 import java.util.Arrays;
-import org.nearwatch.core.wire.Bytes;
 
 /**
  * For each term, a list of balls round its subscriptions' circles.
@@ -26,11 +25,14 @@ final class TermIndex {
   static final int LEAF = Integer.getInteger("leaf", 32);
 
   final Runs runs = new Runs();
-  final AddressTable lists = new AddressTable(0);
+  final AddressTable lists;
   final Scan scan;
+  final LeafBalls leafBalls;
 
-  TermIndex(Scan scan) {
+  TermIndex(Scan scan, int expectedTerms) {
+    this.lists = new AddressTable(expectedTerms);
     this.scan = scan;
+    this.leafBalls = new LeafBalls(runs, scan);
   }
 
   /** Whether the list keeps exactly this word. */
@@ -41,18 +43,38 @@ final class TermIndex {
     return Arrays.equals(page, kept, kept + Runs.wordLength(page, at), word, from, from + length);
   }
 
-  /** The term's list. A new one keeps the given word, and must be given an entry next. */
+  /** Starts a list that keeps the given word. It must be given an entry next. */
   int open(int term, byte[] word, int from, int length) {
-    int list = lists.get(term);
-    if (list == Arena.NONE) {
-      list = runs.create(1, false, word, from, length);
-      lists.add(term, list);
-    }
+    int list = runs.create(1, false, word, from, length);
+    lists.add(term, list);
     return list;
   }
 
-  /** Adds a subscription's ball to a list that is open. */
-  void add(int term, int x, int y, int z, int record) {
+  /** Makes a whole list from entries in curve order. */
+  void build(int term, Entries entries, Dictionary dictionary) {
+    int count = entries.size();
+    lists.add(
+        term,
+        count <= LEAF
+            ? entries.fill(runs, dictionary.createRun(runs, term, count, false), 0, count)
+            : addLeaves(
+                dictionary.createRun(runs, term, count / LEAF + 1, true), entries, 0, count));
+  }
+
+  private int addLeaves(int directory, Entries entries, int from, int to) {
+    if (to - from > LEAF) {
+      int cut = entries.cut(from, to);
+      return addLeaves(addLeaves(directory, entries, from, cut), entries, cut, to);
+    }
+    int index = runs.count(directory);
+    directory = runs.append(directory, 0, 0, 0, Arena.NONE);
+    runs.setFence(directory, index, from == 0 ? Long.MIN_VALUE : entries.fence(from));
+    place(directory, index, entries.fill(runs, runs.createLeaf(to - from), from, to));
+    return directory;
+  }
+
+  /** Adds a subscription's ball, with its {@link Curve#key}, to a list that is open. */
+  void add(int term, long key, int x, int y, int z, int record) {
     int slot = lists.find(term);
     int list = lists.address(slot);
     if (!runs.isDirectory(list)) {
@@ -60,26 +82,22 @@ final class TermIndex {
       lists.setAddress(slot, runs.count(list) > LEAF ? split(deepen(list), 0) : list);
       return;
     }
-    int index = runs.search(list, Curve.key(x, y, z, record));
+    int index = runs.search(list, key);
     int leaf = runs.append(runs.get(list, TARGET, index), x, y, z, record);
     runs.set(list, TARGET, index, leaf);
     if (runs.count(leaf) > LEAF) {
       lists.setAddress(slot, split(list, index));
-      return;
+    } else {
+      leafBalls.extend(list, index, x, y, z);
     }
-    int leafZ = runs.get(list, Z, index);
-    float distance =
-        Balls.distance(x - runs.get(list, X, index), y - runs.get(list, Y, index), z - leafZ);
-    int code = Balls.codeOfRadius(distance + Balls.radius(z));
-    runs.set(list, Z, index, Balls.withCode(leafZ, Math.max(code, leafZ & Balls.CODE_MASK)));
   }
 
   /** Takes out a subscription's ball, and the list if that was its last. */
-  void remove(int term, int x, int y, int z, int record) {
+  void remove(int term, long key, int record) {
     int slot = lists.find(term);
     int list = lists.address(slot);
     if (runs.isDirectory(list)) {
-      int index = runs.search(list, Curve.key(x, y, z, record));
+      int index = runs.search(list, key);
       int leaf = runs.get(list, TARGET, index);
       runs.set(list, TARGET, index, runs.remove(leaf, indexOf(leaf, record)));
       lists.setAddress(slot, mend(list, index));
@@ -92,27 +110,6 @@ final class TermIndex {
       runs.free(list);
       lists.remove(slot);
     }
-  }
-
-  /** Shrinks a leaf's ball, about the centre that it has, to its entries' balls. */
-  void refit(int directory, int index) {
-    byte[] page = runs.arena.page(directory);
-    int cell = Runs.columns(page, Arena.at(directory)) + 4 * index;
-    int stride = Runs.stride(page, Arena.at(directory));
-    int z = Bytes.getInt(page, cell + Z * stride);
-    int leaf = Bytes.getInt(page, cell + TARGET * stride);
-    byte[] leafPage = runs.arena.page(leaf);
-    int at = Arena.at(leaf);
-    float farthest =
-        scan.farthest(
-            leafPage,
-            Runs.columns(leafPage, at),
-            Runs.stride(leafPage, at),
-            Runs.count(leafPage, at),
-            Bytes.getInt(page, cell),
-            Bytes.getInt(page, cell + Y * stride),
-            z);
-    Bytes.setInt(page, cell + Z * stride, Balls.withCode(z, Balls.codeOfRadius(farthest)));
   }
 
   private int indexOf(int run, int record) {
@@ -134,38 +131,24 @@ final class TermIndex {
   private int split(int directory, int index) {
     int leaf = runs.get(directory, TARGET, index);
     int count = runs.count(leaf);
-    long[] keys = new long[count];
+    Entries unsorted = new Entries(count);
     for (int i = 0; i < count; i++) {
-      keys[i] =
-          Curve.key(
-              runs.get(leaf, X, i),
-              runs.get(leaf, Y, i),
-              runs.get(leaf, Z, i),
-              runs.get(leaf, TARGET, i));
-    }
-    long[] sorted = keys.clone();
-    Arrays.sort(sorted);
-    // Cut at the border of the coarsest cell, so that a leaf seldom spans the gap between two
-    // towns.
-    int cut = count / 4;
-    for (int i = cut + 1; i <= count - count / 4; i++) {
-      if (Long.compareUnsigned(sorted[i] ^ sorted[i - 1], sorted[cut] ^ sorted[cut - 1]) > 0) {
-        cut = i;
-      }
-    }
-    long fence = sorted[cut] & -Long.highestOneBit(sorted[cut] ^ sorted[cut - 1]);
-    fence = fence > sorted[cut - 1] ? fence : sorted[cut];
-
-    int low = runs.createLeaf(cut);
-    int high = runs.createLeaf(count - cut);
-    for (int i = 0; i < count; i++) {
-      runs.appendFrom(keys[i] < fence ? low : high, leaf, i);
+      unsorted.add(
+          runs.get(leaf, X, i),
+          runs.get(leaf, Y, i),
+          runs.get(leaf, Z, i),
+          runs.get(leaf, TARGET, i));
     }
     runs.free(leaf);
+    Entries entries = new Entries(count);
+    for (int i : unsorted.order()) {
+      entries.addFrom(unsorted, i);
+    }
+    int cut = entries.cut(0, count);
     directory = runs.insert(directory, index + 1);
-    runs.setFence(directory, index + 1, fence);
-    place(directory, index, low);
-    place(directory, index + 1, high);
+    runs.setFence(directory, index + 1, entries.fence(cut));
+    place(directory, index, entries.fill(runs, runs.createLeaf(cut), 0, cut));
+    place(directory, index + 1, entries.fill(runs, runs.createLeaf(count - cut), cut, count));
     return directory;
   }
 
@@ -177,7 +160,7 @@ final class TermIndex {
     int leaf = left == index ? low : high;
     if (runs.count(leaf) > 0
         && (runs.count(leaf) >= LEAF / 4 || runs.count(low) + runs.count(high) > LEAF * 3 / 4)) {
-      refit(directory, index);
+      leafBalls.refit(directory, index);
       return directory;
     }
     int count = runs.count(low) + runs.count(high);
@@ -198,19 +181,8 @@ final class TermIndex {
     return directory;
   }
 
-  /** Enters a leaf in the directory, with a ball about the middle of its entries. */
   private void place(int directory, int index, int leaf) {
     runs.set(directory, TARGET, index, leaf);
-    for (int column = X; column <= Z; column++) {
-      int least = Integer.MAX_VALUE;
-      int most = Integer.MIN_VALUE;
-      for (int i = runs.count(leaf) - 1; i >= 0; i--) {
-        int value = runs.get(leaf, column, i);
-        least = Math.min(least, value);
-        most = Math.max(most, value);
-      }
-      runs.set(directory, column, index, least + (most - least) / 2);
-    }
-    refit(directory, index);
+    leafBalls.centre(directory, index);
   }
 }

@@ -19,6 +19,7 @@ final class VectorScan implements Scan {
           : ByteVector.SPECIES_PREFERRED;
   private static final VectorSpecies<Integer> INTS = BYTES.withLanes(int.class);
   private static final int LANES = INTS.length();
+  private static final IntVector LANE_NUMBERS = IntVector.zero(INTS).addIndex(1);
 
   private VectorScan() {}
 
@@ -66,7 +67,7 @@ final class VectorScan implements Scan {
       // Positive floats order as their bits do, and the maximum of ints is the cheaper one.
       IntVector bits =
           dx.mul(dx).add(dy.mul(dy)).add(dz.mul(dz)).sqrt().add(radius).reinterpretAsInts();
-      IntVector live = IntVector.zero(INTS).addIndex(1).sub(count - i);
+      IntVector live = LANE_NUMBERS.sub(count - i);
       bits = bits.and(live.lanewise(VectorOperators.ASHR, 31));
       farthest = Math.max(farthest, bits.reduceLanes(VectorOperators.MAX));
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -45,8 +46,8 @@ final class BruteForce {
     for (Subscribe subscribe : live.values()) {
       if (subscribe.keywords().stream().anyMatch(keyword -> text.contains(" " + keyword + " "))) {
         List<Match> result = results.get(subscribe.position());
-        result.add(new Match(rank(subscribe.place(), post.place()), post.position()));
-        result.sort(NEAREST_FIRST);
+        Match match = new Match(rank(subscribe.place(), post.place()), post.position());
+        result.add(-Collections.binarySearch(result, match, NEAREST_FIRST) - 1, match);
         if (result.size() > subscribe.k()) {
           result.removeLast();
         }

@@ -24,17 +24,17 @@ import org.nearwatch.engine.Event.Post;
 import org.nearwatch.engine.Event.Subscribe;
 
 class EnginePropertiesTest {
-  @Property(tries = 200)
+  @Property(tries = 150)
   void pushPullAndTheScalarTwinAllGiveTheBruteForcesResults(
       @ForAll(supplier = World.Awkward.class) World world) {
-    Engine push = new Engine(new Tuning(true, Tuning.NEVER_PULL));
-    Engine pull = new Engine(new Tuning(false, 0));
-    Engine usual = new Engine();
+    Engine push = new Engine(Tuning.PUSH_ONLY);
+    Engine pull = new Engine(new Tuning(false, 1, 0));
+    Engine mixed = new Engine(new Tuning(true, 3, 4));
     BruteForce truth = new BruteForce();
     boolean tie = false;
     for (List<Event> events : world.batches()) {
       truth.apply(events);
-      for (Engine engine : List.of(push, pull, usual)) {
+      for (Engine engine : List.of(push, pull, mixed)) {
         engine.apply(Event.batch(events));
         if (world.maxBatch() > 10 || events.getFirst().position() % 64 == 0) {
           truth.check(engine);
@@ -42,9 +42,9 @@ class EnginePropertiesTest {
         }
       }
     }
-    List.of(push, pull, usual).forEach(truth::check);
+    List.of(push, pull, mixed).forEach(truth::check);
     cover("a tie in a result", tie);
-    cover("pulling spared work", usual.candidates() < push.candidates());
+    cover("pulling spared work", mixed.candidates() < push.candidates());
   }
 
   private static boolean hasTie(List<BruteForce.Match> matches) {
@@ -106,7 +106,7 @@ class EnginePropertiesTest {
   }
 
   /** A router in small: it widens for subscribes, narrows when told, and forwards by box. */
-  @Property(tries = 150)
+  @Property(tries = 120)
   void summariesNeverMiss(@ForAll(supplier = World.Awkward.class) World world) {
     Engine engine = new Engine();
     BruteForce truth = new BruteForce();

@@ -45,7 +45,7 @@ public final class EngineBench implements Callable<Integer> {
       paramLabel = "TRIAL",
       description = {
         "small, million: all contenders at 100,000 and 1 million subscriptions.",
-        "surge: 300,000 at once on top of a million, and one second of posts.",
+        "surge: 300,000 at once and a second of posts, alone and beside a million.",
         "large: the engine at 10 million.",
         "groups: 2.7 million in 100 engines, as on a matcher.",
         "upkeep: snapshot, split, merge and summary of 60,000.",
@@ -92,7 +92,7 @@ public final class EngineBench implements Callable<Integer> {
   @Override
   public Integer call() throws JsonProcessingException {
     var trials = new Trials(workload(), scaled(1_000_000), tickPosts, spec.commandLine().getOut());
-    var tuning = new Tuning(!scalar, Tuning.DEFAULT.pullAtVisits());
+    var tuning = new Tuning(!scalar, Tuning.DEFAULT.crowdLeaves(), Tuning.DEFAULT.pullAtVisits());
     var surge = new Surge(trials, scaled(300_000), scaled(POST_RATE));
     if (chosen.contains(Trial.small)) {
       race(trials, trials.warm(scaled(100_000), tuning), "100k", !alone);
@@ -129,9 +129,11 @@ public final class EngineBench implements Callable<Integer> {
     }
     if (chosen.contains(Trial.surge)) {
       trials.print(
-          "A surge of %,d on top of %,d, then %,d posts"
-              .formatted(surge.crowd(), warm.engine().size(), surge.posts()));
-      note("surge_seconds", surge.run("ticks of 500 ms", warm, Math.ceilDiv(surge.posts(), 2)));
+          "A surge of %,d, then %,d posts in two ticks".formatted(surge.crowd(), surge.posts()));
+      int half = Math.ceilDiv(surge.posts(), 2);
+      double beside = surge.run("beside %,d others".formatted(warm.engine().size()), warm, half);
+      note("surge_seconds", surge.run("alone", surge.empty(tuning), half));
+      note("surge_seconds_beside_1m", beside);
     }
   }
 

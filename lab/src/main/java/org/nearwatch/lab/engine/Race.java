@@ -38,7 +38,7 @@ final class Race {
     int capacity = engine.size() + 1;
     enter(FLAT, new FlatList(capacity, false));
     enter(FLAT_BY_WORD, new FlatList(capacity, true));
-    if (!Boolean.getBoolean("nolucene")) enter(LUCENE, new LuceneGrid(capacity));
+    enter(LUCENE, new LuceneGrid(capacity));
     return this;
   }
 

@@ -41,17 +41,15 @@ record Surge(Trials trials, int crowd, int posts) {
     run("(warming up)", empty(Tuning.DEFAULT), Math.ceilDiv(posts, 10));
     for (int ticks : new int[] {600, 60, 10, 2}) {
       int tickPosts = Math.ceilDiv(posts, ticks);
-      for (int visits : new int[] {Tuning.NEVER_PULL, 64, 16, 4, 2, 0}) {
-        String rule = visits == Tuning.NEVER_PULL ? "push" : "pull at " + visits;
-        run(
-            "%,d posts a tick, %s".formatted(tickPosts, rule),
-            empty(new Tuning(true, visits)),
-            tickPosts);
+      run("%,d posts a tick, push".formatted(tickPosts), empty(Tuning.PUSH_ONLY), tickPosts);
+      for (int visits : new int[] {16, 4, 2, 1}) {
+        Trials.Warm empty = empty(new Tuning(true, Tuning.DEFAULT.crowdLeaves(), visits));
+        run("%,d posts a tick, pull at %d".formatted(tickPosts, visits), empty, tickPosts);
       }
     }
   }
 
-  private Trials.Warm empty(Tuning tuning) {
+  Trials.Warm empty(Tuning tuning) {
     return new Trials.Warm(new Engine(tuning), trials.traffic());
   }
 }

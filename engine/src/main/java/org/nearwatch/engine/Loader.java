@@ -1,0 +1,110 @@
+package org.nearwatch.engine;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/**
+ * Builds a {@link Store} from many subscriptions at once: the records first, then the index, term
+ * by term. Sorting takes the place of the three cache misses that filing each entry would cost.
+ */
+final class Loader {
+  private static final int DIGIT_BITS = 11;
+  private static final byte[] NONE = {};
+
+  final Subscriptions subscriptions;
+
+  private final Dictionary dictionary;
+  private final Entries balls;
+
+  /** Each ball's terms, and where they end. */
+  private final IntArrayList terms;
+
+  private final int[] termEnds;
+
+  Loader(Dictionary dictionary, int count) {
+    this.dictionary = dictionary;
+    subscriptions = new Subscriptions(count);
+    balls = new Entries(count);
+    terms = new IntArrayList(3 * count);
+    termEnds = new int[count + 1];
+  }
+
+  /** Takes a record of {@link #subscriptions} whose result is in place. */
+  void file(int record) {
+    byte[] page = subscriptions.arena.page(record);
+    int at = Arena.at(record);
+    balls.add(Store.ballX(page, at), Store.ballY(page, at), Store.ballZ(page, at), record);
+    for (int i = 0; i < Subscriptions.termCount(page, at); i++) {
+      terms.add(Subscriptions.term(page, at, i));
+    }
+    termEnds[balls.size()] = terms.size();
+  }
+
+  /**
+   * Adds a copy of another store's subscription.
+   *
+   * @param flags those of {@link Subscriptions#WATCHED} and {@link Subscriptions#CHANGED} to keep
+   */
+  void copy(Store source, int record, int flags) {
+    byte[] page = source.subscriptions.arena.page(record);
+    int at = Arena.at(record);
+    byte[] spelling = NONE;
+    for (int i = 0; !dictionary.disputed.isEmpty() && i < Subscriptions.termCount(page, at); i++) {
+      if (dictionary.disputed.contains(Subscriptions.term(page, at, i))) {
+        // Its new list may keep another word than its old one did.
+        spelling = source.listWords(page, at);
+      }
+    }
+    file(subscriptions.copy(page, at, flags, spelling));
+  }
+
+  Store finish(Scan scan) {
+    int[] order = balls.order();
+    // Each entry as its term, then its ball, in curve order.
+    long[] entries = new long[terms.size()];
+    int count = 0;
+    for (int rank = 0; rank < order.length; rank++) {
+      for (int t = termEnds[order[rank]]; t < termEnds[order[rank] + 1]; t++) {
+        entries[count++] = (long) terms.getInt(t) << 32 | order[rank];
+      }
+    }
+    entries = sortByTerm(entries);
+
+    int lists = 0;
+    for (int i = 0; i < count; i++) {
+      lists += (i == 0 || entries[i] >>> 32 != entries[i - 1] >>> 32) ? 1 : 0;
+    }
+    TermIndex index = new TermIndex(scan, lists);
+    Entries list = new Entries(TermIndex.LEAF);
+    for (int i = 0; i < count; ) {
+      int term = (int) (entries[i] >>> 32);
+      for (list.clear(); i < count && (int) (entries[i] >>> 32) == term; i++) {
+        list.addFrom(balls, (int) entries[i]);
+      }
+      index.build(term, list, dictionary);
+    }
+    return new Store(subscriptions, index);
+  }
+
+  /** A stable radix sort on the high half. */
+  private static long[] sortByTerm(long[] entries) {
+    long[] from = entries;
+    long[] to = new long[entries.length];
+    int mask = (1 << DIGIT_BITS) - 1;
+    for (int shift = 32; shift < 64; shift += DIGIT_BITS) {
+      int[] ends = new int[mask + 1];
+      for (long entry : from) {
+        ends[(int) (entry >>> shift) & mask]++;
+      }
+      for (int digit = 1; digit <= mask; digit++) {
+        ends[digit] += ends[digit - 1];
+      }
+      for (int i = from.length - 1; i >= 0; i--) {
+        to[--ends[(int) (from[i] >>> shift) & mask]] = from[i];
+      }
+      long[] swap = from;
+      from = to;
+      to = swap;
+    }
+    return from;
+  }
+}

@@ -1,0 +1,213 @@
+package org.nearwatch.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.nearwatch.engine.BruteForce.resultOf;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.geo.Box;
+import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.Terms;
+import org.nearwatch.engine.Event.Place;
+import org.nearwatch.engine.Event.Post;
+import org.nearwatch.engine.Event.Subscribe;
+import org.nearwatch.engine.Event.Unsubscribe;
+
+class EngineTest {
+  private static final Place HOME = new Place(525_200_000, 134_050_000);
+
+  private final Engine engine = new Engine();
+
+  private static Place north(int stepsE7) {
+    return new Place(HOME.latE7() + stepsE7, HOME.lonE7());
+  }
+
+  private static Subscribe subscribe(long position, int k, String... keywords) {
+    return new Subscribe(position, HOME, k, List.of(keywords));
+  }
+
+  private static Post post(long position, Place place, String... fields) {
+    return new Post(position, place, List.of(fields));
+  }
+
+  private static List<Event> range(long first, long last, LongFunction<Event> event) {
+    return LongStream.rangeClosed(first, last).mapToObj(event).toList();
+  }
+
+  private void apply(Event... events) {
+    engine.apply(Event.batch(List.of(events)));
+  }
+
+  @Test
+  void trapWithinATickANewcomerTakesOnlyLaterPostsAndTiesGoByPosition() {
+    apply(
+        post(1, HOME, "bike"),
+        subscribe(2, 2, "bike", "sofa"),
+        post(3, north(9), "sofa"),
+        post(4, north(9), "bike"),
+        post(5, north(9), "sofa"),
+        post(6, north(5), "bike"));
+    assertThat(resultOf(engine, 2)).containsExactly(6L, 3L);
+  }
+
+  @Test
+  void aPostWithTwoOfTheKeywordsCountsOnce() {
+    apply(subscribe(1, 5, "bike", "red", "bike"), post(2, HOME, "red bike", "bike"));
+    assertThat(resultOf(engine, 1)).containsExactly(2L);
+  }
+
+  @Test
+  void aPhraseNeedsItsWordsTogetherInOneField() {
+    apply(
+        subscribe(1, 5, "coffee table"),
+        post(2, HOME, "table coffee"),
+        post(3, HOME, "coffee", "table"),
+        post(4, HOME, "coffee tables"),
+        post(5, HOME, "oak coffee table"));
+    assertThat(resultOf(engine, 1)).containsExactly(5L);
+  }
+
+  @Test
+  void equalHashesNeverMakeAMatchEvenAfterAMerge() {
+    Engine other = new Engine();
+    apply(subscribe(1, 5, World.TWINS.get(0)));
+    other.apply(Event.batch(List.of(subscribe(2, 5, World.TWINS.get(1)))));
+    Engine merged = Engine.merge(engine, other);
+    merged.apply(
+        Event.batch(List.of(post(3, HOME, World.TWINS.get(0)), post(4, HOME, World.TWINS.get(1)))));
+    assertThat(merged.termCount()).isEqualTo(1);
+    assertThat(resultOf(merged, 1)).containsExactly(3L);
+    assertThat(resultOf(merged, 2)).containsExactly(4L);
+  }
+
+  @Test
+  void theTwoClosestPlacesOnEarthAreToldApart() {
+    Place besidePole = new Place(Sphere.MAX_LAT_E7 - 1, 0);
+    apply(
+        new Subscribe(1, besidePole, 3, List.of("ice")),
+        post(2, new Place(besidePole.latE7(), 2), "ice"),
+        post(3, new Place(besidePole.latE7(), 1), "ice"),
+        post(4, besidePole, "ice"));
+    assertThat(resultOf(engine, 1)).containsExactly(4L, 3L, 2L);
+  }
+
+  @Test
+  void aRepeatedOrUnknownUnsubscribeDoesNothing() {
+    apply(subscribe(1, 1, "bike"), subscribe(2, 1, "bike"), new Unsubscribe(3, 1));
+    apply(new Unsubscribe(4, 1), new Unsubscribe(5, 6), subscribe(6, 1, "bike"));
+    assertThat(engine.result(1, new long[1])).isEqualTo(Engine.UNKNOWN);
+    assertThat(engine.contains(2) && engine.contains(6)).isTrue();
+  }
+
+  @Test
+  void brokenInvariantsThrow() {
+    apply(subscribe(5, 1, "bike"));
+    assertThatIllegalStateException().isThrownBy(() -> apply(post(5, HOME, "bike")));
+    assertThatIllegalStateException().isThrownBy(() -> Engine.merge(engine, engine));
+  }
+
+  @Test
+  void memoryAndTheDictionaryShrinkAsSubscriptionsLeaveAndWatchesSurviveIt() {
+    long empty = engine.bytes();
+    engine.apply(Event.batch(range(1, 20_000, p -> subscribe(p, 10, "w" + p, "bike"))));
+    long full = engine.bytes();
+    engine.setWatched(20_000, true);
+    apply(post(20_001, HOME, "w20000"));
+    engine.apply(Event.batch(range(30_001, 49_000, p -> new Unsubscribe(p, p - 30_000))));
+
+    assertThat(engine.termCount()).isEqualTo(1001);
+    assertThat(engine.bytes()).isLessThan(full / 10);
+    List<Long> changed = new ArrayList<>();
+    engine.drainChanged(changed::add);
+    apply(post(49_001, HOME, "bike"));
+    engine.drainChanged(changed::add);
+    assertThat(changed).containsExactly(20_000L, 20_000L);
+    assertThat(resultOf(engine, 20_000)).containsExactly(20_001L, 49_001L);
+
+    engine.apply(Event.batch(range(59_001, 60_000, p -> new Unsubscribe(p, p - 40_000))));
+    assertThat(engine.bytes()).isEqualTo(empty).isLessThan(200);
+  }
+
+  @Test
+  void memoryLevelsOffUnderChurnWithEverNewWords() {
+    Random random = new Random(1);
+    long most = 0;
+    for (long round = 0; round < 200; round++) {
+      long first = 1 + 1000 * round;
+      engine.apply(
+          Event.batch(
+              range(
+                  first,
+                  first + 999,
+                  p ->
+                      p % 2 == 0
+                          ? subscribe(p, 1 + random.nextInt(20), "x".repeat((int) (p / 2000)) + p)
+                          : new Unsubscribe(p, p - 3999))));
+      most = Math.max(most, engine.bytes());
+    }
+    assertThat(engine.termCount()).isLessThanOrEqualTo(2000);
+    assertThat(most).isLessThan(2000 * 800);
+  }
+
+  @Test
+  void aCrowdOnOnePinPullsAboutKPostsEachEvenWhenAllPostsTie() {
+    int crowd = 30_000;
+    engine.apply(Event.batch(range(1, crowd, p -> subscribe(p, 10, "ticket"))));
+    engine.apply(
+        Event.batch(range(40_001, 41_000, p -> post(p, north(41_000 - (int) p), "ticket"))));
+    engine.apply(Event.batch(range(50_001, 51_000, p -> post(p, HOME, "ticket"))));
+    assertThat(engine.candidates()).isLessThan(2L * crowd * 12);
+    assertThat(resultOf(engine, 77)).startsWith(41_000L, 50_001L).endsWith(50_009L);
+  }
+
+  @Test
+  void aPostMeetsOnlyTheSubscriptionsNearIt() {
+    LongFunction<Place> street = p -> north((int) (p % 5000) * 1000);
+    engine.apply(
+        Event.batch(range(1, 5000, p -> new Subscribe(p, street.apply(p), 1, List.of("a")))));
+    engine.apply(Event.batch(range(5001, 10_000, p -> post(p, street.apply(p), "a"))));
+    long before = engine.candidates();
+    apply(post(10_001, street.apply(123), "a"));
+    assertThat(engine.candidates() - before).isEqualTo(1);
+  }
+
+  @Test
+  void aBoxNarrowsAsItsResultFillsAndEmptiesWithItsLastSubscription() {
+    Map<Integer, Long> boxes = new HashMap<>();
+    int bike = Terms.ofKeyword("bike");
+    engine.summarize(boxes::put);
+    apply(subscribe(1, 1, "bike"));
+    engine.drainNarrowings(boxes::put);
+    assertThat(boxes).containsExactly(Map.entry(bike, Box.EVERYWHERE));
+    for (int steps = 10_000_000, position = 2; steps > 10_000; steps /= 2, position++) {
+      apply(post(position, north(steps), "bike"));
+      engine.drainNarrowings(boxes::put);
+      assertThat(Box.contains(boxes.get(bike), north(steps).latE7(), HOME.lonE7())).isTrue();
+      assertThat(Box.contains(boxes.get(bike), north(3 * steps).latE7(), HOME.lonE7())).isFalse();
+    }
+    boxes.clear();
+    engine.drainNarrowings(boxes::put);
+    assertThat(boxes).isEmpty();
+    apply(new Unsubscribe(100, 1));
+    engine.drainNarrowings(boxes::put);
+    assertThat(boxes).containsExactly(Map.entry(bike, Box.EMPTY));
+  }
+
+  @Test
+  void aSampleIsDistinctAndDrawnFromAllAges() {
+    engine.apply(Event.batch(range(1, 10_000, p -> subscribe(p, 1, "bike"))));
+    Set<Long> drawn = new HashSet<>();
+    engine.sample(1000, new Random(1), view -> drawn.add(view.position()));
+    assertThat(drawn).hasSize(1000);
+    assertThat(drawn.stream().filter(p -> p > 9000).count()).isBetween(60L, 140L);
+  }
+}

@@ -1,0 +1,102 @@
+package org.nearwatch.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+class SnapshotTest {
+  private static final Format FORMAT = new Format("engine snapshot", 1);
+
+  private static byte[] snapshot(Engine engine) {
+    WireWriter out = new WireWriter();
+    engine.write(out);
+    return out.toBytes();
+  }
+
+  private static byte[] sample() {
+    Engine engine = new Engine();
+    new World(3, 60, 3, 20, 5, 1)
+        .batches().stream()
+            .filter(events -> events.getFirst().position() < 45)
+            .forEach(events -> engine.apply(Event.batch(events)));
+    assertThat(engine.referencedPositions().length).isGreaterThan(engine.size() + 5);
+    return snapshot(engine);
+  }
+
+  @Test
+  void everyTruncationIsMalformed() {
+    byte[] whole = sample();
+    for (int length = 0; length < whole.length; length++) {
+      WireReader in = new WireReader(Arrays.copyOf(whole, length));
+      assertThatThrownBy(() -> Engine.read(in)).isInstanceOf(MalformedException.class);
+    }
+  }
+
+  @Test
+  void damagedBytesAreRefusedOrGiveAnEngineThatStillWorks() {
+    byte[] whole = sample();
+    int header = FORMAT.write(new WireWriter()).size();
+    Random random = new Random(1);
+    int refused = 0;
+    for (int i = 0; i < 20_000; i++) {
+      byte[] damaged = whole.clone();
+      for (int hits = 1 + random.nextInt(3); hits > 0; hits--) {
+        damaged[random.nextInt(header, whole.length)] = (byte) random.nextInt();
+      }
+      Engine engine;
+      try {
+        engine = Engine.read(new WireReader(damaged));
+      } catch (MalformedException expected) {
+        refused++;
+        continue;
+      }
+      long later = (1L << 53) - 1000;
+      engine.apply(
+          Event.batch(List.of(new Event.Post(later, new Event.Place(0, 0), List.of("bike")))));
+      engine.summarize((_, _) -> {});
+      assertThat(Engine.read(new WireReader(snapshot(engine))).size()).isEqualTo(engine.size());
+      for (long position : engine.referencedPositions()) {
+        engine.apply(Event.batch(List.of(new Event.Unsubscribe(++later, position))));
+      }
+      assertThat(engine.size() + engine.termCount()).isZero();
+    }
+    assertThat(refused).isBetween(10_000, 19_900);
+  }
+
+  @Test
+  void aHugeCountAllocatesNothing() {
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    WireWriter words = FORMAT.write(new WireWriter()).varint(9).varint(1 << 28);
+    WireWriter subscriptions = FORMAT.write(new WireWriter()).varint(9).varint(0).varint(1 << 28);
+    long before = threads.getCurrentThreadAllocatedBytes();
+    for (WireWriter out : List.of(words, subscriptions)) {
+      assertThatThrownBy(() -> Engine.read(new WireReader(out.toBytes())))
+          .isInstanceOf(MalformedException.class);
+    }
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(64 << 20);
+  }
+
+  @Test
+  void anUnknownVersionIsRefusedByName() {
+    byte[] future = new Format(FORMAT.name(), 2).write(new WireWriter()).toBytes();
+    assertThatThrownBy(() -> Engine.read(new WireReader(future)))
+        .isInstanceOf(Format.UnknownVersionException.class)
+        .hasMessageContaining("engine snapshot version 2");
+  }
+
+  @Test
+  void aSnapshotRemembersHowFarItHadCome() {
+    Engine engine = Engine.read(new WireReader(sample()));
+    assertThatThrownBy(() -> engine.apply(Event.batch(List.of(new Event.Unsubscribe(30, 1)))))
+        .isInstanceOf(IllegalStateException.class);
+  }
+}
