@@ -117,8 +117,8 @@ final class Dispatcher {
         .figure("deliveries_total", deliveries)
         .figure("catch_up_records_total", catchUpRecords)
         .figure("route_bytes_total", bytesSent)
-        .figure("summary_terms", table.terms())
-        .figure("summary_boxes", table.boxes())
+        .figure("route_terms", table.terms())
+        .figure("route_boxes", table.boxes())
         .figure("followed_keywords", table.followedKeywords())
         .figure("widened_keywords_total", table.widenedKeywords());
   }

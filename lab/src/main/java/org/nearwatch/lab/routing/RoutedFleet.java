@@ -65,7 +65,7 @@ final class RoutedFleet implements Fleet {
     }
     long terms = engines.stream().mapToLong(Engine::termCount).sum();
     world.runFor(1000);
-    while (figure("summary_boxes") < terms && world.nowMillis() < PATIENCE_MILLIS) {
+    while (figure("route_boxes") < terms && world.nowMillis() < PATIENCE_MILLIS) {
       world.runFor(100);
     }
     world.network().setSlowestMillis(setup.linkMillis());

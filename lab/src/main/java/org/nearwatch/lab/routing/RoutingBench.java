@@ -167,7 +167,7 @@ public final class RoutingBench implements Runnable {
       Replay replay = new Replay();
       Replay.Timing opening = replay.play(tapes.opening());
       replay.play(tapes.settling());
-      double boxes = RoutedFleet.figure(replay.router(), "summary_boxes");
+      double boxes = RoutedFleet.figure(replay.router(), "route_boxes");
       double postRate = measuredPosts() / replay.play(tapes.posts()).seconds();
       double bulkRate = BULK_RATE * BULK_SECONDS / replay.play(tapes.bulkLoad()).seconds();
       print(
