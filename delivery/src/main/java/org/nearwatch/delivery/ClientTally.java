@@ -5,6 +5,7 @@ import org.nearwatch.core.cluster.NodeStatus;
 /** What a gateway's side of delivery holds, against its limits, and what it has done. */
 final class ClientTally {
   final Limits limits;
+  final Places places = new Places();
   int watches;
   int reads;
   long unsentBytes;

@@ -92,6 +92,7 @@ final class GatewayLink implements LinkHandler {
     long subscription = in.varlong();
     // A copy that has not reached the subscribe would take it for gone.
     long floor = Math.max(subscription, in.varlong());
+    boolean packed = kind != Protocol.READ && in.bool();
     long known = kind == Protocol.WATCH ? in.varlong() : 0;
     if (requests.containsKey(id) || known > floor) {
       throw new MalformedException("request " + id + " is a repeat, or knows more than it asks");
@@ -106,6 +107,7 @@ final class GatewayLink implements LinkHandler {
     }
     Request request = new Request(this, id, kind, copy, subscription, floor);
     request.known = known;
+    request.packed = packed;
     requests.put(id, request);
     tally.requests++;
     copy.admit(request);

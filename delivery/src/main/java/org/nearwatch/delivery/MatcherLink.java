@@ -73,6 +73,9 @@ final class MatcherLink implements LinkHandler {
     asked.put(interest.id, interest);
     out.u8(kind).varint(interest.id).varint(copy.serial);
     out.varint(interest.key.position()).varint(floor);
+    if (kind != Protocol.READ) {
+      out.bool(tally.places.isPacked(interest.key));
+    }
     if (kind == Protocol.WATCH) {
       out.varint(known);
     }

@@ -1,8 +1,11 @@
 package org.nearwatch.delivery;
 
 /**
- * Tells when a copy's watchers are a crowd, and cuts the feed into <em>rounds</em> of about half a
- * second. A watch in a crowd gets one result a round.
+ * Tells which of a copy's watches are in a crowd, and cuts the feed into <em>rounds</em> of about
+ * half a second. A watch in a crowd gets one result a round.
+ *
+ * <p>Watches packed at one place are a crowd as soon as their gateway is busy. The others are
+ * judged by their own rate of change, so those who merely share a group with a crowd stay prompt.
  *
  * <p>A round ends on a multiple of a power of two in tick numbers. Copies that choose different
  * powers still end together on the larger, and there a gateway knows all their results.
@@ -13,14 +16,29 @@ final class Pace {
   private static final int HIGHEST_LEVEL = 6;
 
   /** Changes a second that make a crowd for a gateway that is busy, and for one that is not. */
-  private static final int CROWD_WHEN_BUSY = 500;
+  private static final int CROWD_WHEN_BUSY = 2000;
 
   private static final int CROWD_WHEN_IDLE = 10_000;
 
+  /** Changes in this window and the last. */
+  private static final class Rate {
+    long current;
+    long before;
+
+    void roll(long elapsedMillis) {
+      before = current * WINDOW_MILLIS / elapsedMillis;
+      current = 0;
+    }
+
+    long perSecond() {
+      return Math.max(current, before) * (1000 / WINDOW_MILLIS);
+    }
+  }
+
+  private final Rate packed = new Rate();
+  private final Rate scattered = new Rate();
   private long windowStartMillis;
   private long ticks;
-  private long changes;
-  private long changesBefore;
   private int level = 4;
 
   Pace(long nowMillis) {
@@ -28,23 +46,28 @@ final class Pace {
   }
 
   /** Counts a step, and says whether it ends a round. */
-  boolean step(long fromTick, long toTick, int changed, long nowMillis) {
+  boolean step(long fromTick, long toTick, long nowMillis) {
     long elapsed = nowMillis - windowStartMillis;
     if (elapsed >= WINDOW_MILLIS) {
       long ticksInRound = Math.max(1, ticks * LONGEST_ROUND_MILLIS / elapsed);
       level = Math.min(HIGHEST_LEVEL, Long.SIZE - 1 - Long.numberOfLeadingZeros(ticksInRound));
-      changesBefore = changes * WINDOW_MILLIS / elapsed;
+      packed.roll(elapsed);
+      scattered.roll(elapsed);
       windowStartMillis = nowMillis;
       ticks = 0;
-      changes = 0;
     }
     ticks += fromTick == 0 ? 1 : toTick - fromTick;
-    changes += changed;
     return fromTick >> level != toTick >> level;
   }
 
-  boolean isCrowd(boolean gatewayIsBusy) {
-    long perSecond = Math.max(changes, changesBefore) * (1000 / WINDOW_MILLIS);
-    return perSecond > (gatewayIsBusy ? CROWD_WHEN_BUSY : CROWD_WHEN_IDLE);
+  void countChange(Request watch) {
+    (watch.packed ? packed : scattered).current++;
+  }
+
+  boolean isInCrowd(Request watch) {
+    boolean busy = watch.gateway.isBusy();
+    return watch.packed
+        ? busy || packed.perSecond() + scattered.perSecond() > CROWD_WHEN_IDLE
+        : scattered.perSecond() > (busy ? CROWD_WHEN_BUSY : CROWD_WHEN_IDLE);
   }
 }

@@ -9,11 +9,11 @@ import org.nearwatch.core.wire.Format;
  *
  * <pre>
  * to the matcher
- *   WATCH     id serial subscription floor known   answer at or past floor, then on each change
- *   WATCH_ALL id serial subscription floor         the same, with every body each time
- *   READ      id serial subscription floor         answer once
+ *   READ      id serial subscription floor         answer once, at or past floor
+ *   WATCH_ALL the same, then packed                answer, and again on each change
+ *   WATCH     the same, then packed known          likewise, with only the bodies after known
  *   FORGET    id
- *   BUSY      0 or 1                               whether to pace crowds sooner
+ *   BUSY      0 or 1                               whether to pace packed watches
  *
  * to the gateway
  *   COPIES    count (serial group)*                all that the matcher now offers
@@ -28,8 +28,9 @@ import org.nearwatch.core.wire.Format;
  *   body      0 position record, or n for the nth body of this frame
  * </pre>
  *
- * <p>POSITIONS promises that each change up to there, of each watch that has been answered, was
- * either sent or announced by a HOLD.
+ * <p>{@code packed} is 1 if the gateway has many watches at that place. POSITIONS promises that
+ * each change up to there, of each watch that has been answered, was either sent or announced by a
+ * HOLD.
  */
 final class Protocol {
   static final Format SERVICE = new Format("nearwatch-delivery", 1);

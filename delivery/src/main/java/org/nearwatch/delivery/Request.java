@@ -36,6 +36,9 @@ final class Request {
   /** The gateway has the result as of this position, so it needs only later posts. */
   long known;
 
+  /** The gateway has many watches at this subscription's place. */
+  boolean packed;
+
   /** The copy's round in which a result was last sent. */
   int sentRound;
 

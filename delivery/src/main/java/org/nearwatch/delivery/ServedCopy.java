@@ -98,7 +98,7 @@ final class ServedCopy {
       return;
     }
     engine.drainChanged(noteChange);
-    boolean endsRound = pace.step(tick, toTick, changed.size(), nowMillis);
+    boolean endsRound = pace.step(tick, toTick, nowMillis);
     previousPosition = position;
     position = toPosition;
     tick = toTick;
@@ -132,12 +132,12 @@ final class ServedCopy {
     int count = 0;
     for (Request watch = watched.get(subscription), next; watch != null; watch = next) {
       next = watch.next;
+      pace.countChange(watch);
       if (watch.state == State.HELD) {
         continue;
       }
-      GatewayLink gateway = watch.gateway;
-      if (gateway.isCongested()
-          || (!endsRound && watch.sentRound == round && pace.isCrowd(gateway.isBusy()))) {
+      if (watch.gateway.isCongested()
+          || (!endsRound && watch.sentRound == round && pace.isInCrowd(watch))) {
         hold(watch);
         continue;
       }

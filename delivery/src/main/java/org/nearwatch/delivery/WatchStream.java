@@ -112,8 +112,7 @@ public final class WatchStream {
     backlog.clear(_ -> {});
     for (Watch watch : watches) {
       if (watch != null) {
-        watch.detach();
-        replaceSent(watch, null);
+        release(watch);
       }
     }
     tally.watches -= live;
@@ -281,8 +280,7 @@ public final class WatchStream {
     if (version.ending == null) {
       sendResult(watch, version);
     } else {
-      replaceSent(watch, null);
-      watches[watch.index] = null;
+      release(watch);
       live--;
       tally.watches--;
       sink.end(watch.index, version.at, version.ending);
@@ -308,6 +306,13 @@ public final class WatchStream {
     matches.clear();
   }
 
+  private void release(Watch watch) {
+    watch.detach();
+    replaceSent(watch, null);
+    watches[watch.index] = null;
+    tally.places.remove(watch.key);
+  }
+
   private void replaceSent(Watch watch, @Nullable Version version) {
     tally.keptBytes += version == null ? 0 : version.bytes;
     tally.keptBytes -= watch.sent == null ? 0 : watch.sent.bytes;
@@ -321,6 +326,7 @@ public final class WatchStream {
     if (watch == null) {
       watch = new Watch(this, index, key == null ? UNKNOWN : key);
       watches[index] = watch;
+      tally.places.add(watch.key);
     }
     watch.starting = true;
     starting++;

@@ -2,6 +2,7 @@ package org.nearwatch.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -94,6 +95,24 @@ class OverloadTest {
 
     rig.traffic = () -> {};
     rig.awaitFresh(crowd, 400);
+  }
+
+  @Test
+  void aNewcomerThatSharesItsGroupWithAPackedCrowdStaysPrompt() {
+    Rig rig = new Rig(2, 1);
+    rig.watch(
+        Collections.nCopies(Places.PACKED, rig.feed.subscribe(0, Rig.DEGREE / 2, "quiet", 1)));
+    rig.world.runFor(200);
+    CheckedSink crowd = rig.watch(rig.subscribeMany(600, 1, 1));
+    CheckedSink newcomer = rig.watch(List.of(rig.feed.subscribe(0, 0, "w1", 1)));
+    rig.traffic = () -> rig.postNearer(1);
+    rig.world.runFor(1000);
+    int before = crowd.results;
+    for (int n = 0; n < 20; n++) {
+      rig.awaitFresh(newcomer, 100);
+    }
+    assertThat(newcomer.results).isGreaterThan(60);
+    assertThat(crowd.results - before).isLessThanOrEqualTo(600 * 4);
   }
 
   @Test
