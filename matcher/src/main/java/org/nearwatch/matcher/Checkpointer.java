@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.matcher.store.Checkpoint;
 import org.nearwatch.matcher.store.Storage;
 
@@ -34,6 +35,7 @@ final class Checkpointer {
   private final long periodMillis;
   private final LongSupplier planVersion;
   private final Consumer<Checkpoint> incomplete;
+  private final WireWriter buffer = new WireWriter();
   private boolean saving;
   private long startedAtMillis;
   private long compactedAtMillis;
@@ -71,7 +73,7 @@ final class Checkpointer {
     long now = loop.nowMillis();
     startedAtMillis = now;
     storage.save(
-        copy.snapshot(),
+        copy.snapshot(buffer),
         planVersion.getAsLong(),
         checkpoint -> {
           copy.savedAtMillis = now;

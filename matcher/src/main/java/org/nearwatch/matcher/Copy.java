@@ -107,10 +107,9 @@ final class Copy {
     return state == State.BROKEN;
   }
 
-  /** Holds the loop for two passes over the subscriptions. */
-  Snapshot snapshot() {
-    WireWriter out = new WireWriter(Math.toIntExact(engine().bytes()));
-    engine().write(out);
+  /** Holds the loop for two passes over the subscriptions. The snapshot lives in {@code out}. */
+  Snapshot snapshot(WireWriter out) {
+    engine().write(out.clear());
     return new Snapshot(group, position, out.array(), out.size(), engine().referencedPositions());
   }
 }

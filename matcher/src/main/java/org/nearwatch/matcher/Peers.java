@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.matcher.store.BodyStore;
 import org.nearwatch.matcher.store.Snapshot;
 import org.nearwatch.matcher.transfer.TransferServer;
@@ -22,7 +23,7 @@ record Peers(String self, Copies copies, BodyStore bodies, Matching matching, Re
   public @Nullable Snapshot snapshot(int group, long leastPosition) {
     Copy copy = copies.get(group);
     return copy != null && copy.isRunning() && copy.caughtUp && copy.position >= leastPosition
-        ? copy.snapshot()
+        ? copy.snapshot(new WireWriter(Math.toIntExact(copy.engine().bytes())))
         : null;
   }
 

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,12 +34,13 @@ public final class BodyStore {
   /** Sealed and not yet on disk, oldest first. The caller bounds it by {@link #unwrittenBytes}. */
   private final ArrayDeque<BodyBuffer> unwritten = new ArrayDeque<>();
 
-  /** On disk, and kept because watchers mostly ask for new bodies. Oldest first. */
-  private final ArrayDeque<BodyBuffer> recent = new ArrayDeque<>();
+  /** Those, after the last few written, since watchers mostly ask for new bodies. Oldest first. */
+  private final List<BodyBuffer> buffers = new ArrayList<>();
 
   /** Newest first. The list is replaced and never changed, so other threads may hold it. */
   private List<Segment> segments = List.of();
 
+  private List<Segment> segmentsByUse = new ArrayList<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private long buffersWritten;
   private long unwrittenBytes;
@@ -63,49 +63,42 @@ public final class BodyStore {
   /** The record at a position, or null if it is missing, damaged or unreadable. */
   public byte @Nullable [] read(long position) {
     byte[] record = open.read(position);
-    if (record == null) {
-      record = read(unwritten, position);
+    for (int i = buffers.size() - 1; record == null && i >= 0; i--) {
+      record = buffers.get(i).read(position);
     }
-    if (record == null) {
-      record = read(recent, position);
-    }
-    return record != null ? record : read(segments, position);
+    return record != null ? record : search(segmentsByUse, position);
   }
 
-  private static byte @Nullable [] read(Iterable<? extends BodySource> sources, long position) {
-    for (BodySource source : sources) {
-      byte[] record = read(source, position);
-      if (record != null) {
-        return record;
+  /**
+   * Moves the source that had the body to the front. The files of fetched groups all span the same
+   * positions, but the next body asked for is mostly of the same group, and so in the same file.
+   */
+  private static <S extends BodySource> byte @Nullable [] search(List<S> sources, long position) {
+    for (int i = 0; i < sources.size(); i++) {
+      BodySource source = sources.get(i);
+      try {
+        byte[] record = source.overlaps(position, position) ? source.read(position) : null;
+        if (record != null) {
+          sources.addFirst(sources.remove(i));
+          return record;
+        }
+      } catch (IOException e) {
+        LOG.debug("cannot read the body at position {}: {}", position, e.toString());
       }
     }
     return null;
   }
 
-  private static byte @Nullable [] read(BodySource source, long position) {
-    try {
-      return source.overlaps(position, position) ? source.read(position) : null;
-    } catch (IOException e) {
-      LOG.debug("cannot read the body at position {}: {}", position, e.toString());
-      return null;
-    }
-  }
-
-  /** Neighbours in a group mostly share a file, so the source that had one is asked first next. */
   private static List<byte[]> readRun(List<BodySource> sources, long[] positions, int bytes) {
     sources.removeIf(source -> !source.overlaps(positions[0], positions[positions.length - 1]));
     List<byte[]> records = new ArrayList<>();
-    int room = bytes;
-    for (int i = 0; i < sources.size() && room > 0 && records.size() < positions.length; ) {
-      byte[] record = read(sources.get(i), positions[records.size()]);
+    for (int i = 0, room = bytes; i < positions.length && room > 0; i++) {
+      byte[] record = search(sources, positions[i]);
       if (record == null) {
-        i++;
-      } else {
-        records.add(record);
-        room -= record.length;
-        Collections.rotate(sources.subList(0, i + 1), 1);
-        i = 0;
+        break;
       }
+      records.add(record);
+      room -= record.length;
     }
     return records;
   }
@@ -114,6 +107,7 @@ public final class BodyStore {
   public void seal() {
     if (!open.isEmpty()) {
       unwritten.add(open);
+      buffers.add(open);
       unwrittenBytes += open.bytes();
       open = new BodyBuffer();
       if (unwritten.size() == 1) {
@@ -175,9 +169,8 @@ public final class BodyStore {
     BodyBuffer buffer = unwritten.removeFirst();
     unwrittenBytes -= buffer.bytes();
     buffersWritten++;
-    recent.add(buffer);
-    if (recent.size() > RECENT_BUFFERS) {
-      recent.removeFirst();
+    if (buffers.size() > unwritten.size() + RECENT_BUFFERS) {
+      buffers.removeFirst();
     }
     if (!unwritten.isEmpty()) {
       writeNext();
@@ -218,6 +211,7 @@ public final class BodyStore {
     changed.addAll(added);
     changed.sort(Comparator.comparing(Segment::name).reversed());
     segments = List.copyOf(changed);
+    segmentsByUse = changed;
     discard(removed);
   }
 

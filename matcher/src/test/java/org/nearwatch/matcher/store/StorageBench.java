@@ -114,6 +114,12 @@ public final class StorageBench {
     SplittableRandom random = new SplittableRandom(1);
     long[] wanted = random.longs(100_000, 1, BODIES).map(n -> n * SPACING).toArray();
     time("100,000 reads", 5, () -> await(done -> done.accept(read(wanted))));
+    long[] results = new long[wanted.length];
+    for (int i = 0; i < results.length; i++) {
+      long group = wanted[i - i % 10] / SPACING % GROUPS;
+      results[i] = (random.nextLong(1, BODIES / GROUPS) * GROUPS + group) * SPACING;
+    }
+    time("the same, by tens", 5, () -> await(done -> done.accept(read(results))));
     time("export a group", 5, () -> export(named(7)));
   }
 
