@@ -11,9 +11,9 @@ import org.nearwatch.core.plan.Plan;
 /**
  * The cluster as one gateway saw it at one moment. It may be handed to another thread.
  *
- * @param acknowledged the highest position that the log has named to this gateway
+ * @param heard the highest position that the log or a matcher has named to this gateway
  */
-public record ClusterView(Plan plan, Roster roster, long acknowledged) {
+public record ClusterView(Plan plan, Roster roster, long heard) {
   /** The end of the feed, as far as anyone has said. */
   public long position() {
     long reported =
@@ -21,7 +21,7 @@ public record ClusterView(Plan plan, Roster roster, long acknowledged) {
             .mapToLong(sighting -> sighting.status().position())
             .max()
             .orElse(0);
-    return Math.max(reported, Math.max(acknowledged, plan.position()));
+    return Math.max(reported, Math.max(heard, plan.position()));
   }
 
   /** What keeps the cluster from being healthy. */

@@ -153,7 +153,7 @@ public final class GatewayNode implements Node {
   }
 
   public ClusterView view() {
-    return new ClusterView(plans.plan(), roster.roster(), writer.position());
+    return new ClusterView(plans.plan(), roster.roster(), position());
   }
 
   /** Why a load balancer should send nothing here, or null if it may. */
@@ -175,12 +175,16 @@ public final class GatewayNode implements Node {
     delivery.report(status);
     parts.forEach(part -> part.report(status));
     status.figure("write_queue_bytes", writer.queuedBytes());
-    status.ready(whyUnable() == null).position(writer.position());
+    status.ready(whyUnable() == null).position(position());
   }
 
   /** Together with the server's share, delivery's defaults take about half of a 2 GiB heap. */
   private static Limits limitsForHeap(long heapBytes) {
     return Limits.DEFAULT.dividedBy(Math.max(1, Math.round((float) (2L << 30) / heapBytes)));
+  }
+
+  private long position() {
+    return Math.max(writer.position(), delivery.position());
   }
 
   private @Nullable String whyUnable() {

@@ -51,7 +51,6 @@ final class EventStream implements EventSink {
   private @Nullable Exchange unanswered;
   private @Nullable WatchStream watch;
   private @Nullable ByteBuf unflushed;
-  private int unflushedEvents;
   private long firstPosition;
   private long newestPost;
   private volatile long movedAtNanos = System.nanoTime();
@@ -89,7 +88,7 @@ final class EventStream implements EventSink {
   @Override
   public void result(int index, long position, long[] order, List<Post> matches) {
     events.result(scratch.clear(), results, index, position, order, matches);
-    event();
+    append(scratch);
     if (firstPosition == 0) {
       firstPosition = position;
     }
@@ -103,13 +102,13 @@ final class EventStream implements EventSink {
   @Override
   public void end(int index, long position, Ending reason) {
     events.end(scratch.clear(), index, position, reason);
-    event();
+    append(scratch);
   }
 
   @Override
   public void progress(long position) {
     Events.progress(scratch.clear(), position);
-    event();
+    append(scratch);
   }
 
   @Override
@@ -119,11 +118,10 @@ final class EventStream implements EventSink {
       return;
     }
     unflushed = null;
-    shared.metrics().sent(unflushedEvents, bytes.readableBytes());
+    shared.metrics().sent(bytes.readableBytes());
     if (newestPost > firstPosition) {
       shared.metrics().shown(newestPost);
     }
-    unflushedEvents = 0;
     newestPost = 0;
     write(bytes);
   }
@@ -181,11 +179,6 @@ final class EventStream implements EventSink {
       unflushed.release();
       unflushed = null;
     }
-  }
-
-  private void event() {
-    unflushedEvents++;
-    append(scratch);
   }
 
   private void append(JsonOut text) {

@@ -15,12 +15,10 @@ import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -50,6 +48,7 @@ final class Exchange {
 
   private final Connection connection;
   private final Shared shared;
+  private @Nullable Route route;
   private @Nullable Body body;
   private Function<String, Problem> tooLong = Problem::invalid;
   private long bodyLimit;
@@ -67,6 +66,10 @@ final class Exchange {
 
   Channel channel() {
     return connection.channel();
+  }
+
+  void routed(Route to) {
+    route = to;
   }
 
   boolean isAnswered() {
@@ -103,6 +106,9 @@ final class Exchange {
 
   /** Counts memory that this request holds until it is answered, or refuses the request. */
   void charge(long bytes) {
+    if (answered) {
+      return;
+    }
     if (!shared.requestBytes().tryTake(bytes)) {
       throw Problem.busy(
           "this gateway holds its limit of %d bytes of requests; nothing was stored"
@@ -169,8 +175,7 @@ final class Exchange {
 
   /** Whether this is the stream that a browser may be reading. */
   boolean isForEventSource() {
-    return request.method().equals(HttpMethod.GET)
-        && Route.EVENTS.match(new QueryStringDecoder(request.uri()).rawPath()) != null;
+    return route == Route.EVENTS;
   }
 
   /** Tells an EventSource when to return, so that a crowd does not return at once. */
@@ -204,7 +209,9 @@ final class Exchange {
             unsent.give(content.length);
             return;
           }
-          shared.metrics().answered(status);
+          if (route != Route.READY) {
+            shared.metrics().answered(status);
+          }
           headers.set(CONTENT_TYPE, type).setInt(CONTENT_LENGTH, content.length);
           if (status == 429 || status == 503) {
             headers.set(RETRY_AFTER, "1");

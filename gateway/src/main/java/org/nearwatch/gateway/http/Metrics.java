@@ -33,7 +33,6 @@ final class Metrics {
   private final LongAdder refusals = new LongAdder();
   private final TreeMap<Long, Stored> storedByFirst = new TreeMap<>();
   private long writes;
-  private long events;
   private long eventBytes;
   private long freshnessSamples;
   private double freshnessSeconds;
@@ -72,8 +71,7 @@ final class Metrics {
   }
 
   /** On the node's loop. */
-  void sent(int count, int bytes) {
-    events += count;
+  void sent(int bytes) {
     eventBytes += bytes;
   }
 
@@ -91,7 +89,7 @@ final class Metrics {
   /** On the node's loop. */
   void report(NodeStatus.Builder status) {
     status.figure("writes_total", writes).figure("refusals_total", refusals.sum());
-    status.figure("stream_events_total", events).figure("stream_bytes_total", eventBytes);
+    status.figure("stream_bytes_total", eventBytes);
     status.figure("freshness_samples_total", freshnessSamples);
     status.figure("freshness_seconds_total", freshnessSeconds);
   }

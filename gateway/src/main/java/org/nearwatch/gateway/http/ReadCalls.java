@@ -25,6 +25,9 @@ final class ReadCalls {
   /** A watch this long takes about a millisecond to parse and unseal. */
   private static final int SHORT_WATCH_BYTES = 32 << 10;
 
+  /** What an id takes, besides its text, until its stream starts and delivery counts it. */
+  private static final int ID_BYTES = 60;
+
   private final Shared shared;
 
   // Both belong to the node's loop, and are lent to every stream.
@@ -67,7 +70,12 @@ final class ReadCalls {
                   () -> {
                     WatchRequest request = WatchRequest.parse(body.array(), body.size());
                     long minPosition = Math.max(request.minPosition(), lastEventId);
-                    start(exchange, caller, new Events(request, seal), minPosition, progressMillis);
+                    var events = new Events(request, seal);
+                    exchange.onEventLoop(
+                        () -> {
+                          exchange.charge((long) ID_BYTES * events.keys().size());
+                          start(exchange, caller, events, minPosition, progressMillis);
+                        });
                   };
               if (body.size() <= SHORT_WATCH_BYTES) {
                 parse.run();

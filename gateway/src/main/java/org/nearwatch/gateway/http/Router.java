@@ -87,6 +87,7 @@ final class Router {
   }
 
   private void call(Exchange exchange, Route route, String variable, Query query) {
+    exchange.routed(route);
     if (route.rights.length == 0) {
       operator.probe(exchange, route);
       return;

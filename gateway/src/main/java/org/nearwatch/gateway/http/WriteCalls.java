@@ -25,9 +25,6 @@ import org.nearwatch.gateway.json.WriteParser;
 
 /** Posts, subscribes, unsubscribes and batches. Parsing and answering stay off the node's loop. */
 final class WriteCalls {
-  /** What a line costs besides its bytes: its objects, and its answer or its error. */
-  private static final int LINE_BYTES = 300;
-
   /** An event loop's own tools. A parser holds nothing between lines, so its batches share it. */
   private record Desk(WriteParser parser, byte[] piece) {}
 
@@ -52,9 +49,11 @@ final class WriteCalls {
         Limits.WRITE_BYTES,
         WriteParser::tooLong,
         Body.whole(
-            body ->
-                store(
-                    exchange, desks.get().parser().parse(op, body.array(), 0, body.size()), seal)));
+            body -> {
+              Line.Good line = desks.get().parser().parse(op, body.array(), 0, body.size());
+              exchange.charge(line.excessBytes(body.size()));
+              store(exchange, line, seal);
+            }));
   }
 
   void unsubscribe(Exchange exchange, String id) {
@@ -74,13 +73,13 @@ final class WriteCalls {
         new Body() {
           @Override
           public void accept(ByteBuf piece) {
-            int before = parser.size();
+            long before = parser.extraBytes();
             while (piece.isReadable()) {
               int length = Math.min(piece.readableBytes(), desk.piece().length);
               piece.readBytes(desk.piece(), 0, length);
               parser.accept(desk.piece(), 0, length);
             }
-            exchange.charge((long) LINE_BYTES * (parser.size() - before));
+            exchange.charge(parser.extraBytes() - before);
           }
 
           @Override

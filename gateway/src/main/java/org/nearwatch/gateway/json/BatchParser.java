@@ -11,10 +11,14 @@ public final class BatchParser {
   /** A line, with room for a byte-order mark and a carriage return. */
   private static final int HELD_BYTES = Limits.WRITE_BYTES + 4;
 
+  /** What a line costs besides its bytes: its objects, and its answer or its error. */
+  private static final int LINE_BYTES = 300;
+
   private final WriteParser parser;
   private final Consumer<Op> permit;
   private final List<Line> lines = new ArrayList<>();
   private final WireWriter held = new WireWriter();
+  private long excessBytes;
   private long heldLength;
   private boolean blankOverflow = true;
 
@@ -50,9 +54,9 @@ public final class BatchParser {
     hold(bytes, start, to);
   }
 
-  /** How many lines, blank ones aside, have ended so far. */
-  public int size() {
-    return lines.size();
+  /** The memory that the lines so far take, beyond what their length foretells. */
+  public long extraBytes() {
+    return excessBytes + (long) LINE_BYTES * lines.size();
   }
 
   /** Ends the batch, and gives each line that is not blank. */
@@ -88,6 +92,7 @@ public final class BatchParser {
     try {
       Line.Good good = parser.parse(null, bytes, start, bytes[to - 1] == '\r' ? to - 1 : to);
       permit.accept(good.op());
+      excessBytes += good.excessBytes(to - start);
       line = good;
     } catch (Problem problem) {
       line = new Line.Bad(problem);

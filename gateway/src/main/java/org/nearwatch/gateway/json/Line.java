@@ -13,7 +13,15 @@ public sealed interface Line {
    *
    * @param name a post's id, a subscribe's key (empty if it has none), or the id to unsubscribe
    */
-  record Good(Op op, String name, Write write) implements Line {}
+  record Good(Op op, String name, Write write) implements Line {
+    /**
+     * By how much the record outgrows twice its JSON, which is room for a text and its words.
+     * Spelling out ligatures can make it twelve times as long.
+     */
+    public int excessBytes(int jsonBytes) {
+      return Math.max(0, write.record().length - 2 * jsonBytes);
+    }
+  }
 
   record Bad(Problem problem) implements Line {}
 

@@ -7,6 +7,7 @@ import static org.nearwatch.gateway.http.TestCluster.await;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -58,6 +59,18 @@ class OverloadTest {
       assertThat(client.post("/v1/posts", POST).expect(429).header("retry-after")).isEqualTo("1");
     }
     await("room", () -> client.post("/v1/posts", POST).status() == 201);
+  }
+
+  @Test
+  void aSmallBodyThatSwellsInMemoryIsChargedForIt() throws Exception {
+    start(new Capacity(100, 30_000, 1 << 20));
+    String fields = "\"lat\":0,\"lon\":0,\"text\":\"" + "ﷺ".repeat(1900) + "\"}";
+    client.post("/v1/posts", "{" + fields).expect(429);
+    client.post("/v1/batch", "{\"op\":\"post\"," + fields + "\n").expect(429);
+    client.post("/v1/batch", "x\n".repeat(1000)).expect(429);
+    List<String> ids = IntStream.range(0, 1000).mapToObj(n -> "\"" + n + "\"").toList();
+    client.post("/v1/watch", "{\"subscriptions\":" + ids + "}").expect(429);
+    client.post("/v1/posts", "{" + fields.replace("ﷺ", "abc")).expect(201);
   }
 
   @Test
