@@ -11,7 +11,11 @@ words that differ. Rates are from `bin/nearwatch bench gateway`, one core of a b
 | The same, through the short cut | 8,260,000 |
 | A French, Russian, Japanese and Thai sentence | 284,000; 193,000; 160,000; 135,000 |
 
-A whole post line took 3.5 µs with the short cut, so ICU's 1.9 µs would have added half again. Two splitters would mean
+A second run, with another collector and the machine busier, gave 499,000 and 1,740,000 for the first two rows; why the short cut
+fell so far was not found. In the first run a whole post line took
+3.5 µs with the short cut, so ICU's 1.9 µs would have added half again.
+
+Two splitters would mean
 every tailoring written twice. Instead the ICU step only normalises and marks boundaries with spaces, and one byte scanner applies
 the punctuation rules to both. A property test holds the two paths equal on ASCII.
 
