@@ -18,7 +18,7 @@ final class Arena {
   static final int NONE = 0;
 
   /** Readable bytes past the end of any block, for whole-vector loads and cache warming. */
-  static final int OVERRUN = 384;
+  static final int OVERRUN = 448;
 
   private static final int MAX_PAGES = 1 << 15;
   private static final int MIN_PAGE_BYTES = 512;

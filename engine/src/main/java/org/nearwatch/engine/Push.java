@@ -19,12 +19,15 @@ import org.nearwatch.core.record.RecordBatch;
  * <p>An instance lasts for one batch.
  */
 final class Push {
-  private static final int PROBES = Integer.getInteger("probes", 256);
-  private static final int LW = Integer.getInteger("lw", 5),
-      VW = Integer.getInteger("vw", 7),
-      CW = Integer.getInteger("cw", 4);
-  private static final int VISITS = Integer.getInteger("visits", 64);
-  private static final int CANDIDATES = Integer.getInteger("cands", 96);
+  // The length at which each queue is worked through.
+  private static final int PROBES = 256;
+  private static final int VISITS = 64;
+  private static final int CANDIDATES = 96;
+
+  // The cache lines warmed for each item. Reading its exact size first costs more than it saves.
+  private static final int LIST_LINES = 5;
+  private static final int LEAF_LINES = 7;
+  private static final int RECORD_LINES = 5;
 
   /** A probe that touches less than one in so many of its list's leaves meets no crowd. */
   private static final int CROWD_SHARE = 16;
@@ -121,7 +124,7 @@ final class Push {
       q.list[found] = list;
       found += list == Arena.NONE ? 0 : 1;
     }
-    runs.warm(q.list, found, LW);
+    runs.warm(q.list, found, LIST_LINES);
     for (int probe = 0; probe < found; probe++) {
       scanList(probe);
     }
@@ -194,7 +197,7 @@ final class Push {
     for (int i = 0; i < visits; i++) {
       q.visitRun[i] = index.runs.get(q.list[q.visitProbe[i]], TARGET, q.visitLeaf[i]);
     }
-    runs.warm(q.visitRun, visits, VW);
+    runs.warm(q.visitRun, visits, LEAF_LINES);
     for (int i = 0; i < visits; i++) {
       scanEntries(q.visitProbe[i], q.visitLeaf[i], q.visitRun[i]);
     }
@@ -232,7 +235,7 @@ final class Push {
   private void runCandidates() {
     Queues q = queues;
     runs.gather(q.candidateRecord, candidates);
-    records.warm(q.candidateRecord, candidates, CW);
+    records.warm(q.candidateRecord, candidates, RECORD_LINES);
     boolean hasListWord = false;
     int previous = -1;
     for (int i = 0; i < candidates; i++) {

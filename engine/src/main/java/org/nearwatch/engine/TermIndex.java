@@ -22,7 +22,7 @@ import java.util.Arrays;
  */
 final class TermIndex {
   /** The most entries in a list without a directory, and in a leaf. */
-  static final int LEAF = Integer.getInteger("leaf", 32);
+  static final int LEAF = 32;
 
   final Runs runs = new Runs();
   final AddressTable lists;
