@@ -38,6 +38,7 @@ public final class EngineBench implements Callable<Integer> {
   }
 
   private static final int POST_RATE = 60_000;
+  private static final double LARGE_HEAP_BYTES = 5 * 0x1p30;
 
   @Option(
       names = "--trials",
@@ -175,6 +176,12 @@ public final class EngineBench implements Callable<Integer> {
       WorkloadOptions.require("--tick-posts", tickPosts, 1, POST_RATE);
       WorkloadOptions.require("--rounds", rounds, 1, 1000);
       WorkloadOptions.require("--scale", scale, 0.001, 2);
+      long heap = Runtime.getRuntime().maxMemory();
+      if (chosen.contains(Trial.large) && heap < scale * LARGE_HEAP_BYTES) {
+        throw new IllegalArgumentException(
+            "the trial 'large' needs %.1f GiB of heap and there are %.1f; leave it out of --trials"
+                .formatted(scale * LARGE_HEAP_BYTES / 0x1p30, (double) heap / 0x1p30));
+      }
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), e.getMessage(), e);
     }

@@ -49,7 +49,7 @@ final class LuceneGrid extends Rival {
   /** For each grid, the bits that it drops from a {@link Box}'s rows and columns. */
   private static final int[] SHIFTS = {16, 12, 10, 8, 6, 4};
 
-  private static final int MAX_CELLS = Integer.getInteger("cells", 9);
+  private static final int MAX_CELLS = 9;
 
   private record Filed(int latE7, int lonE7, int[] words) {}
 
@@ -74,8 +74,8 @@ final class LuceneGrid extends Rival {
     filters = new float[4 * capacity];
     wordNumbers.defaultReturnValue(-1);
     var merges = new LogDocMergePolicy();
-    merges.setMergeFactor(Integer.getInteger("factor", 2));
-    merges.setMinMergeDocs(Integer.getInteger("mindocs", 1000));
+    merges.setMergeFactor(2);
+    merges.setMinMergeDocs(1000);
     var config =
         new IndexWriterConfig()
             .setMergePolicy(merges)
