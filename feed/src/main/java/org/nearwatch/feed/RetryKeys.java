@@ -20,21 +20,21 @@ final class RetryKeys {
    *
    *   rows   key | check | anchor:32, distance:32        lanes   lane:16
    *
-   * That is 26 bytes a record and 4 a bucket: 480 MB for 16 million. Both grow with the feed.
+   * That is 26 bytes a record and 4 a bucket: 480 MB for 16 million. The rows come as needed.
    */
 
   static final long ABSENT = 0;
 
   private static final int CHUNK_BITS = 12;
   private static final int CHUNK_ROWS = 1 << CHUNK_BITS;
-  private static final int GROWTH = 16;
+  private static final int SMALL_BUCKETS = 1 << 15;
 
   private record Chunk(long[] rows, char[] lanes) {}
 
   private final int window;
   private final long salt;
   private final @Nullable Chunk[] chunks;
-  private int[] buckets = new int[1 << 12];
+  private int[] buckets = new int[SMALL_BUCKETS];
   private long first;
   private long last;
 
@@ -115,8 +115,9 @@ final class RetryKeys {
     last = ordinal;
   }
 
+  /** In one early step: relinking a million rows would stop all log nodes at the same entry. */
   private void grow() {
-    buckets = new int[Math.min(buckets.length * GROWTH, 2 * Integer.highestOneBit(window))];
+    buckets = new int[2 * Integer.highestOneBit(window)];
     for (long ordinal = oldest(), end = last; ordinal <= end; ordinal++) {
       link(ordinal, anchor(ordinal));
     }

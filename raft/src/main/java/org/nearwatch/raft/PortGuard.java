@@ -5,6 +5,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
@@ -31,6 +32,7 @@ final class PortGuard implements ServerInterceptor {
     return switch (request) {
       case AppendEntriesRequestProto append -> isForSelf(append.getServerRequest());
       case InstallSnapshotRequestProto install -> isForSelf(install.getServerRequest());
+      case StartLeaderElectionRequestProto handOver -> isForSelf(handOver.getServerRequest());
       case RequestVoteRequestProto vote -> {
         TermIndexProto end = vote.getCandidateLastEntry();
         yield isForSelf(vote.getServerRequest())

@@ -284,6 +284,7 @@ final class RaftConsensus implements Consensus {
     if (noteLeadership()) {
       replica.leadershipChanged();
     }
+    run.handOverIfStuck(members.answers().values());
     Standing own =
         loop.nowMillis() - askedAtMillis < ASK_RUNNING_MILLIS ? null : run.ratis().standing();
     if (own != null) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
@@ -16,6 +17,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -32,6 +34,7 @@ import org.nearwatch.feed.LogPoint;
  */
 final class RatisRun {
   private static final long SNAPSHOT_TIMEOUT_MILLIS = 10_000;
+  private static final long HAND_OVER_MILLIS = 500;
 
   private final Peer peer;
   private final Relay relay;
@@ -107,8 +110,8 @@ final class RatisRun {
     return new Standing(peer, term(), end.max(store.released()), members);
   }
 
-  boolean hasSynced(LogPoint end) {
-    return Math.max(division.getRaftLog().getFlushIndex(), store.released().index()) >= end.index();
+  boolean hasSynced(long index) {
+    return Math.max(division.getRaftLog().getFlushIndex(), store.released().index()) >= index;
   }
 
   /** Whether a committed configuration that is not changing has this peer in it. */
@@ -127,6 +130,12 @@ final class RatisRun {
     boolean alike =
         indexes != null && indexes.length == followers.size() && followers.equals(followers());
     return alike && at >= 0 ? indexes[at] : -1;
+  }
+
+  /** The last index that every follower has acknowledged to this leader, or -1. */
+  long acknowledgedByAll() {
+    long[] indexes = division.getInfo().getFollowerMatchIndices();
+    return indexes == null ? -1 : LongStream.of(indexes).min().orElse(-1);
   }
 
   private List<String> followers() {
@@ -164,6 +173,12 @@ final class RatisRun {
     return server.setConfigurationAsync(
         new SetConfigurationRequest(
             client, peer.raftId(), RatisSettings.GROUP, ++calls, arguments));
+  }
+
+  CompletableFuture<RaftClientReply> handOver(Peer heir) throws IOException {
+    return server.transferLeadershipAsync(
+        new TransferLeadershipRequest(
+            client, peer.raftId(), RatisSettings.GROUP, ++calls, heir.raftId(), HAND_OVER_MILLIS));
   }
 
   /** Has Ratis drop the segments that {@link PeerStore#released} covers. */

@@ -66,6 +66,11 @@ final class Relay extends BaseStateMachine {
     return applied;
   }
 
+  /** Whether the replica has refused the entry that is next. For the loop. */
+  boolean isHeldUp() {
+    return retrying;
+  }
+
   /** Why the server must be restarted, if it must. */
   @Nullable String failure() {
     return failure;

@@ -1,6 +1,8 @@
 package org.nearwatch.raft;
 
 import java.io.IOException;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -15,6 +17,8 @@ import org.slf4j.LoggerFactory;
 /** What a log node does while its Ratis server runs. Confined to the loop. */
 final class Running {
   private static final Logger LOG = LoggerFactory.getLogger(Running.class);
+  private static final long STUCK_MILLIS = 300;
+  private static final long HAND_OVER_EVERY_MILLIS = 5000;
   private static final long SYNC_POLL_MILLIS = 2;
   private static final long SYNC_PATIENCE_MILLIS = 2000;
 
@@ -29,6 +33,9 @@ final class Running {
   private final LogPoint joinPoint;
   private final long id;
   private long doubts;
+  private long awaitedIndex = -1;
+  private long keptUpAtMillis;
+  private long handedOverAtMillis;
   private boolean swapping;
   private boolean releasing;
 
@@ -40,6 +47,8 @@ final class Running {
     this.store = store;
     this.joinPoint = joinPoint;
     id = loop.random().nextLong() | 1;
+    keptUpAtMillis = loop.nowMillis();
+    handedOverAtMillis = keptUpAtMillis - HAND_OVER_EVERY_MILLIS;
   }
 
   RatisRun ratis() {
@@ -99,7 +108,7 @@ final class Running {
 
   /** The end may become a floor, which nobody could meet if a crash then took it from this disk. */
   private void replyOnceSynced(Answer answer, Consumer<Answer> reply, long deadlineMillis) {
-    if (ratis.hasSynced(answer.standing().end())) {
+    if (ratis.hasSynced(answer.standing().end().index())) {
       reply.accept(answer);
     } else if (loop.nowMillis() < deadlineMillis) {
       loop.schedule(SYNC_POLL_MILLIS, () -> replyOnceSynced(answer, reply, deadlineMillis));
@@ -128,6 +137,32 @@ final class Running {
         && answer.leading()
         && answer.standing().term() > own.term()
         && !answer.standing().members().contains(ratis.peer());
+  }
+
+  /**
+   * A leader whose own disk is slow, full or being mended holds up every write, and its heartbeats
+   * keep anyone else from standing. So it gives the lead away.
+   */
+  void handOverIfStuck(Collection<Answer> answers) {
+    long now = loop.nowMillis();
+    if (!ratis.isLeading() || (ratis.hasSynced(awaitedIndex) && !ratis.relay().isHeldUp())) {
+      awaitedIndex = ratis.acknowledgedByAll();
+      keptUpAtMillis = now;
+    }
+    if (now - keptUpAtMillis < STUCK_MILLIS || now - handedOverAtMillis < HAND_OVER_EVERY_MILLIS) {
+      return;
+    }
+    Peer heir =
+        answers.stream()
+            .filter(answer -> answer.run() != 0 && answer.standing().isMember())
+            .max(Comparator.comparingLong(Answer::appliedIndex))
+            .map(answer -> answer.standing().peer())
+            .orElse(null);
+    if (heir != null) {
+      LOG.warn("this node's disk is holding up the log; handing the lead to {}", heir.name());
+      handedOverAtMillis = now;
+      call(() -> ratis.handOver(heir), _ -> {});
+    }
   }
 
   private void swapIn(Peer fresh) {

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.nearwatch.core.cluster.ClusterSpec;
@@ -16,6 +17,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireWriter;
@@ -28,6 +30,7 @@ final class LogHost implements Closeable {
 
   private final NodeRuntime runtime;
   private final RaftLogNode node;
+  private final AtomicBoolean refusesAppends = new AtomicBoolean();
 
   LogHost(
       ClusterSpec spec,
@@ -41,11 +44,21 @@ final class LogHost implements Closeable {
     node =
         runtime.start(
             env -> {
-              RaftLogNode started = RaftLogNode.start(env, spec, self, folder, keys, without);
+              RaftLogNode started =
+                  RaftLogNode.start(withFaults(env), spec, self, folder, keys, without);
               env.network().serve(STATUS, _ -> (link, _) -> tell(link, self, started));
               return started;
             });
     runtime.listen(new InetSocketAddress(self.address().host(), self.address().port()));
+  }
+
+  /** Makes the feed's files, though not Ratis's, fail as on a full disk. */
+  void setRefusesAppends(boolean refuses) {
+    refusesAppends.set(refuses);
+  }
+
+  private Env withFaults(Env env) {
+    return new Env(env.loop(), env.network(), new RefusingDisk(env.disk(), refusesAppends::get));
   }
 
   private static void tell(Link link, NodeSpec self, RaftLogNode node) {

@@ -102,6 +102,10 @@ final class RealLog implements Closeable {
     return root.resolve("log-" + node);
   }
 
+  LogHost host(int node) {
+    return hosts.get(node);
+  }
+
   Process process(int node) {
     return processes.get(node);
   }

@@ -96,6 +96,21 @@ class RepairTest {
     }
   }
 
+  @Test
+  void aLeaderThatCannotWriteHandsOverAndCatchesUpLater() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      int stuck = log.awaitReady(0, 1, 2);
+      log.host(stuck).setRefusesAppends(true);
+      log.write(100);
+      log.write(100);
+      log.awaitReady((stuck + 1) % 3, (stuck + 2) % 3);
+
+      log.host(stuck).setRefusesAppends(false);
+      log.assertNothingLost(0, 0, 1, 2);
+    }
+  }
+
   private static boolean isPurged(RealLog log, int node) {
     try (Stream<Path> files = Files.list(ratisFolder(log, node))) {
       return log.figure(node, "feed_oldest_position") > 1000
