@@ -32,6 +32,7 @@
     <module>bench</module>
     <module>lab</module>
     <module>cli</module>
+    <module>faults</module>
   </modules>
 
   <properties>

@@ -1,0 +1,94 @@
+package org.nearwatch.faults.check;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.nearwatch.faults.history.Write;
+
+/** Works out a result by measuring every post that mentions a keyword. Words are plain ASCII. */
+final class BruteForce {
+  private static final Pattern GAP = Pattern.compile("[^a-z0-9]+");
+
+  /** A post, with the words of its text and of each of its keywords. */
+  record Known(Write.Post post, long position, Geometry at, List<List<String>> fields) {
+    Known(Write.Post post, long position) {
+      this(
+          post,
+          position,
+          Geometry.of(post.place()),
+          Stream.concat(Stream.of(post.text()), post.keywords().stream())
+              .map(BruteForce::words)
+              .toList());
+    }
+
+    boolean mentions(List<String> phrase) {
+      return fields.stream().anyMatch(field -> Collections.indexOfSubList(field, phrase) >= 0);
+    }
+  }
+
+  private final Map<String, List<Known>> byWord = new HashMap<>();
+  private final Map<List<String>, List<Known>> byPhrase = new HashMap<>();
+
+  BruteForce(Collection<Known> posts) {
+    for (Known post : posts) {
+      post.fields().stream()
+          .flatMap(List::stream)
+          .distinct()
+          .forEach(word -> byWord.computeIfAbsent(word, _ -> new ArrayList<>()).add(post));
+    }
+  }
+
+  /** The result from each position at which it changes, for posts in {@code (since, until]}. */
+  NavigableMap<Long, List<Known>> changes(Write.Subscribe subscribe, long since, long until) {
+    Geometry pin = Geometry.of(subscribe.place());
+    Comparator<Known> nearer =
+        Comparator.<Known>comparingDouble(post -> pin.chordSquared(post.at()))
+            .thenComparingLong(Known::position);
+    List<Known> candidates =
+        subscribe.keywords().stream()
+            .flatMap(keyword -> mentioning(words(keyword)).stream())
+            .filter(post -> post.position() > since && post.position() <= until)
+            .sorted(Comparator.comparingLong(Known::position))
+            .toList();
+    NavigableMap<Long, List<Known>> changes = new TreeMap<>(Map.of(Long.MIN_VALUE, List.of()));
+    List<Known> result = List.of();
+    for (Known post : candidates) {
+      boolean fits = result.size() < subscribe.k() || nearer.compare(post, result.getLast()) < 0;
+      if (fits && !changes.containsKey(post.position())) {
+        result =
+            Stream.concat(result.stream(), Stream.of(post))
+                .sorted(nearer)
+                .limit(subscribe.k())
+                .toList();
+        changes.put(post.position(), result);
+      }
+    }
+    return changes;
+  }
+
+  boolean anyMentions(Write.Subscribe subscribe) {
+    return subscribe.keywords().stream().anyMatch(keyword -> !mentioning(words(keyword)).isEmpty());
+  }
+
+  private List<Known> mentioning(List<String> phrase) {
+    return byPhrase.computeIfAbsent(
+        phrase,
+        _ ->
+            byWord.getOrDefault(phrase.getFirst(), List.of()).stream()
+                .filter(post -> post.mentions(phrase))
+                .toList());
+  }
+
+  private static List<String> words(String text) {
+    return GAP.splitAsStream(text.toLowerCase(Locale.ROOT)).filter(w -> !w.isEmpty()).toList();
+  }
+}

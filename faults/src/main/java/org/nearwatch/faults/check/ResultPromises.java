@@ -1,0 +1,164 @@
+package org.nearwatch.faults.check;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.nearwatch.faults.check.BruteForce.Known;
+import org.nearwatch.faults.history.Event;
+import org.nearwatch.faults.history.Event.Match;
+import org.nearwatch.faults.history.History;
+
+/** The validators of what reads and streams show. */
+final class ResultPromises {
+  /** Distances are shown to a decimetre, and the chord loses some more next to the antipode. */
+  private static final double SHOWN_METERS = 0.0501;
+
+  private static final double ANTIPODE_METERS = 20_015_000;
+
+  private ResultPromises() {}
+
+  static void exact(Truth truth, Verdict verdict) {
+    for (History.Read read : truth.history.reads) {
+      Event.Result result = read.result();
+      verdict.expect(read.since() == truth.since(result.id()), "a wrong since", read);
+      compare(truth, verdict, result.id(), result.position(), result.matches());
+    }
+    for (History.Stream stream : truth.history.streams) {
+      Map<String, List<Match>> shown = new HashMap<>();
+      for (Event event : stream.events()) {
+        if (event instanceof Event.Result result) {
+          compare(truth, verdict, result.id(), result.position(), result.matches());
+        } else if (event instanceof Event.Delta delta) {
+          List<Match> matches = apply(shown.getOrDefault(delta.id(), List.of()), delta, verdict);
+          shown.put(delta.id(), matches);
+          compare(truth, verdict, delta.id(), delta.position(), matches);
+        }
+      }
+    }
+  }
+
+  private static List<Match> apply(List<Match> before, Event.Delta delta, Verdict verdict) {
+    Map<Long, Match> known = new HashMap<>();
+    before.forEach(match -> known.put(match.position(), match));
+    List<Long> lacking = delta.order().stream().filter(at -> !known.containsKey(at)).toList();
+    delta.added().forEach(match -> known.put(match.position(), match));
+    List<Match> after = new ArrayList<>();
+    for (long position : delta.order()) {
+      Match match = known.get(position);
+      if (match != null) {
+        after.add(match);
+      }
+    }
+    verdict.expect(
+        lacking.size() == delta.added().size() && after.size() == delta.order().size(),
+        "a delta added other posts than its client lacked (lacked, got)",
+        lacking,
+        delta);
+    return after;
+  }
+
+  private static void compare(
+      Truth truth, Verdict verdict, String id, long position, List<Match> shown) {
+    if (!truth.knows(id)) {
+      return;
+    }
+    List<Known> expected = truth.result(id, position);
+    Geometry pin = Geometry.of(truth.subscribe(id).place());
+    boolean same = expected.size() == shown.size();
+    for (int i = 0; same && i < shown.size(); i++) {
+      Known known = expected.get(i);
+      Match match = shown.get(i);
+      double meters = pin.meters(known.at());
+      same =
+          known.position() == match.position()
+              && known.post().equals(match.post())
+              && Math.abs(meters - match.meters()) <= (meters > ANTIPODE_METERS ? 1 : SHOWN_METERS);
+    }
+    verdict.expect(
+        same,
+        "a wrong result (subscription, since, position, expected, shown)",
+        truth.subscribe(id),
+        truth.since(id),
+        position,
+        same ? "" : expected.stream().map(Known::position).toList(),
+        shown);
+  }
+
+  static void progressIsTrue(Truth truth, Verdict verdict) {
+    for (History.Stream stream : truth.history.streams) {
+      Map<String, Long> staleFrom = new HashMap<>();
+      stream.ids().forEach(id -> staleFrom.put(id, Long.MIN_VALUE));
+      for (Event event : stream.events()) {
+        switch (event) {
+          case Event.Result(_, long at, String id, _) ->
+              staleFrom.put(id, truth.nextChange(id, at));
+          case Event.Delta(_, long at, String id, _, _) ->
+              staleFrom.put(id, truth.nextChange(id, at));
+          case Event.End end -> staleFrom.put(end.id(), Long.MAX_VALUE);
+          case Event.Progress progress -> {
+            var first = Collections.min(staleFrom.entrySet(), Map.Entry.comparingByValue());
+            verdict.expect(
+                progress.position() < first.getValue() || !truth.knows(first.getKey()),
+                "progress passed a change that was not sent",
+                progress,
+                first);
+          }
+        }
+      }
+    }
+  }
+
+  static void neverGoBack(Truth truth, Verdict verdict) {
+    for (History.Read read : truth.history.reads) {
+      long floor = floor(truth, read.floor(), read.sentNanos());
+      verdict.expect(read.result().position() >= floor, "a read fell short of", floor, read);
+    }
+    for (History.Stream stream : truth.history.streams) {
+      long floor = floor(truth, stream.floor(), stream.sentNanos());
+      for (Event event : stream.events()) {
+        verdict.expect(event.position() >= floor, "an event fell short of", floor, event);
+        floor = Math.max(floor, event.position());
+      }
+    }
+  }
+
+  private static long floor(Truth truth, long asked, long sentNanos) {
+    return asked == History.DEFAULT_FLOOR ? truth.seenBefore(sentNanos) : asked;
+  }
+
+  /** A subscription ends when it is unsubscribed, and not otherwise. */
+  static void endWhenAsked(Truth truth, Verdict verdict) {
+    for (History.Gone gone : truth.history.gone) {
+      verdict.expect(wasAsked(truth, gone.id(), gone.atNanos()), "gone unasked", gone);
+    }
+    for (History.Read read : truth.history.reads) {
+      Event.Result result = read.result();
+      verdict.expect(result.position() < truth.endedBy(result.id()), "read past its end", read);
+    }
+    for (History.Stream stream : truth.history.streams) {
+      Set<String> open = new HashSet<>(stream.ids());
+      for (Event event : stream.events()) {
+        switch (event) {
+          case Event.Result(_, long at, String id, _) ->
+              verdict.expect(open.contains(id) && at < truth.endedBy(id), "past its end", event);
+          case Event.Delta(_, long at, String id, _, _) ->
+              verdict.expect(open.contains(id) && at < truth.endedBy(id), "past its end", event);
+          case Event.End(long atNanos, _, String id, String reason) ->
+              verdict.expect(
+                  open.remove(id) && reason.equals("unsubscribed") && wasAsked(truth, id, atNanos),
+                  "ended unasked, or twice",
+                  event);
+          case Event.Progress _ -> {}
+        }
+      }
+    }
+  }
+
+  private static boolean wasAsked(Truth truth, String id, long nanos) {
+    return truth.unsubscribeSentNanos.getOrDefault(id, Long.MAX_VALUE) < nanos;
+  }
+}

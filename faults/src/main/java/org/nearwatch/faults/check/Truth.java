@@ -1,0 +1,127 @@
+package org.nearwatch.faults.check;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.nearwatch.faults.check.BruteForce.Known;
+import org.nearwatch.faults.history.Event;
+import org.nearwatch.faults.history.History;
+import org.nearwatch.faults.history.History.Ack;
+import org.nearwatch.faults.history.Write;
+
+/** What follows from the acknowledgements, for the validators to hold the rest to. */
+final class Truth {
+  final History history;
+
+  /** The first answer to each write. */
+  final Map<Write, Ack> firstAcks = new LinkedHashMap<>();
+
+  /** The first answer to each subscribe, by the id that it issued. */
+  final Map<String, Ack> subscriptions = new LinkedHashMap<>();
+
+  /** The earliest that an unsubscribe was sent, by id. */
+  final Map<String, Long> unsubscribeSentNanos = new HashMap<>();
+
+  private final Map<String, Long> endedBy = new HashMap<>();
+  private final NavigableMap<Long, Long> highestSeen = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+  private final Map<String, NavigableMap<Long, List<Known>>> changes = new HashMap<>();
+  private final BruteForce stored;
+  private final BruteForce perhapsStored;
+
+  Truth(History history) {
+    this.history = history;
+    for (Ack ack : history.acks) {
+      firstAcks.putIfAbsent(ack.write(), ack);
+      if (ack.write() instanceof Write.Subscribe) {
+        subscriptions.putIfAbsent(ack.id(), ack);
+      } else if (ack.write() instanceof Write.Unsubscribe(String id)) {
+        endedBy.merge(id, ack.position(), Math::min);
+        unsubscribeSentNanos.merge(id, ack.sentNanos(), Math::min);
+      }
+      seen(ack.atNanos(), ack.position());
+    }
+    for (Write write : history.pending) {
+      if (write instanceof Write.Unsubscribe(String id)) {
+        unsubscribeSentNanos.put(id, Long.MIN_VALUE);
+      }
+    }
+    events().forEach(event -> seen(event.atNanos(), event.position()));
+    stored = posts(firstAcks.keySet().stream());
+    perhapsStored = posts(history.pending.stream().filter(w -> !firstAcks.containsKey(w)));
+  }
+
+  /** Everything shown, by a read or a stream. */
+  Stream<Event> events() {
+    return Stream.concat(
+        history.reads.stream().map(History.Read::result),
+        history.streams.stream().flatMap(stream -> stream.events().stream()));
+  }
+
+  /** The highest position acknowledged or shown to any client before a moment. */
+  long seenBefore(long nanos) {
+    return highestSeen.lowerEntry(nanos).getValue();
+  }
+
+  /** A position by which a subscription had ended. A retried unsubscribe may stand earlier too. */
+  long endedBy(String id) {
+    return endedBy.getOrDefault(id, Long.MAX_VALUE);
+  }
+
+  /** False if a post that was never acknowledged might be in the result. */
+  boolean knows(String id) {
+    return history.pending.isEmpty() || !perhapsStored.anyMentions(subscribe(id));
+  }
+
+  Write.Subscribe subscribe(String id) {
+    return (Write.Subscribe) subscribeAck(id).write();
+  }
+
+  long since(String id) {
+    return subscribeAck(id).position();
+  }
+
+  List<Known> result(String id, long position) {
+    return changes(id).floorEntry(position).getValue();
+  }
+
+  /** The first position after this one at which the result is another, or is no more. */
+  long nextChange(String id, long position) {
+    return Objects.requireNonNullElse(changes(id).higherKey(position), endedBy(id));
+  }
+
+  private Ack subscribeAck(String id) {
+    return Objects.requireNonNull(subscriptions.get(id), () -> "no one was issued " + id);
+  }
+
+  private NavigableMap<Long, List<Known>> changes(String id) {
+    return changes.computeIfAbsent(id, _ -> stored.changes(subscribe(id), since(id), endedBy(id)));
+  }
+
+  private BruteForce posts(Stream<Write> writes) {
+    return new BruteForce(
+        writes
+            .filter(Write.Post.class::isInstance)
+            .map(
+                write -> {
+                  Ack ack = firstAcks.get(write);
+                  return new Known((Write.Post) write, ack == null ? 0 : ack.position());
+                })
+            .toList());
+  }
+
+  /** Keeps only the moments at which the highest position rose. */
+  private void seen(long nanos, long position) {
+    if (highestSeen.floorEntry(nanos).getValue() < position) {
+      highestSeen.put(nanos, position);
+      var later = highestSeen.tailMap(nanos, false).values().iterator();
+      while (later.hasNext() && later.next() <= position) {
+        later.remove();
+      }
+    }
+  }
+}

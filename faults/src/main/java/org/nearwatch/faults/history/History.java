@@ -1,0 +1,62 @@
+package org.nearwatch.faults.history;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** Everything that one run sent and received. Any thread may add to it. */
+public final class History {
+  /** The floor of a read or stream that named no position. */
+  public static final long DEFAULT_FLOOR = -1;
+
+  /**
+   * A 2xx for a write.
+   *
+   * @param sentNanos when its first attempt began
+   * @param request shared by the lines that one request answered, which are added in order
+   */
+  public record Ack(
+      Write write,
+      long sentNanos,
+      long atNanos,
+      long request,
+      String id,
+      long position,
+      boolean duplicate) {}
+
+  /** A read that was answered with a result. */
+  public record Read(long sentNanos, long floor, long since, Event.Result result) {}
+
+  /** A read that was answered with 410. */
+  public record Gone(String id, long atNanos) {}
+
+  /** One connection's events. It is {@code broken} if it ended before its client was done. */
+  public record Stream(
+      List<String> ids, long sentNanos, long floor, List<Event> events, boolean broken) {}
+
+  /** This run's writes as the feed listed them in {@code (after, through]}. */
+  public record FeedPage(long after, long through, List<Stored> writes) {}
+
+  /** A feed line. {@code id} is the post's or the subscription's. */
+  public record Stored(long position, String id, Write write) {}
+
+  public final Collection<Ack> acks = new ConcurrentLinkedQueue<>();
+  public final Collection<Read> reads = new ConcurrentLinkedQueue<>();
+  public final Collection<Gone> gone = new ConcurrentLinkedQueue<>();
+  public final Collection<Stream> streams = new ConcurrentLinkedQueue<>();
+  public final Collection<FeedPage> feed = new ConcurrentLinkedQueue<>();
+
+  /** Writes that were sent and are not yet acknowledged. They may or may not be stored. */
+  public final Set<Write> pending = ConcurrentHashMap.newKeySet();
+
+  /** The status that each post got when it was sent again with other content. */
+  public final Collection<Integer> conflicts = new ConcurrentLinkedQueue<>();
+
+  /** Attempts to write that got 429, 503 or no answer. A fault may cause these. */
+  public final Collection<String> failedWrites = new ConcurrentLinkedQueue<>();
+
+  /** Answers that the API allows at no time. */
+  public final Collection<String> surprises = new ConcurrentLinkedQueue<>();
+}

@@ -1,0 +1,13 @@
+package org.nearwatch.faults.history;
+
+import java.util.List;
+
+/** Something that a client asks to have stored. A retry is an equal value. */
+public sealed interface Write {
+  record Post(String id, Place place, String text, List<String> keywords, long data)
+      implements Write {}
+
+  record Subscribe(String key, Place place, List<String> keywords, int k) implements Write {}
+
+  record Unsubscribe(String id) implements Write {}
+}

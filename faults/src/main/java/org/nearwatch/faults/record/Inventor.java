@@ -1,0 +1,108 @@
+package org.nearwatch.faults.record;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.nearwatch.faults.history.Place;
+import org.nearwatch.faults.history.Write;
+
+/** Makes up writes that favour awkward places and ties. Every word and name starts with a tag. */
+final class Inventor {
+  static final int POSTS_PER_WITNESS = 16;
+  private static final int WORDS = 300;
+  private static final List<String> SEPARATORS = List.of(" ", " ", "-", ", ", " #");
+  private static final List<Place> TOWNS =
+      List.of(
+          Place.ofDegrees(40.7, -74),
+          Place.ofDegrees(34, -118.2),
+          Place.ofDegrees(-33.9, 151.2),
+          Place.ofDegrees(-16.8, 180),
+          Place.ofDegrees(-16.8, -180),
+          Place.ofDegrees(90, 0),
+          Place.ofDegrees(-90, 45),
+          Place.ofDegrees(0, 0));
+
+  private final String tag;
+  private final SplittableRandom random;
+  private long names;
+
+  Inventor(String tag, long seed) {
+    this.tag = tag;
+    this.random = new SplittableRandom(seed);
+  }
+
+  synchronized Write.Post post() {
+    return post(List.of());
+  }
+
+  synchronized Write.Subscribe subscribe() {
+    List<String> keywords =
+        Stream.generate(() -> random.nextInt(5) == 0 ? word() + " " + word() : word())
+            .limit(random.nextInt(1, 6))
+            .distinct()
+            .toList();
+    return new Write.Subscribe(name(), place(), keywords, random.nextInt(1, 21));
+  }
+
+  /**
+   * A subscription to a new word, then fewer posts with that word than its k. Its result lists them
+   * all for ever, so it shows a lost or doubled post even after the feed is trimmed.
+   */
+  synchronized List<Write> witnessedPosts() {
+    String word = name();
+    List<Write> writes = new ArrayList<>();
+    writes.add(new Write.Subscribe(word, place(), List.of(word), 20));
+    for (int i = 0; i < POSTS_PER_WITNESS; i++) {
+      writes.add(post(List.of(word)));
+    }
+    return writes;
+  }
+
+  /** A crowd within about 300 m, on the three busiest words. */
+  synchronized List<Write> crowd(int size) {
+    Place centre = TOWNS.get(random.nextInt(3));
+    return Stream.<Write>generate(
+            () ->
+                new Write.Subscribe(
+                    name(),
+                    near(centre, 0.001),
+                    List.of(tag + "w" + random.nextInt(1, 4)),
+                    random.nextInt(1, 21)))
+        .limit(size)
+        .toList();
+  }
+
+  private Write.Post post(List<String> keywords) {
+    StringBuilder text = new StringBuilder(word());
+    for (int more = random.nextInt(4); more > 0; more--) {
+      text.append(SEPARATORS.get(random.nextInt(SEPARATORS.size())));
+      text.append(random.nextBoolean() ? word() : word().toUpperCase(Locale.ROOT));
+    }
+    return new Write.Post(name(), place(), text.toString(), keywords, random.nextLong());
+  }
+
+  private String name() {
+    return tag + "n" + names++;
+  }
+
+  private String word() {
+    return tag + "w" + (int) Math.pow(WORDS, random.nextDouble());
+  }
+
+  private Place place() {
+    Place town = TOWNS.get(random.nextInt(TOWNS.size()));
+    return switch (random.nextInt(20)) {
+      case 0 -> town;
+      case 1, 2 -> Place.ofDegrees(random.nextDouble(-90, 90), random.nextDouble(-180, 180));
+      default -> near(town, Math.pow(10, random.nextDouble(-3, 0)));
+    };
+  }
+
+  private Place near(Place centre, double degrees) {
+    return Place.ofDegrees(
+        Math.clamp(random.nextGaussian(centre.lat(), degrees), -90, 90),
+        Math.IEEEremainder(random.nextGaussian(centre.lon(), degrees), 360));
+  }
+}

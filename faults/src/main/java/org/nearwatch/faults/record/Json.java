@@ -1,0 +1,135 @@
+package org.nearwatch.faults.record;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.nearwatch.faults.history.Event;
+import org.nearwatch.faults.history.Place;
+import org.nearwatch.faults.history.Write;
+
+/** The API's JSON. An answer that lacks a promised field throws. */
+public final class Json {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  /** A post is shown thousands of times, and kept once. */
+  private final Map<Write.Post, Write.Post> shown = new ConcurrentHashMap<>();
+
+  public static JsonNode parse(String text) {
+    try {
+      return MAPPER.readTree(text);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("not JSON: " + text, e);
+    }
+  }
+
+  static ObjectNode object() {
+    return MAPPER.createObjectNode();
+  }
+
+  static ObjectNode body(Write write) {
+    return switch (write) {
+      case Write.Post post ->
+          located(post.place(), post.keywords())
+              .put("id", post.id())
+              .put("text", post.text())
+              .put("data", post.data());
+      case Write.Subscribe subscribe ->
+          located(subscribe.place(), subscribe.keywords())
+              .put("key", subscribe.key())
+              .put("k", subscribe.k());
+      case Write.Unsubscribe unsubscribe -> object().put("id", unsubscribe.id());
+    };
+  }
+
+  static String batchLine(Write write) {
+    String op =
+        switch (write) {
+          case Write.Post _ -> "post";
+          case Write.Subscribe _ -> "subscribe";
+          case Write.Unsubscribe _ -> "unsubscribe";
+        };
+    return body(write).put("op", op).toString();
+  }
+
+  private static ObjectNode located(Place place, List<String> keywords) {
+    ObjectNode node = object().put("lat", place.lat()).put("lon", place.lon());
+    keywords.forEach(node.putArray("keywords")::add);
+    return node;
+  }
+
+  static String id(JsonNode node) {
+    return node.required("id").asText();
+  }
+
+  static long position(JsonNode node) {
+    return node.required("position").longValue();
+  }
+
+  Write feedLine(JsonNode line) {
+    return switch (line.required("op").asText()) {
+      case "post" -> post(line);
+      case "subscribe" ->
+          new Write.Subscribe(
+              line.required("key").asText(),
+              place(line),
+              keywords(line),
+              line.required("k").intValue());
+      default -> new Write.Unsubscribe(id(line));
+    };
+  }
+
+  Event.Result result(JsonNode node, long atNanos) {
+    return new Event.Result(atNanos, position(node), id(node), matches(node.required("matches")));
+  }
+
+  Event event(String name, JsonNode data, boolean delta, long atNanos) {
+    return switch (name) {
+      case "result" ->
+          delta
+              ? new Event.Delta(
+                  atNanos,
+                  position(data),
+                  id(data),
+                  data.required("order").valueStream().map(JsonNode::longValue).toList(),
+                  matches(data.required("added")))
+              : result(data, atNanos);
+      case "progress" -> new Event.Progress(atNanos, position(data));
+      case "end" ->
+          new Event.End(atNanos, position(data), id(data), data.required("reason").asText());
+      default -> throw new IllegalArgumentException("an event called " + name);
+    };
+  }
+
+  private List<Event.Match> matches(JsonNode array) {
+    return array
+        .valueStream()
+        .map(
+            match ->
+                new Event.Match(
+                    post(match), position(match), match.required("distance_m").doubleValue()))
+        .toList();
+  }
+
+  private Write.Post post(JsonNode node) {
+    var post =
+        new Write.Post(
+            id(node),
+            place(node),
+            node.required("text").asText(),
+            keywords(node),
+            node.required("data").longValue());
+    return shown.computeIfAbsent(post, _ -> post);
+  }
+
+  private static Place place(JsonNode node) {
+    return Place.ofDegrees(node.required("lat").doubleValue(), node.required("lon").doubleValue());
+  }
+
+  private static List<String> keywords(JsonNode node) {
+    return node.path("keywords").valueStream().map(JsonNode::asText).toList();
+  }
+}

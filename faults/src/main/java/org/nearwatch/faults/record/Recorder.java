@@ -1,0 +1,223 @@
+package org.nearwatch.faults.record;
+
+import static org.nearwatch.faults.history.History.DEFAULT_FLOOR;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.nearwatch.faults.history.Event;
+import org.nearwatch.faults.history.History;
+import org.nearwatch.faults.history.History.Ack;
+import org.nearwatch.faults.history.Write;
+import org.nearwatch.faults.record.Watcher.Kind;
+
+/**
+ * The mix of clients. Each kind starts at a steady pace, whatever became of the last one, and skips
+ * its turn while too many are still waiting.
+ */
+public final class Recorder implements AutoCloseable {
+  private static final int RECENT = 1500;
+  private static final int WATCHED_TOGETHER = 100;
+  private static final int SWEPT_TOGETHER = 5000;
+
+  private interface Client {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private final History history = new History();
+  private final Inventor inventor;
+  private final Writer writer;
+  private final Reader reader;
+  private final Watcher watcher;
+  private final List<String> subscriptions = Collections.synchronizedList(new ArrayList<>());
+  private final ScheduledExecutorService pace = Executors.newSingleThreadScheduledExecutor();
+  private final ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor();
+
+  /** The seed shapes the writes. The words are new in each run all the same. */
+  public Recorder(Gateways gateways, long seed) {
+    String tag = "q" + Long.toString(ThreadLocalRandom.current().nextLong(1L << 40), 36);
+    Json json = new Json();
+    inventor = new Inventor(tag, seed);
+    writer = new Writer(gateways, history);
+    reader = new Reader(gateways, history, json);
+    watcher = new Watcher(gateways, history, json);
+  }
+
+  public History history() {
+    return history;
+  }
+
+  /** Starts the clients, with a crowd of {@code surge} subscribers every 20 s. */
+  public void start(int postsPerSecond, int surge) {
+    double calls = Math.clamp(postsPerSecond / 10.0, 1, 100);
+    every(
+        (double) postsPerSecond / Inventor.POSTS_PER_WITNESS,
+        256,
+        () -> writer.write(inventor.witnessedPosts()));
+    every(calls / 2, 64, this::postAndRepeat);
+    every(calls / 2, 64, this::subscribeAndRepeat);
+    every(
+        calls / 4, 64, () -> writer.write(recent(1).stream().map(Write.Unsubscribe::new).toList()));
+    every(calls * 2, 128, this::read);
+    every(2, 12, () -> watchAndResume(Kind.SINGLE, recent(1)));
+    every(0.5, 3, () -> watchAndResume(Kind.FULL, recent(WATCHED_TOGETHER)));
+    every(0.5, 3, () -> watchAndResume(Kind.DELTA, recent(WATCHED_TOGETHER)));
+    every(0.05, 2, () -> surge(surge));
+  }
+
+  /**
+   * Lets the clients finish, then reads back every subscription and the feed. If that takes more
+   * than the patience, the history says so by what it lacks.
+   */
+  public History finish(Duration patience) throws InterruptedException {
+    long deadline = System.nanoTime() + patience.toNanos();
+    pace.close();
+    clients.shutdown();
+    if (clients.awaitTermination(patience.toNanos(), TimeUnit.NANOSECONDS)) {
+      Thread last = Thread.startVirtualThread(() -> run(this::readBack));
+      last.join(Duration.ofNanos(deadline - System.nanoTime()));
+      last.interrupt();
+      last.join();
+    }
+    close();
+    return history;
+  }
+
+  @Override
+  public void close() {
+    pace.close();
+    clients.shutdownNow();
+    clients.close();
+  }
+
+  private void every(double perSecond, int mostAtOnce, Client client) {
+    Semaphore room = new Semaphore(mostAtOnce);
+    pace.scheduleAtFixedRate(
+        () -> {
+          if (room.tryAcquire()) {
+            clients.execute(
+                () -> {
+                  run(client);
+                  room.release();
+                });
+          }
+        },
+        0,
+        (long) (1e9 / perSecond),
+        TimeUnit.NANOSECONDS);
+  }
+
+  private void run(Client client) {
+    try {
+      client.run();
+    } catch (IOException | InterruptedException _) {
+      // A fault may leave any call unanswered, and an unanswered read says nothing.
+    } catch (RuntimeException e) {
+      history.surprises.add(e.toString());
+    }
+  }
+
+  private void postAndRepeat() throws IOException, InterruptedException {
+    Write.Post post = inventor.post();
+    writer.write(List.of(post));
+    if (oneIn(4)) {
+      dawdle();
+      writer.write(List.of(post));
+      writer.contradict(post);
+    }
+  }
+
+  private void subscribeAndRepeat() throws IOException, InterruptedException {
+    List<Write> subscribe = List.of(inventor.subscribe());
+    String id = writer.write(subscribe).getFirst().id();
+    subscriptions.add(id);
+    if (oneIn(4)) {
+      reader.read(id, DEFAULT_FLOOR);
+      dawdle();
+      writer.write(subscribe);
+    }
+  }
+
+  private void read() throws IOException, InterruptedException {
+    for (String id : recent(1)) {
+      reader.read(id, oneIn(2) ? DEFAULT_FLOOR : oneIn(4) ? 1 : writer.newest());
+    }
+  }
+
+  private void surge(int size) throws InterruptedException {
+    List<String> ids = new ArrayList<>();
+    for (List<Write> batch : batches(inventor.crowd(size), 1000)) {
+      writer.write(batch).forEach(ack -> ids.add(ack.id()));
+    }
+    watchAndResume(Kind.DELTA, ids);
+    List<Write.Unsubscribe> leaving =
+        ids.stream().skip(size / 10).map(Write.Unsubscribe::new).toList();
+    for (List<Write.Unsubscribe> batch : batches(leaving, 1000)) {
+      writer.write(batch);
+    }
+  }
+
+  private void watchAndResume(Kind kind, List<String> ids) throws InterruptedException {
+    long floor = DEFAULT_FLOOR;
+    for (int turn = 0; turn < 3 && !ids.isEmpty() && !pace.isShutdown(); turn++) {
+      Duration life = Duration.ofMillis(ThreadLocalRandom.current().nextInt(500, 6000));
+      List<Event> events = watcher.watch(kind, ids, floor, life);
+      floor = events.isEmpty() ? floor : events.getLast().position();
+    }
+  }
+
+  private void readBack() throws InterruptedException {
+    Set<String> ids =
+        history.acks.stream()
+            .filter(ack -> ack.write() instanceof Write.Subscribe)
+            .map(Ack::id)
+            .collect(Collectors.toSet());
+    for (List<String> some : batches(List.copyOf(ids), SWEPT_TOGETHER)) {
+      while (watcher.watch(Kind.ONCE, some, DEFAULT_FLOOR, Duration.ofSeconds(30)).stream()
+              .filter(event -> !(event instanceof Event.Progress))
+              .map(event -> event instanceof Event.Delta delta ? delta.id() : event)
+              .distinct()
+              .count()
+          < some.size()) {
+        Thread.sleep(200);
+      }
+    }
+    reader.auditFeed();
+  }
+
+  /** Up to {@code count} of the latest subscriptions, which change most. Some have ended. */
+  private List<String> recent(int count) {
+    int size = subscriptions.size();
+    return Stream.generate(
+            () -> ThreadLocalRandom.current().nextInt(Math.max(0, size - RECENT), size))
+        .limit(Math.min(size, count))
+        .distinct()
+        .map(subscriptions::get)
+        .toList();
+  }
+
+  private static <T> List<List<T>> batches(List<T> all, int size) {
+    return all.stream().gather(Gatherers.windowFixed(size)).toList();
+  }
+
+  /** Leaves room for a fault between a write and its repeat. */
+  private static void dawdle() throws InterruptedException {
+    Thread.sleep(ThreadLocalRandom.current().nextInt(3000));
+  }
+
+  private static boolean oneIn(int odds) {
+    return ThreadLocalRandom.current().nextInt(odds) == 0;
+  }
+}

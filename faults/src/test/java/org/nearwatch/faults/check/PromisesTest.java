@@ -1,0 +1,236 @@
+package org.nearwatch.faults.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nearwatch.faults.check.Promises.ACKNOWLEDGED_WRITES_SURVIVE;
+import static org.nearwatch.faults.check.Promises.ANSWERS_ARE_AS_DOCUMENTED;
+import static org.nearwatch.faults.check.Promises.POSITIONS_NEVER_GO_BACK;
+import static org.nearwatch.faults.check.Promises.PROGRESS_HIDES_NO_CHANGE;
+import static org.nearwatch.faults.check.Promises.RESULTS_ARE_EXACT;
+import static org.nearwatch.faults.check.Promises.RESULTS_ARE_FRESH;
+import static org.nearwatch.faults.check.Promises.RETRIES_ARE_STORED_ONCE;
+import static org.nearwatch.faults.check.Promises.SERVICE_IS_UNINTERRUPTED;
+import static org.nearwatch.faults.check.Promises.SERVICE_RETURNS;
+import static org.nearwatch.faults.check.Promises.SUBSCRIPTIONS_END_WHEN_ASKED;
+import static org.nearwatch.faults.check.Promises.WRITES_LAND_IN_ORDER;
+import static org.nearwatch.faults.history.History.DEFAULT_FLOOR;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+import org.nearwatch.faults.history.Event;
+import org.nearwatch.faults.history.Event.Match;
+import org.nearwatch.faults.history.History;
+import org.nearwatch.faults.history.History.Ack;
+import org.nearwatch.faults.history.History.Stored;
+import org.nearwatch.faults.history.Place;
+import org.nearwatch.faults.history.Write;
+
+/** A small history worked out by hand, and one planted violation after another. */
+class PromisesTest {
+  private static final String ID = "s";
+  private static final Write SUBSCRIBE =
+      new Write.Subscribe("key", Place.ofDegrees(0, 180), List.of("bike", "coffee table"), 2);
+  private static final Match EARLY = match(1, 180, "bike", 0);
+  private static final Match FAR = match(3, 178, "Coffee-table", 222_390.2);
+  private static final Match NEAR = match(4, -179, "#BIKE", 111_195.1);
+  private static final Match TIED = match(5, -179, "bike", 111_195.1);
+  private static final Match UNRELATED = match(6, 180, "table coffee bikes", 0);
+  private static final long ENDED = 7;
+
+  /** After the posts, and before the unsubscribe. Write n is sent at 10n ns. */
+  private static final long NOW = 65;
+
+  private static final long LATER = 100;
+
+  @Test
+  void aTrueHistoryKeepsEveryPromise() {
+    assertThat(Promises.judge(trueHistory(), List.of(Promises.values())))
+        .noneMatch(Verdict::broken)
+        .allMatch(verdict -> verdict.checked() > 0);
+  }
+
+  @Test
+  void aResultThatAnUnacknowledgedPostMayBeInIsNotJudged() {
+    History history = trueHistory();
+    Match unknown = match(5, 180, "bike", 0);
+    history.pending.add(unknown.post());
+    read(history, DEFAULT_FLOOR, 6, unknown, NEAR);
+    assertThat(Promises.judge(history, List.of(RESULTS_ARE_EXACT))).noneMatch(Verdict::broken);
+  }
+
+  @TestFactory
+  Stream<DynamicTest> plantedViolationsOfWritesAreCaught() {
+    Write other = match(9, 0, "other", 0).post();
+    Write another = match(10, 0, "another", 0).post();
+    return Stream.of(
+        caught(
+            "a hole in the feed",
+            ACKNOWLEDGED_WRITES_SURVIVE,
+            history -> history.feed.forEach(page -> page.writes().remove(3))),
+        caught(
+            "a position given out twice",
+            ACKNOWLEDGED_WRITES_SURVIVE,
+            history -> {
+              history.feed.clear();
+              history.acks.add(new Ack(other, 0, LATER, 9, "p9", 4, false));
+            }),
+        caught(
+            "a repeat stored anew",
+            RETRIES_ARE_STORED_ONCE,
+            history -> history.acks.add(new Ack(NEAR.post(), LATER, LATER, 9, "p4", 9, false))),
+        caught(
+            "a post twice in the feed",
+            RETRIES_ARE_STORED_ONCE,
+            history ->
+                history.feed.forEach(page -> page.writes().add(new Stored(9, "p4", NEAR.post())))),
+        caught("a conflict let in", RETRIES_ARE_STORED_ONCE, history -> history.conflicts.add(201)),
+        caught(
+            "a write before an acknowledged one",
+            WRITES_LAND_IN_ORDER,
+            history -> history.acks.add(new Ack(other, LATER, LATER, 9, "p9", 6, false))),
+        caught(
+            "a batch out of order",
+            WRITES_LAND_IN_ORDER,
+            history -> {
+              history.acks.add(new Ack(other, LATER, LATER, 9, "p9", 10, false));
+              history.acks.add(new Ack(another, LATER, LATER, 9, "p10", 9, false));
+            }),
+        caught("a write never taken", SERVICE_RETURNS, history -> history.pending.add(other)),
+        caught("a subscription never shown", SERVICE_RETURNS, history -> history.streams.clear()),
+        caught("a 500", ANSWERS_ARE_AS_DOCUMENTED, history -> history.surprises.add("500")),
+        caught("a 503", SERVICE_IS_UNINTERRUPTED, history -> history.failedWrites.add("503")));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> plantedWrongResultsAreCaught() {
+    Match reworded = match(4, -179, "bike", NEAR.meters());
+    Match misplaced = new Match(NEAR.post(), 4, NEAR.meters() + 0.1);
+    return Stream.of(
+        caught("a missed post", RESULTS_ARE_EXACT, h -> read(h, 1, 4, FAR)),
+        caught("a post from the future", RESULTS_ARE_EXACT, h -> read(h, 1, 3, NEAR, FAR)),
+        caught("a post before the subscribe", RESULTS_ARE_EXACT, h -> read(h, 1, 3, EARLY, FAR)),
+        caught("a post with no keyword", RESULTS_ARE_EXACT, h -> read(h, 1, 6, UNRELATED, NEAR)),
+        caught("the later of a tie first", RESULTS_ARE_EXACT, h -> read(h, 1, 5, TIED, NEAR)),
+        caught("more than k", RESULTS_ARE_EXACT, h -> read(h, 1, 5, NEAR, TIED, FAR)),
+        caught("another body", RESULTS_ARE_EXACT, h -> read(h, 1, 4, reworded, FAR)),
+        caught("a wrong distance", RESULTS_ARE_EXACT, h -> read(h, 1, 4, misplaced, FAR)),
+        caught(
+            "a delta that lacks a body",
+            RESULTS_ARE_EXACT,
+            h -> watch(h, 1, delta(4, List.of(4L, 3L), NEAR))),
+        caught(
+            "a delta that repeats a body",
+            RESULTS_ARE_EXACT,
+            h -> watch(h, 1, delta(3, List.of(3L), FAR), delta(4, List.of(4L, 3L), NEAR, FAR))));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> plantedViolationsOfPositionsAreCaught() {
+    Event last = result(6, NEAR, TIED);
+    Event end = new Event.End(LATER, ENDED, ID, "unsubscribed");
+    return Stream.of(
+        caught("progress first", PROGRESS_HIDES_NO_CHANGE, h -> watch(h, 1, progress(2))),
+        caught(
+            "progress past a change",
+            PROGRESS_HIDES_NO_CHANGE,
+            h -> watch(h, 1, result(3, FAR), progress(4))),
+        caught(
+            "progress past the end",
+            PROGRESS_HIDES_NO_CHANGE,
+            h -> watch(h, 1, last, progress(ENDED))),
+        caught("a stale read", POSITIONS_NEVER_GO_BACK, h -> read(h, DEFAULT_FLOOR, 5, NEAR, TIED)),
+        caught("a read below its floor", POSITIONS_NEVER_GO_BACK, h -> read(h, 4, 3, FAR)),
+        caught(
+            "a stale start", POSITIONS_NEVER_GO_BACK, h -> watch(h, DEFAULT_FLOOR, result(3, FAR))),
+        caught("a stream going back", POSITIONS_NEVER_GO_BACK, h -> watch(h, 1, last, progress(5))),
+        caught(
+            "gone too soon",
+            SUBSCRIPTIONS_END_WHEN_ASKED,
+            h -> h.gone.add(new History.Gone(ID, NOW))),
+        caught("read when gone", SUBSCRIPTIONS_END_WHEN_ASKED, h -> read(h, 1, ENDED, NEAR, TIED)),
+        caught("an event after the end", SUBSCRIPTIONS_END_WHEN_ASKED, h -> watch(h, 1, end, last)),
+        caught(
+            "a known id called unknown",
+            SUBSCRIPTIONS_END_WHEN_ASKED,
+            h -> watch(h, 1, new Event.End(LATER, ENDED, ID, "unknown"))),
+        caught(
+            "an event 2.1 s late",
+            RESULTS_ARE_FRESH,
+            h -> watch(h, 1, last, new Event.End(2_100_000_000L, ENDED, ID, "unsubscribed"))),
+        caught(
+            "a broken stream",
+            SERVICE_IS_UNINTERRUPTED,
+            h -> h.streams.add(new History.Stream(List.of(ID), NOW, 1, List.of(last), true))));
+  }
+
+  private static DynamicTest caught(String name, Promises promise, Consumer<History> plant) {
+    return DynamicTest.dynamicTest(
+        name,
+        () -> {
+          History history = trueHistory();
+          plant.accept(history);
+          assertThat(Promises.judge(history, List.of(promise)).getFirst().broken()).isTrue();
+        });
+  }
+
+  private static History trueHistory() {
+    History history = new History();
+    List<Stored> feed = new ArrayList<>();
+    feed.add(stored(EARLY));
+    feed.add(new Stored(2, ID, SUBSCRIBE));
+    Stream.of(FAR, NEAR, TIED, UNRELATED).map(PromisesTest::stored).forEach(feed::add);
+    feed.add(new Stored(ENDED, ID, new Write.Unsubscribe(ID)));
+    for (Stored stored : feed) {
+      long n = stored.position();
+      history.acks.add(new Ack(stored.write(), 10 * n, 10 * n + 1, n, stored.id(), n, false));
+    }
+    history.acks.add(new Ack(NEAR.post(), LATER, LATER, 8, "p4", 4, true));
+    history.conflicts.add(409);
+    history.feed.add(new History.FeedPage(0, Long.MAX_VALUE, feed));
+    read(history, 2, 4, NEAR, FAR);
+    read(history, DEFAULT_FLOOR, 6, NEAR, TIED);
+    history.gone.add(new History.Gone(ID, LATER));
+    watch(
+        history,
+        3,
+        delta(3, List.of(3L), FAR),
+        progress(3),
+        delta(5, List.of(4L, 5L), NEAR, TIED),
+        progress(6),
+        new Event.End(LATER, ENDED, ID, "unsubscribed"));
+    return history;
+  }
+
+  private static Match match(long position, double lon, String text, double meters) {
+    var post = new Write.Post("p" + position, Place.ofDegrees(0, lon), text, List.of(), 0);
+    return new Match(post, position, meters);
+  }
+
+  private static Stored stored(Match match) {
+    return new Stored(match.position(), match.post().id(), match.post());
+  }
+
+  private static void read(History history, long floor, long position, Match... matches) {
+    history.reads.add(new History.Read(NOW, floor, 2, result(position, matches)));
+  }
+
+  private static void watch(History history, long floor, Event... events) {
+    history.streams.add(new History.Stream(List.of(ID), NOW, floor, List.of(events), false));
+  }
+
+  private static Event.Result result(long position, Match... matches) {
+    return new Event.Result(NOW, position, ID, List.of(matches));
+  }
+
+  private static Event delta(long position, List<Long> order, Match... added) {
+    return new Event.Delta(NOW, position, ID, order, List.of(added));
+  }
+
+  private static Event progress(long position) {
+    return new Event.Progress(NOW, position);
+  }
+}
