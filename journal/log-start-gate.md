@@ -1,0 +1,56 @@
+# Starting a log node whose disk may have forgotten
+
+## The problem
+
+Raft's safety rests on disks that keep their promises. Ours may come back empty or as an old copy, and a node cannot see the
+second from inside. `ForgetfulDiskTest` has the histories on real Ratis: an old disk and a laggard electing each other, the
+same with an empty disk, and an old disk following a deposed leader that was frozen.
+
+## Options
+
+**A new peer id at every start.** Simple and safe, but a membership change needs a majority, so nothing comes back after all
+three have been down. Not built.
+
+**Ask a majority, or "the leader".** Built, as a planted bug: the gate opened on one answer instead of two. Both old-disk
+tests then failed, with a position acknowledged for two different posts. The empty-disk test still passed, since a new peer
+has no vote. So the new id protects against empty disks, and only asking everybody protects against old ones.
+
+**Ask everybody, then hold back our own votes until caught up.** The first plan. Refusing votes is an interceptor on the
+gRPC port. Refusing to *stand* is not possible from outside: a candidate counts its own vote, the transport cannot be
+wrapped (`GrpcLogAppender` casts it to a final class), and Ratis's pause of elections leaves a node a candidate with no
+election running.
+
+**Ask everybody, and hand the others a floor.** Chosen. The best log reported is the floor. The starting node has the others
+confirm it before it starts Ratis, and nobody votes for a candidate below it. It needs only the interceptor, and the node
+may vote at once. Floors only rise, so their order of arrival does not matter.
+
+## Details that the argument forced
+
+- A reported end of log must be synced first. Otherwise a crash could leave a floor that no log meets.
+- A peer that is still being filled reports no log. Its entries were never counted, and it may be about to drop them.
+- Founding needs its own round: nobody starts until all three have a founder's peer on disk. Otherwise the slowest founder
+  looks like a lost disk.
+- A torn Raft segment is cut, and the node is then an old disk. Treating it as empty was simpler, but one power cut can tear
+  all three.
+- Going on without a node is done by writing two entries into the stopped node's log: a configuration of one, and the leap.
+  Proposing the leap after an election would let a writer slip in before it.
+
+## What it costs
+
+A node that restarts while another is down waits for it, where plain Raft would go on. And the gate trusts the answers: an
+empty disk and an old one at the same moment are not noticed.
+
+## Measured
+
+Posts at 65,000 a second, each node a process pinned to one core of a shared machine (`LogBenchmark`):
+
+| Done to the leader | Longest gap between acknowledgements, ms | Ready again, s |
+|---|---|---|
+| frozen for 2 s | 927, 401, 515 | 0.3, 1.2, 0.7 |
+| killed | 532, 862, 875, 778 | 21.5, 31.7, 42.4, 21.8 |
+| killed and wiped | 847, 907 | 37.3, 29.9 |
+
+The gaps are under a second with little to spare. From Ratis's source, a follower notices between one and two time-outs of
+150 to 300 ms after the last word; the rest is presumably the new leader's cold code sharing its core with the compiler.
+The slow returns have a full retention on disk. Sampling one showed no single cause: about 8 s to check all files and rebuild
+the retry keys, then catching up under load, with 6 s of compiling on the same core.
