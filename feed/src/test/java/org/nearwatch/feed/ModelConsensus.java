@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
@@ -29,6 +30,7 @@ public final class ModelConsensus {
   private final Map<Address, Member> members = new LinkedHashMap<>();
   private final List<Committed> log = new ArrayList<>();
   private final List<byte[]> uncommitted = new ArrayList<>();
+  private BiConsumer<LogPoint, byte[]> witness = (_, _) -> {};
   private long firstIndex;
   private long term;
   private Member leader;
@@ -49,6 +51,11 @@ public final class ModelConsensus {
     };
   }
 
+  /** Shows each entry at the moment of its commit, before any node applies it. */
+  void witness(BiConsumer<LogPoint, byte[]> listener) {
+    witness = listener;
+  }
+
   /** Commits an entry as an operator's forced recovery does. */
   public void leap() {
     commit(Entry.leap(0));
@@ -59,7 +66,9 @@ public final class ModelConsensus {
   }
 
   private void commit(byte[] entry) {
-    log.add(new Committed(new LogPoint(term, nextIndex()), entry));
+    LogPoint point = new LogPoint(term, nextIndex());
+    log.add(new Committed(point, entry));
+    witness.accept(point, entry);
   }
 
   private final class Member implements Consensus {

@@ -4,6 +4,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -65,6 +70,28 @@ public final class SimLog {
 
   public ModelConsensus consensus() {
     return consensus;
+  }
+
+  /**
+   * Gives each tick at the moment of its commit, from a state machine that no fault can reach. Call
+   * it before the world first runs.
+   */
+  public void witness(BiConsumer<Tick, Plan> listener) {
+    int window = spec.settings().getInt(Setting.RETRY_WINDOW_POSITIONS);
+    FeedState state = new FeedState(new RetryKeys(window, 0));
+    FeedState.Effects effects =
+        new FeedState.Effects() {
+          @Override
+          public WireWriter verdicts(long entryId, int request) {
+            return null;
+          }
+
+          @Override
+          public void tick(Tick tick, WireWriter keyRows, Plan plan) {
+            listener.accept(tick, plan);
+          }
+        };
+    consensus.witness((point, entry) -> state.apply(point, entry, effects));
   }
 
   /** Starts a node that is down, on whatever disk it has. */

@@ -13,9 +13,12 @@ import org.nearwatch.core.io.DiskFile;
 
 /** Files in memory, on a disk that can fill, slow down, rot, and lose what was not synced. */
 public final class SimDisk implements Disk {
+  /** The capacity of a new disk, which nothing fills. */
+  public static final long AMPLE_BYTES = 1L << 40;
+
   private final SortedMap<String, MemoryFile> files = new TreeMap<>();
   private final SortedMap<String, MemoryFile> durableNames = new TreeMap<>();
-  private long capacityBytes = 1L << 40;
+  private long capacityBytes = AMPLE_BYTES;
   private long slowestMillis = 1;
   private boolean skipsSyncs;
 
@@ -124,7 +127,7 @@ public final class SimDisk implements Disk {
 
     @Override
     public void append(byte[] source, int from, int length) throws IOException {
-      if (length > freeBytes()) {
+      if (capacityBytes < AMPLE_BYTES && length > freeBytes()) {
         throw new IOException("No space left on device");
       }
       if (size + length > data.length) {

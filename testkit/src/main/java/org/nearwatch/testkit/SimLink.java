@@ -29,6 +29,7 @@ final class SimLink implements Link {
   private final Queue<Packet> inbound = new ArrayDeque<>();
   private LinkHandler handler = (_, _) -> {};
   private @Nullable SimLink peer;
+  private SimNetwork.@Nullable Tap tap;
   private long unsentBytes;
   private long lastDueNanos;
   private long heardAtMillis;
@@ -47,7 +48,9 @@ final class SimLink implements Link {
     handler = listener;
   }
 
-  void join(SimLink accepted) {
+  void join(SimLink accepted, SimNetwork.@Nullable Tap shared) {
+    tap = shared;
+    accepted.tap = shared;
     peer = accepted;
     accepted.peer = this;
     enqueue(Kind.OPEN, new byte[0]);
@@ -77,9 +80,11 @@ final class SimLink implements Link {
     if (!isOpen() || peer == null) {
       return;
     }
-    unsentBytes += length;
+    byte[] sent = Arrays.copyOfRange(data, from, from + length);
+    byte[] message = tap == null ? sent : tap.pass(owner.address(), remote, sent);
+    unsentBytes += message.length;
     congested |= unsentBytes > WRITABLE_BYTES;
-    peer.enqueue(Kind.MESSAGE, Arrays.copyOfRange(data, from, from + length));
+    peer.enqueue(Kind.MESSAGE, message);
     if (unsentBytes > MAX_UNSENT_BYTES) {
       fail();
     }

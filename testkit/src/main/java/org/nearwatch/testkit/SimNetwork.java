@@ -1,5 +1,8 @@
 package org.nearwatch.testkit;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,7 +19,13 @@ public final class SimNetwork {
 
   private record Path(Address from, Address to) {}
 
+  /** Sees each message as it is sent, and gives what arrives in its place. */
+  public interface Tap {
+    byte[] pass(Address from, Address to, byte[] message);
+  }
+
   private final SimWorld world;
+  private final Map<String, Supplier<Tap>> taps = new HashMap<>();
   private final Set<Path> cuts = new HashSet<>();
   private final Set<SimLink> links = new LinkedHashSet<>();
   private long slowestNanos = 2 * SimWorld.MILLIS;
@@ -31,6 +40,11 @@ public final class SimNetwork {
     slowestNanos = millis * SimWorld.MILLIS;
   }
 
+  /** Puts a tap on each later link of a service. One tap sees both directions of its link. */
+  public void tap(String service, Supplier<Tap> forEachLink) {
+    taps.put(service, forEachLink);
+  }
+
   /** Stops what {@code from} sends to {@code to}. */
   public void cutOneWay(Address from, Address to) {
     cuts.add(new Path(from, to));
@@ -39,6 +53,11 @@ public final class SimNetwork {
   public void cut(Address a, Address b) {
     cutOneWay(a, b);
     cutOneWay(b, a);
+  }
+
+  public void healOneWay(Address from, Address to) {
+    cuts.remove(new Path(from, to));
+    retryAll();
   }
 
   public void heal() {
@@ -90,7 +109,8 @@ public final class SimNetwork {
     }
     SimLink accepted = new SimLink(world, callee, caller.address());
     links.add(accepted);
-    link.join(accepted);
+    Supplier<Tap> tap = taps.get(service.name());
+    link.join(accepted, tap == null ? null : tap.get());
     callee.run(() -> accepted.accept(acceptor));
   }
 

@@ -64,6 +64,7 @@ final class SimProcess implements Loop, Network {
       held.add(task);
     }
     while (isAwake() && !held.isEmpty()) {
+      world.startsTask(address());
       held.remove().run();
     }
   }

@@ -1,13 +1,13 @@
 package org.nearwatch.testkit;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 
@@ -15,14 +15,21 @@ import org.nearwatch.core.io.Address;
 public final class SimWorld {
   static final long MILLIS = 1_000_000;
 
-  private record Event(long atNanos, long order, Runnable action) {}
+  private record Event(long atNanos, long order, Runnable action) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return atNanos == other.atNanos
+          ? Long.compare(order, other.order)
+          : Long.compare(atNanos, other.atNanos);
+    }
+  }
 
-  private final PriorityQueue<Event> events =
-      new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::order));
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Map<Address, SimNode> nodes = new HashMap<>();
   private final List<Runnable> invariants = new ArrayList<>();
   private final SplittableRandom random;
   private final SimNetwork network;
+  private Consumer<Address> beforeTask = _ -> {};
   private long nowNanos;
   private long scheduled;
 
@@ -59,6 +66,15 @@ public final class SimWorld {
   /** Runs a check after every event. */
   public void afterEachEvent(Runnable invariant) {
     invariants.add(invariant);
+  }
+
+  /** Says whose task is about to run, so that a trace can name the node. */
+  public void beforeEachTask(Consumer<Address> listener) {
+    beforeTask = listener;
+  }
+
+  void startsTask(Address node) {
+    beforeTask.accept(node);
   }
 
   /** Runs an action that belongs to no node. */

@@ -26,6 +26,9 @@ public enum Setting {
   /** The size at which a group is split whatever its load. */
   GROUP_SUBSCRIPTIONS(60_000, 2, 10_000_000),
 
+  /** How long two sibling groups must stay cold and small before they are merged. */
+  MERGE_AFTER_MILLIS(120_000, 0, 86_400_000),
+
   /** How much of the newest feed a router keeps in memory, for routes that are a little behind. */
   ROUTER_RING_BYTES(64L << 20, 0, 1L << 34),
 

@@ -188,6 +188,7 @@ public final class PlacementBench implements Callable<Integer> {
         new Rules(
             SimCluster.COPIES,
             DEFAULTS.largestGroup(),
+            DEFAULTS.coldMillis(),
             balanceFloor,
             deadBand,
             affinity,

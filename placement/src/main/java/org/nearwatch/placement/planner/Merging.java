@@ -15,8 +15,6 @@ import org.nearwatch.placement.planner.LoadBook.Estimate;
  * return free, and a steady cluster should not move anything.
  */
 final class Merging {
-  private static final long COLD_MILLIS = 120_000;
-
   /** Siblings are cold when together they would make less than this share of a fresh piece. */
   private static final double COLD = 0.7;
 
@@ -46,7 +44,7 @@ final class Merging {
       long pair = (long) low.id() << Integer.SIZE | high.id();
       long since = coldSince.getOrDefault(pair, now);
       stillCold.put(pair, since);
-      if (now - since < COLD_MILLIS || mergeable <= 0 || !layout.hasRoomForSteps()) {
+      if (now - since < layout.rules.coldMillis() || mergeable <= 0 || !layout.hasRoomForSteps()) {
         continue;
       }
       if (!low.isSettled() || !high.isSettled()) {
@@ -84,7 +82,7 @@ final class Merging {
             false));
     low.touched = true;
     high.touched = true;
-    String reason = "both have been cold for minutes, and together have " + size + " subscriptions";
+    String reason = "both have stayed cold, and together have " + size + " subscriptions";
     layout.steps.add(new Step.MergeGroups(low.id(), high.id(), merged, reason));
   }
 

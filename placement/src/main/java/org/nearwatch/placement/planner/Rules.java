@@ -7,6 +7,7 @@ import org.nearwatch.core.cluster.Settings;
  * The planner's choices that the placement simulator varies.
  *
  * @param largestGroup the number of subscriptions at which a group is split whatever its load
+ * @param coldMillis how long siblings must stay cold and small to be merged
  * @param leastUnit in cores. Bands and pieces are shares of the mean matcher's load, or of this if
  *     it is more, so that a nearly idle cluster is left alone
  * @param deadBand how far above the mean a matcher may be, as a share of the unit
@@ -16,6 +17,7 @@ import org.nearwatch.core.cluster.Settings;
 public record Rules(
     int copies,
     int largestGroup,
+    long coldMillis,
     double leastUnit,
     double deadBand,
     double affinity,
@@ -25,6 +27,7 @@ public record Rules(
     return new Rules(
         settings.getInt(Setting.COPIES),
         settings.getInt(Setting.GROUP_SUBSCRIPTIONS),
+        settings.get(Setting.MERGE_AFTER_MILLIS),
         settings.getInt(Setting.BALANCE_FLOOR_MILLICORES) / 1e3,
         0.12,
         4,
