@@ -22,6 +22,9 @@ import org.nearwatch.core.wire.WireWriter;
 final class MatcherLink implements LinkHandler {
   private static final int SILENT_REVIEWS = 6;
 
+  /** A machine that lost power closes no link, and may be back long before one times out. */
+  private static final int REDIAL_REVIEWS = 12;
+
   final String name;
   final Address address;
 
@@ -42,6 +45,7 @@ final class MatcherLink implements LinkHandler {
   private @Nullable Step step;
   private long ids;
   private int quietReviews;
+  private int quietReviewsOnLink;
   private boolean toldBusy;
   private boolean sendScheduled;
 
@@ -61,6 +65,10 @@ final class MatcherLink implements LinkHandler {
 
   void review(boolean busy) {
     quietReviews = Math.min(quietReviews + 1, SILENT_REVIEWS);
+    if (redial.isOpen() && ++quietReviewsOnLink >= REDIAL_REVIEWS) {
+      redial.redial();
+      reset();
+    }
     if (busy != toldBusy && redial.isOpen()) {
       toldBusy = busy;
       out.u8(Protocol.BUSY).bool(busy);
@@ -102,6 +110,7 @@ final class MatcherLink implements LinkHandler {
   @Override
   public void onMessage(Link link, WireReader in) {
     quietReviews = 0;
+    quietReviewsOnLink = 0;
     step = null;
     while (in.hasMore()) {
       int kind = in.u8();
@@ -260,5 +269,6 @@ final class MatcherLink implements LinkHandler {
     asked.clear();
     out.clear();
     toldBusy = false;
+    quietReviewsOnLink = 0;
   }
 }
