@@ -31,6 +31,7 @@
     <module>client</module>
     <module>bench</module>
     <module>lab</module>
+    <module>sim</module>
     <module>cli</module>
     <module>faults</module>
   </modules>

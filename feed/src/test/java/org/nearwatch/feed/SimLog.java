@@ -5,19 +5,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import org.nearwatch.core.cluster.Setting;
-import org.nearwatch.core.plan.Plan;
-import org.nearwatch.core.record.Tick;
-import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceReporter;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
+import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.testkit.SimWorld;
 
 /**

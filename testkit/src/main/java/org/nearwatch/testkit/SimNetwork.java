@@ -1,13 +1,13 @@
 package org.nearwatch.testkit;
 
 import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Supplier;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;

@@ -1,0 +1,133 @@
+package org.nearwatch.sim;
+
+import static org.nearwatch.sim.Promise.PROGRESS_IS_TRUE;
+import static org.nearwatch.sim.Promise.RESULTS_ARE_EXACT;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.delivery.EventSink;
+import org.nearwatch.delivery.Post;
+
+/** One connection's events, each held to the promises as it arrives. */
+final class CheckedStream implements EventSink {
+  private final Feed feed;
+  private final Trace trace;
+  private final List<@Nullable Subscription> watched;
+  private final boolean delta;
+  private final long[] @Nullable [] latest;
+  private final boolean[] ended;
+  private long position;
+  private long progress;
+  private boolean over;
+  private boolean stalled;
+
+  /** A null subscription is an id that was never issued. No event may be before {@code owed}. */
+  CheckedStream(
+      Feed feed, Trace trace, List<@Nullable Subscription> watched, boolean delta, long owed) {
+    this.feed = feed;
+    this.trace = trace;
+    this.watched = watched;
+    this.delta = delta;
+    latest = new long[watched.size()][];
+    ended = new boolean[watched.size()];
+    position = owed;
+  }
+
+  long position() {
+    return position;
+  }
+
+  long progress() {
+    return progress;
+  }
+
+  boolean isOver() {
+    return over;
+  }
+
+  void setStalled(boolean value) {
+    stalled = value;
+  }
+
+  List<@Nullable Subscription> unended() {
+    List<@Nullable Subscription> left = new ArrayList<>();
+    for (int i = 0; i < ended.length; i++) {
+      if (!ended[i]) {
+        left.add(watched.get(i));
+      }
+    }
+    return left;
+  }
+
+  @Override
+  public void result(int index, long at, long[] order, List<Post> matches) {
+    advance("stream: result", at);
+    Subscription subscription = watched.get(index);
+    RESULTS_ARE_EXACT.require(
+        subscription != null && !ended[index], () -> "a result came for " + subscription);
+    feed.checkResult(RESULTS_ARE_EXACT, subscription, at, order);
+    feed.checkBodies(matches);
+    long[] had = delta && latest[index] != null ? latest[index] : new long[0];
+    long[] owed =
+        Arrays.stream(order).filter(post -> Arrays.stream(had).noneMatch(p -> p == post)).toArray();
+    RESULTS_ARE_EXACT.require(
+        Arrays.equals(owed, matches.stream().mapToLong(Post::position).toArray()),
+        () -> subscription + " at " + at + " should come with " + Arrays.toString(owed));
+    latest[index] = order.clone();
+  }
+
+  @Override
+  public void end(int index, long at, Ending reason) {
+    advance("stream: end", at);
+    Subscription subscription = watched.get(index);
+    RESULTS_ARE_EXACT.require(
+        !ended[index] && (reason == Ending.UNKNOWN) == (subscription == null),
+        () -> subscription + " ended as " + reason);
+    if (subscription != null) {
+      feed.checkGone(subscription, at);
+    }
+    ended[index] = true;
+  }
+
+  @Override
+  public void progress(long at) {
+    advance("stream: progress", at);
+    progress = at;
+    for (int i = 0; i < ended.length; i++) {
+      Subscription subscription = watched.get(i);
+      if (!ended[i]) {
+        PROGRESS_IS_TRUE.require(latest[i] != null, () -> subscription + " has had no event");
+        feed.checkResult(PROGRESS_IS_TRUE, subscription, at, latest[i]);
+      }
+    }
+  }
+
+  private void advance(String kind, long at) {
+    RESULTS_ARE_EXACT.require(!over, () -> "an event came after the stream was over");
+    trace.count(kind);
+    feed.show(at, position);
+    position = at;
+  }
+
+  @Override
+  public void flush() {}
+
+  @Override
+  public boolean isWritable() {
+    return !stalled;
+  }
+
+  @Override
+  public void finished() {
+    RESULTS_ARE_EXACT.require(unended().isEmpty(), () -> "a stream left out " + unended());
+    over = true;
+  }
+
+  @Override
+  public void refused(String reason) {
+    trace.count("stream: refused");
+    over = true;
+  }
+}

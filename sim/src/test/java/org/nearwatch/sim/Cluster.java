@@ -1,0 +1,134 @@
+package org.nearwatch.sim;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.Node;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.PresenceReporter;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.delivery.Limits;
+import org.nearwatch.feed.SimLog;
+import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.matcher.MatcherNode;
+import org.nearwatch.placement.PlannerNode;
+import org.nearwatch.routing.RouterNode;
+import org.nearwatch.testkit.SimNode;
+import org.nearwatch.testkit.SimWorld;
+
+/** The nodes, in numbers and with settings that are drawn from the seed. */
+final class Cluster {
+  static final int DISK_RESERVE_BYTES = 16 << 10;
+
+  final SimWorld world;
+  final ClusterSpec spec;
+  final SimLog log;
+  private final Map<NodeSpec, Node> nodes = new HashMap<>();
+  private final Map<Role, List<NodeSpec>> byRole = new EnumMap<>(Role.class);
+
+  Cluster(SimWorld world, Dice dice) {
+    this.world = world;
+    List<NodeSpec> specs = new ArrayList<>(SimLog.threeNodes());
+    add(specs, Role.GATEWAY, 2);
+    add(specs, Role.ROUTER, dice.of(2, 2, 3));
+    add(specs, Role.MATCHER, dice.of(3, 3, 4, 5));
+    add(specs, Role.PLANNER, 2);
+    spec = new ClusterSpec(List.copyOf(specs), restless(dice));
+    for (Role role : Role.values()) {
+      byRole.put(role, spec.withRole(role));
+    }
+    log = new SimLog(world, spec);
+    specs.stream().filter(node -> node.role() != Role.LOG).forEach(this::start);
+  }
+
+  private static void add(List<NodeSpec> specs, Role role, int count) {
+    for (int i = 1; i <= count; i++) {
+      String name = role.label() + "-" + i;
+      specs.add(new NodeSpec(name, role, name, new Address(name, 7000), 0));
+    }
+  }
+
+  /** So small that in a few seconds groups split and merge, and all that can be dropped is. */
+  private static Settings restless(Dice dice) {
+    return Settings.DEFAULTS
+        .with(Setting.TICK_MILLIS, dice.of(10, 10, 40))
+        .with(Setting.RETENTION_BYTES, dice.of(0, 0, 0, 32 << 10))
+        .with(Setting.RETRY_WINDOW_POSITIONS, dice.of(300, 1000, 10_000))
+        .with(Setting.CHECKPOINT_MILLIS, dice.of(300, 1000, 3000))
+        .with(Setting.UNWRITTEN_BYTES, dice.of(8 << 10, 1 << 20))
+        .with(Setting.GROUP_SUBSCRIPTIONS, dice.of(8, 12, 20))
+        .with(Setting.MERGE_AFTER_MILLIS, dice.of(0, 0, 1000))
+        .with(Setting.ROUTER_RING_BYTES, dice.of(0, 4 << 10, 64 << 10))
+        .with(Setting.BALANCE_FLOOR_MILLICORES, dice.of(0, 50, 50))
+        .with(Setting.DISK_RESERVE_BYTES, DISK_RESERVE_BYTES);
+  }
+
+  List<NodeSpec> all() {
+    return spec.nodes();
+  }
+
+  List<NodeSpec> all(Role role) {
+    return byRole.get(role);
+  }
+
+  NodeSpec named(String name) {
+    return all().stream().filter(node -> node.name().equals(name)).findAny().orElseThrow();
+  }
+
+  SimNode machine(NodeSpec node) {
+    return world.node(node.address());
+  }
+
+  /** Starts a node on whatever disk it has, unless it is running. */
+  void start(NodeSpec self) {
+    if (machine(self).isRunning()) {
+      return;
+    }
+    if (self.role() == Role.LOG) {
+      log.start(self);
+      return;
+    }
+    Env env = machine(self).boot();
+    Node node =
+        switch (self.role()) {
+          case GATEWAY -> new GatewayNode(env, spec, self, Limits.DEFAULT);
+          case ROUTER -> new RouterNode(env, spec, self);
+          case MATCHER -> new MatcherNode(env, spec, self);
+          case PLANNER -> new PlannerNode(env, spec, self);
+          case LOG -> throw new IllegalArgumentException("the log starts its own nodes");
+        };
+    PresenceReporter.start(env, spec, self, node);
+    nodes.put(self, node);
+  }
+
+  /** The latest run of a gateway, which may have ended. */
+  GatewayNode gateway(NodeSpec node) {
+    return (GatewayNode) nodes.get(node);
+  }
+
+  /** Whether this run of a gateway is still going. A client sees its end as a broken connection. */
+  boolean isRunning(NodeSpec node, GatewayNode run) {
+    return machine(node).isRunning() && run.equals(gateway(node));
+  }
+
+  /** Sends a request, which is lost if the gateway is down and waits if it is paused. */
+  void call(NodeSpec node, Consumer<GatewayNode> request) {
+    GatewayNode gateway = gateway(node);
+    gateway.loop().execute(() -> request.accept(gateway));
+  }
+
+  NodeStatus status(NodeSpec node) {
+    NodeStatus.Builder status = new NodeStatus.Builder(node);
+    (node.role() == Role.LOG ? log.node(node) : nodes.get(node)).report(status);
+    return status.build();
+  }
+}

@@ -1,0 +1,239 @@
+package org.nearwatch.sim;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.testkit.SimDisk;
+import org.nearwatch.testkit.SimNetwork;
+import org.nearwatch.testkit.SimNode;
+
+/**
+ * Harm at random times. Faults overlap, and each is undone after a while. Any node may crash, but
+ * only one log node and one matcher lose or spoil what they had synced: two copies survive no more.
+ */
+final class Faults {
+  /** What can go wrong. Each seed leaves some kinds out, so that the others come thickly. */
+  private enum Kind {
+    KILL,
+    POWER_CUT,
+    POWER_CUT_OF_A_ROLE,
+    POWER_CUT_OF_ALL,
+    PAUSE,
+    LINK_RESET,
+    ONE_WAY_CUT,
+    TWO_WAY_CUT,
+    PARTITION,
+    DELAYS,
+    EMPTY_DISK,
+    OLD_DISK,
+    CORRUPT_DISK,
+    SLOW_DISK,
+    FULL_DISK,
+    CLOCK_JUMP
+  }
+
+  private static final int USUAL_DELAY_MILLIS = 2;
+  private static final int LONGEST_MILLIS = 8000;
+
+  private final Cluster cluster;
+  private final SimNetwork network;
+  private final Trace trace;
+  private final Dice dice;
+  private final List<Kind> kinds = new ArrayList<>();
+  private final List<NodeSpec> withDisks = new ArrayList<>();
+  private final List<NodeSpec> unlucky = new ArrayList<>();
+  private final Map<NodeSpec, List<SimDisk>> backups = new HashMap<>();
+  private final List<Runnable> undoings = new ArrayList<>();
+  private final int gapMillis;
+  private boolean active;
+  private boolean mayHideRot;
+
+  Faults(Cluster cluster, Trace trace, Dice dice) {
+    this.cluster = cluster;
+    this.trace = trace;
+    this.dice = dice;
+    network = cluster.world.network();
+    Arrays.stream(Kind.values()).filter(_ -> !dice.oneIn(3)).forEach(kinds::add);
+    kinds.add(Kind.KILL);
+    withDisks.addAll(cluster.all(Role.LOG));
+    withDisks.addAll(cluster.all(Role.MATCHER));
+    gapMillis = dice.of(400, 1000, 1000, 3000);
+    cluster.world.after(0, this::strikeAgain);
+  }
+
+  /** Call it only when every copy is whole and durable, since other disks may now be lost. */
+  void begin() {
+    active = true;
+    if (!mayHideRot) {
+      unlucky.clear();
+      unlucky.add(dice.any(cluster.all(Role.LOG)));
+      unlucky.add(dice.any(cluster.all(Role.MATCHER)));
+    }
+    unlucky.forEach(this::backUp);
+  }
+
+  /** Undoes all that can be undone. */
+  void end() {
+    active = false;
+    undoings.forEach(Runnable::run);
+    undoings.clear();
+  }
+
+  boolean isActive() {
+    return active;
+  }
+
+  /** Kills a node or cuts its power, and starts it again later. */
+  void crash(NodeSpec node) {
+    crash(node, dice.oneIn(2));
+  }
+
+  private void strikeAgain() {
+    if (active) {
+      strike(dice.any(kinds));
+      if (dice.oneIn(4)) {
+        backUp(dice.any(unlucky));
+      }
+    }
+    cluster.world.after(dice.below(gapMillis), this::strikeAgain);
+  }
+
+  private void strike(Kind kind) {
+    NodeSpec node =
+        switch (kind) {
+          case EMPTY_DISK, OLD_DISK, CORRUPT_DISK -> dice.any(unlucky);
+          case SLOW_DISK, FULL_DISK -> dice.any(withDisks);
+          default -> dice.any(dice.oneIn(2) ? withDisks : cluster.all());
+        };
+    SimNode machine = cluster.machine(node);
+    trace.note("fault: " + kind, node.name());
+    switch (kind) {
+      case KILL -> crash(node, false);
+      case POWER_CUT -> crash(node, true);
+      case POWER_CUT_OF_A_ROLE -> cluster.all(node.role()).forEach(each -> crash(each, true));
+      case POWER_CUT_OF_ALL -> cluster.all().forEach(each -> crash(each, true));
+      case PAUSE -> {
+        machine.setPaused(true);
+        undoLater("wake " + node.name(), () -> machine.setPaused(false));
+      }
+      case LINK_RESET -> network.resetLinks(node.address());
+      case ONE_WAY_CUT -> cutOneWay(List.of(node));
+      case TWO_WAY_CUT -> cut(List.of(node), some(cluster.all()), true);
+      case PARTITION -> {
+        List<NodeSpec> side = dice.oneIn(2) ? List.of(node) : some(cluster.all());
+        cut(side, cluster.all().stream().filter(each -> !side.contains(each)).toList(), true);
+      }
+      case DELAYS -> {
+        network.setSlowestMillis(dice.of(20, 100, 400));
+        undoLater("end the delays", () -> network.setSlowestMillis(USUAL_DELAY_MILLIS));
+      }
+      case EMPTY_DISK -> replaceDisk(node, new SimDisk());
+      case OLD_DISK -> replaceDisk(node, dice.any(backups.get(node)).copy());
+      case CORRUPT_DISK -> corrupt(node);
+      case SLOW_DISK -> slow(node, machine.disk());
+      case FULL_DISK ->
+          (dice.oneIn(4) ? cluster.all(node.role()) : List.of(node)).forEach(this::fill);
+      case CLOCK_JUMP ->
+          machine.jumpWallClock((long) dice.of(-1, 1) * dice.of(300, 9000, 86_400_000));
+    }
+  }
+
+  private void crash(NodeSpec node, boolean cutsPower) {
+    if (cutsPower) {
+      cluster.machine(node).cutPower();
+    } else {
+      cluster.machine(node).kill();
+    }
+    undoLater("start " + node.name(), () -> cluster.start(node));
+  }
+
+  private void cutOneWay(List<NodeSpec> node) {
+    List<NodeSpec> others = some(cluster.all());
+    boolean deaf = dice.oneIn(2);
+    cut(deaf ? others : node, deaf ? node : others, false);
+  }
+
+  private void cut(List<NodeSpec> from, List<NodeSpec> to, boolean bothWays) {
+    List<Runnable> heals = new ArrayList<>();
+    for (NodeSpec a : from) {
+      for (NodeSpec b : to) {
+        if (!a.equals(b)) {
+          heals.add(cutOneWay(a.address(), b.address()));
+          heals.add(bothWays ? cutOneWay(b.address(), a.address()) : () -> {});
+        }
+      }
+    }
+    String what = names(from) + (bothWays ? " <-> " : " -> ") + names(to);
+    trace.note("cut", what);
+    undoLater("heal " + what, () -> heals.forEach(Runnable::run));
+  }
+
+  private Runnable cutOneWay(Address from, Address to) {
+    network.cutOneWay(from, to);
+    return () -> network.healOneWay(from, to);
+  }
+
+  private void backUp(NodeSpec node) {
+    backups.computeIfAbsent(node, _ -> new ArrayList<>()).add(cluster.machine(node).disk().copy());
+  }
+
+  private void replaceDisk(NodeSpec node, SimDisk disk) {
+    crash(node);
+    cluster.machine(node).replaceDisk(disk);
+  }
+
+  /** Rot may lie unseen until the bytes are read, so from now on no other disk may be lost. */
+  private void corrupt(NodeSpec node) {
+    mayHideRot = true;
+    SimDisk disk = cluster.machine(node).disk();
+    for (String name : some(disk.list())) {
+      int size = (int) disk.open(name).size();
+      if (size > 0) {
+        disk.flipBit(name, dice.below(size), dice.below(Byte.SIZE));
+      }
+    }
+    if (dice.oneIn(2)) {
+      crash(node);
+    }
+  }
+
+  private void slow(NodeSpec node, SimDisk disk) {
+    disk.setSlowestMillis(dice.of(30, 200, 1000));
+    undoLater("speed up the disk of " + node.name(), () -> disk.setSlowestMillis(1));
+  }
+
+  private void fill(NodeSpec node) {
+    SimDisk disk = cluster.machine(node).disk();
+    disk.setCapacityBytes(dice.oneIn(3) ? 0 : disk.usedBytes() + dice.anyScale(100_000));
+    undoLater("make room on " + node.name(), () -> disk.setCapacityBytes(SimDisk.AMPLE_BYTES));
+  }
+
+  private void undoLater(String what, Runnable undo) {
+    Runnable noted =
+        () -> {
+          trace.note("undo", what);
+          undo.run();
+        };
+    undoings.add(noted);
+    cluster.world.after(
+        dice.oneIn(4) ? dice.below(LONGEST_MILLIS) : dice.anyScale(LONGEST_MILLIS / 2),
+        () -> {
+          if (undoings.remove(noted)) {
+            noted.run();
+          }
+        });
+  }
+
+  private <T> List<T> some(List<T> items) {
+    return items.stream().filter(_ -> dice.oneIn(3)).toList();
+  }
+
+  private static List<String> names(List<NodeSpec> nodes) {
+    return nodes.stream().map(NodeSpec::name).toList();
+  }
+}

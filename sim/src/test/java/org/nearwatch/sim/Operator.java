@@ -1,0 +1,53 @@
+package org.nearwatch.sim;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Step;
+
+/** Drains one matcher after another and takes it back, so that copies move without pause. */
+final class Operator {
+  private final Cluster cluster;
+  private final Feed feed;
+  private final Dice dice;
+  private @Nullable NodeSpec drained;
+  private boolean restless;
+
+  Operator(Cluster cluster, Feed feed, Dice dice) {
+    this.cluster = cluster;
+    this.feed = feed;
+    this.dice = dice;
+    cluster.world.after(0, this::choose);
+    cluster.world.after(0, this::insist);
+  }
+
+  void setRestless(boolean value) {
+    restless = value;
+    drained = null;
+  }
+
+  private void choose() {
+    drained = restless && !dice.oneIn(3) ? dice.any(cluster.all(Role.MATCHER)) : null;
+    cluster.world.after(dice.between(500, 4000), this::choose);
+  }
+
+  private void insist() {
+    if (!steps(feed.plan()).isEmpty()) {
+      cluster.call(
+          dice.any(cluster.all(Role.GATEWAY)),
+          gateway -> gateway.changePlan(this::steps, _ -> {}, _ -> {}));
+    }
+    cluster.world.after(400, this::insist);
+  }
+
+  private List<Step> steps(Plan plan) {
+    return plan.withRole(Role.MATCHER).stream()
+        .filter(member -> member.draining() != member.node().equals(drained))
+        .<Step>map(
+            old -> new Step.PutMember(new Member(old.node(), old.upstream(), !old.draining())))
+        .toList();
+  }
+}

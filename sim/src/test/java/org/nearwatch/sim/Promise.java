@@ -1,0 +1,46 @@
+package org.nearwatch.sim;
+
+import java.util.function.Supplier;
+
+/** What the cluster owes its users, whatever fails. */
+enum Promise {
+  /** A write stands where its answer said, on every log node, and its effect can be read. */
+  ACKNOWLEDGED_WRITES_SURVIVE,
+
+  /** A retry is stored once, a refusal or a conflict never, and nothing is made up. */
+  WRITES_ARE_STORED_ONCE,
+
+  /** A write lands after all that was acknowledged or shown before it was sent. */
+  WRITES_KEEP_THEIR_ORDER,
+
+  /** A result, or an end, is what a brute force gives as of its position. */
+  RESULTS_ARE_EXACT,
+
+  /** At a progress event, the latest result of every watched subscription is still exact. */
+  PROGRESS_IS_TRUE,
+
+  /** No answer is older than its client asked for, or than the event before it. */
+  POSITIONS_NEVER_GO_BACK,
+
+  /** Once faults stop, the cluster becomes healthy by itself. */
+  THE_CLUSTER_HEALS,
+
+  /** A healthy cluster takes writes, answers reads, and is at most 2 s behind. */
+  HEALTHY_MEANS_FRESH;
+
+  /** A promise that was not kept. */
+  static final class Broken extends AssertionError {
+    final Promise promise;
+
+    Broken(Promise promise, String detail) {
+      super(promise + ": " + detail);
+      this.promise = promise;
+    }
+  }
+
+  void require(boolean kept, Supplier<String> otherwise) {
+    if (!kept) {
+      throw new Broken(this, otherwise.get());
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package org.nearwatch.sim;
+
+import static org.nearwatch.sim.Promise.ACKNOWLEDGED_WRITES_SURVIVE;
+import static org.nearwatch.sim.Promise.HEALTHY_MEANS_FRESH;
+import static org.nearwatch.sim.Promise.THE_CLUSTER_HEALS;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.gateway.GatewayNode;
+
+/** What the cluster owes once faults have stopped. The users' load goes on throughout. */
+final class Recovery {
+  static final long HEAL_MILLIS = 20_000;
+  static final long FRESH_MILLIS = 2000;
+
+  /** The time that it takes for all statuses, and the gateways' rosters, to be renewed. */
+  private static final long NEWS_MILLIS = 1100;
+
+  private static final long LOOK_MILLIS = 100;
+
+  private final Cluster cluster;
+  private final Feed feed;
+  private final Readers readers;
+  private final List<Watcher> watchers;
+  private final Env auditors;
+
+  Recovery(Cluster cluster, Feed feed, Readers readers, List<Watcher> watchers) {
+    this.cluster = cluster;
+    this.feed = feed;
+    this.readers = readers;
+    this.watchers = watchers;
+    auditors = cluster.world.node(new Address("auditor", 1)).boot();
+  }
+
+  /** Waits until every gateway calls the cluster healthy, and every copy has its checkpoint. */
+  void awaitHealth() {
+    cluster.world.runFor(NEWS_MILLIS);
+    await(THE_CLUSTER_HEALS, HEAL_MILLIS - NEWS_MILLIS, this::ailments);
+  }
+
+  /** Every stream, and a read of every subscription at every gateway, reaches the feed's end. */
+  void checkFresh() {
+    long end = feed.end();
+    Set<String> unread = new TreeSet<>();
+    for (NodeSpec gateway : cluster.all(Role.GATEWAY)) {
+      for (Subscription subscription : feed.standing()) {
+        String what = "no read of " + subscription + " at " + gateway.name();
+        unread.add(what);
+        readers.read(
+            gateway,
+            subscription,
+            GatewayNode.NEWEST,
+            outcome -> {
+              HEALTHY_MEANS_FRESH.require(
+                  !(outcome instanceof ReadOutcome.Unavailable), () -> what + ": " + outcome);
+              unread.remove(what);
+            });
+      }
+    }
+    await(
+        HEALTHY_MEANS_FRESH,
+        FRESH_MILLIS,
+        () ->
+            Stream.concat(
+                    unread.stream(),
+                    watchers.stream()
+                        .filter(watcher -> watcher.progress() < end)
+                        .map(watcher -> "a stream is at " + watcher.progress() + " of " + end))
+                .toList());
+  }
+
+  /** Every log node can give all the feed that it says it has. */
+  void auditLogs() {
+    long end = feed.end();
+    List<Auditor> all =
+        cluster.log.addresses().stream().map(log -> new Auditor(auditors, log, feed)).toList();
+    await(
+        ACKNOWLEDGED_WRITES_SURVIVE,
+        HEAL_MILLIS,
+        () ->
+            all.stream()
+                .filter(auditor -> auditor.position() < end)
+                .map(auditor -> "a log node gave " + auditor.position() + " of " + end)
+                .toList());
+    all.forEach(Auditor::close);
+  }
+
+  private List<String> ailments() {
+    List<String> found = new ArrayList<>();
+    for (NodeSpec node : cluster.all(Role.GATEWAY)) {
+      found.addAll(cluster.gateway(node).view().problems());
+    }
+    if (!found.isEmpty()) {
+      return found;
+    }
+    for (NodeSpec node : cluster.all(Role.MATCHER)) {
+      Map<String, Double> figures = cluster.status(node).figures();
+      if (figures.getOrDefault("copies_lacking", 1.0) > 0
+          || figures.get("copies_durable") < figures.get("copies")) {
+        found.add(node.name() + " has copies that are not durable");
+      }
+    }
+    return found;
+  }
+
+  private void await(Promise promise, long limitMillis, Supplier<List<String>> obstacles) {
+    for (long waited = 0; !obstacles.get().isEmpty(); waited += LOOK_MILLIS) {
+      promise.require(
+          waited < limitMillis,
+          () -> "after " + limitMillis + " ms, " + obstacles.get() + describe());
+      cluster.world.runFor(LOOK_MILLIS);
+    }
+  }
+
+  private String describe() {
+    StringBuilder text = new StringBuilder("\nthe feed ends at " + feed.end());
+    feed.plan().groups().values().forEach(group -> text.append('\n').append(group));
+    for (NodeSpec node : cluster.all()) {
+      NodeStatus status = cluster.status(node);
+      text.append(
+          "\n%s: ready %b at %d, durable at %d, live %s, %s"
+              .formatted(
+                  node.name(),
+                  status.ready(),
+                  status.position(),
+                  status.durablePosition(),
+                  Arrays.toString(status.liveGroups()),
+                  status.figures()));
+    }
+    return text.toString();
+  }
+}

@@ -1,0 +1,84 @@
+package org.nearwatch.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.testkit.SimWorld;
+
+/** One cluster with its users, of which every choice follows from one seed. */
+final class Simulation {
+  final SimWorld world;
+  final Trace trace;
+  final Cluster cluster;
+  final Feed feed;
+  final Operator operator;
+  private final Dice dice;
+  private final Writers writers;
+  private final List<Watcher> watchers = new ArrayList<>();
+  private final Faults faults;
+  private final AimedFaults aimed;
+  private final Recovery recovery;
+
+  Simulation(long seed) {
+    world = new SimWorld(seed);
+    dice = new Dice(world.random().split());
+    trace = new Trace(world);
+    cluster = new Cluster(world, dice.split());
+    feed = new Feed(cluster.log, trace);
+    writers = new Writers(cluster, feed, trace, dice.split());
+    Readers readers = new Readers(cluster, feed, trace, dice.split(), writers.known());
+    for (int i = 0; i < 4; i++) {
+      watchers.add(new Watcher(cluster, feed, trace, dice.split(), writers.known(), i % 2 == 0));
+    }
+    operator = new Operator(cluster, feed, dice.split());
+    faults = new Faults(cluster, trace, dice.split());
+    aimed = new AimedFaults(cluster, feed, trace, dice.split(), faults);
+    recovery = new Recovery(cluster, feed, readers, watchers);
+    trace.note("settings", cluster.spec.settings());
+  }
+
+  /** The whole story of a seed: storms, each followed by a calm. Some begin before the plan. */
+  void run() {
+    if (!dice.oneIn(8)) {
+      calm();
+    }
+    for (int storms = dice.of(1, 1, 2); storms > 0; storms--) {
+      storm(dice.between(3000, 12_000));
+      calm();
+    }
+  }
+
+  private void storm(int millis) {
+    trace.note("storm", millis);
+    faults.begin();
+    operator.setRestless(!dice.oneIn(4));
+    watchers.forEach(watcher -> watcher.setFickle(true));
+    if (dice.oneIn(6)) {
+      world.after(dice.below(millis), this::surge);
+    }
+    world.runFor(millis);
+    faults.end();
+  }
+
+  private void surge() {
+    if (feed.plan().lanes().size() > 1) {
+      writers.surge();
+      aimed.surging();
+    }
+  }
+
+  /** Leaves the cluster alone under its load, and holds it to all that it then owes. */
+  void calm() {
+    trace.note("calm", feed.end());
+    operator.setRestless(false);
+    watchers.forEach(watcher -> watcher.setFickle(false));
+    recovery.awaitHealth();
+    trace.note("healthy", feed.end());
+    recovery.checkFresh();
+    recovery.auditLogs();
+    if (cluster.all(Role.LOG).stream()
+        .allMatch(log -> cluster.log.node(log).oldestPosition() > 0)) {
+      trace.count("calms with the log trimmed");
+    }
+  }
+}

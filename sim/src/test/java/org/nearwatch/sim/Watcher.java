@@ -1,0 +1,124 @@
+package org.nearwatch.sim;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.delivery.WatchStream;
+import org.nearwatch.gateway.GatewayNode;
+
+/**
+ * A user who keeps a stream open. When its gateway dies or refuses, it resumes on any gateway from
+ * the last position that it saw. While it is fickle it also stalls, leaves and takes a new list.
+ */
+final class Watcher {
+  private static final int LOOK_MILLIS = 100;
+
+  private final Cluster cluster;
+  private final Feed feed;
+  private final Trace trace;
+  private final Dice dice;
+  private final List<Subscription> known;
+  private final boolean delta;
+  private @Nullable Connection connection;
+  private boolean fickle = true;
+  private long progress;
+
+  Watcher(
+      Cluster cluster, Feed feed, Trace trace, Dice dice, List<Subscription> known, boolean delta) {
+    this.cluster = cluster;
+    this.feed = feed;
+    this.trace = trace;
+    this.dice = dice;
+    this.known = known;
+    this.delta = delta;
+    cluster.world.after(dice.below(LOOK_MILLIS), this::look);
+  }
+
+  void setFickle(boolean value) {
+    fickle = value;
+  }
+
+  /** The highest position at which it has known all of its results. */
+  long progress() {
+    return connection == null ? progress : Math.max(progress, connection.stream.progress());
+  }
+
+  private void look() {
+    cluster.world.after(LOOK_MILLIS, this::look);
+    Connection open = connection;
+    if (open == null) {
+      if (!known.isEmpty()) {
+        connect(newList(), GatewayNode.NEWEST);
+      }
+      return;
+    }
+    if (!fickle || dice.oneIn(8)) {
+      open.stream.setStalled(fickle && dice.oneIn(5));
+    }
+    boolean lost = open.stream.isOver() || !cluster.isRunning(open.node, open.gateway);
+    if (lost || (fickle && dice.oneIn(25))) {
+      progress = progress();
+      open.close();
+      List<@Nullable Subscription> left = open.stream.unended();
+      boolean resumes = !left.isEmpty() && dice.oneIn(2);
+      connect(
+          resumes ? left : newList(),
+          resumes || dice.oneIn(2) ? open.stream.position() : GatewayNode.NEWEST);
+    }
+  }
+
+  private List<@Nullable Subscription> newList() {
+    Set<@Nullable Subscription> list = new LinkedHashSet<>();
+    for (int left = dice.of(1, 5, 30, 80); left > 0; left--) {
+      list.add(dice.oneIn(100) ? null : Readers.recent(known, dice));
+    }
+    return new ArrayList<>(list);
+  }
+
+  private void connect(List<@Nullable Subscription> watched, long least) {
+    long owed = least == GatewayNode.NEWEST ? feed.shown() : least;
+    NodeSpec node = dice.any(cluster.all(Role.GATEWAY));
+    Connection opened = new Connection(node, new CheckedStream(feed, trace, watched, delta, owed));
+    List<@Nullable SubscriptionKey> keys =
+        watched.stream().map(each -> each == null ? null : each.key).toList();
+    int progressMillis = dice.of(50, 50, 300);
+    cluster.call(
+        node,
+        gateway ->
+            gateway.watch(keys, least, delta, progressMillis, opened.stream, opened::started));
+    connection = opened;
+  }
+
+  private final class Connection {
+    final NodeSpec node;
+    final GatewayNode gateway;
+    final CheckedStream stream;
+    private @Nullable WatchStream handle;
+    private boolean closed;
+
+    Connection(NodeSpec node, CheckedStream stream) {
+      this.node = node;
+      this.stream = stream;
+      gateway = cluster.gateway(node);
+    }
+
+    void started(WatchStream started) {
+      handle = started;
+      if (closed) {
+        close();
+      }
+    }
+
+    void close() {
+      closed = true;
+      if (handle != null) {
+        gateway.loop().execute(handle::close);
+      }
+    }
+  }
+}
