@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
 public final class PlannerNode implements Node {
   private static final Logger LOG = LoggerFactory.getLogger(PlannerNode.class);
 
-  private static final long ROUND_MILLIS = 400;
+  private static final long ROUND_MILLIS = 200;
   private static final long PRICES_MILLIS = 3_000;
 
   /** After a longer gap between rounds, messages that have waited may be old news. */

@@ -36,6 +36,12 @@ final class SurgeRule {
 
   private static final int TOWN_ONE_IN = 4;
 
+  /**
+   * A lane is dealt this many newcomers in a row. While it has one that is not yet full, a lane is
+   * sent every post with the crowd's words, so it should have them in few and short spells.
+   */
+  private static final int HAND = 512;
+
   private static final int FULL_ALLOWANCE = 1_000_000;
   private static final int ALLOWANCE_A_HALF_LIFE = 250;
 
@@ -47,12 +53,14 @@ final class SurgeRule {
   private final int[] arrivals;
   private long period;
   private int allowance;
+  private long dealt;
 
   SurgeRule() {
-    this(new int[TOTAL + 1], 0, FULL_ALLOWANCE);
+    this(new int[TOTAL + 1], 0, FULL_ALLOWANCE, 0);
   }
 
-  private SurgeRule(int[] arrivals, long period, int allowance) {
+  private SurgeRule(int[] arrivals, long period, int allowance, long dealt) {
+    this.dealt = dealt;
     this.arrivals = arrivals;
     this.period = period;
     this.allowance = allowance;
@@ -89,7 +97,7 @@ final class SurgeRule {
       return 0;
     }
     allowance--;
-    return 1 + Math.floorMod(Terms.mix(key.position()), spareLanes);
+    return 1 + Math.floorMod(dealt++ / HAND, spareLanes);
   }
 
   private int count(int slot) {
@@ -103,7 +111,7 @@ final class SurgeRule {
   }
 
   void write(WireWriter out) {
-    out.ints(arrivals, arrivals.length).i64(period).varint(allowance);
+    out.ints(arrivals, arrivals.length).i64(period).varint(allowance).varint(dealt);
   }
 
   static SurgeRule read(WireReader in) {
@@ -111,6 +119,6 @@ final class SurgeRule {
     if (arrivals.length != TOTAL + 1) {
       throw new MalformedException("the counts of arrivals have the wrong size");
     }
-    return new SurgeRule(arrivals, in.i64(), in.varint());
+    return new SurgeRule(arrivals, in.i64(), in.varint(), in.varlong());
   }
 }

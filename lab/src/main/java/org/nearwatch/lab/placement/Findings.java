@@ -109,16 +109,22 @@ final class Findings {
   }
 
   private void error(Recording run, String name, Recording.Forecast forecast) {
-    double[] settled = run.errors(forecast, end -> isMeasured(end) && isSettled(end));
-    double[] all = run.errors(forecast, this::isMeasured);
+    double[] signed = run.errors(forecast, end -> isMeasured(end) && isSettled(end));
+    double[] settled = sizes(signed);
+    double[] all = sizes(run.errors(forecast, this::isMeasured));
     line(
-        "  error of %-16s settled: median %4.1f%%, 9 in 10 within %4.1f%%; always: %4.1f%%,"
-            + " %4.1f%%",
+        "  error of %-16s settled: bias %+5.1f%%, median %4.1f%%, 9 in 10 within %4.1f%%; always:"
+            + " %4.1f%%, %4.1f%%",
         name,
+        100 * rank(signed, 0.5),
         100 * rank(settled, 0.5),
         100 * rank(settled, 0.9),
         100 * rank(all, 0.5),
         100 * rank(all, 0.9));
+  }
+
+  private static double[] sizes(double[] errors) {
+    return Arrays.stream(errors).map(Math::abs).sorted().toArray();
   }
 
   private boolean isMeasured(int end) {

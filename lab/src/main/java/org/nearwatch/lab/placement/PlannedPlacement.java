@@ -37,7 +37,7 @@ import org.nearwatch.placement.planner.Rules;
 /** The production planner, with its steps carried out on the simulated cluster and charged for. */
 final class PlannedPlacement implements Placement {
   private static final String PLANNER = "planner";
-  private static final long ROUND_MILLIS = 500;
+  private static final long ROUND_MILLIS = 200;
 
   /** A copy arrives after this, and its bytes at this rate, with as many again of post bodies. */
   private static final long FETCH_MILLIS = 300;
@@ -194,7 +194,7 @@ final class PlannedPlacement implements Placement {
       case Step.AddCopy(int group, String matcher, _) -> {
         WireWriter snapshot = new WireWriter();
         cluster.group(group).engine.write(snapshot);
-        charge(holders(before, group).subList(0, 1), start);
+        charge(List.of(source(before, group, matcher)), start);
         long written = CpuClock.nanos();
         Engine.read(new WireReader(snapshot.array(), 0, snapshot.size())).summarize((_, _) -> {});
         charge(List.of(matcher), written);
@@ -209,7 +209,7 @@ final class PlannedPlacement implements Placement {
       case Step.MergeGroups _ -> merges++;
       case Step.AddCopy(int id, String name, _) -> {
         SimGroup group = cluster.group(id);
-        SimMatcher source = matcher(holders(before, id).getFirst());
+        SimMatcher source = matcher(source(before, id, name));
         SimMatcher target = matcher(name);
         long begins = Math.max(source.linkFreeAtMillis, target.linkFreeAtMillis);
         long ends = Math.max(cluster.nowMillis(), begins) + group.engine.bytes() / BYTES_A_MILLI;
@@ -230,6 +230,11 @@ final class PlannedPlacement implements Placement {
   private void charge(List<String> names, long sinceNanos) {
     long spent = CpuClock.nanos() - sinceNanos;
     names.forEach(name -> matcher(name).charge(spent));
+  }
+
+  private static String source(Plan plan, int group, String target) {
+    List<String> holders = holders(plan, group);
+    return holders.get(Math.floorMod(group + target.hashCode(), holders.size()));
   }
 
   private static List<String> holders(Plan plan, int group) {

@@ -93,7 +93,7 @@ final class Recording {
     return mean * clusterSize / SimCluster.COPIES / Math.max(1, at(second).posts());
   }
 
-  /** The errors of a forecast, as shares of what was then measured, sorted. */
+  /** The errors of a forecast, as shares of what was then measured: below 0 if it was too low. */
   double[] errors(Forecast forecast, IntPredicate windows) {
     return IntStream.rangeClosed(WINDOW_SECONDS, end())
         .filter(windows)
@@ -106,7 +106,6 @@ final class Recording {
                             forecast.of(this, end - WINDOW_SECONDS, matcher)
                                     / mean(end, matcher, Second::cpu)
                                 - 1))
-        .map(Math::abs)
         .sorted()
         .toArray();
   }

@@ -21,6 +21,8 @@ import org.nearwatch.placement.cost.Work;
  *       law puts down to recent arrivals is scaled by what the same law expects of them, and of
  *       those still to come, over the horizon. With steady arrivals that changes nothing; after a
  *       crowd it removes most of the load.
+ *   <li>The rest of the insertions are those of old subscriptions, which under a new hotspot change
+ *       as if they were young again. The same law, at the age that their rate implies, fades those.
  * </ul>
  */
 final class Forecaster {
@@ -36,14 +38,21 @@ final class Forecaster {
 
   private static final double SHIFT_ERRORS = 4;
 
+  /** One second is enough if it is off by this ratio, and by more than a newcomer can cause. */
+  private static final double LEAP_RATIO = 2.5;
+
+  private static final double LEAP_CORES = 0.004;
+
   /** About how long a newcomer takes to fill its result. It keeps the law finite at age 0. */
   private static final double FILL_SECONDS = 0.05;
 
   /** The law is rough, so it is heeded only when it foresees a fall below this share. */
   private static final double CLEAR_FALL = 0.7;
 
-  private static final List<Cause> FADING =
-      List.of(Cause.PROBE, Cause.CANDIDATE, Cause.INSERTION, Cause.RECEIPT, Cause.DELIVERY);
+  private static final double USUAL_K = 10;
+
+  private static final List<Cause> HITS = List.of(Cause.CANDIDATE, Cause.INSERTION, Cause.DELIVERY);
+  private static final List<Cause> POSTS = List.of(Cause.PROBE, Cause.RECEIPT);
 
   /**
    * About a second of the feed.
@@ -66,52 +75,71 @@ final class Forecaster {
       intervals.removeFirst();
     }
     window = Math.min(window + 1, WINDOW);
-    if (window >= 2 * RECENT && hasShifted()) {
+    if (hasShifted(1, LEAP_RATIO)) {
+      window = 1;
+    } else if (hasShifted(RECENT, SHIFT_RATIO)) {
       window = RECENT;
     }
   }
 
-  private boolean hasShifted() {
-    List<Interval> recent = last(RECENT);
-    List<Interval> earlier = last(window).subList(0, window - RECENT);
+  private boolean hasShifted(int count, double ratio) {
+    if (window < count + RECENT) {
+      return false;
+    }
+    List<Interval> recent = last(count);
+    List<Interval> earlier = last(window).subList(0, window - count);
     double level = cost(mean(earlier));
-    double error = deviation(earlier) / Math.sqrt(RECENT);
-    boolean above = recent.stream().allMatch(each -> rate(each) > level * SHIFT_RATIO);
-    boolean below = recent.stream().allMatch(each -> rate(each) < level / SHIFT_RATIO);
-    return (above || below) && Math.abs(cost(mean(recent)) - level) > SHIFT_ERRORS * error;
+    double least = count == 1 ? LEAP_CORES : 0;
+    double error = deviation(earlier) / Math.sqrt(count);
+    boolean above = recent.stream().allMatch(each -> rate(each) > level * ratio);
+    boolean below = recent.stream().allMatch(each -> rate(each) < level / ratio);
+    return (above || below)
+        && Math.abs(cost(mean(recent)) - level) > Math.max(least, SHIFT_ERRORS * error);
   }
 
-  Forecast forecast() {
+  /** The forecast for a group that now has so many subscriptions. */
+  Forecast forecast(int size) {
     List<Interval> seen = last(window);
     Work rates = mean(seen);
     double cost = cost(rates);
     double noise = cost > 0 ? deviation(seen) / Math.sqrt(window) / cost : 0;
-    double kept = keptAfterAgeing(rates.get(Cause.INSERTION));
-    FADING.forEach(cause -> rates.set(cause, rates.get(cause) * kept));
+    if (rates.get(Cause.INSERTION) > 0) {
+      age(rates, seconds(seen), USUAL_K * (size + 1.0));
+    }
     return new Forecast(rates, noise);
   }
 
-  private double keptAfterAgeing(double insertionRate) {
-    double span = seconds(last(window));
+  private void age(Work rates, double span, double slots) {
     double past = 0;
     double future = 0;
     double age = 0;
     for (Interval cohort : intervals.reversed()) {
-      double slots = cohort.homeSlots() + cohort.surgeSlots();
+      double arrived = cohort.homeSlots() + cohort.surgeSlots();
       double middle = age + cohort.seconds() / 2;
-      if (slots > 0) {
-        past += slots * changes(Math.max(0, middle - span), middle) / span;
-        future += slots * changes(middle, middle + HORIZON_SECONDS) / HORIZON_SECONDS;
+      if (arrived > 0) {
+        past += arrived * changes(Math.max(0, middle - span), middle) / span;
+        future += arrived * changes(middle, middle + HORIZON_SECONDS) / HORIZON_SECONDS;
       }
       age += cohort.seconds();
     }
-    if (past == 0 || insertionRate == 0) {
-      return 1;
-    }
     double slotRate = last(window).stream().mapToDouble(Interval::homeSlots).sum() / span;
     future += slotRate * (changes(0, HORIZON_SECONDS) - 1);
-    double fall = future < CLEAR_FALL * past ? 1 - future / past : 0;
-    return 1 - Math.min(1, past / insertionRate) * fall;
+    double insertions = rates.get(Cause.INSERTION);
+    double young = Math.min(1, past / insertions);
+    double youngFall = future < CLEAR_FALL * past ? young * (1 - future / past) : 0;
+    double oldFall = 0;
+    if (young < 1) {
+      double seemingAge = slots / ((1 - young) * insertions);
+      double from = seemingAge + span / 2;
+      double kept = seemingAge * changes(from, from + HORIZON_SECONDS) / HORIZON_SECONDS;
+      oldFall = (1 - young) * (1 - Math.min(1, kept));
+    }
+    for (Cause cause : HITS) {
+      rates.set(cause, rates.get(cause) * Math.max(0, 1 - youngFall - oldFall));
+    }
+    for (Cause cause : POSTS) {
+      rates.set(cause, rates.get(cause) * (1 - youngFall));
+    }
   }
 
   /** How often one place in a result changes hands between two ages. */
@@ -138,14 +166,14 @@ final class Forecaster {
     return sum;
   }
 
+  /** From the steps between neighbours, so that a trend does not pass for noise. */
   private static double deviation(List<Interval> some) {
-    double mean = cost(mean(some));
     double squares = 0;
-    for (Interval each : some) {
-      double off = rate(each) - mean;
-      squares += off * off;
+    for (int i = 1; i < some.size(); i++) {
+      double step = rate(some.get(i)) - rate(some.get(i - 1));
+      squares += step * step;
     }
-    return Math.sqrt(squares / Math.max(1, some.size() - 1));
+    return Math.sqrt(squares / 2 / Math.max(1, some.size() - 1));
   }
 
   private static double rate(Interval interval) {

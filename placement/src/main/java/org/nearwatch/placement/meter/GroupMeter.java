@@ -9,8 +9,8 @@ import org.nearwatch.placement.meter.Forecaster.Forecast;
 import org.nearwatch.placement.meter.LoadReport.Measured;
 
 /**
- * Counts what one copy does. A copy that is behind is timed by the feed's clock, not its own: its
- * load is what keeping up would take, which may be many times the one core that it gets.
+ * Counts what one copy does. It is timed by the feed's clock, unless the feed rests: its load is
+ * what keeping up would take, which may be many times the one core that it gets.
  */
 final class GroupMeter {
   /** A longer leap of the feed's clock in one interval is taken for a clock that was set. */
@@ -91,12 +91,21 @@ final class GroupMeter {
   /** Ends an interval, and returns what was done in it. */
   Measured close(long nowMillis, boolean live, int watchers) {
     double wallSeconds = (nowMillis - startedAtMillis) / 1e3;
-    double seconds = live ? wallSeconds : (feedToMillis - feedFromMillis) / 1e3;
+    if (live
+        && feedToMillis <= feedFromMillis
+        && feedFromMillis != 0
+        && done.get(Cause.STEP) == 0) {
+      feedToMillis = feedFromMillis + nowMillis - startedAtMillis;
+    }
+    double seconds =
+        feedFromMillis == 0 && live
+            ? wallSeconds
+            : Math.max(0, feedToMillis - feedFromMillis) / 1e3;
     long insertions = engine.insertions() - insertionsBefore;
     done.set(Cause.CANDIDATE, (double) (engine.candidates() - candidatesBefore));
     done.set(Cause.INSERTION, (double) insertions);
     done.set(Cause.DELIVERY, insertions * Math.min(1, watchers / (engine.size() + 1e-9)));
-    if (seconds >= 0 && seconds <= LONGEST_INTERVAL_SECONDS) {
+    if (seconds <= LONGEST_INTERVAL_SECONDS) {
       learn(seconds);
     }
     crowdingFor = surgeChanges >= CROWD ? CROWDING_INTERVALS : Math.max(0, crowdingFor - 1);
@@ -123,7 +132,7 @@ final class GroupMeter {
             carried.surgeSlots() + surgeSlots);
     if (carried.seconds() >= SHORTEST_INTERVAL_SECONDS) {
       forecaster.add(carried);
-      forecast = forecaster.forecast();
+      forecast = forecaster.forecast(engine.size());
       observedSeconds += carried.seconds();
       sample.expect(carried.done().get(Cause.PROBE) / carried.seconds());
       carried = new Forecaster.Interval(0, new Work(), 0, 0);

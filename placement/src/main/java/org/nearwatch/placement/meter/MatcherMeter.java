@@ -20,6 +20,8 @@ public final class MatcherMeter {
   /** Sharing follows faster: it jumps when groups come and go. */
   private static final double SHARING_SMOOTHING = 0.25;
 
+  private static final int SPEED_INTERVALS = 15;
+
   private final CopyStates copies;
   private final long roomBytes;
   private final Int2ObjectLinkedOpenHashMap<GroupMeter> meters =
@@ -30,7 +32,7 @@ public final class MatcherMeter {
   private double meanReceived;
   private double meanHanded;
   private double measuredLoad;
-  private Work doneOfLate = new Work();
+  private final List<Measured> ofLate = new ArrayList<>();
   private long startedAtMillis;
 
   public MatcherMeter(CopyStates copies, long roomBytes, long nowMillis) {
@@ -102,7 +104,10 @@ public final class MatcherMeter {
     meanReceived += SHARING_SMOOTHING * (received - meanReceived);
     measuredLoad += SMOOTHING * (cpuSeconds / Math.max(seconds, 1e-3) - measuredLoad);
     total.add(done.set(Cause.RECEIPT, (double) received), 1);
-    doneOfLate = doneOfLate.times(1 - SMOOTHING).add(done, SMOOTHING / Math.max(seconds, 1e-3));
+    ofLate.add(new Measured(done, cpuSeconds));
+    if (ofLate.size() > SPEED_INTERVALS) {
+      ofLate.removeFirst();
+    }
     received = 0;
     return report(matching, new Measured(done, Math.max(0, otherSeconds)));
   }
@@ -128,9 +133,15 @@ public final class MatcherMeter {
     return digest;
   }
 
+  /** The median, since the seconds with a split or a move in them say nothing of speed. */
   private double slowness() {
-    double priced = model.cost(doneOfLate);
-    return priced > 0 && measuredLoad > 0 ? measuredLoad / priced : 1;
+    double[] ratios =
+        ofLate.stream()
+            .filter(each -> each.cpuSeconds() > 0 && model.cost(each.done()) > 0)
+            .mapToDouble(each -> each.cpuSeconds() / model.cost(each.done()))
+            .sorted()
+            .toArray();
+    return ratios.length == 0 ? 1 : ratios[ratios.length / 2];
   }
 
   private double sharing() {

@@ -35,8 +35,11 @@ final class Balance {
 
   private static final double FED = 0.92;
 
-  /** Only a matcher with less than this share of the mean takes a group that is yet to be split. */
+  /** A group that is yet to be split goes to a matcher with less than this share of the mean, */
   private static final double IDLE = 0.25;
+
+  /** or to one that would still have less than this share of the sender's load. */
+  private static final double FAR_LESS = 0.55;
 
   /** Shares of a matcher's room: where it sheds for memory, and how far a receiver is filled. */
   private static final double FULL = 0.95;
@@ -103,7 +106,11 @@ final class Balance {
         shedding.add(site.name);
       }
       boolean eating = wasHungry.contains(site.name) && site.incoming > 0;
-      if (site.load < (eating ? FED : HUNGRY) * layout.meanLoad) {
+      boolean plain =
+          -excess > layout.rules.deadBand() * layout.unit || site.load < IDLE * layout.meanLoad;
+      if (eating
+          ? site.load < FED * layout.meanLoad
+          : plain && site.load < HUNGRY * layout.meanLoad) {
         hungry.add(site.name);
       }
     }
@@ -115,11 +122,7 @@ final class Balance {
     while (from.load > mean + SETTLED * layout.unit) {
       Move move;
       if (from.pieces.stream().anyMatch(tooHeavy)) {
-        move =
-            bestMove(
-                layout,
-                from,
-                (piece, to) -> to.load < IDLE * mean && relieves(layout, piece, from, to));
+        move = bestMove(layout, from, (piece, to) -> takesWhole(layout, piece, from, to));
       } else {
         move = anyMove(layout, from);
       }
@@ -144,6 +147,15 @@ final class Balance {
       move = bestMove(layout, from, (piece, to) -> relieves(layout, piece, from, to));
     }
     return move;
+  }
+
+  /**
+   * Whether a group that is yet to be split should first go elsewhere. Splitting costs several
+   * times as much as sending, and a matcher far above the mean is the worst place to pay for it.
+   */
+  private static boolean takesWhole(Layout layout, Piece piece, Site from, Site to) {
+    boolean idle = to.load < IDLE * layout.meanLoad;
+    return relieves(layout, piece, from, to) && (idle || to.loadWith(piece) < FAR_LESS * from.load);
   }
 
   private static boolean isOver(Layout layout, Site site) {

@@ -28,9 +28,12 @@ final class EmptyGroups {
     dealt = new int[layout.sites.size()];
   }
 
-  /** How many groups the first plan cuts the world into. */
+  /**
+   * How many groups the first plan cuts the world into. An empty group costs next to nothing, and
+   * with 192 a continent falls in about ten; a cluster of a few matchers has no use for so many.
+   */
   static int firstCount(int matchers) {
-    return Math.max(4, 2 * matchers);
+    return Math.max(2 * matchers, Math.clamp(2L * matchers * matchers, 4, 192));
   }
 
   /** Adds lane 0 if there is none, and spare lanes until there is one on about every matcher. */

@@ -1,5 +1,8 @@
 package org.nearwatch.placement.planner;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -7,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Group;
@@ -27,8 +31,10 @@ final class Layout {
    */
   private static final double RESERVE_A_SUBSCRIPTION = 100e-9;
 
-  /** Keeps a plan record to some tens of kilobytes. The rest waits half a second. */
+  /** Keeps a plan record to some tens of kilobytes. The rest waits for the next round. */
   private static final int MAX_STEPS = 600;
+
+  private static final double AFFORDABLE = 1.1;
 
   final Plan plan;
   final Rules rules;
@@ -76,14 +82,22 @@ final class Layout {
 
   private void addSites(Liveness liveness) {
     Map<String, Integer> numbers = new HashMap<>();
-    for (Member member : plan.withRole(Role.MATCHER)) {
+    List<Member> matchers = plan.withRole(Role.MATCHER);
+    List<Member> working =
+        matchers.stream()
+            .filter(each -> !each.draining() && !liveness.isDead(each.name()))
+            .toList();
+    Function<Member, String> router = ifAffordable(working, Member::upstream);
+    Function<Member, String> root =
+        ifAffordable(working, each -> Wiring.root(plan.members(), each));
+    for (Member member : matchers) {
       Site site =
           new Site(
               sites.size(),
               member,
               numbers.computeIfAbsent(member.node().host(), _ -> numbers.size()),
-              numbers.computeIfAbsent(member.upstream(), _ -> numbers.size()),
-              numbers.computeIfAbsent(Wiring.root(plan.members(), member), _ -> numbers.size()));
+              numbers.computeIfAbsent(router.apply(member), _ -> numbers.size()),
+              numbers.computeIfAbsent(root.apply(member), _ -> numbers.size()));
       LoadReport report = book.report(site.name);
       site.dead = liveness.isDead(site.name);
       if (report != null && liveness.isUp(site.name)) {
@@ -95,6 +109,20 @@ final class Layout {
       sites.add(site);
       sitesByName.put(site.name, site);
     }
+  }
+
+  /**
+   * Copies are kept off a shared router, or log node, only if the matchers of the others can take
+   * their part with little more than the mean. A route fails over in a moment, so equal work
+   * matters more. There is no such bargain for hosts, which hold the data.
+   */
+  private Function<Member, String> ifAffordable(
+      List<Member> matchers, Function<Member, String> fate) {
+    long most =
+        matchers.stream().collect(groupingBy(fate, counting())).values().stream()
+            .reduce(0L, Math::max);
+    double elsewhere = matchers.size() * (1 - 1.0 / rules.copies());
+    return elsewhere <= AFFORDABLE * (matchers.size() - most) ? fate : Member::name;
   }
 
   private void addPieces(Branch branch, int lane) {

@@ -18,8 +18,8 @@ final class Merging {
   /** Siblings are cold when together they would make less than this share of a fresh piece. */
   private static final double COLD = 0.7;
 
-  /** How many copies a matcher may have beyond those that the largest size calls for. */
-  private static final int SPARE_COPIES = 24;
+  /** How many copies a matcher may have beyond those that it began with or that size calls for. */
+  private static final int SPARE_COPIES = 20;
 
   private final LoadBook book;
   private Map<Long, Long> coldSince = new HashMap<>();
@@ -30,11 +30,12 @@ final class Merging {
 
   void run(Layout layout, long now) {
     double neededCopies = SPARE_COPIES + 2 * layout.meanSize / layout.rules.largestGroup();
-    int surplus = layout.pieces.size() - (int) (neededCopies * layout.sites.size() / layout.copies);
+
     int mergeable =
         layout.pieces.size()
             - layout.plan.lanes().size()
             - EmptyGroups.firstCount(layout.sites.size());
+    int surplus = mergeable - (int) (neededCopies * layout.sites.size() / layout.copies);
     Map<Long, Long> stillCold = new HashMap<>();
     for (Piece low : layout.pieces) {
       Piece high = low.after;

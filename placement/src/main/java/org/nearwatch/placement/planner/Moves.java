@@ -18,8 +18,17 @@ final class Moves {
   /** A new copy that is not durable after this long is given up, and made somewhere else. */
   private static final long STUCK_MILLIS = 120_000;
 
-  /** {@code from} is empty for a copy that was added to make up the number. */
-  private record Move(String from, String to, long atMillis) {}
+  /**
+   * A move.
+   *
+   * @param from empty for a copy that was added to make up the number
+   * @param landed the new copy has been durable, so a later silence is no failure of the move
+   */
+  private record Move(String from, String to, long atMillis, boolean landed) {
+    Move asLanded() {
+      return new Move(from, to, atMillis, true);
+    }
+  }
 
   private final Map<Integer, List<Move>> byGroup = new HashMap<>();
   private long now;
@@ -46,7 +55,8 @@ final class Moves {
   void record(Piece piece, String from, Site to) {
     List<Move> moves = byGroup.computeIfAbsent(piece.id(), _ -> new ArrayList<>());
     moves.removeIf(move -> move.from().equals(to.name));
-    moves.add(new Move(from, to.name, now));
+    moves.replaceAll(move -> move.to().equals(to.name) ? move.asLanded() : move);
+    moves.add(new Move(from, to.name, now, false));
   }
 
   boolean hasLeft(Piece piece, Site site) {
@@ -69,6 +79,10 @@ final class Moves {
 
   /** The copies that are to stay: at most {@code wanted}, the most useful first. */
   List<Copy> staying(Piece piece, int wanted) {
+    List<Move> moves = byGroup.get(piece.id());
+    if (moves != null) {
+      moves.replaceAll(move -> hasLanded(piece, move) ? move.asLanded() : move);
+    }
     return piece.copies.stream()
         .filter(copy -> !copy.site().dead && !copy.site().draining && !isStuck(piece, copy))
         .sorted(
@@ -81,7 +95,16 @@ final class Moves {
   }
 
   private boolean isStuck(Piece piece, Copy copy) {
-    long since = millisSinceSent(piece, copy.site());
-    return !copy.isDurable() && since > STUCK_MILLIS && since != Long.MAX_VALUE;
+    return byGroup.getOrDefault(piece.id(), List.of()).stream()
+        .anyMatch(
+            move ->
+                move.to().equals(copy.site().name)
+                    && !move.landed()
+                    && now - move.atMillis() > STUCK_MILLIS);
+  }
+
+  private static boolean hasLanded(Piece piece, Move move) {
+    return piece.copies.stream()
+        .anyMatch(copy -> copy.site().name.equals(move.to()) && copy.isDurable());
   }
 }

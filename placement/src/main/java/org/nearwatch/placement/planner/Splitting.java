@@ -38,6 +38,12 @@ final class Splitting {
   /** The pieces into which a matcher cuts a group when none of its groups fits anywhere. */
   private static final double CHIP = 0.045;
 
+  /**
+   * Until its pieces have moved, a split multiplies the probes on a matcher that is overloaded
+   * already. So a very heavy group is cut into a few, which their next holders cut again.
+   */
+  private static final int MOST_FOR_LOAD = 8;
+
   /** Groups are not split for their relative size below this many subscriptions. */
   private static final int SMALL = 1_000;
 
@@ -135,8 +141,16 @@ final class Splitting {
     double aim = (chip ? CHIP : PIECE) * layout.unit;
     double forLoad = heavy || chip ? Math.min(piece.size(), piece.load / aim) : 0;
     double forSize = large ? piece.size() / pieceSize(layout) : 0;
-    int pieces = Math.clamp(Math.round(Math.max(forLoad, forSize)), 2, SplitAsk.MAX_PIECES);
-    return new SplitAsk(piece.id(), pieces, forSize >= forLoad, layout.rules.keywordSplits());
+    int pieces =
+        Math.clamp(
+            Math.round(Math.max(Math.min(forLoad, MOST_FOR_LOAD), forSize)),
+            2,
+            SplitAsk.MAX_PIECES);
+    return new SplitAsk(
+        piece.id(),
+        pieces,
+        forSize >= Math.min(forLoad, MOST_FOR_LOAD),
+        layout.rules.keywordSplits());
   }
 
   private boolean shouldChip(Layout layout, Piece piece) {

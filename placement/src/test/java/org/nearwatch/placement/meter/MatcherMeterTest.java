@@ -26,7 +26,7 @@ class MatcherMeterTest implements CopyStates {
   private final Engine engine = new Engine();
   private final RecordBatch batch = new RecordBatch();
   private final MatcherMeter meter = new MatcherMeter(this, 1 << 30, 0);
-  private boolean live = true;
+
   private long position;
   private long nowMillis;
   private long feedMillis = 1;
@@ -97,10 +97,10 @@ class MatcherMeterTest implements CopyStates {
 
   @Test
   void aCopyThatIsBehindReportsWhatKeepingUpWouldTake() {
-    live = false;
+
     second(0);
     CopyReport report = null;
-    for (int i = 0; i < 20; i++) {
+    for (int i = 0; i < 80; i++) {
       post(100, 1);
       report = second(100);
     }
@@ -162,7 +162,7 @@ class MatcherMeterTest implements CopyStates {
 
   @Override
   public boolean isLive(int group) {
-    return live;
+    return true;
   }
 
   @Override

@@ -108,6 +108,16 @@ class BalanceTest {
   }
 
   @Test
+  void equalWorkComesBeforeSeparateRouters() {
+    Rig rig = new Rig(3, 3, 2);
+    rig.loadOfBlock = _ -> EVEN;
+
+    rig.run(60);
+
+    assertThat(rig.imbalance()).isLessThan(1.15);
+  }
+
+  @Test
   void aSlowMachineGetsLess() {
     Rig rig = Rig.settled(12);
 
@@ -130,7 +140,9 @@ class BalanceTest {
     rig.run(900);
 
     assertThat(rig.steps(Step.MergeGroups.class)).isNotEmpty();
-    assertThat(rig.plan.groups().size()).isLessThan(most).isLessThanOrEqualTo(6 * 26 / 2);
+    assertThat(rig.plan.groups().size())
+        .isLessThan(most)
+        .isLessThanOrEqualTo(EmptyGroups.firstCount(6) + 6 * 23 / 2);
     assertThat(rig.imbalance()).isLessThan(1.25);
   }
 
