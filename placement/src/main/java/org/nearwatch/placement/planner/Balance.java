@@ -52,11 +52,20 @@ final class Balance {
   private static final long CONFIRM_MILLIS = 2_000;
   private static final long REST_MILLIS = 30_000;
 
+  /**
+   * When all loads fall, forecasts follow at different moments, and nobody is at risk. So matchers
+   * are judged against the highest mean of this period and the last.
+   */
+  private static final long EBB_MILLIS = 6_000;
+
   private record Move(Piece piece, Site to, double merit) {}
 
   private final Map<String, Long> overSince = new HashMap<>();
   private final Set<String> shedding = new HashSet<>();
   private final Set<String> hungry = new HashSet<>();
+  private long period;
+  private double peakNow;
+  private double peakBefore;
 
   /** Whether the last round found the site overloaded. */
   boolean isShedding(Site site) {
@@ -91,9 +100,11 @@ final class Balance {
     shedding.clear();
     hungry.clear();
     overSince.clear();
+    double recentMean = recentMean(layout, now);
+    boolean ebbing = recentMean > (1 + FILLED) * layout.meanLoad;
     for (Site site : sites) {
       double excess = site.load - layout.meanLoad;
-      double surely = excess - 2 * Math.sqrt(site.variance);
+      double surely = site.load - recentMean - 2 * Math.sqrt(site.variance);
       if (surely > layout.rules.deadBand() * layout.unit) {
         long since = wasOver.getOrDefault(site.name, now);
         overSince.put(site.name, since);
@@ -108,12 +119,21 @@ final class Balance {
       boolean eating = wasHungry.contains(site.name) && site.incoming > 0;
       boolean plain =
           -excess > layout.rules.deadBand() * layout.unit || site.load < IDLE * layout.meanLoad;
-      if (eating
-          ? site.load < FED * layout.meanLoad
-          : plain && site.load < HUNGRY * layout.meanLoad) {
+      if (!ebbing && (eating || plain) && site.load < (eating ? FED : HUNGRY) * layout.meanLoad) {
         hungry.add(site.name);
       }
     }
+  }
+
+  private double recentMean(Layout layout, long now) {
+    long passed = Math.floorDiv(now, EBB_MILLIS) - period;
+    if (passed != 0) {
+      period += passed;
+      peakBefore = passed == 1 ? peakNow : 0;
+      peakNow = 0;
+    }
+    peakNow = Math.max(peakNow, layout.meanLoad * layout.working);
+    return Math.max(peakNow, peakBefore) / layout.working;
   }
 
   private static void shed(Layout layout, Site from, Predicate<Piece> tooHeavy) {
@@ -229,7 +249,8 @@ final class Balance {
     boolean urgent = isUrgent(layout, from);
     Move best = null;
     for (Piece piece : from.pieces) {
-      if (piece.load < LEAST_LOAD_A_BULK * piece.bulk()
+      if (piece.size() == 0
+          || piece.load < LEAST_LOAD_A_BULK * piece.bulk()
           || !piece.restsOn(from)
           || (!urgent && layout.moves.millisSinceSent(piece, from) < REST_MILLIS)) {
         continue;

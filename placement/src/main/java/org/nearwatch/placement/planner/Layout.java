@@ -49,7 +49,9 @@ final class Layout {
   /** How many copies each group can have. */
   final int copies;
 
-  /** Over the sites that are neither dead nor draining. */
+  /** How many sites are neither dead nor draining. The means are over those. */
+  final long working;
+
   final double meanLoad;
 
   final double meanSize;
@@ -74,9 +76,9 @@ final class Layout {
     }
     weigh();
     sites.stream().filter(Site::isUsable).forEach(lightestFirst::add);
-    long usable = Math.max(1, sites.stream().filter(site -> !site.dead && !site.draining).count());
-    meanLoad = sites.stream().mapToDouble(site -> site.load).sum() / usable;
-    meanSize = (double) copies * pieces.stream().mapToLong(Piece::size).sum() / usable;
+    working = Math.max(1, sites.stream().filter(site -> !site.dead && !site.draining).count());
+    meanLoad = sites.stream().mapToDouble(site -> site.load).sum() / working;
+    meanSize = (double) copies * pieces.stream().mapToLong(Piece::size).sum() / working;
     unit = Math.max(meanLoad, rules.leastUnit());
   }
 
@@ -159,7 +161,7 @@ final class Layout {
     for (Copy copy : piece.copies) {
       if (!piece.sites.contains(copy.site())) {
         copy.site().outgoing += piece.bulk();
-      } else if (!copy.isDurable() && copy.holder().since() > piece.group.bornAt()) {
+      } else if (!copy.isDurable() && !piece.isHeir(copy)) {
         copy.site().incoming += piece.bulk();
       }
     }

@@ -85,10 +85,19 @@ final class Piece {
         && copies.stream().allMatch(copy -> copy.isDurable() && sites.contains(copy.site()));
   }
 
-  /** Whether the site has a durable copy that is not already on its way out. */
+  /**
+   * Whether the site's copy may start to leave: it is durable, or it is the site's own to make by a
+   * split. A matcher that is far behind would otherwise make each move wait out its lag twice.
+   */
   boolean restsOn(Site site) {
     return sites.contains(site)
-        && copies.stream().anyMatch(copy -> copy.site() == site && copy.isDurable());
+        && copies.stream()
+            .anyMatch(copy -> copy.site() == site && (copy.isDurable() || isHeir(copy)));
+  }
+
+  /** Whether the copy is made where it stands, rather than fetched. */
+  boolean isHeir(Copy copy) {
+    return copy.holder().since() == group.bornAt();
   }
 
   /** Whether the site has a copy or is about to. */

@@ -123,7 +123,7 @@ final class Splitting {
     int[] busy = new int[layout.sites.size()];
     for (Piece piece : layout.pieces) {
       for (Piece.Copy copy : piece.copies) {
-        boolean newborn = !copy.isDurable() && copy.holder().since() == piece.group.bornAt();
+        boolean newborn = !copy.isDurable() && piece.isHeir(copy);
         busy[copy.site().index] += newborn || asked.containsKey(piece.id()) ? piece.bulk() : 0;
       }
     }

@@ -46,6 +46,20 @@ class BalanceTest {
   }
 
   @Test
+  void trafficThatStopsMovesNothingThoughForecastsFallOneByOne() {
+    Rig rig = Rig.settled(12);
+
+    for (int quiet = 0; quiet <= rig.blocks; quiet += rig.blocks / 6) {
+      int below = quiet;
+      rig.loadOfBlock = block -> block < below ? 0 : EVEN;
+      rig.run(0.5);
+    }
+    rig.run(100);
+
+    assertThat(rig.steps(Step.AddCopy.class)).isEmpty();
+  }
+
+  @Test
   void aHotspotIsSpreadWithinThirtySeconds() {
     Rig rig = Rig.settled(12);
 
