@@ -69,9 +69,4 @@ final class Balls {
   static float distance(int dx, int dy, int dz) {
     return (float) Math.sqrt(squared(dx, dy, dz));
   }
-
-  /** The radius of a ball, about a stored centre, that lies wholly inside the circle. */
-  static float innerRadius(double bound) {
-    return (float) (Math.sqrt(bound) * SCALE) / STRETCH - SLACK;
-  }
 }

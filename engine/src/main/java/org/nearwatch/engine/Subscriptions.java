@@ -1,6 +1,7 @@
 package org.nearwatch.engine;
 
 import java.util.function.IntConsumer;
+import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.Bytes;
@@ -220,6 +221,11 @@ final class Subscriptions {
 
   static int lonE7(byte[] page, int at) {
     return Bytes.getInt(page, resultsEnd(page, at) + LON);
+  }
+
+  /** The box round its circle. */
+  static long box(byte[] page, int at) {
+    return Box.ofCircle(latE7(page, at), lonE7(page, at), bound(page, at));
   }
 
   static SubscriptionKey key(byte[] page, int at) {

@@ -1,10 +1,5 @@
 package org.nearwatch.engine;
 
-import static org.nearwatch.engine.Runs.TARGET;
-import static org.nearwatch.engine.Runs.X;
-import static org.nearwatch.engine.Runs.Y;
-import static org.nearwatch.engine.Runs.Z;
-
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.Arrays;
 import org.nearwatch.core.geo.Box;
@@ -73,7 +68,7 @@ final class Summaries {
         record -> {
           byte[] page = store.subscriptions.arena.page(record);
           int at = Arena.at(record);
-          long box = boxOf(page, at);
+          long box = Subscriptions.box(page, at);
           int code = Balls.codeOfBound(Subscriptions.bound(page, at));
           for (int i = 0; i < Subscriptions.termCount(page, at); i++) {
             int slot = lists.find(Subscriptions.term(page, at, i));
@@ -89,11 +84,6 @@ final class Summaries {
     }
   }
 
-  private static long boxOf(byte[] page, int at) {
-    int latE7 = Subscriptions.latE7(page, at);
-    return Box.ofCircle(latE7, Subscriptions.lonE7(page, at), Subscriptions.bound(page, at));
-  }
-
   void drain(Store store, SummarySink sink) {
     if (!published) {
       summarize(store, sink);
@@ -104,88 +94,6 @@ final class Summaries {
         int list = store.index.lists.get(term);
         sink.accept(term, list == Arena.NONE ? Box.EMPTY : cover.of(list));
       }
-    }
-  }
-
-  /**
-   * Finds the box of one list after another, and tightens the balls that it reads. It begins with
-   * the widest ball: a newcomer's circle tends to hold all the others, whose records then go
-   * unread.
-   */
-  private static final class Cover {
-    private final Store store;
-    private final Runs runs;
-    private final int[] indexes = new int[TermIndex.LEAF];
-    private final int[] records = new int[TermIndex.LEAF];
-
-    private long box;
-    private int widest;
-
-    // A ball that lies wholly inside the circle of the entry that came first.
-    private int x;
-    private int y;
-    private int z;
-    private float inner;
-
-    Cover(Store store) {
-      this.store = store;
-      this.runs = store.index.runs;
-    }
-
-    long of(int list) {
-      box = Box.EMPTY;
-      widest = 0;
-      boolean directory = runs.isDirectory(list);
-      int run = directory ? runs.get(list, TARGET, runs.widestEntry(list)) : list;
-      int first = runs.widestEntry(run);
-      x = runs.get(run, X, first);
-      y = runs.get(run, Y, first);
-      z = runs.get(run, Z, first);
-      inner = Balls.innerRadius(add(run, first));
-      if (!directory) {
-        addOutliers(list, first);
-      }
-      for (int i = 0; directory && box != Box.EVERYWHERE && i < runs.count(list); i++) {
-        if (sticksOut(list, i)) {
-          addOutliers(runs.get(list, TARGET, i), -1);
-          store.index.leafBalls.refit(list, i);
-        }
-      }
-      runs.setWidest(list, widest);
-      return box;
-    }
-
-    private boolean sticksOut(int run, int i) {
-      int ballZ = runs.get(run, Z, i);
-      float distance = Balls.distance(runs.get(run, X, i) - x, runs.get(run, Y, i) - y, ballZ - z);
-      return distance + Balls.radius(ballZ) > inner;
-    }
-
-    private void addOutliers(int run, int done) {
-      int count = 0;
-      for (int i = 0; box != Box.EVERYWHERE && i < runs.count(run); i++) {
-        if (i != done && sticksOut(run, i)) {
-          indexes[count] = i;
-          records[count++] = runs.get(run, TARGET, i);
-        }
-      }
-      store.subscriptions.arena.warm(records, count, 4);
-      for (int i = 0; i < count; i++) {
-        add(run, indexes[i]);
-      }
-    }
-
-    /** Takes in one entry's circle, and returns its bound. */
-    private double add(int run, int i) {
-      int record = runs.get(run, TARGET, i);
-      byte[] page = store.subscriptions.arena.page(record);
-      int at = Arena.at(record);
-      double bound = Subscriptions.bound(page, at);
-      int code = Balls.codeOfBound(bound);
-      runs.set(run, Z, i, Balls.withCode(runs.get(run, Z, i), code));
-      widest = Math.max(widest, code);
-      box = Box.union(box, boxOf(page, at));
-      return bound;
     }
   }
 }

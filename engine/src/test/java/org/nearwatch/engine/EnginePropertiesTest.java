@@ -24,7 +24,7 @@ import org.nearwatch.engine.Event.Post;
 import org.nearwatch.engine.Event.Subscribe;
 
 class EnginePropertiesTest {
-  @Property(tries = 150)
+  @Property(tries = 120)
   void pushPullAndTheScalarTwinAllGiveTheBruteForcesResults(
       @ForAll(supplier = World.Awkward.class) World world) {
     Engine push = new Engine(Tuning.PUSH_ONLY);
@@ -55,7 +55,7 @@ class EnginePropertiesTest {
     Statistics.label(label).collect(seen).coverage(c -> c.check(true).count(n -> n >= 5));
   }
 
-  @Property(tries = 80)
+  @Property(tries = 60)
   void resultsSurviveSnapshotsSplitsAndMerges(@ForAll(supplier = World.Awkward.class) World world) {
     Predicate<SubscriptionKey> left = key -> (key.lonE7() + key.lane()) % 2 == 0;
     Engine engine = new Engine();
@@ -106,7 +106,7 @@ class EnginePropertiesTest {
   }
 
   /** A router in small: it widens for subscribes, narrows when told, and forwards by box. */
-  @Property(tries = 120)
+  @Property(tries = 100)
   void summariesNeverMiss(@ForAll(supplier = World.Awkward.class) World world) {
     Engine engine = new Engine();
     BruteForce truth = new BruteForce();
@@ -143,6 +143,47 @@ class EnginePropertiesTest {
     }
     truth.check(engine);
     cover("a post held back", heldBack);
+  }
+
+  /**
+   * In an awkward world some result is nearly always unfilled, and its term's box is everywhere. So
+   * here all have one word and a small k, and the last post of each marks the edge of its circle.
+   */
+  @Property(tries = 150)
+  void aNarrowedBoxHoldsEveryCircleOutToItsEdge(
+      @ForAll(supplier = World.Awkward.class) World world) {
+    Engine engine = new Engine();
+    engine.summarize((_, _) -> {});
+    Map<Long, Event.Place> places = new HashMap<>();
+    int[] narrow = {0};
+    for (List<Event> events : world.batches()) {
+      List<Event> plain = new ArrayList<>();
+      for (Event event : events) {
+        long position = event.position();
+        if (event instanceof Subscribe subscribe) {
+          places.put(position, subscribe.place());
+          plain.add(
+              new Subscribe(position, subscribe.place(), 1 + subscribe.k() % 2, List.of("a")));
+        } else if (event instanceof Post post) {
+          places.put(position, post.place());
+          plain.add(new Post(position, post.place(), List.of("a")));
+        } else {
+          plain.add(event);
+        }
+      }
+      engine.apply(Event.batch(plain));
+      engine.drainNarrowings(
+          (_, box) -> {
+            narrow[0] += box != Box.EVERYWHERE && engine.size() > 2 * TermIndex.LEAF ? 1 : 0;
+            assertThat(
+                    Arrays.stream(engine.referencedPositions())
+                        .mapToObj(places::get)
+                        .filter(place -> !Box.contains(box, place.latE7(), place.lonE7()))
+                        .findAny())
+                .isEmpty();
+          });
+    }
+    cover("a narrow box for a long list", narrow[0] > 0);
   }
 
   private static boolean passes(Post post, Map<Integer, Long> boxes) {

@@ -97,6 +97,28 @@ public final class Box {
     return fromA <= fromB ? of(south, height, west(a), fromA) : of(south, height, west(b), fromB);
   }
 
+  /** Whether it spans all longitudes. */
+  public static boolean goesRound(long box) {
+    return width(box) == MASK;
+  }
+
+  public static double southRadians(long box) {
+    return Math.PI * south(box) / TOP_ROW - Math.PI / 2;
+  }
+
+  public static double northRadians(long box) {
+    return Math.PI * Math.min(TOP_ROW, south(box) + height(box) + 1) / TOP_ROW - Math.PI / 2;
+  }
+
+  public static double westRadians(long box) {
+    return 2 * Math.PI * west(box) / (MASK + 1) - Math.PI;
+  }
+
+  /** Past π if the box crosses the date line. */
+  public static double eastRadians(long box) {
+    return westRadians(box) + 2 * Math.PI * (width(box) + 1) / (MASK + 1);
+  }
+
   /** The number of cells inside. */
   public static long cells(long box) {
     return box == EMPTY ? 0 : (height(box) + 1L) * (width(box) + 1L);
