@@ -16,6 +16,7 @@ import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Link;
 import org.nearwatch.delivery.Limits;
 import org.nearwatch.feed.SimLog;
 import org.nearwatch.gateway.GatewayNode;
@@ -32,6 +33,7 @@ final class Cluster {
   final SimWorld world;
   final ClusterSpec spec;
   final SimLog log;
+  private final Limits limits;
   private final Map<NodeSpec, Node> nodes = new HashMap<>();
   private final Map<Role, List<NodeSpec>> byRole = new EnumMap<>(Role.class);
 
@@ -39,13 +41,15 @@ final class Cluster {
     this.world = world;
     List<NodeSpec> specs = new ArrayList<>(SimLog.threeNodes());
     add(specs, Role.GATEWAY, 2);
-    add(specs, Role.ROUTER, dice.of(2, 2, 3));
+    add(specs, Role.ROUTER, dice.of(1, 2, 2, 2, 3));
     add(specs, Role.MATCHER, dice.of(3, 3, 4, 5));
     add(specs, Role.PLANNER, 2);
     spec = new ClusterSpec(List.copyOf(specs), restless(dice));
     for (Role role : Role.values()) {
       byRole.put(role, spec.withRole(role));
     }
+    limits = dice.oneIn(2) ? Limits.DEFAULT : new Limits(10_000, 10_000, 8 << 10, 4 << 10);
+    world.network().setWritableBytes(dice.of(512, 8 << 10, Link.WRITABLE_BYTES));
     log = new SimLog(world, spec);
     specs.stream().filter(node -> node.role() != Role.LOG).forEach(this::start);
   }
@@ -61,11 +65,12 @@ final class Cluster {
   private static Settings restless(Dice dice) {
     return Settings.DEFAULTS
         .with(Setting.TICK_MILLIS, dice.of(10, 10, 40))
+.with(Setting.COPIES, dice.of(2, 2, 2, 2, 3))
         .with(Setting.RETENTION_BYTES, dice.of(0, 0, 0, 32 << 10))
         .with(Setting.RETRY_WINDOW_POSITIONS, dice.of(300, 1000, 10_000))
         .with(Setting.CHECKPOINT_MILLIS, dice.of(300, 1000, 3000))
         .with(Setting.UNWRITTEN_BYTES, dice.of(8 << 10, 1 << 20))
-        .with(Setting.GROUP_SUBSCRIPTIONS, dice.of(8, 12, 20))
+        .with(Setting.GROUP_SUBSCRIPTIONS, dice.of(6, 9, 14))
         .with(Setting.MERGE_AFTER_MILLIS, dice.of(0, 0, 1000))
         .with(Setting.ROUTER_RING_BYTES, dice.of(0, 4 << 10, 64 << 10))
         .with(Setting.BALANCE_FLOOR_MILLICORES, dice.of(0, 50, 50))
@@ -100,7 +105,7 @@ final class Cluster {
     Env env = machine(self).boot();
     Node node =
         switch (self.role()) {
-          case GATEWAY -> new GatewayNode(env, spec, self, Limits.DEFAULT);
+          case GATEWAY -> new GatewayNode(env, spec, self, limits);
           case ROUTER -> new RouterNode(env, spec, self);
           case MATCHER -> new MatcherNode(env, spec, self);
           case PLANNER -> new PlannerNode(env, spec, self);

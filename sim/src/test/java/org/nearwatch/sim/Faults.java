@@ -23,6 +23,7 @@ final class Faults {
     POWER_CUT,
     POWER_CUT_OF_A_ROLE,
     POWER_CUT_OF_ALL,
+    CRASH_IN_MID_WRITE,
     PAUSE,
     LINK_RESET,
     ONE_WAY_CUT,
@@ -38,7 +39,6 @@ final class Faults {
   }
 
   private static final int USUAL_DELAY_MILLIS = 2;
-  private static final int LONGEST_MILLIS = 8000;
 
   private final Cluster cluster;
   private final SimNetwork network;
@@ -50,6 +50,7 @@ final class Faults {
   private final Map<NodeSpec, List<SimDisk>> backups = new HashMap<>();
   private final List<Runnable> undoings = new ArrayList<>();
   private final int gapMillis;
+  private final int longestMillis;
   private boolean active;
   private boolean mayHideRot;
 
@@ -60,9 +61,12 @@ final class Faults {
     network = cluster.world.network();
     Arrays.stream(Kind.values()).filter(_ -> !dice.oneIn(3)).forEach(kinds::add);
     kinds.add(Kind.KILL);
+    kinds.add(Kind.CRASH_IN_MID_WRITE);
     withDisks.addAll(cluster.all(Role.LOG));
     withDisks.addAll(cluster.all(Role.MATCHER));
-    gapMillis = dice.of(400, 1000, 1000, 3000);
+    // A few seeds have faults that are far apart, and outlast the planner's patience.
+    gapMillis = dice.oneIn(12) ? 15_000 : dice.of(400, 1000, 2000, 5000);
+    longestMillis = Math.max(8000, 5 * gapMillis);
     cluster.world.after(0, this::strikeAgain);
   }
 
@@ -77,11 +81,24 @@ final class Faults {
     unlucky.forEach(this::backUp);
   }
 
+  /** Lets every matcher lose its disk, after which some results may be gone for good. */
+  void beginDisaster() {
+    begin();
+    kinds.addAll(List.of(Kind.EMPTY_DISK, Kind.OLD_DISK, Kind.OLD_DISK, Kind.CORRUPT_DISK));
+    unlucky.addAll(cluster.all(Role.MATCHER));
+    unlucky.forEach(this::backUp);
+  }
+
   /** Undoes all that can be undone. */
   void end() {
     active = false;
     undoings.forEach(Runnable::run);
     undoings.clear();
+  }
+
+  /** How long a storm may last at this pace of faults. */
+  int longestStormMillis() {
+    return Math.max(25_000, 8 * gapMillis);
   }
 
   boolean isActive() {
@@ -107,7 +124,7 @@ final class Faults {
     NodeSpec node =
         switch (kind) {
           case EMPTY_DISK, OLD_DISK, CORRUPT_DISK -> dice.any(unlucky);
-          case SLOW_DISK, FULL_DISK -> dice.any(withDisks);
+          case CRASH_IN_MID_WRITE, SLOW_DISK, FULL_DISK -> dice.any(withDisks);
           default -> dice.any(dice.oneIn(2) ? withDisks : cluster.all());
         };
     SimNode machine = cluster.machine(node);
@@ -117,6 +134,7 @@ final class Faults {
       case POWER_CUT -> crash(node, true);
       case POWER_CUT_OF_A_ROLE -> cluster.all(node.role()).forEach(each -> crash(each, true));
       case POWER_CUT_OF_ALL -> cluster.all().forEach(each -> crash(each, true));
+      case CRASH_IN_MID_WRITE -> crashInMidWrite(node, machine.disk());
       case PAUSE -> {
         machine.setPaused(true);
         undoLater("wake " + node.name(), () -> machine.setPaused(false));
@@ -145,11 +163,22 @@ final class Faults {
 
   private void crash(NodeSpec node, boolean cutsPower) {
     if (cutsPower) {
+      cluster.machine(node).disk().setLosesOutOfOrder(dice.oneIn(2));
       cluster.machine(node).cutPower();
     } else {
       cluster.machine(node).kill();
     }
     undoLater("start " + node.name(), () -> cluster.start(node));
+  }
+
+  private void crashInMidWrite(NodeSpec node, SimDisk disk) {
+    disk.crashAfter(
+        dice.anyScale(200),
+        () -> {
+          trace.note("crashes in mid-write", node.name());
+          crash(node);
+        });
+    undoings.add(() -> disk.crashAfter(0, null));
   }
 
   private void cutOneWay(List<NodeSpec> node) {
@@ -221,7 +250,7 @@ final class Faults {
         };
     undoings.add(noted);
     cluster.world.after(
-        dice.oneIn(4) ? dice.below(LONGEST_MILLIS) : dice.anyScale(LONGEST_MILLIS / 2),
+        dice.oneIn(4) ? dice.below(longestMillis) : dice.anyScale(longestMillis / 2),
         () -> {
           if (undoings.remove(noted)) {
             noted.run();

@@ -26,7 +26,10 @@ enum Promise {
   THE_CLUSTER_HEALS,
 
   /** A healthy cluster takes writes, answers reads, and is at most 2 s behind. */
-  HEALTHY_MEANS_FRESH;
+  HEALTHY_MEANS_FRESH,
+
+  /** What a storm left behind is let go: copies of retired groups, and the feed that they held. */
+  NOTHING_IS_KEPT_FOR_EVER;
 
   /** A promise that was not kept. */
   static final class Broken extends AssertionError {

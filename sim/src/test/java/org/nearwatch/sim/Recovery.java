@@ -2,6 +2,7 @@ package org.nearwatch.sim;
 
 import static org.nearwatch.sim.Promise.ACKNOWLEDGED_WRITES_SURVIVE;
 import static org.nearwatch.sim.Promise.HEALTHY_MEANS_FRESH;
+import static org.nearwatch.sim.Promise.NOTHING_IS_KEPT_FOR_EVER;
 import static org.nearwatch.sim.Promise.THE_CLUSTER_HEALS;
 
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Plan;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.gateway.GatewayNode;
 
@@ -95,6 +97,34 @@ final class Recovery {
                 .map(auditor -> "a log node gave " + auditor.position() + " of " + end)
                 .toList());
     all.forEach(Auditor::close);
+  }
+
+  /** Every matcher lets go of the groups that it does not hold now, and every log of the feed. */
+  void awaitTidiness() {
+    long end = feed.end();
+    Plan plan = feed.plan();
+    await(NOTHING_IS_KEPT_FOR_EVER, HEAL_MILLIS, () -> leftovers(plan, end));
+  }
+
+  private List<String> leftovers(Plan plan, long end) {
+    List<String> found = new ArrayList<>();
+    for (NodeSpec log : cluster.all(Role.LOG)) {
+      if (cluster.log.node(log).oldestPosition() < end) {
+        found.add(log.name() + " keeps the feed from before " + end);
+      }
+    }
+    for (NodeSpec node : found.isEmpty() ? cluster.all(Role.MATCHER) : List.<NodeSpec>of()) {
+      for (int id : cluster.status(node).liveGroups()) {
+        if (id < plan.nextGroupId() && !holds(node, plan, id) && !holds(node, feed.plan(), id)) {
+          found.add(node.name() + " keeps group " + id);
+        }
+      }
+    }
+    return found;
+  }
+
+  private static boolean holds(NodeSpec matcher, Plan plan, int id) {
+    return plan.groups().containsKey(id) && plan.groups().get(id).holder(matcher.name()) != null;
   }
 
   private List<String> ailments() {

@@ -34,23 +34,34 @@ final class Simulation {
     faults = new Faults(cluster, trace, dice.split());
     aimed = new AimedFaults(cluster, feed, trace, dice.split(), faults);
     recovery = new Recovery(cluster, feed, readers, watchers);
+    cluster.all(Role.GATEWAY).forEach(node -> new HealthProbe(cluster, node, readers, writers.known(), dice.split()).look());
     trace.note("settings", cluster.spec.settings());
   }
 
-  /** The whole story of a seed: storms, each followed by a calm. Some begin before the plan. */
+  /**
+   * The whole story of a seed: storms, each followed by a calm. Some begin before there is a plan.
+   * Some end in a disaster, after which answers may fail to come but must still be right.
+   */
   void run() {
     if (!dice.oneIn(8)) {
       calm();
     }
     for (int storms = dice.of(1, 1, 2); storms > 0; storms--) {
-      storm(dice.between(3000, 12_000));
+      faults.begin();
+      storm("storm");
       calm();
+    }
+    recovery.awaitTidiness();
+    if (dice.oneIn(6)) {
+      faults.beginDisaster();
+      storm("disaster");
+      world.runFor(4000);
     }
   }
 
-  private void storm(int millis) {
-    trace.note("storm", millis);
-    faults.begin();
+  private void storm(String name) {
+    int millis = dice.between(3000, faults.longestStormMillis());
+    trace.note(name, millis);
     operator.setRestless(!dice.oneIn(4));
     watchers.forEach(watcher -> watcher.setFickle(true));
     if (dice.oneIn(6)) {
@@ -76,9 +87,5 @@ final class Simulation {
     trace.note("healthy", feed.end());
     recovery.checkFresh();
     recovery.auditLogs();
-    if (cluster.all(Role.LOG).stream()
-        .allMatch(log -> cluster.log.node(log).oldestPosition() > 0)) {
-      trace.count("calms with the log trimmed");
-    }
   }
 }

@@ -7,7 +7,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.SortedSet;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 
@@ -16,11 +19,24 @@ public final class SimDisk implements Disk {
   /** The capacity of a new disk, which nothing fills. */
   public static final long AMPLE_BYTES = 1L << 40;
 
+  /** Unwinds a task whose process has ended in the middle of its work on the disk. */
+  static final class Interruption extends Error {
+    final transient Runnable crash;
+
+    Interruption(Runnable crash) {
+      super(null, null, false, false);
+      this.crash = crash;
+    }
+  }
+
   private final SortedMap<String, MemoryFile> files = new TreeMap<>();
   private final SortedMap<String, MemoryFile> durableNames = new TreeMap<>();
   private long capacityBytes = AMPLE_BYTES;
   private long slowestMillis = 1;
   private boolean skipsSyncs;
+  private boolean losesOutOfOrder;
+  private @Nullable Runnable crash;
+  private int changesBeforeCrash;
 
   public void setCapacityBytes(long bytes) {
     capacityBytes = bytes;
@@ -40,6 +56,26 @@ public final class SimDisk implements Disk {
     skipsSyncs = skips;
   }
 
+  /** Makes a power cut keep or lose each unsynced name by itself, and leave holes in tails. */
+  public void setLosesOutOfOrder(boolean value) {
+    losesOutOfOrder = value;
+  }
+
+  /**
+   * Lets this many writes, syncs, renames and deletions pass. In place of the next, the task that
+   * asked for it is abandoned and {@code action} runs, which must end the process. Null cancels.
+   */
+  public void crashAfter(int changes, @Nullable Runnable action) {
+    changesBeforeCrash = changes;
+    crash = action;
+  }
+
+  private void change() {
+    if (crash != null && --changesBeforeCrash < 0) {
+      throw new Interruption(crash);
+    }
+  }
+
   public long usedBytes() {
     return files.values().stream().mapToLong(MemoryFile::size).sum();
   }
@@ -47,13 +83,7 @@ public final class SimDisk implements Disk {
   /** What a snapshot of the disk would hold now. */
   public SimDisk copy() {
     SimDisk copy = new SimDisk();
-    files.forEach(
-        (name, file) -> {
-          MemoryFile twin = copy.open(name);
-          twin.data = Arrays.copyOf(file.data, file.size);
-          twin.size = file.size;
-          twin.syncedSize = file.size;
-        });
+    files.forEach((name, file) -> copy.open(name).fillFrom(file).sync());
     copy.syncNames();
     return copy;
   }
@@ -64,17 +94,32 @@ public final class SimDisk implements Disk {
 
   /** Each name is as synced or as it was last, and each file keeps part of its unsynced tail. */
   public void losePower(RandomGenerator random) {
-    if (random.nextBoolean()) {
+    if (losesOutOfOrder) {
+      loseSomeNames(random);
+    } else if (random.nextBoolean()) {
       files.clear();
       files.putAll(durableNames);
     }
     for (MemoryFile file : files.values()) {
       int unsynced = file.size - file.syncedSize;
       file.size = file.syncedSize + (random.nextBoolean() ? 0 : random.nextInt(unsynced + 1));
+      if (losesOutOfOrder && random.nextBoolean()) {
+        int holeEnd = random.nextInt(file.syncedSize, file.size + 1);
+        Arrays.fill(file.data, random.nextInt(file.syncedSize, holeEnd + 1), holeEnd, (byte) 0);
+      }
       file.syncedSize = file.size;
     }
     durableNames.clear();
     durableNames.putAll(files);
+  }
+
+  private void loseSomeNames(RandomGenerator random) {
+    SortedSet<String> names = new TreeSet<>(files.keySet());
+    names.addAll(durableNames.keySet());
+    for (String name : names) {
+      MemoryFile kept = (random.nextBoolean() ? files : durableNames).get(name);
+      files.compute(name, (_, _) -> kept == null ? null : new MemoryFile().fillFrom(kept));
+    }
   }
 
   @Override
@@ -89,6 +134,7 @@ public final class SimDisk implements Disk {
 
   @Override
   public void rename(String from, String to) throws IOException {
+    change();
     MemoryFile file = files.remove(from);
     if (file == null) {
       throw new NoSuchFileException(from);
@@ -98,11 +144,13 @@ public final class SimDisk implements Disk {
 
   @Override
   public void delete(String name) {
+    change();
     files.remove(name);
   }
 
   @Override
   public void syncNames() {
+    change();
     if (!skipsSyncs) {
       durableNames.clear();
       durableNames.putAll(files);
@@ -120,6 +168,13 @@ public final class SimDisk implements Disk {
     private int size;
     private int syncedSize;
 
+    private MemoryFile fillFrom(MemoryFile other) {
+      data = Arrays.copyOf(other.data, other.size);
+      size = other.size;
+      syncedSize = other.syncedSize;
+      return this;
+    }
+
     @Override
     public long size() {
       return size;
@@ -127,6 +182,7 @@ public final class SimDisk implements Disk {
 
     @Override
     public void append(byte[] source, int from, int length) throws IOException {
+      change();
       if (capacityBytes < AMPLE_BYTES && length > freeBytes()) {
         throw new IOException("No space left on device");
       }
@@ -147,12 +203,14 @@ public final class SimDisk implements Disk {
 
     @Override
     public void truncate(long newSize) {
+      change();
       size = (int) Math.min(size, newSize);
       syncedSize = Math.min(syncedSize, size);
     }
 
     @Override
     public void sync() {
+      change();
       if (!skipsSyncs) {
         syncedSize = size;
       }

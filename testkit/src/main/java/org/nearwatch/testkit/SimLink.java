@@ -83,7 +83,7 @@ final class SimLink implements Link {
     byte[] sent = Arrays.copyOfRange(data, from, from + length);
     byte[] message = tap == null ? sent : tap.pass(owner.address(), remote, sent);
     unsentBytes += message.length;
-    congested |= unsentBytes > WRITABLE_BYTES;
+    congested |= unsentBytes > world.network().writableBytes();
     peer.enqueue(Kind.MESSAGE, message);
     if (unsentBytes > MAX_UNSENT_BYTES) {
       fail();
@@ -177,7 +177,7 @@ final class SimLink implements Link {
 
   private void sent(int bytes) {
     unsentBytes -= bytes;
-    if (congested && unsentBytes <= WRITABLE_BYTES / 2) {
+    if (congested && unsentBytes <= world.network().writableBytes() / 2) {
       congested = false;
       owner.execute(
           () -> {

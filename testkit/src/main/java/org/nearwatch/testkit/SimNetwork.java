@@ -28,6 +28,7 @@ public final class SimNetwork {
   private final Map<String, Supplier<Tap>> taps = new HashMap<>();
   private final Set<Path> cuts = new HashSet<>();
   private final Set<SimLink> links = new LinkedHashSet<>();
+  private int writableBytes = Link.WRITABLE_BYTES;
   private long slowestNanos = 2 * SimWorld.MILLIS;
 
   SimNetwork(SimWorld world) {
@@ -38,6 +39,15 @@ public final class SimNetwork {
   /** Each message takes up to this long. */
   public void setSlowestMillis(long millis) {
     slowestNanos = millis * SimWorld.MILLIS;
+  }
+
+  /** Makes links congested sooner, so that little traffic meets what much would. */
+  public void setWritableBytes(int bytes) {
+    writableBytes = bytes;
+  }
+
+  int writableBytes() {
+    return writableBytes;
   }
 
   /** Puts a tap on each later link of a service. One tap sees both directions of its link. */

@@ -65,7 +65,12 @@ final class SimProcess implements Loop, Network {
     }
     while (isAwake() && !held.isEmpty()) {
       world.startsTask(address());
-      held.remove().run();
+      try {
+        held.remove().run();
+      } catch (SimDisk.Interruption interruption) {
+        node.disk().crashAfter(0, null);
+        interruption.crash.run();
+      }
     }
   }
 
