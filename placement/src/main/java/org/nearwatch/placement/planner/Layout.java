@@ -70,7 +70,9 @@ final class Layout {
     this.moves = moves;
     nextGroupId = plan.nextGroupId();
     addSites(liveness);
-    copies = Math.clamp(sites.stream().filter(site -> !site.draining).count(), 1, rules.copies());
+    // A drain never costs a copy: with too few matchers left, it waits for another to join.
+    long staying = sites.stream().filter(site -> !site.draining).count();
+    copies = Math.clamp(Math.max(staying, plan.copies()), 1, rules.copies());
     for (int lane = 0; lane < plan.lanes().size(); lane++) {
       addPieces(plan.lanes().get(lane), lane);
     }

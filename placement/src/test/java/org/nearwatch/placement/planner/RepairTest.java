@@ -162,6 +162,21 @@ class RepairTest {
   }
 
   @Test
+  void aDrainNeverCostsACopyButWaitsForAnotherMatcher() {
+    Rig rig = new Rig(2, 2, 1);
+    rig.run(3);
+
+    rig.drain("m0");
+    rig.run(10);
+    assertThat(rig.plan.copies()).isEqualTo(2);
+    assertThat(rig.groupsOn("m0")).hasSameSizeAs(rig.plan.groups().keySet());
+
+    rig.join("third", Role.MATCHER, "h0");
+    rig.run(10);
+    assertThat(rig.groupsOn("m0")).isEmpty();
+  }
+
+  @Test
   void drainedNodesAreEmptiedAndForgottenOnceStopped() {
     Rig rig = Rig.settled(12);
 
