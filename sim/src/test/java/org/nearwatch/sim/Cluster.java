@@ -65,7 +65,7 @@ final class Cluster {
   private static Settings restless(Dice dice) {
     return Settings.DEFAULTS
         .with(Setting.TICK_MILLIS, dice.of(10, 10, 40))
-.with(Setting.COPIES, dice.of(2, 2, 2, 2, 3))
+        .with(Setting.COPIES, dice.of(2, 2, 2, 2, 3))
         .with(Setting.RETENTION_BYTES, dice.of(0, 0, 0, 32 << 10))
         .with(Setting.RETRY_WINDOW_POSITIONS, dice.of(300, 1000, 10_000))
         .with(Setting.CHECKPOINT_MILLIS, dice.of(300, 1000, 3000))

@@ -18,7 +18,7 @@ import org.nearwatch.testkit.SimNode;
  */
 final class Faults {
   /** What can go wrong. Each seed leaves some kinds out, so that the others come thickly. */
-  private enum Kind {
+  enum Kind {
     KILL,
     POWER_CUT,
     POWER_CUT_OF_A_ROLE,
@@ -28,6 +28,7 @@ final class Faults {
     LINK_RESET,
     ONE_WAY_CUT,
     TWO_WAY_CUT,
+    CUT_FROM_A_ROLE,
     PARTITION,
     DELAYS,
     EMPTY_DISK,
@@ -125,6 +126,7 @@ final class Faults {
         switch (kind) {
           case EMPTY_DISK, OLD_DISK, CORRUPT_DISK -> dice.any(unlucky);
           case CRASH_IN_MID_WRITE, SLOW_DISK, FULL_DISK -> dice.any(withDisks);
+          case CUT_FROM_A_ROLE -> dice.any(cluster.all(dice.any(List.of(Role.values()))));
           default -> dice.any(dice.oneIn(2) ? withDisks : cluster.all());
         };
     SimNode machine = cluster.machine(node);
@@ -142,6 +144,7 @@ final class Faults {
       case LINK_RESET -> network.resetLinks(node.address());
       case ONE_WAY_CUT -> cutOneWay(List.of(node));
       case TWO_WAY_CUT -> cut(List.of(node), some(cluster.all()), true);
+      case CUT_FROM_A_ROLE -> cut(List.of(node), cluster.all(dice.any(cluster.all()).role()), true);
       case PARTITION -> {
         List<NodeSpec> side = dice.oneIn(2) ? List.of(node) : some(cluster.all());
         cut(side, cluster.all().stream().filter(each -> !side.contains(each)).toList(), true);

@@ -46,6 +46,11 @@ final class HealthProbe {
         outcome ->
             HEALTHY_MEANS_FRESH.require(
                 doubts > before || !(outcome instanceof ReadOutcome.Unavailable),
-                () -> node.name() + " was healthy while a read of " + subscription + " gave " + outcome));
+                () ->
+                    node.name()
+                        + " was healthy while a read of "
+                        + subscription
+                        + " gave "
+                        + outcome));
   }
 }

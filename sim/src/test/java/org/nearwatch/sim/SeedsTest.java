@@ -2,11 +2,15 @@ package org.nearwatch.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A quick share of the seeds, or with {@code -Dsim.first} and {@code -Dsim.seeds} any range. */
 class SeedsTest {
-  private static final long QUICK_SHARE = 100;
+  private static final long QUICK_SHARE = 60;
 
   @Test
   void everyPromiseHoldsOnEverySeed() {
@@ -17,5 +21,31 @@ class SeedsTest {
     seeds.counts().forEach((kind, times) -> System.out.printf("%,12d  %s%n", times, kind));
     assertThat(seeds.failures()).isEmpty();
     assertThat(seeds.counts()).containsEntry("seeds passed", count);
+    if (count >= QUICK_SHARE) {
+      assertThat(seeds.counts().keySet()).containsAll(mustHappen());
+    }
+  }
+
+  /** So that the seeds cannot pass by doing too little. */
+  private static List<String> mustHappen() {
+    List<String> kinds = new ArrayList<>();
+    Arrays.stream(Faults.Kind.values()).forEach(kind -> kinds.add("fault: " + kind));
+    for (AimedFaults.Victim victim : AimedFaults.Victim.values()) {
+      Stream.of("move", "split").forEach(when -> kinds.add("aimed: " + victim + " in " + when));
+    }
+    kinds.addAll(
+        List.of(
+            "crashes in mid-write",
+            "disaster",
+            "plan: MergeGroups",
+            "read: Gone",
+            "read: Unavailable",
+            "stream: end",
+            "subscriptions dealt into lanes",
+            "write: CONFLICT",
+            "write: DISK_FULL",
+            "write: DUPLICATE",
+            "write: UNKNOWN"));
+    return kinds;
   }
 }

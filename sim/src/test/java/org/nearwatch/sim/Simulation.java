@@ -12,12 +12,12 @@ final class Simulation {
   final Cluster cluster;
   final Feed feed;
   final Operator operator;
+  final Recovery recovery;
   private final Dice dice;
   private final Writers writers;
   private final List<Watcher> watchers = new ArrayList<>();
   private final Faults faults;
   private final AimedFaults aimed;
-  private final Recovery recovery;
 
   Simulation(long seed) {
     world = new SimWorld(seed);
@@ -34,7 +34,10 @@ final class Simulation {
     faults = new Faults(cluster, trace, dice.split());
     aimed = new AimedFaults(cluster, feed, trace, dice.split(), faults);
     recovery = new Recovery(cluster, feed, readers, watchers);
-    cluster.all(Role.GATEWAY).forEach(node -> new HealthProbe(cluster, node, readers, writers.known(), dice.split()).look());
+    cluster
+        .all(Role.GATEWAY)
+        .forEach(
+            node -> new HealthProbe(cluster, node, readers, writers.known(), dice.split()).look());
     trace.note("settings", cluster.spec.settings());
   }
 
