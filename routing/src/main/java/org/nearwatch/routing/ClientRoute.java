@@ -18,6 +18,11 @@ final class ClientRoute {
 
   boolean caughtUp;
   long narrowedInPeriod = Long.MIN_VALUE;
+
+  /** How long its last narrowing took. */
+  long narrowingNanos;
+
+  long narrowedAtMillis;
   @Nullable RouterLink link;
 
   /** Its name on the link, once the router has been told of it. */

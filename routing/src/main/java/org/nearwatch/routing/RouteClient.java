@@ -49,6 +49,14 @@ public final class RouteClient {
   /** Spreads the routes' narrowings over the period, so that no one step pays for them all. */
   private static final long STAGGER_MILLIS = 77;
 
+  /**
+   * A busy word's box costs its whole list however often it is asked for, so narrowings that would
+   * take more than one part in this many of the loop's time come less often.
+   */
+  private static final long NARROWING_SHARE = 25;
+
+  private static final long LONGEST_REST_MILLIS = 3000;
+
   private static final long REVIEW_MILLIS = 25;
 
   /** Long steps suit a crowd of newcomers; short ones keep a catch-up from delaying live copies. */
@@ -261,8 +269,11 @@ public final class RouteClient {
     List<ClientRoute> due = new ArrayList<>();
     for (ClientRoute route : moved) {
       long period = Math.floorDiv(now + route.group * STAGGER_MILLIS, narrowEveryMillis);
-      if (link.equals(route.link) && period != route.narrowedInPeriod) {
+      long rest = route.narrowingNanos * routes.size() * NARROWING_SHARE / 1_000_000;
+      boolean rested = now - route.narrowedAtMillis >= Math.min(rest, LONGEST_REST_MILLIS);
+      if (link.equals(route.link) && period != route.narrowedInPeriod && rested) {
         route.narrowedInPeriod = period;
+        route.narrowedAtMillis = now;
         due.add(route);
       }
     }

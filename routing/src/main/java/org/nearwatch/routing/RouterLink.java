@@ -159,7 +159,9 @@ final class RouterLink implements LinkHandler {
         break;
       }
       Boxes boxes = new Boxes();
+      long start = loop.nowNanos();
       route.engine.drainNarrowings(boxes);
+      route.narrowingNanos = loop.nowNanos() - start;
       if (boxes.remaining() > 0) {
         boxes.write(out.varint(route.handle).varint(route.position), boxes.remaining());
       }
