@@ -19,7 +19,8 @@ final class Backlog {
   /** The most versions that one watch keeps while the stream waits for its slowest group. */
   static final int MAX_WAITING = 12;
 
-  private static final Comparator<Version> BY_POSITION = (a, b) -> Long.compare(a.at, b.at);
+  private static final Comparator<Version> BY_POSITION =
+      (a, b) -> Long.compare(a.shownAt, b.shownAt);
 
   private final ClientTally tally;
 
@@ -69,10 +70,6 @@ final class Backlog {
   }
 
   void add(Version version) {
-    if (version.at < position) {
-      throw new IllegalStateException(
-          "a result at %d came for a stream at %d".formatted(version.at, position));
-    }
     Watch watch = version.watch;
     if (watch.oldest == null || watch.latest == null) {
       watch.oldest = version;
@@ -114,7 +111,10 @@ final class Backlog {
     return meeting;
   }
 
-  /** Adds to the batch each watch's newest version up to {@code limit}, and skips older ones. */
+  /**
+   * Adds to the batch each watch's newest version up to {@code limit}, and skips older ones. A
+   * version that the stream has overtaken waits until it is known to hold at the stream's position.
+   */
   void choose(long limit) {
     if (earliest > limit) {
       return;
@@ -126,7 +126,15 @@ final class Backlog {
       Watch watch = dirty.get(i);
       Version chosen = null;
       Version rest = watch.oldest;
+      long oldestFrom = Objects.requireNonNull(rest).from;
       for (; rest != null && rest.at <= limit; rest = rest.next) {
+        boolean newest = rest.next == null || rest.next.at > limit;
+        if (newest && rest.at < position && watch.exactThrough(rest) < position) {
+          count(chosen == null ? 0 : -chosen.bytes);
+          rest.from = chosen == null ? rest.from : oldestFrom;
+          chosen = null;
+          break;
+        }
         count(chosen == null ? 0 : -chosen.bytes);
         chosen = rest;
         watch.waiting--;
@@ -134,6 +142,7 @@ final class Backlog {
       watch.oldest = rest;
       if (chosen != null) {
         chosen.next = null;
+        chosen.shownAt = Math.max(chosen.at, position);
         batch.add(chosen);
       }
       if (rest != null) {
@@ -144,7 +153,7 @@ final class Backlog {
     dirty.subList(kept, dirty.size()).clear();
     if (batch.size() > first) {
       batch.subList(first, batch.size()).sort(BY_POSITION);
-      position = batch.getLast().at;
+      position = batch.getLast().shownAt;
     }
   }
 

@@ -47,7 +47,7 @@ public final class DeliveryClient {
     loop = env.loop();
     tally = new ClientTally(limits);
     directory = new Directory(env, seat, tally);
-    pump = new Pump(loop);
+    pump = new Pump(loop, directory::pass);
     reviews = loop.every(REVIEW_MILLIS, this::review);
   }
 

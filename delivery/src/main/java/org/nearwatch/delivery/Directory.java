@@ -22,6 +22,9 @@ final class Directory {
   /** No group has this id. Its source keeps keys whose lane the plan does not have yet. */
   private static final int NOWHERE = 0;
 
+  /** Healthy copies lie a frame and a tick apart. One that is this far behind is late. */
+  private static final int PATIENCE_PASSES = 50 / Pump.PASS_MILLIS;
+
   private final Env env;
   private final int seat;
   private final ClientTally tally;
@@ -30,6 +33,11 @@ final class Directory {
   private final Int2ObjectMap<Source> sources = new Int2ObjectLinkedOpenHashMap<>();
   private Plan plan = Plan.EMPTY;
   private long highest;
+
+  /** What {@link #highest} was at each of the last passes, as a ring. */
+  private final long[] highestBefore = new long[PATIENCE_PASSES];
+
+  private int oldestPass;
 
   Directory(Env env, int seat, ClientTally tally) {
     this.env = env;
@@ -40,6 +48,17 @@ final class Directory {
   /** The highest position that any copy has reported. */
   long highest() {
     return highest;
+  }
+
+  /** The position that a copy has reported unless it is late. */
+  long expected() {
+    return highestBefore[oldestPass];
+  }
+
+  /** To be called every {@link Pump#PASS_MILLIS}. */
+  void pass() {
+    highestBefore[oldestPass] = highest;
+    oldestPass = (oldestPass + 1) % PATIENCE_PASSES;
   }
 
   void reached(long position) {
@@ -92,7 +111,7 @@ final class Directory {
 
   void review(boolean busy) {
     links.values().forEach(link -> link.review(busy));
-    sources.values().forEach(Source::review);
+    sources.values().forEach(source -> source.review(expected()));
   }
 
   void close() {

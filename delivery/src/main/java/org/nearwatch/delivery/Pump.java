@@ -31,10 +31,16 @@ final class Pump {
   private int lightWork;
   private long emptyMillis;
 
-  Pump(Loop loop) {
+  Pump(Loop loop, Runnable afterPass) {
     this.loop = loop;
     slicer = new Slicer(loop, this::turn, () -> {});
-    timer = loop.every(PASS_MILLIS, this::pass);
+    timer =
+        loop.every(
+            PASS_MILLIS,
+            () -> {
+              pass();
+              afterPass.run();
+            });
     emptyMillis = loop.nowMillis();
   }
 

@@ -19,6 +19,7 @@ final class RemoteCopy {
   private int reviewsSinceMark;
   private boolean lagging;
   private int soundReviews;
+  private int lateReviews;
 
   RemoteCopy(MatcherLink link, int serial, Source source) {
     this.link = link;
@@ -26,8 +27,12 @@ final class RemoteCopy {
     this.source = source;
   }
 
-  /** Compares it with the best position that any copy of the group has reported. */
-  void review(long best) {
+  /**
+   * Compares it with the best position that any copy of the group has reported, and with the one
+   * that is expected of every copy.
+   */
+  void review(long best, long expected) {
+    lateReviews = position < expected ? Math.min(lateReviews + 1, LAGGING_REVIEWS) : 0;
     if (position >= mark) {
       lagging = reviewsSinceMark >= LAGGING_REVIEWS;
       mark = best;
@@ -36,6 +41,13 @@ final class RemoteCopy {
       lagging |= ++reviewsSinceMark == LAGGING_REVIEWS;
     }
     soundReviews = isSound() ? Math.min(soundReviews + 1, Short.MAX_VALUE) : 0;
+  }
+
+  /**
+   * Whether it is late, but has not been for long. Overtaking a lasting lag would only add to it.
+   */
+  boolean hasStumbled(long expected) {
+    return position < expected && lateReviews < LAGGING_REVIEWS;
   }
 
   boolean isSound() {

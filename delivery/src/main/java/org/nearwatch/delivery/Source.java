@@ -93,13 +93,13 @@ final class Source {
     }
   }
 
-  void review() {
+  void review(long expected) {
     long best = 0;
     for (RemoteCopy each : copies) {
       best = Math.max(best, each.position);
     }
     for (RemoteCopy each : copies) {
-      each.review(best);
+      each.review(best, expected);
     }
     choose();
   }

@@ -17,6 +17,9 @@ final class Version {
   final EventSink.@Nullable Ending ending;
   long from;
 
+  /** The position that its event names: {@link #at}, or a later one at which it is still exact. */
+  long shownAt;
+
   /** The bodies that are still needed, by rank. Empty once none is. */
   @Nullable Post[] posts;
 

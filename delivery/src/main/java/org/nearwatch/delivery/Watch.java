@@ -49,7 +49,6 @@ final class Watch extends Interest {
 
   @Override
   void ask(RemoteCopy copy) {
-    // The stream will send nothing past this copy's reports, so the answer cannot come too late.
     long floor = Math.max(Math.max(key.position(), gapFrom), stream.backlog.position());
     if (forgetful) {
       copy.link.ask(this, Protocol.WATCH_ALL, copy, floor, 0);
@@ -111,6 +110,18 @@ final class Watch extends Interest {
   void end(Step step, EventSink.Ending ending) {
     detach();
     stream.backlog.add(new Version(this, closeGap(step), step, ending));
+  }
+
+  /** The last position at which one of its waiting versions is known to be exact. */
+  long exactThrough(Version version) {
+    if (version.ending != null) {
+      return Long.MAX_VALUE;
+    }
+    if (version.next != null) {
+      return version.next.from;
+    }
+    RemoteCopy copy = source == null ? null : source.copy();
+    return gapFrom != CLOSED || copy == null ? gapFrom : copy.position;
   }
 
   @Override

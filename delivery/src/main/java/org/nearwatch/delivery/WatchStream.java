@@ -11,9 +11,11 @@ import org.nearwatch.core.record.SubscriptionKey;
 /**
  * One reader's stream of events. Confined to the client's loop.
  *
- * <p>Positions never fall, because a version is chosen only once every copy that the stream uses
- * has reported its position, and a copy is asked for nothing before the stream's own. A group with
- * no copy holds back progress, but not the other groups' results.
+ * <p>A version is chosen once the copies that the stream uses have reported its position. One wide
+ * stream uses most matchers, so it would wait out every pause of each. It therefore overtakes a
+ * copy that has just fallen behind, and shows that copy's changes later, at the stream's own
+ * position, so that positions never fall. A group with no copy holds back progress, but not the
+ * others' results.
  *
  * <p>Watches are started a window at a time, and the window moves as their events are sent. So a
  * wide stream or a slow reader never has more than a window of first results in memory.
@@ -31,6 +33,9 @@ public final class WatchStream {
 
   /** Progress may come this much early if it can share a write with results. */
   private static final int EARLY_MILLIS = 25;
+
+  /** How long overtaking may put progress off. */
+  private static final int PROGRESS_DELAY_MILLIS = 400;
 
   private static final int RESTING_PROGRESS_MILLIS = 4000;
   private static final int STALLED_MILLIS = 1000;
@@ -231,12 +236,12 @@ public final class WatchStream {
         : nowMillis - progressedMillis >= Math.max(progressMillis, RESTING_PROGRESS_MILLIS);
   }
 
-  /** The position that all the copies in use have reported. */
-  private long limit() {
+  /** The position that the copies in use have reported: all, or those that have not stumbled. */
+  private long limit(boolean overtaking) {
     long limit = directory.highest();
     for (int i = 0; i < sources.size(); i++) {
       RemoteCopy copy = sources.get(i).copy();
-      if (copy != null) {
+      if (copy != null && !(overtaking && copy.hasStumbled(directory.expected()))) {
         limit = Math.min(limit, copy.position);
       }
     }
@@ -244,7 +249,7 @@ public final class WatchStream {
   }
 
   private void chooseBatch(long nowMillis) {
-    long limit = limit();
+    long limit = limit(false);
     stuck = backlog.earliest() > limit;
     int early = stuck ? Pump.PASS_MILLIS / 2 : EARLY_MILLIS;
     if (unstarted.isEmpty() && isProgressDue(limit, nowMillis, early)) {
@@ -256,10 +261,19 @@ public final class WatchStream {
         beforeProgress = backlog.batchLeft();
       }
     }
-    backlog.choose(limit);
+    backlog.choose(Math.max(limit, Math.min(backlog.position(), directory.highest())));
+    if (limit < directory.expected() && mayOvertake(nowMillis)) {
+      backlog.choose(limit(true));
+    }
     if (hasBatch() || nowMillis < crowdMillis) {
       lookMillis = nowMillis + (nowMillis < crowdMillis ? CROWD_BATCH_MILLIS : BATCH_MILLIS);
     }
+  }
+
+  /** An overtaken result, and progress, both need the stream to stand until the copy arrives. */
+  private boolean mayOvertake(long nowMillis) {
+    return backlog.earliest() >= backlog.position()
+        && nowMillis - progressedMillis < (long) progressMillis + PROGRESS_DELAY_MILLIS;
   }
 
   private void sendNext(long nowMillis) {
@@ -283,7 +297,7 @@ public final class WatchStream {
       release(watch);
       live--;
       tally.watches--;
-      sink.end(watch.index, version.at, version.ending);
+      sink.end(watch.index, version.shownAt, version.ending);
     }
   }
 
@@ -302,7 +316,7 @@ public final class WatchStream {
       version.dropPosts();
     }
     replaceSent(watch, version);
-    sink.result(watch.index, version.at, version.order, matches);
+    sink.result(watch.index, version.shownAt, version.order, matches);
     matches.clear();
   }
 

@@ -39,6 +39,30 @@ class TrapsTest {
   }
 
   @Test
+  void aMatchersPauseDelaysOnlyItsOwnResults() {
+    Rig rig = new Rig(4, 3);
+    SubscriptionKey paused = rig.subscribe(1, 2);
+    CheckedSink alone = rig.watch(List.of(paused));
+    rig.awaitFresh(alone, 200);
+    TestMatcher slow = rig.serving();
+    CheckedSink both = rig.watch(List.of(paused, rig.subscribe(3, 2)));
+    rig.awaitFresh(both, 200);
+    for (int n = 0; n < 5; n++) {
+      slow.stalled = true;
+      long delayed = rig.postNearer(1);
+      rig.world.runFor(2 * Rig.TICK_MILLIS);
+      long prompt = rig.postNearer(3);
+      rig.world.await("the other group's result", 150, () -> both.position >= prompt);
+      assertThat(both.progress).isLessThan(delayed);
+
+      int results = both.results;
+      slow.stalled = false;
+      rig.awaitFresh(both, 200);
+      assertThat(both.results).as("the overtaken result follows").isEqualTo(results + 1);
+    }
+  }
+
+  @Test
   void aLaggingCopyNeverCallsANewSubscriptionGone() {
     Rig rig = new Rig(2, 1);
     rig.matchers.forEach(matcher -> matcher.stalled = true);
