@@ -122,8 +122,11 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
       closed = true;
       loop.execute(() -> handler.onClosed(this));
     }
-    if (channel != null) {
-      channel.close();
+    // Closing from the first handler goes past TLS, which would say goodbye. In mid-handshake it
+    // does so in clear text, to a peer that already expects ciphertext and reports a broken link.
+    ChannelHandlerContext first = channel == null ? null : channel.pipeline().firstContext();
+    if (first != null) {
+      first.close();
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -71,6 +72,22 @@ class NodeRuntimeTest {
     assertThat(call(server, other, ECHO)).as("the API's key as a caller").isEqualTo("closed");
     assertThat(call(echo(other), keys, ECHO)).as("the API's key as a server").isEqualTo("closed");
     assertThat(fatal).isEmpty();
+  }
+
+  @Test
+  void aDiallerThatGivesUpInMidHandshakeSendsNoAlertInClearText() throws Exception {
+    NodeRuntime dialler = runtime(KeyMaker.make(folder.resolve("keys"), List.of("localhost")));
+    try (ServerSocket slow = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Address address = new Address(slow.getInetAddress().getHostAddress(), slow.getLocalPort());
+      Link link = dialler.start(env -> env.network().connect(address, ECHO, (_, _) -> {}));
+      try (Socket socket = slow.accept()) {
+        var hello = new DataInputStream(socket.getInputStream());
+        hello.skipNBytes(3);
+        hello.skipNBytes(hello.readUnsignedShort());
+        dialler.start(Env::loop).execute(link::close);
+        assertThat(hello.readAllBytes()).isEmpty();
+      }
+    }
   }
 
   @Test
