@@ -260,7 +260,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
         .figure("copies_abandoned_total", abandoned)
         .figure("subscriptions", engines.stream().mapToLong(Engine::size).sum())
         .figure("engine_bytes", engines.stream().mapToLong(Engine::bytes).sum())
-        .figure("posts_received", postsReceived)
+        .figure("posts_received_total", postsReceived)
         .figure("probes_total", probes)
         .figure("candidates_total", candidates)
         .figure("insertions_total", insertions)
