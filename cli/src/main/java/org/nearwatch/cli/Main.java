@@ -10,6 +10,7 @@ import org.nearwatch.bench.BenchCommand;
 import org.nearwatch.cli.cluster.KeysCommand;
 import org.nearwatch.cli.cluster.NodeCommand;
 import org.nearwatch.cli.cluster.UpCommand;
+import org.nearwatch.cli.user.OperatorCommand;
 import org.nearwatch.cli.user.StatusCommand;
 import org.nearwatch.cli.user.Typed;
 import org.nearwatch.cli.user.UnsubscribeCommand;
@@ -43,6 +44,10 @@ import picocli.CommandLine.ScopeType;
       WatchCommand.class,
       UnsubscribeCommand.class,
       StatusCommand.class,
+      OperatorCommand.Drain.class,
+      OperatorCommand.Undrain.class,
+      OperatorCommand.Forget.class,
+      OperatorCommand.Planner.class,
       GenerateCommand.class,
     })
 public final class Main {

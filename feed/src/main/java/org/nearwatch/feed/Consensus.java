@@ -37,6 +37,9 @@ public interface Consensus {
 
     /** The entry that must come next when the log is forced on, and entries may have been lost. */
     byte[] leapEntry();
+
+    /** Whether an operator wants the log node of this name not to lead. */
+    boolean isDraining(String node);
   }
 
   /** The term in which this node leads, or 0. It may have been deposed without knowing. */

@@ -13,6 +13,7 @@ import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.WireWriter;
@@ -188,6 +189,13 @@ public final class LogNode implements Node {
     @Override
     public byte[] leapEntry() {
       return Entry.leap(env.loop().wallMillis());
+    }
+
+    @Override
+    public boolean isDraining(String node) {
+      Ledger ledger = keeper.ledger();
+      Member member = ledger == null ? null : ledger.state().plan().members().get(node);
+      return member != null && member.draining();
     }
   }
 

@@ -2,9 +2,11 @@ package org.nearwatch.raft;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.io.Env;
@@ -26,6 +28,7 @@ import org.nearwatch.feed.LogPoint;
  */
 final class Members {
   private static final Format SERVICE = new Format("log-members", 1);
+  private static final long RECENT_MILLIS = 1000;
 
   record Question(Standing asker, LogPoint floor, boolean wantsToJoin) {}
 
@@ -39,7 +42,7 @@ final class Members {
   private final Env env;
   private final Listener listener;
   private final List<Redial> links = new ArrayList<>();
-  private final SortedMap<String, Answer> answers = new TreeMap<>();
+  private final NavigableMap<String, Answer> answers = new TreeMap<>();
   private final SortedMap<String, Long> heardAtMillis = new TreeMap<>();
   private long round;
 
@@ -69,6 +72,15 @@ final class Members {
   /** The latest answer of each node, by name. */
   SortedMap<String, Answer> answers() {
     return answers;
+  }
+
+  /** The answers of those of the wanted nodes that are still answering. */
+  List<Answer> recentAnswers(Predicate<String> wanted) {
+    long since = env.loop().nowMillis() - RECENT_MILLIS;
+    return answers.keySet().stream()
+        .filter(name -> wanted.test(name) && heardAtMillis.getOrDefault(name, since) > since)
+        .map(answers::get)
+        .toList();
   }
 
   private void hearQuestion(Link link, WireReader in) {

@@ -285,6 +285,9 @@ final class RaftConsensus implements Consensus {
       replica.leadershipChanged();
     }
     run.handOverIfStuck(members.answers().values());
+    if (leadingTerm > 0 && replica.isDraining(self.name())) {
+      run.handOver("this node is draining", members.recentAnswers(n -> !replica.isDraining(n)));
+    }
     Standing own =
         loop.nowMillis() - askedAtMillis < ASK_RUNNING_MILLIS ? null : run.ratis().standing();
     if (own != null) {

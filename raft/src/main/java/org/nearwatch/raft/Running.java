@@ -149,7 +149,15 @@ final class Running {
       awaitedIndex = ratis.acknowledgedByAll();
       keptUpAtMillis = now;
     }
-    if (now - keptUpAtMillis < STUCK_MILLIS || now - handedOverAtMillis < HAND_OVER_EVERY_MILLIS) {
+    if (now - keptUpAtMillis >= STUCK_MILLIS) {
+      handOver("this node's disk is holding up the log", answers);
+    }
+  }
+
+  /** Offers the lead to the member that is furthest on, unless it was offered a moment ago. */
+  void handOver(String reason, Collection<Answer> answers) {
+    long now = loop.nowMillis();
+    if (now - handedOverAtMillis < HAND_OVER_EVERY_MILLIS) {
       return;
     }
     Peer heir =
@@ -159,7 +167,7 @@ final class Running {
             .map(answer -> answer.standing().peer())
             .orElse(null);
     if (heir != null) {
-      LOG.warn("this node's disk is holding up the log; handing the lead to {}", heir.name());
+      LOG.warn("{}; handing the lead to {}", reason, heir.name());
       handedOverAtMillis = now;
       call(() -> ratis.handOver(heir), _ -> {});
     }

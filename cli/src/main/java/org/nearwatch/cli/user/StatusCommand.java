@@ -28,11 +28,16 @@ public final class StatusCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print all of /v1/cluster instead.")
   boolean json;
 
+  @Option(names = "--wait", description = "First wait until the cluster is healthy.")
+  boolean wait;
+
+  @Mixin Waiting waiting;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
     try (Nearwatch client = connection.open()) {
-      JsonNode cluster = client.call("GET", "/v1/cluster");
+      JsonNode cluster = wait ? waiting.untilHealthy(client) : client.call("GET", "/v1/cluster");
       if (json) {
         out.println(cluster.toPrettyString());
       } else {
@@ -92,7 +97,7 @@ public final class StatusCommand implements Callable<Integer> {
       return "DOWN";
     }
     if (node.path("draining").asBoolean()) {
-      return "draining";
+      return node.path("drain_obstacles").isEmpty() ? "drained" : "draining";
     }
     if (!node.path("ready").asBoolean()) {
       return "catching up";

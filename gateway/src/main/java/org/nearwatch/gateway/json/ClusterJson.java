@@ -13,6 +13,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.plan.Branch;
+import org.nearwatch.core.plan.Draining;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
@@ -79,6 +80,10 @@ public final class ClusterJson {
     out.put("ready", up && status.ready()).put("host", node.host());
     out.put("address", node.address().toString()).put("position", status.position());
     out.put("draining", member != null && member.draining());
+    if (member != null && member.draining()) {
+      Draining.obstacles(view.plan(), view.roster(), member)
+          .forEach(out.putArray("drain_obstacles")::add);
+    }
     if (member != null && !member.upstream().isEmpty()) {
       out.put("upstream", member.upstream());
     }

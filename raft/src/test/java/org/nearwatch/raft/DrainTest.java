@@ -1,0 +1,42 @@
+package org.nearwatch.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.PlanChange;
+import org.nearwatch.core.plan.Step;
+import org.nearwatch.feed.Outcome;
+
+class DrainTest {
+  @TempDir Path root;
+
+  @Test
+  void theLeadGoesToTheOneNodeThatIsNotDraining() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      int heir = (log.awaitReady(0, 1, 2) + 1) % 3;
+      log.write(100);
+      List<Step> steps = new ArrayList<>();
+      for (int node = 0; node < 3; node++) {
+        steps.add(new Step.PutMember(new Member(log.spec.nodes().get(node), "", node != heir)));
+      }
+      CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+      log.onClient(
+          _ -> {
+            log.writer.propose(new PlanChange(0, steps), outcome::complete);
+            return outcome;
+          });
+      assertThat(outcome.join().isInFeed()).isTrue();
+
+      log.await("the heir to lead", () -> log.awaitReady(0, 1, 2) == heir);
+      log.assertNothingLost(0, 0, 1, 2);
+    }
+  }
+}
