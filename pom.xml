@@ -29,6 +29,7 @@
     <module>matcher</module>
     <module>gateway</module>
     <module>client</module>
+    <module>web</module>
     <module>bench</module>
     <module>lab</module>
     <module>sim</module>

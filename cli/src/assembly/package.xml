@@ -28,5 +28,9 @@
         <include>deploy/**</include>
       </includes>
     </fileSet>
+    <fileSet>
+      <directory>../web/src/main/client</directory>
+      <outputDirectory>lib/nearwatch-client</outputDirectory>
+    </fileSet>
   </fileSets>
 </assembly>

@@ -7,6 +7,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import org.nearwatch.bench.BenchCommand;
+import org.nearwatch.cli.cluster.DemoCommand;
 import org.nearwatch.cli.cluster.KeysCommand;
 import org.nearwatch.cli.cluster.NodeCommand;
 import org.nearwatch.cli.cluster.UpCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
     versionProvider = Main.Version.class,
     scope = ScopeType.INHERIT,
     subcommands = {
+      DemoCommand.class,
       UpCommand.class,
       NodeCommand.class,
       KeysCommand.class,

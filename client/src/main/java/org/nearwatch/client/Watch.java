@@ -16,6 +16,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** A stream of results that outlives its connections. It reconnects until it is closed. */
 public final class Watch implements AutoCloseable {
+  /**
+   * A gateway that is cut off from its cluster still sends comments. It is left after this long.
+   */
+  private static final int SILENCES_TO_A_STALL = 4;
+
   private final Gateways gateways;
   private final Duration silence;
   private final WatchListener listener;
@@ -91,10 +96,14 @@ public final class Watch implements AutoCloseable {
       }
       String event = "";
       String data = "";
+      long stallNanos = SILENCES_TO_A_STALL * silence.toNanos();
+      long lastEventNanos = System.nanoTime();
       while (!live.isEmpty() && !done.isDone()) {
         String line = lines.next(silence);
         if (line == null) {
           throw new NearwatchException(0, "the stream was closed");
+        } else if (System.nanoTime() - lastEventNanos > stallNanos) {
+          throw new NearwatchException(0, "the stream made no progress");
         } else if (line.startsWith("event:")) {
           event = line.substring("event:".length()).strip();
         } else if (line.startsWith("data:")) {
@@ -102,6 +111,7 @@ public final class Watch implements AutoCloseable {
         } else if (line.isBlank() && !data.isEmpty()) {
           take(event, Json.orMissing(data));
           data = "";
+          lastEventNanos = System.nanoTime();
         }
       }
     }

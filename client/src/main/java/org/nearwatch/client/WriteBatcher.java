@@ -16,8 +16,10 @@ final class WriteBatcher {
   private static final int QUEUED_LINES = 20_000;
   private static final int BATCH_LINES = 5000;
 
-  /** A char is at most three bytes, so a batch stays under the API's 16 MiB. */
-  private static final int BATCH_CHARS = 2 << 20;
+  /** A char is at most three bytes, so a batch stays under the 1 MiB that nginx lets through. */
+  private static final int BATCH_CHARS = 256 << 10;
+
+  private static final int LINE_CHARS = 64 << 10;
 
   private record Line(String json, CompletableFuture<Receipt> receipt) {}
 
@@ -37,7 +39,7 @@ final class WriteBatcher {
     if (closed) {
       throw new IllegalStateException("the client is closed");
     }
-    if (json.length() > BATCH_CHARS) {
+    if (json.length() > LINE_CHARS) {
       return CompletableFuture.failedFuture(
           new NearwatchException(
               413, "a write is at most 16 KiB, got " + json.length() + " characters"));

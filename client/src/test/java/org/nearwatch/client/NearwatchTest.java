@@ -12,8 +12,11 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +95,39 @@ class NearwatchTest {
         .join();
     assertThat(seen).containsExactly(List.of(5L), List.of(11L, 5L), List.of(19L));
     assertThat(bodies.subList(1, 4)).allMatch(body -> body.contains("\"min_position\":12"));
+  }
+
+  @Test
+  void aWatchLeavesAGatewayThatOnlySendsComments() throws InterruptedException {
+    server.createContext("/cut-off", NearwatchTest::sendCommentsForever);
+    String url = "http://127.0.0.1:" + server.getAddress().getPort() + "/cut-off";
+    BlockingQueue<String> causes = new LinkedBlockingQueue<>();
+    var listener =
+        new WatchListener() {
+          @Override
+          public void onResult(Result result) {}
+
+          @Override
+          public void onInterruption(NearwatchException cause) {
+            causes.add(cause.getMessage());
+          }
+        };
+    try (Nearwatch stalled = Nearwatch.at(url).silence(Duration.ofSeconds(1)).connect();
+        Watch watch = stalled.watch(List.of("s"), listener)) {
+      while (!causes.take().equals("the stream made no progress")) {
+        // A busy machine may make the stream fall silent first.
+      }
+      assertThat(watch.done()).isNotDone();
+    }
+  }
+
+  private static void sendCommentsForever(HttpExchange exchange) throws IOException {
+    exchange.sendResponseHeaders(200, 0);
+    while (true) {
+      exchange.getResponseBody().write(":\n".getBytes(UTF_8));
+      exchange.getResponseBody().flush();
+      LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+    }
   }
 
   @Test

@@ -114,7 +114,7 @@ public final class Atlas {
   }
 
   /** Draws from a disc, and for a Gaussian stretches that by Marsaglia's polar method. */
-  private static Place scatter(
+  static Place scatter(
       Place center, double latScale, double lonScale, boolean gaussian, Dice dice) {
     double north;
     double east;

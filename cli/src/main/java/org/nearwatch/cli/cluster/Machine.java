@@ -61,7 +61,7 @@ final class Machine {
   }
 
   /** Fails before anything is written or started, so that a running cluster is left alone. */
-  private static void check(List<NodeSpec> nodes, @Nullable Path keys) throws IOException {
+  static void check(List<NodeSpec> nodes, @Nullable Path keys) throws IOException {
     for (NodeSpec node : nodes) {
       NodeCommand.keys(keys, node);
       InetAddress host = InetAddress.getByName(node.address().host());
@@ -96,7 +96,7 @@ final class Machine {
         .toList();
   }
 
-  private static void awaitHealthy(String url, @Nullable Path keysDir, NodeProcesses processes)
+  static void awaitHealthy(String url, @Nullable Path keysDir, NodeProcesses processes)
       throws IOException, InterruptedException {
     Nearwatch.Builder settings = Nearwatch.at(url).patience(Duration.ZERO);
     if (keysDir != null) {

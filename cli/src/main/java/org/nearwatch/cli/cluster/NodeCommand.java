@@ -84,7 +84,7 @@ public final class NodeCommand implements Callable<Integer> {
                             .formatted(name)));
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> stop(cause));
     new Wiring(cluster, self, dir, keys(keysDir, self), file.allowedOrigins(), without)
-        .start(NodeCommand::stop);
+        .start(NodeCommand::stop, null);
     new CountDownLatch(1).await();
     return 0;
   }

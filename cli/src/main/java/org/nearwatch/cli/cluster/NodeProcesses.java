@@ -36,6 +36,9 @@ final class NodeProcesses {
   }
 
   synchronized void start(List<NodeSpec> nodes) throws IOException {
+    if (stopping) {
+      return;
+    }
     Files.createDirectories(dir.resolve("logs"));
     for (NodeSpec node : nodes) {
       Path nodeDir = Files.createDirectories(dir.resolve(node.name()));
@@ -91,6 +94,17 @@ final class NodeProcesses {
               + " could not start:\n  "
               + String.join("\n  ", lines.subList(Math.max(0, lines.size() - 3), lines.size())));
     }
+  }
+
+  /** Ends a node as a crash would, and forgets it, so that it can be started again. */
+  synchronized void kill(String name) {
+    Child child =
+        children.stream()
+            .filter(each -> each.listing().name().equals(name))
+            .findAny()
+            .orElseThrow();
+    children.remove(child);
+    child.process().destroyForcibly();
   }
 
   synchronized void stop() {

@@ -16,6 +16,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.engine.WarmUp;
 import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.gateway.http.DemoControls;
 import org.nearwatch.gateway.http.HttpFront;
 import org.nearwatch.matcher.MatcherNode;
 import org.nearwatch.placement.PlannerNode;
@@ -37,7 +38,7 @@ record Wiring(
     List<String> origins,
     Set<String> without) {
 
-  void start(Consumer<Throwable> fatal) throws IOException {
+  void start(Consumer<Throwable> fatal, @Nullable DemoControls demo) throws IOException {
     NodeRuntime runtime = new NodeRuntime(dir, keys, fatal);
     if (self.role() == Role.MATCHER) {
       WarmUp.run(System::nanoTime);
@@ -45,7 +46,7 @@ record Wiring(
     Node node = runtime.start(this::boot);
     runtime.listen(new InetSocketAddress(self.address().host(), self.address().port()));
     if (node instanceof GatewayNode gateway) {
-      HttpFront front = new HttpFront(gateway, self, keys, origins);
+      HttpFront front = new HttpFront(gateway, self, keys, origins, demo);
       Runtime.getRuntime().addShutdownHook(new Thread(front::close));
     }
     LoggerFactory.getLogger(Wiring.class).info("{} listens on {}", self.name(), self.address());

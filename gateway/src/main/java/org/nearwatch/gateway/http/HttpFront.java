@@ -62,11 +62,17 @@ public final class HttpFront implements AutoCloseable {
    *
    * @param keys turn on TLS and tokens; without them only loopback is served
    * @param allowedOrigins web origins that may call, besides the gateway's own
+   * @param demo null except in the demo
    */
   public HttpFront(
-      GatewayNode node, NodeSpec self, @Nullable Keys keys, List<String> allowedOrigins)
+      GatewayNode node,
+      NodeSpec self,
+      @Nullable Keys keys,
+      List<String> allowedOrigins,
+      @Nullable DemoControls demo)
       throws IOException {
-    this(node, self, keys, allowedOrigins, Capacity.forHeap(Runtime.getRuntime().maxMemory()));
+    this(
+        node, self, keys, allowedOrigins, demo, Capacity.forHeap(Runtime.getRuntime().maxMemory()));
   }
 
   HttpFront(
@@ -74,6 +80,7 @@ public final class HttpFront implements AutoCloseable {
       NodeSpec self,
       @Nullable Keys keys,
       List<String> allowedOrigins,
+      @Nullable DemoControls demo,
       Capacity capacity)
       throws IOException {
     var address = new InetSocketAddress(self.address().host(), self.httpPort());
@@ -95,7 +102,7 @@ public final class HttpFront implements AutoCloseable {
             new Budget(capacity.connections()),
             new Budget(capacity.requestBytes()),
             new Budget(capacity.unsentBytes()));
-    router = new Router(shared, new Origins(allowedOrigins, keys == null));
+    router = new Router(shared, new Origins(allowedOrigins, keys == null), demo);
     int threads = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 4);
     loops = new MultiThreadIoEventLoopGroup(threads, threads("http"), NioIoHandler.newFactory());
     listener = listen(address);

@@ -10,10 +10,12 @@ import static io.netty.handler.codec.http.HttpHeaderNames.AUTHORIZATION;
 import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
 import static io.netty.handler.codec.http.HttpHeaderNames.ORIGIN;
 import static io.netty.handler.codec.http.HttpHeaderNames.VARY;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.access.Caller;
 import org.nearwatch.gateway.access.Origins;
@@ -26,9 +28,11 @@ final class Router {
   private final WriteCalls writes;
   private final ReadCalls reads;
   private final OperatorCalls operator;
+  private final @Nullable DemoControls demo;
   private final PageFiles page = new PageFiles();
 
-  Router(Shared shared, Origins origins) {
+  Router(Shared shared, Origins origins, @Nullable DemoControls demo) {
+    this.demo = demo;
     this.shared = shared;
     this.origins = origins;
     writes = new WriteCalls(shared);
@@ -48,6 +52,18 @@ final class Router {
       throw Problem.invalid("each % in the URL must be followed by two hexadecimal digits");
     }
     String method = exchange.request.method().name();
+    if (demo != null && path.equals("/demo") && method.equals("GET")) {
+      exchange.onWorker(() -> describe(exchange, demo));
+      return;
+    }
+    if (demo != null && path.startsWith("/demo/") && method.equals("POST")) {
+      exchange.onWorker(
+          () -> {
+            demo.press(path.substring("/demo/".length()));
+            describe(exchange, demo);
+          });
+      return;
+    }
     List<String> methods = new ArrayList<>();
     for (Route route : Route.ALL) {
       String variable = route.match(path);
@@ -65,6 +81,10 @@ final class Router {
     } else if (!((method.equals("GET") || method.equals("HEAD")) && page.serve(exchange, path))) {
       throw new Problem(404, "there is nothing at " + Problem.quote(path));
     }
+  }
+
+  private static void describe(Exchange exchange, DemoControls demo) {
+    exchange.answer(200, Exchange.JSON, demo.describe().getBytes(UTF_8));
   }
 
   private void admitOrigin(Exchange exchange) {

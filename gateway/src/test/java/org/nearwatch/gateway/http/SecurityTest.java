@@ -133,7 +133,7 @@ class SecurityTest {
   @Test
   void withoutKeysItWillNotListenOffLoopback() {
     var everywhere = new NodeSpec("g", Role.GATEWAY, "g", new Address("0.0.0.0", 7000), 0);
-    assertThatThrownBy(() -> new HttpFront(null, everywhere, null, List.of()))
+    assertThatThrownBy(() -> new HttpFront(null, everywhere, null, List.of(), null))
         .hasMessageContaining("only on loopback");
   }
 

@@ -1,0 +1,132 @@
+package org.nearwatch.cli.cluster;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.client.Nearwatch;
+import org.nearwatch.client.Post;
+import org.nearwatch.client.Receipt;
+import org.nearwatch.client.Subscription;
+import org.nearwatch.client.Watch;
+import org.nearwatch.workload.Marketplace;
+import org.nearwatch.workload.Marketplace.City;
+
+/**
+ * The demo's users. Everything is counted in steps, so a slow machine gets slower traffic and no
+ * backlog. One thread runs it, and any may steer it.
+ */
+final class DemoTraffic {
+  static final int CROWD = 9_000;
+
+  private static final int STEP_MILLIS = 50;
+  private static final int POSTS_A_STEP = 20;
+  private static final int SUBSCRIPTIONS = 20_000;
+  private static final int LOADED_A_STEP = 200;
+  private static final int REPLACED_A_STEP = 1;
+  private static final int FANS_A_STEP = 75;
+  private static final int STEPS_OF_A_STAY = 600;
+
+  /** Freshness is measured only on results that someone watches. */
+  private static final int WATCHED = 100;
+
+  private static final int STEPS_OF_A_WATCH = 100;
+
+  private final Marketplace market = new Marketplace();
+  private final Nearwatch client;
+  private final Deque<CompletableFuture<Receipt>> regulars = new ArrayDeque<>();
+  private final Deque<CompletableFuture<Receipt>> fans = new ArrayDeque<>();
+  private long items;
+  private int surgeSteps;
+  private @Nullable Watch watch;
+  private volatile City hotspot = Marketplace.CITIES.getFirst();
+  private volatile @Nullable City stadium;
+
+  DemoTraffic(Nearwatch client) {
+    this.client = client;
+  }
+
+  City hotspot() {
+    return hotspot;
+  }
+
+  void moveHotspot(City city) {
+    hotspot = city;
+  }
+
+  /** Where a crowd is, until its last member has left. */
+  @Nullable City stadium() {
+    return stadium;
+  }
+
+  /** Only while there is no crowd. */
+  void startSurge(City city) {
+    stadium = city;
+  }
+
+  void run() throws InterruptedException {
+    for (long step = 1; ; step++) {
+      for (int i = 0; i < POSTS_A_STEP; i++) {
+        Marketplace.Listing listing = market.listing(items++, hotspot);
+        client.post(Post.of(listing.place().lat(), listing.place().lon(), listing.text()));
+      }
+      int newcomers = regulars.size() < SUBSCRIPTIONS ? LOADED_A_STEP : REPLACED_A_STEP;
+      for (int i = 0; i < newcomers; i++) {
+        regulars.add(subscribe(market.wish(items++)));
+      }
+      dismiss(regulars, regulars.size() - SUBSCRIPTIONS);
+      surge();
+      if (step % STEPS_OF_A_WATCH == STEPS_OF_A_WATCH / 10) {
+        watchNewcomers();
+      }
+      Thread.sleep(STEP_MILLIS);
+    }
+  }
+
+  private void surge() throws InterruptedException {
+    City city = stadium;
+    if (city == null) {
+      return;
+    }
+    if (surgeSteps++ < CROWD / FANS_A_STEP) {
+      for (int i = 0; i < FANS_A_STEP; i++) {
+        fans.add(subscribe(market.fan(items++, city)));
+      }
+    } else if (surgeSteps > STEPS_OF_A_STAY) {
+      dismiss(fans, FANS_A_STEP);
+      if (fans.isEmpty()) {
+        surgeSteps = 0;
+        stadium = null;
+      }
+    }
+  }
+
+  private CompletableFuture<Receipt> subscribe(Marketplace.Wish wish) throws InterruptedException {
+    return client.subscribe(
+        new Subscription(null, wish.place().lat(), wish.place().lon(), wish.keywords(), wish.k()));
+  }
+
+  private void dismiss(Deque<CompletableFuture<Receipt>> users, int count)
+      throws InterruptedException {
+    for (int i = 0; i < count && !users.isEmpty() && users.getFirst().isDone(); i++) {
+      CompletableFuture<Receipt> oldest = users.removeFirst();
+      if (!oldest.isCompletedExceptionally()) {
+        client.unsubscribe(oldest.join().id());
+      }
+    }
+  }
+
+  private void watchNewcomers() {
+    if (watch != null) {
+      watch.close();
+    }
+    List<String> ids =
+        regulars.reversed().stream()
+            .filter(user -> user.isDone() && !user.isCompletedExceptionally())
+            .limit(WATCHED)
+            .map(user -> user.join().id())
+            .toList();
+    watch = client.watch(ids, _ -> {});
+  }
+}

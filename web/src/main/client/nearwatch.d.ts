@@ -1,0 +1,140 @@
+export type Post = {
+    lat: number;
+    lon: number;
+    text?: string;
+    keywords?: string[];
+    /**
+     * Random if left out.
+     */
+    id?: string;
+    /**
+     * Any JSON, returned with the post.
+     */
+    data?: unknown;
+};
+export type Subscription = {
+    lat: number;
+    lon: number;
+    keywords: string[];
+    k: number;
+    /**
+     * Makes a repeat harmless. Random if left out.
+     */
+    key?: string;
+};
+export type Receipt = {
+    id: string;
+    position: number;
+    /**
+     * An earlier try had stored it.
+     */
+    duplicate: boolean;
+};
+export type Match = Post & {
+    id: string;
+    position: number;
+    text: string;
+    keywords: string[];
+    distance_m: number;
+};
+export type Result = {
+    id: string;
+    position: number;
+    matches: readonly Match[];
+};
+export type Listener = {
+    /**
+     * First for each subscription, then on each change.
+     */
+    onResult: (result: Result) => void;
+    /**
+     * Every latest result is still exact as of here.
+     */
+    onProgress?: (position: number) => void;
+    /**
+     * The id's last call.
+     */
+    onEnd?: (id: string, reason: "unsubscribed" | "unknown") => void;
+    /**
+     * The stream is being opened again.
+     */
+    onInterruption?: (cause: NearwatchError) => void;
+};
+export type Watch = {
+    /**
+     * Settles when the watch is closed or all its subscriptions have
+     * ended. It rejects if a gateway refuses the watch for good, or if the listener throws.
+     */
+    done: Promise<void>;
+    /**
+     * No call to the listener follows.
+     */
+    close: () => void;
+};
+/** A call failed for good, or for longer than the client's patience. */
+export declare class NearwatchError extends Error {
+    /** The HTTP status, or 0 if no gateway answered. */
+    status: number;
+    /** Whether a later try may succeed. The outcome of such a write is unknown. */
+    passing: boolean;
+    /**
+     * @param {number} status
+     * @param {string} message
+     */
+    constructor(status: number, message: string);
+}
+/** A connection to a cluster. It stays with one gateway until that one fails. */
+export declare class Nearwatch {
+    #private;
+    /**
+     * @param {string | readonly string[]} urls The gateways.
+     * @param {object} [options]
+     * @param {string} [options.token] A bearer token.
+     * @param {number} [options.patienceMs] How long a write or a read is retried: a minute.
+     * @param {number} [options.silenceMs] How long a stream may be silent: 8 s.
+     */
+    constructor(urls: string | readonly string[], { token, patienceMs, silenceMs }?: {
+        token?: string;
+        patienceMs?: number;
+        silenceMs?: number;
+    });
+    /** @param {Post} post */
+    post(post: Post): Promise<Receipt>;
+    /** @param {Subscription} subscription */
+    subscribe(subscription: Subscription): Promise<Receipt>;
+    /** @param {string} id */
+    unsubscribe(id: string): Promise<Receipt>;
+    /**
+     * The result as of a position at or past all that was acknowledged or shown before.
+     * @param {string} id
+     * @returns {Promise<Result & Subscription & {since: number}>}
+     */
+    read(id: string): Promise<Result & Subscription & {
+        since: number;
+    }>;
+    /**
+     * Follows up to 100,000 subscriptions, and reconnects until it is closed.
+     * @param {string | Iterable<string>} ids
+     * @param {Listener} listener
+     * @param {object} [options]
+     * @param {number} [options.progressMs] The pace of `onProgress`: a second.
+     * @param {string} [options.readToken] For one id, in place of the client's token.
+     * @returns {Watch}
+     */
+    watch(ids: string | Iterable<string>, listener: Listener, { progressMs, readToken }?: {
+        progressMs?: number;
+        readToken?: string;
+    }): Watch;
+    /**
+     * Any other call that has no body and is safe to repeat, such as `GET /v1/cluster`.
+     * @param {string} method
+     * @param {string} path
+     * @returns {Promise<any>}
+     */
+    call(method: string, path: string): Promise<any>;
+}
+export type Line = {
+    json: string;
+    resolve: (receipt: Receipt) => void;
+    reject: (cause: unknown) => void;
+};

@@ -1,0 +1,78 @@
+// What `nearwatch demo` adds to the page: buttons, names of cities, and words worth trying.
+
+import { byId, element, figure, inputById, say } from "./dom.js";
+import { mark } from "./maps.js";
+
+/** @import { Nearest } from "./nearest.js" */
+/** @import { Session } from "./session.js" */
+/** @typedef {{name: string, lat: number, lon: number}} City */
+/** @typedef {{cities: City[], words: string[], hotspot: City, stadium?: City, crowd: number, killed?: string}} State */
+
+export class Demo {
+  #session;
+  #glows = L.layerGroup();
+  #buttons = [...byId("demo").querySelectorAll("button")];
+
+  /**
+   * @param {State} state
+   * @param {Session} session
+   * @param {L.Map} map
+   * @param {Nearest} nearest
+   */
+  constructor(state, session, map, nearest) {
+    this.#session = session;
+    this.bounds = L.latLngBounds(state.cities.map(({ lat, lon }) => [lat, lon])).pad(0.08);
+    map.fitBounds(this.bounds, { animate: false }).addLayer(this.#glows);
+    for (const city of state.cities) mark(city, "city", 16, city.name).addTo(map);
+    inputById("keywords").value ||= state.words[0];
+    for (const word of state.words) {
+      const chip = byId("suggestions").appendChild(element("button", "", word));
+      chip.addEventListener("click", () => {
+        inputById("keywords").value = word;
+        nearest.submit();
+      });
+    }
+    for (const button of this.#buttons) {
+      button.addEventListener("click", () => this.#press(`/demo/${button.dataset.press}`));
+    }
+    this.#show(state);
+    byId("demo").hidden = false;
+  }
+
+  /** If the demo has ended, the cluster's panel says so. */
+  refresh() {
+    return this.#session
+      .impatientClient()
+      .call("GET", "/demo")
+      .then(
+        (state) => this.#show(state),
+        () => {},
+      );
+  }
+
+  /** @param {string} path */
+  async #press(path) {
+    try {
+      this.#show(await this.#session.impatientClient().call("POST", path));
+    } catch (failure) {
+      say("problem", this.#session.explain(failure));
+    }
+  }
+
+  /** @param {State} state */
+  #show({ hotspot, stadium, crowd, killed }) {
+    /** @type {Record<string, [busy: boolean, note: string]>} */
+    const states = {
+      surge: [Boolean(stadium), `${figure(crowd)} fans ${stadium ? `are in ${stadium.name}` : "in one place"}`],
+      hotspot: [false, `now in ${hotspot.name}`],
+      kill: [Boolean(killed), killed ? `${killed} is dead` : "it comes back later"],
+    };
+    for (const button of this.#buttons) {
+      const [busy, note] = states[String(button.dataset.press)];
+      button.disabled = busy;
+      if (button.children[0].textContent !== note) button.children[0].textContent = note;
+    }
+    this.#glows.clearLayers().addLayer(mark(hotspot, "hotspot", 90, "", -500));
+    if (stadium) this.#glows.addLayer(mark(stadium, "stadium", 70, "", -500));
+  }
+}

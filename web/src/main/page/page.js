@@ -1,0 +1,40 @@
+// Puts the page together.
+
+import { ClusterPanel } from "./cluster.js";
+import { Demo } from "./demo.js";
+import { outlineMap } from "./maps.js";
+import { Nearest } from "./nearest.js";
+import { Partition } from "./partition.js";
+import { Session } from "./session.js";
+
+const session = new Session();
+const map = outlineMap("map", {
+  doubleClickZoom: false,
+  maxBounds: [
+    [-85, -200],
+    [85, 200],
+  ],
+});
+map.attributionControl.setPrefix("Leaflet").addAttribution("Natural Earth");
+L.control.scale({ imperial: false }).addTo(map);
+const nearest = new Nearest(session, map);
+const partition = new Partition();
+keepFresh(new ClusterPanel(session, partition));
+
+// Leaving the page ended its subscription.
+addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
+
+const answer = await fetch("demo");
+if (answer.ok) {
+  const demo = new Demo(await answer.json(), session, map, nearest);
+  partition.frame(demo.bounds);
+  keepFresh(demo);
+}
+
+/** @param {{refresh(): Promise<unknown>}} part */
+async function keepFresh(part) {
+  for (;;) {
+    if (!document.hidden) await part.refresh();
+    await new Promise((resolve) => setTimeout(resolve, 1000));
+  }
+}

@@ -1,0 +1,229 @@
+// The client against a scripted server, which stands in for two gateways under two paths.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { text } from "node:stream/consumers";
+import { test } from "node:test";
+import { setImmediate as turn } from "node:timers/promises";
+import { Nearwatch } from "../main/client/nearwatch.js";
+
+const POST = { lat: 1, lon: 2, text: "bike" };
+
+/** Each request takes the next step of the script. The last step is repeated. */
+async function scripted(t, script, options = {}) {
+  const requests = [];
+  const server = createServer(async (request, response) => {
+    const body = await text(request);
+    requests.push({ url: request.url, body, authorization: request.headers.authorization });
+    (script.length > 1 ? script.shift() : script[0])(response, body);
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  const url = `http://127.0.0.1:${server.address().port}`;
+  return { requests, client: new Nearwatch([`${url}/a`, `${url}/b/`], options) };
+}
+
+const lines = (values) => values.map((value) => `${JSON.stringify(value)}\n`).join("");
+const answer =
+  (status, ...values) =>
+  (response) =>
+    response.writeHead(status).end(lines(values));
+const badGateway = (response) => response.writeHead(502).end("<html>Bad Gateway</html>");
+const cut = (response) => response.destroy();
+const closing =
+  (...events) =>
+  (response) =>
+    response.end(events.join(""));
+const hanging =
+  (...events) =>
+  (response) =>
+    response.write(events.join(""));
+
+const event = (name, data) => `event: ${name}\nid: ${data.position}\ndata: ${JSON.stringify(data)}\n\n`;
+const match = (position) => ({ id: `p${position}`, position, text: "vélo 🚲" });
+const delta = (position, order, added, id = "s") => event("result", { id, position, order, added: added.map(match) });
+const end = (position, id = "s") => event("end", { id, position, reason: "unsubscribed" });
+
+/** Everything that a watch tells its listener, once it is done. */
+async function hear(client, ids, options) {
+  const heard = { results: [], progress: [], ends: [], interruptions: [] };
+  const listener = {
+    onResult: ({ position, matches }) => heard.results.push([position, ...matches.map(({ id }) => id)]),
+    onProgress: (position) => heard.progress.push(position),
+    onEnd: (id) => heard.ends.push(id),
+    onInterruption: ({ message }) => heard.interruptions.push(message),
+  };
+  await client.watch(ids, listener, options).done;
+  return heard;
+}
+
+test("writes made together share a batch, and a bad one fails alone", async (t) => {
+  const refused = { error: { status: 400, detail: "k is 0" } };
+  const script = [answer(200, { id: "p", position: 1 }, refused, { id: "s", position: 2 })];
+  const { client, requests } = await scripted(t, script, { token: "secret\n" });
+  const [post, subscribe, unsubscribe] = await Promise.allSettled([
+    client.post(POST),
+    client.subscribe({ lat: 1, lon: 2, keywords: ["bike"], k: 0 }),
+    client.unsubscribe("s"),
+  ]);
+  assert.deepEqual(post.value, { id: "p", position: 1, duplicate: false });
+  assert.deepEqual([subscribe.reason.message, subscribe.reason.passing], ["k is 0", false]);
+  assert.equal(unsubscribe.value.position, 2);
+  assert.deepEqual(
+    requests.map(({ authorization }) => authorization),
+    ["Bearer secret"],
+  );
+  assert.deepEqual(
+    requests[0].body.split("\n").map((line) => JSON.parse(line).op),
+    ["post", "subscribe", "unsubscribe"],
+  );
+});
+
+test("a write is retried under the same name, on the other gateway", async (t) => {
+  const stored = answer(200, { id: "p", position: 7, duplicate: true }, { id: "s", position: 8 });
+  const { client, requests } = await scripted(t, [cut, badGateway, answer(200, { id: "p", position: 7 }), stored]);
+  const [receipt] = await Promise.all([client.post(POST), client.subscribe({ ...POST, keywords: ["a"], k: 1 })]);
+  assert.deepEqual(receipt, { id: "p", position: 7, duplicate: true });
+  assert.deepEqual(
+    requests.map(({ body }) => body),
+    Array(4).fill(requests[0].body),
+  );
+  assert.match(requests[0].body, /"id":"\w{32}".*\n.*"key":"\w{32}"/);
+  assert.deepEqual([requests[0].url, requests[1].url].sort(), ["/a/v1/batch", "/b/v1/batch"]);
+});
+
+test("only the lines that may yet succeed are sent again", async (t) => {
+  const busy = { error: { status: 429, detail: "busy" } };
+  const { client, requests } = await scripted(t, [
+    answer(200, { id: "1", position: 1 }, busy),
+    answer(200, { id: "2", position: 5 }),
+  ]);
+  const receipts = await Promise.all(["1", "2"].map((id) => client.post({ ...POST, id })));
+  assert.deepEqual(
+    receipts.map(({ position }) => position),
+    [1, 5],
+  );
+  assert.equal(JSON.parse(requests[1].body).id, "2");
+});
+
+test("many writes keep their order, in batches under 1 MiB", async (t) => {
+  const echo = (response, body) =>
+    response.end(lines(body.split("\n").map((line) => ({ position: Number(JSON.parse(line).id) }))));
+  const { client, requests } = await scripted(t, [echo]);
+  const numbers = Array.from({ length: 3000 }, (_, i) => i);
+  const receipts = await Promise.all(
+    numbers.map((n) => client.post({ ...POST, id: `${n}`, text: "自転車".repeat(100) })),
+  );
+  assert.deepEqual(
+    receipts.map(({ position }) => position),
+    numbers,
+  );
+  assert.deepEqual(
+    requests.flatMap(({ body }) => body.split("\n").map((line) => Number(JSON.parse(line).id))),
+    numbers,
+  );
+  assert.ok(requests.every(({ body }) => Buffer.byteLength(body) < 1 << 20));
+});
+
+test("a call fails when patience runs out, and at once when it is refused", async (t) => {
+  const { client, requests } = await scripted(t, [answer(410, { detail: "gone" }), badGateway], { patienceMs: 200 });
+  await assert.rejects(client.read("s"), { status: 410, message: "gone", passing: false });
+  assert.equal(requests.length, 1);
+  await assert.rejects(client.post(POST), { status: 502, passing: true });
+});
+
+test("the queue of writes is bounded", async (t) => {
+  const { client } = await scripted(t, [answer(401, { detail: "a token is needed" })]);
+  const outcomes = await Promise.allSettled(Array.from({ length: 100_001 }, () => client.unsubscribe("s")));
+  assert.deepEqual(
+    outcomes.slice(-2).map(({ reason }) => reason.status),
+    [401, 429],
+  );
+  await assert.rejects(client.post({ ...POST, text: "x".repeat(70_000) }), { status: 413 });
+});
+
+test("a watch applies deltas, resumes, skips repeats and never goes back", async (t) => {
+  const { client, requests } = await scripted(t, [
+    closing(delta(10, [5], [5]), delta(12, [11, 5], [11]), event("progress", { position: 13 })),
+    badGateway,
+    hanging(delta(9, [5], [5])),
+    hanging(delta(13, [11, 5], [11, 5]), delta(14, [4], [])),
+    hanging(delta(20, [19, 11], [19, 11]), end(21)),
+  ]);
+  const heard = await hear(client, "s");
+  assert.deepEqual(heard.results, [
+    [10, "p5"],
+    [12, "p11", "p5"],
+    [20, "p19", "p11"],
+  ]);
+  assert.deepEqual(heard.progress, [13]);
+  assert.deepEqual(heard.interruptions, [
+    "the stream was closed",
+    "HTTP status 502",
+    "the stream went back from 13 to 9",
+    "a delta named the unknown post 4",
+  ]);
+  assert.deepEqual(
+    requests.map(({ body }) => JSON.parse(body).min_position),
+    [undefined, 13, 13, 13, 13],
+  );
+  assert.notEqual(requests[0].url, requests[1].url);
+});
+
+test("a subscription that has ended is not asked for again", async (t) => {
+  const { client, requests } = await scripted(t, [closing(end(3, "s")), hanging(end(4, "t"))]);
+  assert.deepEqual((await hear(client, ["s", "t"])).ends, ["s", "t"]);
+  assert.deepEqual(JSON.parse(requests[1].body).subscriptions, ["t"]);
+});
+
+test("a watch leaves a gateway that is mute, falls silent, or only sends comments", async (t) => {
+  const comments = (response) => {
+    const timer = setInterval(() => response.write(":\n\n"), 10);
+    response.on("close", () => clearInterval(timer));
+  };
+  const script = [() => {}, hanging(delta(1, [], [])), comments, hanging(end(2))];
+  const { client } = await scripted(t, script, { silenceMs: 1000 });
+  const silent = "the stream was silent for 1000 ms";
+  assert.deepEqual((await hear(client, "s")).interruptions, [silent, silent, "the stream made no progress"]);
+});
+
+test("events may be cut anywhere, even inside a character", async (t) => {
+  const dribble = async (response) => {
+    for (const byte of Buffer.from(delta(3, [2], [2]) + end(4))) {
+      response.write(Uint8Array.of(byte));
+      await turn();
+    }
+  };
+  const { client } = await scripted(t, [dribble]);
+  const results = [];
+  await client.watch("s", { onResult: (result) => results.push(result) }).done;
+  assert.deepEqual(results, [{ id: "s", position: 3, matches: [match(2)] }]);
+});
+
+test("a read token watches through the URL, and resumes", async (t) => {
+  const whole = event("result", { id: "s", position: 6, matches: [match(5)] });
+  const { client, requests } = await scripted(t, [closing(whole), closing("retry: 900\n\n"), hanging(end(7))]);
+  assert.deepEqual((await hear(client, "s", { readToken: "r" })).results, [[6, "p5"]]);
+  assert.match(requests[2].url, /\/v1\/subscriptions\/s\/events\?token=r&progress_ms=1000&min_position=6$/);
+});
+
+test("a watch fails when it is refused, or when its listener throws", async (t) => {
+  const { client, requests } = await scripted(t, [answer(401, { detail: "no token" }), hanging(delta(1, [], []))]);
+  await assert.rejects(hear(client, "s"), { status: 401, message: "no token" });
+  await assert.rejects(client.watch("s", { onResult: () => assert.fail("mine") }).done, { message: "mine" });
+  assert.equal(requests.length, 2);
+});
+
+test("nothing is heard after close", async (t) => {
+  const { client } = await scripted(t, [hanging(delta(1, [], []), delta(3, [2], [2]))]);
+  const positions = [];
+  const watch = client.watch("s", { onResult: ({ position }) => positions.push(position) && watch.close() });
+  await watch.done;
+  assert.deepEqual(positions, [1]);
+});
+
+test("bad settings are named", () => {
+  assert.throws(() => new Nearwatch("localhost:7700"), /needs a URL such as/);
+  assert.throws(() => new Nearwatch("http://127.0.0.1:7700", { token: "two words" }), /one word/);
+});

@@ -1,0 +1,54 @@
+// `nearwatch demo` in a real browser.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { until } from "../until.js";
+import { openPage } from "./browser.js";
+import { nearwatch, PORT, whenReady } from "./processes.js";
+
+test("the demo", async (t) => {
+  const url = await whenReady(nearwatch(t, "demo", "--port", `${PORT}`));
+  const { page, complaints } = await openPage(t, url);
+  const get = async (path) => (await fetch(url + path)).json();
+  const shown = async (id) => Number((await page.textContent(id)).replace(/[^\d.]/g, ""));
+
+  await t.test("refuses its buttons to other origins", async () => {
+    const before = await get("/demo");
+    for (const origin of ["https://elsewhere.example", `http://127.0.0.1:${PORT + 1}`, "null"]) {
+      for (const button of ["surge", "hotspot", "kill"]) {
+        assert.equal((await fetch(`${url}/demo/${button}`, { method: "POST", headers: { origin } })).status, 403);
+      }
+    }
+    assert.equal((await fetch(`${url}/demo/kill`)).status, 404);
+    assert.deepEqual(await get("/demo"), before);
+  });
+
+  await t.test("fills the list with readable posts after one click", async () => {
+    await page.locator("#demo").waitFor();
+    await page.click("#map");
+    await page.locator("#matches li").nth(7).waitFor();
+    for (const text of await page.locator("#matches .text").allTextContents()) assert.match(text, /^\w+ bike, /);
+  });
+
+  await t.test("shows the cluster at work", async () => {
+    for (const id of ["#post-rate", "#fan-out", "#freshness"])
+      await until(async () => assert.ok((await shown(id)) > 0));
+    await page.locator("#partition path").nth(3).waitFor({ state: "attached" });
+    await page.locator("#events small", { hasText: /\w/ }).first().waitFor();
+  });
+
+  await t.test("kills a matcher, moves the hotspot, brings a crowd, and heals", async () => {
+    const { hotspot } = await get("/demo");
+    await page.click("[data-press=kill]");
+    await page.locator("#matchers .down").waitFor();
+    await page.click("[data-press=hotspot]");
+    await until(async () => assert.notDeepEqual((await get("/demo")).hotspot, hotspot));
+    await page.click("[data-press=surge]");
+    await page.locator("[data-press=surge]:disabled").waitFor();
+    assert.equal((await fetch(`${url}/demo/surge`, { method: "POST" })).status, 409);
+    await until(async () => assert.ok((await shown("#subscriptions")) > 27_000));
+    await page.locator("#matchers .down").waitFor({ state: "detached" });
+    await page.locator("#health", { hasText: "healthy" }).waitFor();
+    assert.deepEqual(complaints, []);
+  });
+});

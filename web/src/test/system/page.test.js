@@ -1,0 +1,126 @@
+// The page in a real browser, on a cluster with keys.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { until } from "../until.js";
+import { openPage } from "./browser.js";
+import { nearwatch, scratchPath, startCluster } from "./processes.js";
+
+const K = 3;
+const MARKUP = "bike <img src=x onerror=alert(1)> <b>bold</b> &amp;";
+
+test("the page", async (t) => {
+  const keys = scratchPath("keys");
+  assert.equal(await nearwatch(t, "keys", keys).status, 0);
+  const token = (kind) => readFileSync(`${keys}/${kind}.tokens`, "utf8").match(/^[^#\s]+$/m)[0];
+  const cluster = await startCluster(t, "--keys", keys, "--matchers", "2", "--gateways", "2");
+  const { page, complaints } = await openPage(t, cluster.gateways[0]);
+
+  /** Calls the gateway that the page does not use. */
+  async function call(method, path, data) {
+    const headers = { authorization: `Bearer ${token("operate")}` };
+    const answer = await page.request.fetch(cluster.gateways[1] + path, { method, headers, data });
+    return { status: answer.status(), ...(await answer.json()) };
+  }
+
+  const bikes = [];
+  let lastPosition = 0;
+
+  /** Posts due north of the pin, so that the order of distances needs no geometry. */
+  async function post(kmNorth, text) {
+    const [lat, lon] = (await page.inputValue("#pin")).split(",").map(Number);
+    const stored = await call("POST", "/v1/posts", { lat: lat + kmNorth / 111.195, lon, text });
+    assert.equal(stored.status, 201);
+    lastPosition = stored.position;
+    if (text.includes("bike")) bikes.push({ kmNorth, text });
+  }
+
+  async function expectTheNearest() {
+    await until(async () => assert.ok((await page.textContent("#position")).replaceAll(",", "") >= lastPosition));
+    const nearest = bikes.toSorted((a, b) => a.kmNorth - b.kmNorth).slice(0, K);
+    assert.deepEqual(
+      await page.locator("#matches .text").allTextContents(),
+      nearest.map(({ text }) => text),
+    );
+    assert.equal(await page.locator("#map .rank").count(), nearest.length);
+    assert.equal(await page.textContent("#radius"), nearest.length < K ? "anywhere" : `${nearest.at(-1).kmNorth}.0 km`);
+  }
+
+  async function logIn(withToken) {
+    await page.fill("#token", withToken);
+    await page.press("#token", "Enter");
+  }
+
+  await t.test("asks for a token, and shows the cluster only to an operator", async () => {
+    await logIn("wrong");
+    await page.getByText("That token is not accepted.").waitFor();
+    await logIn(token("subscribe"));
+    await page.click("#other-token");
+    await logIn(token("operate"));
+    await page.locator("#matchers li", { hasText: "matcher-2" }).waitFor();
+  });
+
+  await t.test("has no demo controls outside the demo", async () => {
+    assert.equal(await page.isVisible("#demo"), false);
+    assert.equal((await call("GET", "/demo")).status, 404);
+    assert.equal((await call("POST", "/demo/kill")).status, 404);
+  });
+
+  await t.test("says why a subscription is refused", async () => {
+    await page.fill("#keywords", "a, b, c, d, e, f");
+    await page.click("#map");
+    await page.locator("#problem", { hasText: /keywords.*5/ }).waitFor();
+  });
+
+  await t.test("lists the nearest posts, as text", async () => {
+    await page.fill("#keywords", "bike, tandem");
+    await page.fill("#k", `${K}`);
+    await page.click("#map");
+    await page.locator("#link", { hasText: "live" }).waitFor();
+    await post(50, "Blue bike");
+    await post(2, MARKUP);
+    await post(1, "A sofa");
+    await expectTheNearest();
+    await post(90, "Far bike");
+    await post(40, "Old bike");
+    await expectTheNearest();
+    assert.equal(await page.locator("#matches img, #matches b").count(), 0);
+  });
+
+  await t.test("stays right when the matcher that serves it is killed", async () => {
+    const serving = await until(async () => {
+      const { nodes } = await call("GET", "/v1/cluster");
+      return nodes.find(({ role, results_sent_total }) => role === "matcher" && results_sent_total > 0).name;
+    });
+    cluster.kill(serving);
+    await post(30, "Red bike");
+    await expectTheNearest();
+    await page.locator("#matchers li", { hasText: `${serving}down` }).waitFor();
+  });
+
+  await t.test("catches up when its gateway has restarted", async () => {
+    cluster.kill("gateway-1");
+    await page.locator("#link", { hasText: "reconnecting" }).waitFor();
+    await expectTheNearest();
+    await post(20, "Racing bike");
+    await post(10, "Folding bike");
+    cluster.restart("gateway-1");
+    await expectTheNearest();
+  });
+
+  await t.test("unsubscribes when the pin moves, and when it is left", async () => {
+    const subscription = () => page.getAttribute("#matches", "data-subscription");
+    const expectGone = (id) =>
+      until(async () => assert.equal((await call("GET", `/v1/subscriptions/${id}`)).status, 410));
+    const first = await subscription();
+    await page.click("#map", { position: { x: 200, y: 200 } });
+    await expectGone(first);
+    await until(async () => assert.notEqual(await subscription(), first));
+    const second = await subscription();
+    await page.reload();
+    await expectGone(second);
+  });
+
+  await t.test("threw nothing, and fetched nothing from elsewhere", () => assert.deepEqual(complaints, []));
+});
