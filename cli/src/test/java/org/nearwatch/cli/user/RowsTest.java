@@ -23,8 +23,10 @@ class RowsTest {
         "\uFEFFLatitude;Longitude;Keywords;K\r\n52,52;-13,4;bike, coffee table;5,0\r\n;;;\r\n",
         "sep=;\nlat;lon;keywords;k\n52.52;−13.4;bike|coffee table;5\n",
         "My \"pins\n\n lat \tlng\tkeyword\tk\t\n52.52° N\t13.4 W\tbike; coffee table\t 5\t\n",
-        "\uFEFF\r\n"
-            + "{\"lat\":52.52,\"lon\":-13.4,\"keywords\":[\"bike\",\"coffee table\"],\"k\":5}\r\n",
+        """
+        \uFEFF\r
+        {"lat":52.52,"lon":-13.4,"keywords":["bike","coffee table"],"k":5}\r
+        """,
       })
   void aFileReadsTheSameHoweverItWasSaved(String file) throws Exception {
     assertThat(read(WriteKind.SUBSCRIBE, file))
