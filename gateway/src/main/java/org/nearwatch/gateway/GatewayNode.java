@@ -1,6 +1,7 @@
 package org.nearwatch.gateway;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,6 +18,7 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.delivery.DeliveryClient;
@@ -91,6 +93,12 @@ public final class GatewayNode implements Node {
    * @return false, with nothing stored and no callback to come, if too many are waiting already
    */
   public boolean write(List<Write> writes, Consumer<List<Outcome>> done) {
+    if (plans.plan().lanes().isEmpty() && !writes.stream().allMatch(GatewayNode::isPost)) {
+      // The log might take the posts now and, on a resend, the subscribes that stood before them.
+      Outcome rejected = new Outcome(Outcome.Status.REJECTED, 0, null);
+      loop.execute(() -> done.accept(Collections.nCopies(writes.size(), rejected)));
+      return true;
+    }
     return writer.append(writes, done);
   }
 
@@ -185,6 +193,10 @@ public final class GatewayNode implements Node {
 
   private long position() {
     return Math.max(writer.position(), delivery.position());
+  }
+
+  private static boolean isPost(Write write) {
+    return Records.kind(write.record(), 0) == Records.POST;
   }
 
   private @Nullable String whyUnable() {
