@@ -28,6 +28,9 @@ final class ClientRoute {
   /** Its name on the link, once the router has been told of it. */
   int handle = NO_HANDLE;
 
+  /** Its position at the last look for stalls, if the router was past it then. */
+  long behindAt = -1;
+
   ClientRoute(int group, long position, Engine engine) {
     this.group = group;
     this.position = position;

@@ -28,6 +28,7 @@ final class RouterLink implements LinkHandler {
   private static final int SUMMARY_WINDOW_TERMS = 4 * SUMMARY_PART_TERMS;
   private static final int NARROWING_MESSAGE_BYTES = 64 << 10;
   private static final int REPORT_BYTES = 64 << 10;
+  private static final long STALL_MILLIS = 500;
   private static final Reply[] REPLIES = Reply.values();
 
   final Address address;
@@ -54,6 +55,7 @@ final class RouterLink implements LinkHandler {
   private int untakenTerms;
   private int nextHandle;
   private int unreportedBytes;
+  private long markedAtMillis;
   private boolean closed;
 
   RouterLink(Env env, Address address, Runnable wake, Consumer<ClientRoute> onTrimmed) {
@@ -63,6 +65,7 @@ final class RouterLink implements LinkHandler {
     loop = env.loop();
     dialledAtMillis = loop.nowMillis();
     heardAtMillis = dialledAtMillis;
+    markedAtMillis = dialledAtMillis;
     link = env.network().connect(address, RouteProtocol.SERVICE, this);
   }
 
@@ -226,6 +229,18 @@ final class RouterLink implements LinkHandler {
   private void beat(long tick, long position) {
     hear(tick, position);
     routes.values().forEach(route -> route.caughtUp |= route.position >= position);
+    if (heardAtMillis - markedAtMillis >= STALL_MILLIS) {
+      noteStalls(position);
+    }
+  }
+
+  /** A route that gets nothing takes no step, so only the beats can show that it is behind. */
+  private void noteStalls(long newest) {
+    markedAtMillis = heardAtMillis;
+    for (ClientRoute route : routes.values()) {
+      route.caughtUp &= route.position != route.behindAt;
+      route.behindAt = route.position < newest ? route.position : -1;
+    }
   }
 
   private void hear(long tick, long position) {
