@@ -66,6 +66,11 @@ public final class DeliveryClient {
     return directory.groupsWithoutCopy();
   }
 
+  /** False while some group of the plan has had no copy that speaks for a second. */
+  public boolean reachesEveryGroup() {
+    return directory.reachesEveryGroup();
+  }
+
   /** Reads a result at or past both {@code minPosition} and the key's own position. */
   public void read(
       SubscriptionKey key, long minPosition, long timeoutNanos, Consumer<ReadOutcome> callback) {

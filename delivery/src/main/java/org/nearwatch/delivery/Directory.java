@@ -84,6 +84,10 @@ final class Directory {
     return (int) plan.groups().keySet().stream().filter(id -> !source(id).hasCopies()).count();
   }
 
+  boolean reachesEveryGroup() {
+    return plan.groups().keySet().stream().noneMatch(id -> source(id).isOutOfReach());
+  }
+
   void follow(Plan next) {
     if (next.version() <= plan.version()) {
       return;

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class Source {
   private static final int RETURN_REVIEWS = 50;
 
+  /** A split or a change of copies leaves a group without one for less than this. */
+  private static final int OUT_OF_REACH_REVIEWS = 10;
+
   /** Groups return at different reviews, so that a matcher does not get all its watches at once. */
   private static final int RETURN_SPREAD = 32;
 
@@ -31,6 +34,7 @@ final class Source {
   private final List<RemoteCopy> copies = new ArrayList<>(2);
   private final List<Interest> interests = new ArrayList<>();
   private @Nullable RemoteCopy copy;
+  private int unservedReviews;
 
   Source(int group, ClientTally tally) {
     this.group = group;
@@ -102,6 +106,12 @@ final class Source {
       each.review(best, expected);
     }
     choose();
+    boolean served = copy != null && !copy.link.isSilent();
+    unservedReviews = served ? 0 : Math.min(unservedReviews + 1, OUT_OF_REACH_REVIEWS);
+  }
+
+  boolean isOutOfReach() {
+    return unservedReviews == OUT_OF_REACH_REVIEWS;
   }
 
   private void choose() {

@@ -49,6 +49,7 @@ public final class GatewayNode implements Node {
   private final RosterClient roster;
   private final FeedPages pages;
   private final PlanChanger changer;
+  private final WaitingReads defaultReads;
   private final List<Node> parts = new ArrayList<>();
   private volatile @Nullable Seal seal;
 
@@ -67,6 +68,7 @@ public final class GatewayNode implements Node {
     plans = new PlanFollower(env, cluster.logAddresses(), this::follow);
     roster = new RosterClient(env, cluster);
     pages = new FeedPages(env, cluster.logAddresses(), writer);
+    defaultReads = new WaitingReads(loop);
     changer = new PlanChanger(loop, plans, writer);
   }
 
@@ -104,11 +106,12 @@ public final class GatewayNode implements Node {
 
   /** Reads a result at or past {@code minPosition}, which may be {@link #NEWEST}. */
   public void read(SubscriptionKey key, long minPosition, Consumer<ReadOutcome> done) {
+    Consumer<ReadOutcome> answer = minPosition == NEWEST ? defaultReads.add(done) : done;
     long deadlineNanos = loop.nowNanos() + PATIENCE_MILLIS * 1_000_000;
     resolve(
         minPosition,
-        position -> delivery.read(key, position, deadlineNanos - loop.nowNanos(), done),
-        () -> done.accept(new ReadOutcome.Unavailable(NO_LEADER + "; min_position needs none")));
+        position -> delivery.read(key, position, deadlineNanos - loop.nowNanos(), answer),
+        () -> answer.accept(new ReadOutcome.Unavailable(NO_LEADER + "; min_position needs none")));
   }
 
   /**
@@ -183,7 +186,8 @@ public final class GatewayNode implements Node {
     delivery.report(status);
     parts.forEach(part -> part.report(status));
     status.figure("write_queue_bytes", writer.queuedBytes());
-    status.ready(whyUnable() == null).position(position());
+    boolean keepsUp = delivery.reachesEveryGroup() && !defaultReads.anyIsLate();
+    status.ready(whyUnable() == null && keepsUp).position(position());
   }
 
   /** Together with the server's share, delivery's defaults take about half of a 2 GiB heap. */
