@@ -49,6 +49,25 @@
           </execution>
         </executions>
       </plugin>
+      <!-- The *IT tests run the package that cli, the module before this one, has built. -->
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <version>3.6.1</version>
+        <configuration>
+          <argLine>-Xmx1g</argLine>
+          <systemPropertyVariables>
+            <faults.package>${project.basedir}/../target/nearwatch-${project.version}.tar.gz</faults.package>
+          </systemPropertyVariables>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
     </plugins>
   </build>
 </project>

@@ -1,5 +1,7 @@
 package org.nearwatch.faults.check;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -58,26 +60,27 @@ final class ServicePromises {
   }
 
   /**
-   * For each event, how long the oldest acknowledged write that the stream had not reached had been
-   * waiting, counted from the stream's opening at the earliest. Sorted.
+   * At each event, and when a stream closed, how long it had owed the next acknowledged write.
+   * Sorted.
    */
   static List<Long> lagsMillis(History history) {
     NavigableMap<Long, Long> ackedNanos = new TreeMap<>();
     history.acks.forEach(ack -> ackedNanos.merge(ack.position(), ack.atNanos(), Math::min));
-    return history.streams.stream()
-        .<Long>mapMulti(
-            (stream, lags) -> {
-              long reached = 0;
-              for (Event event : stream.events()) {
-                var owed = ackedNanos.higherEntry(reached);
-                if (owed != null && owed.getKey() <= event.position()) {
-                  long due = Math.max(owed.getValue(), stream.sentNanos());
-                  lags.accept(Math.max(0, event.atNanos() - due) / 1_000_000);
-                }
-                reached = event.position();
-              }
-            })
-        .sorted()
-        .toList();
+    List<Long> lags = new ArrayList<>();
+    for (History.Stream stream : history.streams) {
+      List<Event> events = new ArrayList<>(stream.events());
+      events.add(new Event.Progress(stream.closedNanos(), Long.MAX_VALUE));
+      long reached = 0;
+      for (Event event : events) {
+        var owed = ackedNanos.higherEntry(reached);
+        if (owed != null && owed.getKey() <= event.position()) {
+          long dueNanos = Math.max(owed.getValue(), stream.sentNanos());
+          lags.add(Math.max(0, event.atNanos() - dueNanos) / 1_000_000);
+        }
+        reached = event.position();
+      }
+    }
+    Collections.sort(lags);
+    return lags;
   }
 }

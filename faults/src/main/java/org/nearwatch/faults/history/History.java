@@ -34,7 +34,12 @@ public final class History {
 
   /** One connection's events. It is {@code broken} if it ended before its client was done. */
   public record Stream(
-      List<String> ids, long sentNanos, long floor, List<Event> events, boolean broken) {}
+      List<String> ids,
+      long sentNanos,
+      long closedNanos,
+      long floor,
+      List<Event> events,
+      boolean broken) {}
 
   /** This run's writes as the feed listed them in {@code (after, through]}. */
   public record FeedPage(long after, long through, List<Stored> writes) {}

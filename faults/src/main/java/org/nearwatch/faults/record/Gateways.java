@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +36,7 @@ public final class Gateways implements AutoCloseable {
 
   public Gateways(List<URI> urls, @Nullable String token, @Nullable Path authority)
       throws IOException, GeneralSecurityException {
-    this.urls = List.copyOf(urls);
+    this.urls = new CopyOnWriteArrayList<>(urls);
     this.token = token;
     var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     if (authority != null) {
@@ -58,6 +59,15 @@ public final class Gateways implements AutoCloseable {
     var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
     trust.init(store);
     return trust;
+  }
+
+  /** Sends a gateway no new request, as a load balancer does with one that is not ready. */
+  public void leaveOut(URI url) {
+    urls.remove(url);
+  }
+
+  public void takeBack(URI url) {
+    urls.add(url);
   }
 
   public HttpResponse<String> call(String method, String path, String body)
@@ -95,7 +105,7 @@ public final class Gateways implements AutoCloseable {
     long now = System.nanoTime();
     failedAtNanos.values().removeIf(at -> now - at > AVOID.toNanos());
     List<URI> sound = urls.stream().filter(url -> !failedAtNanos.containsKey(url)).toList();
-    List<URI> choices = sound.isEmpty() ? urls : sound;
+    List<URI> choices = sound.isEmpty() ? List.copyOf(urls) : sound;
     return choices.get(ThreadLocalRandom.current().nextInt(choices.size()));
   }
 

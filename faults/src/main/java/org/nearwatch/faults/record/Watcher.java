@@ -46,7 +46,8 @@ record Watcher(Gateways gateways, History history, Json json) {
               long ended = events.stream().filter(Event.End.class::isInstance).count();
               boolean broken =
                   !over.get() && kind != Kind.ONCE && !events.isEmpty() && ended < ids.size();
-              history.streams.add(new History.Stream(ids, sentNanos, floor, events, broken));
+              history.streams.add(
+                  new History.Stream(ids, sentNanos, System.nanoTime(), floor, events, broken));
             });
     try {
       reading.join(life);

@@ -162,9 +162,17 @@ class PromisesTest {
             RESULTS_ARE_FRESH,
             h -> watch(h, 1, last, new Event.End(2_100_000_000L, ENDED, ID, "unsubscribed"))),
         caught(
+            "a stream silent for 2.1 s",
+            RESULTS_ARE_FRESH,
+            h ->
+                h.streams.add(
+                    new History.Stream(List.of(ID), NOW, 2_100_000_000L, 1, List.of(last), false))),
+        caught(
             "a broken stream",
             SERVICE_IS_UNINTERRUPTED,
-            h -> h.streams.add(new History.Stream(List.of(ID), NOW, 1, List.of(last), true))));
+            h ->
+                h.streams.add(
+                    new History.Stream(List.of(ID), NOW, LATER, 1, List.of(last), true))));
   }
 
   private static DynamicTest caught(String name, Promises promise, Consumer<History> plant) {
@@ -219,7 +227,7 @@ class PromisesTest {
   }
 
   private static void watch(History history, long floor, Event... events) {
-    history.streams.add(new History.Stream(List.of(ID), NOW, floor, List.of(events), false));
+    history.streams.add(new History.Stream(List.of(ID), NOW, LATER, floor, List.of(events), false));
   }
 
   private static Event.Result result(long position, Match... matches) {

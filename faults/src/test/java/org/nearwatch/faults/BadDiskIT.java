@@ -1,0 +1,136 @@
+package org.nearwatch.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nearwatch.faults.Programs.await;
+import static org.nearwatch.faults.Programs.run;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+/** Files rot or are cut short, and disks fill up, under load. */
+class BadDiskIT {
+  private enum Harm {
+    FLIP,
+    CUT
+  }
+
+  @Test
+  void damagedFilesAreMendedFromAnotherNode() throws Exception {
+    try (var cluster = Cluster.start("damage", Cluster.RESTLESS);
+        var load = new Load(cluster)) {
+      load.awaitService();
+      NodeProcess log = cluster.busiest("log");
+      NodeProcess matcher = cluster.busiest("matcher");
+      record Round(Harm harm, List<String> ofLog, List<String> ofMatcher) {}
+      for (Round round :
+          List.of(
+              new Round(Harm.FLIP, List.of("feed.checkpoint"), List.of("checkpoint-")),
+              new Round(Harm.FLIP, List.of("log_"), List.of("bodies-")),
+              new Round(Harm.CUT, List.of("log_", "raft-meta"), List.of("checkpoint-")),
+              new Round(Harm.FLIP, List.of("raft.peer"), List.of("bodies-", "checkpoint-")),
+              new Round(Harm.FLIP, List.of("ticks-"), List.of()),
+              new Round(Harm.CUT, List.of("ticks-", "keys-"), List.of("bodies-")))) {
+        System.out.println("damaging " + round.ofLog() + " and " + round.ofMatcher());
+        cluster.awaitNode(matcher, "to checkpoint", is -> is.path("copies_durable").asInt() > 0);
+        log.kill();
+        matcher.kill();
+        damage(log, round.ofLog(), round.harm());
+        damage(matcher, round.ofMatcher(), round.harm());
+        cluster.awaitDown(log);
+        cluster.awaitDown(matcher);
+        long reported = damageReports(log);
+        log.start();
+        matcher.start();
+        cluster.awaitHealthy();
+        assertThat(damageReports(log)).as("%s noticed", round).isGreaterThan(reported);
+        load.awaitService();
+      }
+      assertThat(damageReports(matcher)).isPositive();
+      // With another of each gone, the mended two must carry their share of the final reading.
+      for (NodeProcess mended : List.of(log, matcher)) {
+        List<NodeProcess> peers = cluster.withRole(mended.role);
+        peers.get((peers.indexOf(mended) + 1) % peers.size()).kill();
+      }
+      load.assertPromisesKept();
+    }
+  }
+
+  /** A limit of 0 on file size makes the kernel fail a process's writes, with no need of root. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void disksThatRefuseEveryWriteLoseNothingAndRecover() throws Exception {
+    try (var cluster = Cluster.start("refusing", Cluster.RESTLESS);
+        var load = new Load(cluster)) {
+      load.awaitService();
+      List<NodeProcess> two = List.of(cluster.busiest("log"), cluster.busiest("matcher"));
+      limitFileSize(two, "0");
+      cluster.awaitNode(two.getLast(), "to notice", is -> is.path("disk_failing").asInt() == 1);
+      load.awaitService();
+      limitFileSize(two, "unlimited");
+      cluster.awaitHealthy();
+
+      limitFileSize(cluster.nodes, "0");
+      await("a write to be refused", () -> post(cluster).contains("503"));
+      limitFileSize(cluster.nodes, "unlimited");
+      load.awaitService();
+      cluster.awaitHealthy();
+      load.assertPromisesKept();
+    }
+  }
+
+  @Test
+  void aLogShortOfRoomSaysSoAndStillServesReads() throws Exception {
+    Path dir = Programs.freshFolder("reserve");
+    String read;
+    try (var cluster = withReserve(dir, 0)) {
+      String subscribe = "{\"lat\": 1, \"lon\": 1, \"keywords\": [\"bike\"], \"k\": 5}";
+      read =
+          "/v1/subscriptions/"
+              + cluster.insist("POST", "/v1/subscriptions", subscribe).path("id").asText();
+      assertThat(post(cluster)).startsWith("201");
+    }
+    try (var cluster = withReserve(dir, Long.MAX_VALUE)) {
+      await("a refusal that names the disk", () -> post(cluster).matches("(?s)(429|503).*disk.*"));
+      assertThat(cluster.insist("GET", read, "").path("matches")).hasSize(1);
+    }
+  }
+
+  private static long damageReports(NodeProcess node) throws Exception {
+    return Files.readAllLines(node.log).stream().filter(line -> line.contains("damaged")).count();
+  }
+
+  private static Cluster withReserve(Path dir, long bytes) throws Exception {
+    return new Cluster(
+        dir, Cluster.PORT, Cluster.SMALLEST + " --set disk_reserve_bytes=" + bytes, 256, null);
+  }
+
+  private static String post(Cluster cluster) throws Exception {
+    var answer =
+        cluster.gateways.call("POST", "/v1/posts", "{\"lat\": 1, \"lon\": 1, \"text\": \"bike\"}");
+    return answer.statusCode() + " " + answer.body();
+  }
+
+  private static void limitFileSize(List<NodeProcess> nodes, String bytes) throws Exception {
+    for (NodeProcess node : nodes) {
+      run("prlimit", "--pid", node.pid(), "--fsize=" + bytes + ":");
+    }
+  }
+
+  private static void damage(NodeProcess node, List<String> prefixes, Harm harm) throws Exception {
+    for (String prefix : prefixes) {
+      List<Path> files = node.files(prefix).stream().filter(f -> f.toFile().length() > 0).toList();
+      assertThat(files).as("%s's files called %s*", node, prefix).isNotEmpty();
+      for (Path file : files) {
+        byte[] bytes = Files.readAllBytes(file);
+        int middle = bytes.length / 2;
+        bytes[middle] ^= 0x10;
+        Files.write(file, harm == Harm.CUT ? Arrays.copyOf(bytes, middle) : bytes);
+      }
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package org.nearwatch.faults;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nearwatch.faults.Programs.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import org.nearwatch.faults.record.Gateways;
+import org.nearwatch.faults.record.Json;
+
+/** A cluster of real processes on loopback, started by {@code nearwatch up}. */
+final class Cluster implements AutoCloseable {
+  /** The first of the tests' ports. They use 500. */
+  static final int PORT = Integer.getInteger("faults.port", 17_000);
+
+  /** Groups so small that load keeps splitting them, and frequent checkpoints. */
+  static final String RESTLESS =
+      "--matchers 3 --set group_subscriptions=150 --set balance_floor_millicores=0"
+          + " --set checkpoint_millis=2000";
+
+  /** So little retention that whatever has been away finds the feed trimmed. */
+  static final String FORGETFUL = " --set retention_bytes=200000";
+
+  static final String SMALLEST = "--matchers 1 --routers 1 --gateways 1";
+
+  final Path dir;
+  final List<NodeProcess> nodes = new CopyOnWriteArrayList<>();
+  final List<URI> urls = new ArrayList<>();
+  final Gateways gateways;
+  private final Path keys;
+  private final FileChannel portLock;
+  private final Process up;
+  private final Thread atExit = new Thread(this::strikeAll);
+  private JsonNode lastStatus = MissingNode.getInstance();
+
+  static Cluster start(String name, String options) throws Exception {
+    return new Cluster(Programs.freshFolder(name), PORT, options, 256, null);
+  }
+
+  /** Waits for any other build on this machine that has the same ports. */
+  Cluster(Path dir, int port, String options, int heapMib, Path keys) throws Exception {
+    this.dir = dir;
+    this.keys = keys;
+    Path lock = Path.of(System.getProperty("java.io.tmpdir"), "nearwatch-faults-" + port + ".lock");
+    portLock = FileChannel.open(lock, CREATE, WRITE);
+    var _ = portLock.lock();
+    List<String> arguments = new ArrayList<>(List.of("up", "--dir=" + dir, "--port=" + port));
+    arguments.addAll(List.of(options.split(" ")));
+    if (keys != null) {
+      arguments.add("--keys=" + keys);
+    }
+    Path output = dir.resolve("up.log");
+    ProcessBuilder command = Programs.nearwatch(arguments).redirectOutput(output.toFile());
+    command.environment().put("NEARWATCH_JAVA_OPTS", "-Xms64m -Xmx" + heapMib + "m");
+    up = command.start();
+    Runtime.getRuntime().addShutdownHook(atExit);
+    try {
+      await("up to be ready", () -> !up.isAlive() || Files.readString(output).contains("ready "));
+      assertThat(output).content().contains("ready http");
+      JsonNode manifest = Json.parse(Files.readString(dir.resolve("cluster.json")));
+      manifest.required("nodes").forEach(listing -> nodes.add(new NodeProcess(listing)));
+      manifest.required("gateways").forEach(url -> urls.add(URI.create(url.asText())));
+      gateways = connect();
+    } catch (Exception | AssertionError e) {
+      stop();
+      throw e;
+    }
+  }
+
+  Gateways connect() throws Exception {
+    return keys == null
+        ? new Gateways(urls, null, null)
+        : new Gateways(urls, token(keys, "operate"), keys.resolve("ca.crt"));
+  }
+
+  static String token(Path keys, String kind) throws IOException {
+    return Files.readAllLines(keys.resolve(kind + ".tokens")).getLast();
+  }
+
+  List<NodeProcess> withRole(String role) {
+    return nodes.stream().filter(node -> node.role.equals(role)).toList();
+  }
+
+  NodeProcess node(String name) {
+    return nodes.stream().filter(node -> node.name.equals(name)).findAny().orElseThrow();
+  }
+
+  /** The node of a role whose loss is felt most: the leader, or the one with most subscriptions. */
+  NodeProcess busiest(String role) throws Exception {
+    JsonNode busiest = null;
+    for (JsonNode node : awaitHealthy().required("nodes")) {
+      if (node.path("role").asText().equals(role)
+          && (busiest == null
+              || node.path("leader").asBoolean()
+              || node.path("subscriptions").asLong() > busiest.path("subscriptions").asLong())) {
+        busiest = node;
+      }
+    }
+    return node(busiest.path("name").asText());
+  }
+
+  /** Repeats a call until it gets a 2xx. */
+  JsonNode insist(String method, String path, String body) throws Exception {
+    String[] answer = {"nothing"};
+    await(
+        () -> method + " " + path + ", which got " + answer[0],
+        () -> {
+          var response = gateways.call(method, path, body);
+          answer[0] = response.body();
+          return response.statusCode() / 100 == 2;
+        });
+    return Json.parse(answer[0]);
+  }
+
+  JsonNode awaitStatus(String what, Predicate<JsonNode> condition) throws Exception {
+    await(
+        () -> what + " in " + lastStatus,
+        () -> {
+          var answer = gateways.call("GET", "/v1/cluster", "");
+          lastStatus = Json.parse(answer.body());
+          return answer.statusCode() == 200 && condition.test(lastStatus);
+        });
+    return lastStatus;
+  }
+
+  /** A node that the cluster does not list reads as one whose figures are all zero and false. */
+  JsonNode awaitNode(NodeProcess node, String what, Predicate<JsonNode> condition)
+      throws Exception {
+    return entry(
+        awaitStatus(node + " " + what, status -> condition.test(entry(status, node))), node);
+  }
+
+  void awaitDown(NodeProcess node) throws Exception {
+    List<URI> own = node.role.equals("gateway") ? List.of(url(node)) : List.of();
+    own.forEach(gateways::leaveOut);
+    awaitNode(node, "to be missed", entry -> !entry.path("up").asBoolean());
+    own.forEach(gateways::takeBack);
+  }
+
+  URI url(NodeProcess gateway) {
+    return urls.get(withRole("gateway").indexOf(gateway));
+  }
+
+  /** Fails at once if a node has stopped by itself. */
+  JsonNode awaitHealthy() throws Exception {
+    return awaitStatus(
+        "health",
+        status -> {
+          assertThat(nodes).as("running, with logs in %s", dir).allMatch(NodeProcess::isAlive);
+          return status.path("healthy").asBoolean()
+              && nodes.stream().allMatch(node -> entry(status, node).path("up").asBoolean());
+        });
+  }
+
+  void drain(NodeProcess node) throws Exception {
+    insist("POST", "/v1/nodes/" + node + "/drain", "");
+  }
+
+  void undrain(NodeProcess node) throws Exception {
+    insist("POST", "/v1/nodes/" + node + "/undrain", "");
+  }
+
+  static JsonNode entry(JsonNode status, NodeProcess node) {
+    return status
+        .path("nodes")
+        .valueStream()
+        .filter(entry -> entry.path("name").asText().equals(node.name))
+        .findAny()
+        .orElse(MissingNode.getInstance());
+  }
+
+  void strikeAll() {
+    nodes.forEach(NodeProcess::strike);
+    up.descendants().forEach(ProcessHandle::destroyForcibly);
+    up.destroy();
+  }
+
+  @Override
+  public void close() throws IOException {
+    gateways.close();
+    stop();
+  }
+
+  private void stop() throws IOException {
+    strikeAll();
+    up.onExit().join();
+    try {
+      for (NodeProcess node : nodes) {
+        node.kill();
+      }
+    } catch (Exception e) {
+      throw new IOException("cannot stop the cluster", e);
+    }
+    Runtime.getRuntime().removeShutdownHook(atExit);
+    portLock.close();
+  }
+}

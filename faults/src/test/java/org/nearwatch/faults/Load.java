@@ -1,0 +1,56 @@
+package org.nearwatch.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nearwatch.faults.Programs.await;
+
+import java.util.List;
+import org.nearwatch.faults.check.Promises;
+import org.nearwatch.faults.check.Verdict;
+import org.nearwatch.faults.history.History;
+import org.nearwatch.faults.record.Gateways;
+import org.nearwatch.faults.record.Recorder;
+
+/** Clients that use a cluster while a test harms it, and are judged at the end. */
+final class Load implements AutoCloseable {
+  private static final int POSTS_PER_SECOND = 200;
+  private static final int SURGE = 400;
+  private static final long SEED = 1;
+
+  private final Recorder recorder;
+  final Gateways gateways;
+  final History history;
+
+  Load(Cluster cluster) throws Exception {
+    gateways = cluster.connect();
+    recorder = new Recorder(gateways, SEED);
+    history = recorder.history();
+    recorder.start(POSTS_PER_SECOND, SURGE);
+  }
+
+  /** Waits until writes and default reads that began from now on have been served. */
+  void awaitService() throws Exception {
+    long now = System.nanoTime();
+    await(
+        "writes to be taken",
+        () -> history.acks.stream().filter(ack -> ack.sentNanos() > now).count() >= 200);
+    await(
+        "reads to be answered",
+        () ->
+            history.reads.stream()
+                    .filter(read -> read.sentNanos() > now && read.floor() == History.DEFAULT_FLOOR)
+                    .count()
+                >= 10);
+  }
+
+  void assertPromisesKept() throws InterruptedException {
+    List<Verdict> verdicts = Promises.judge(recorder.finish(Programs.PATIENCE), Promises.ALWAYS);
+    System.out.println(Promises.summary(history));
+    assertThat(verdicts).noneMatch(Verdict::broken).allMatch(verdict -> verdict.checked() > 0);
+  }
+
+  @Override
+  public void close() {
+    recorder.close();
+    gateways.close();
+  }
+}

@@ -1,0 +1,90 @@
+package org.nearwatch.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Runs the packaged product and a few standard tools, and waits for conditions. */
+final class Programs {
+  /** Only ends a test that would hang. Nothing is expected to come near it. */
+  static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  /** The package, unpacked as a user might: somewhere else, in a path with a space. */
+  static final Path HOME = unpack();
+
+  private Programs() {}
+
+  static ProcessBuilder nearwatch(List<String> arguments) {
+    List<String> command = new ArrayList<>(List.of(HOME.resolve("bin/nearwatch").toString()));
+    command.addAll(arguments);
+    var builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().keySet().removeIf(name -> name.startsWith("NEARWATCH_"));
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    return builder;
+  }
+
+  /** What a command that must succeed prints. */
+  static String run(Object... command) throws IOException, InterruptedException {
+    return run(new ProcessBuilder(Stream.of(command).map(Object::toString).toList()));
+  }
+
+  static String run(ProcessBuilder command) throws IOException, InterruptedException {
+    Process process = command.redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as("%s printed %s", command.command(), output).isZero();
+    return output;
+  }
+
+  /** An empty folder under {@code target}, which is left there for a look at its logs. */
+  static Path freshFolder(String name) throws IOException, InterruptedException {
+    Path folder = Path.of("target", "runs", name).toAbsolutePath();
+    run("rm", "-rf", folder);
+    return Files.createDirectories(folder);
+  }
+
+  static void await(String what, Callable<Boolean> condition) throws Exception {
+    await(() -> what, condition);
+  }
+
+  /** A condition that fails with an {@link IOException} is not met yet. */
+  static void await(Supplier<String> what, Callable<Boolean> condition) throws Exception {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (true) {
+      IOException failure = null;
+      try {
+        if (condition.call()) {
+          return;
+        }
+      } catch (IOException e) {
+        failure = e;
+      }
+      if (System.nanoTime() - deadline > 0) {
+        throw new AssertionError("gave up waiting for " + what.get(), failure);
+      }
+      Thread.sleep(100);
+    }
+  }
+
+  private static Path unpack() {
+    try {
+      Path folder = freshFolder("my programs");
+      run("tar", "-xzf", System.getProperty("faults.package"), "-C", folder);
+      try (Stream<Path> listing = Files.list(folder)) {
+        List<Path> tops = listing.toList();
+        assertThat(tops).as("the package's top folders").hasSize(1);
+        return tops.getFirst();
+      }
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException("cannot unpack the package", e);
+    }
+  }
+}

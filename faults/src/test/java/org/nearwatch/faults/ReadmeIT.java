@@ -1,0 +1,65 @@
+package org.nearwatch.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nearwatch.faults.Programs.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.faults.record.Json;
+
+/** Types the README's walk-through into a shell in the unpacked package. Only the port differs. */
+class ReadmeIT {
+  private static final Pattern BLOCK = Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL);
+
+  @Test
+  void theWalkThroughWorksFromThePackageInAPathWithASpace() throws Exception {
+    assertThat(Programs.HOME.toString()).contains(" ");
+    String readme = Files.readString(Programs.HOME.resolve("README.md"));
+    String section = readme.split("## A first subscription", -1)[1].split("\n## ", -1)[0];
+    List<String> blocks = BLOCK.matcher(section).results().map(block -> block.group(1)).toList();
+    assertThat(blocks).as("subscribe; post and read; watch").hasSize(3);
+
+    try (var cluster = Cluster.start("read me", "--matchers 2")) {
+      String printed = Programs.run(shell("exec 2>/dev/null\n" + blocks.get(0) + blocks.get(1)));
+      JsonNode result =
+          Json.parse(
+              printed.substring(printed.lastIndexOf("{\"id\"", printed.indexOf("\"since\""))));
+      assertThat(result.path("matches").findValuesAsText("text"))
+          .containsExactly("Red BIKE.Call me!", "Oak coffee-table, must go");
+      assertThat(section).contains(result.at("/matches/0/distance_m").asText() + " m");
+
+      for (String watch : blocks.get(2).lines().toList()) {
+        Path output = cluster.dir.resolve("watch.log");
+        ProcessBuilder command = shell("exec " + watch).redirectOutput(output.toFile());
+        command.environment().put("ID", result.path("id").asText());
+        Process watching = command.start();
+        try {
+          await(watch + " to start", () -> Files.readString(output).contains("Red BIKE"));
+          String text = "bike " + watching.pid();
+          double lat = watch.startsWith("curl") ? 52.52 : 52.524;
+          cluster.insist(
+              "POST",
+              "/v1/posts",
+              "{\"lat\": %s, \"lon\": 13.405, \"text\": \"%s\"}".formatted(lat, text));
+          await(watch + " to show a change", () -> Files.readString(output).contains(text));
+        } finally {
+          watching.destroyForcibly();
+        }
+      }
+      assertThat(Programs.run(shell("bin/nearwatch status"))).contains("matcher-2");
+    }
+  }
+
+  private static ProcessBuilder shell(String script) {
+    ProcessBuilder shell =
+        Programs.nearwatch(List.of())
+            .command("sh", "-ec", script.replace(":7700", ":" + Cluster.PORT))
+            .directory(Programs.HOME.toFile());
+    shell.environment().put("NEARWATCH_URL", "http://127.0.0.1:" + Cluster.PORT);
+    return shell;
+  }
+}

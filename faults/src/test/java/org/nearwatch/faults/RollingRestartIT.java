@@ -1,0 +1,56 @@
+package org.nearwatch.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nearwatch.faults.Programs.await;
+
+import java.net.URI;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.faults.history.History;
+import org.nearwatch.faults.record.Gateways;
+
+/** An upgrade: every node is stopped with SIGTERM and started again, one at a time. */
+class RollingRestartIT {
+  @Test
+  void noWriteFailsAndOnlyAGatewaysOwnStreamsBreak() throws Exception {
+    try (var cluster = Cluster.start("rolling", Cluster.RESTLESS);
+        var load = new Load(cluster)) {
+      load.awaitService();
+      List<NodeProcess> gateways = cluster.withRole("gateway");
+      for (NodeProcess node : cluster.nodes) {
+        if (!gateways.contains(node)) {
+          restart(node, cluster);
+        }
+      }
+      assertThat(load.history.streams).isNotEmpty().noneMatch(History.Stream::broken);
+      for (NodeProcess gateway : gateways) {
+        restartBehindLoadBalancer(gateway, cluster, load);
+        load.awaitService();
+      }
+      load.assertPromisesKept();
+      assertThat(load.history.failedWrites).isEmpty();
+    }
+  }
+
+  private static void restart(NodeProcess node, Cluster cluster) throws Exception {
+    node.terminate();
+    cluster.awaitDown(node);
+    node.start();
+    cluster.awaitHealthy();
+  }
+
+  /** The test plays the load balancer, which sends requests where {@code /readyz} says 200. */
+  private static void restartBehindLoadBalancer(NodeProcess gateway, Cluster cluster, Load load)
+      throws Exception {
+    URI url = cluster.url(gateway);
+    try (var probe = new Gateways(List.of(url), null, null)) {
+      cluster.drain(gateway);
+      await("unreadiness", () -> probe.call("GET", "/readyz", "").statusCode() == 503);
+      load.gateways.leaveOut(url);
+      restart(gateway, cluster);
+      cluster.undrain(gateway);
+      await("readiness", () -> probe.call("GET", "/readyz", "").statusCode() == 200);
+      load.gateways.takeBack(url);
+    }
+  }
+}
