@@ -31,6 +31,7 @@
             </goals>
             <configuration>
               <outputFile>${project.build.directory}/check-promises.jar</outputFile>
+              <createDependencyReducedPom>false</createDependencyReducedPom>
               <filters>
                 <filter>
                   <artifact>*:*</artifact>
