@@ -21,6 +21,7 @@ import org.nearwatch.core.io.Loop;
 /** A {@link Loop} on one Netty event loop, with a few threads for the disk. */
 final class EventLoopAdapter implements Loop {
   private static final int DISK_THREADS = 4;
+  private static final int CHORE_THREADS = 3;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final EventLoopGroup group =
@@ -29,6 +30,8 @@ final class EventLoopAdapter implements Loop {
   private final EventLoop loop = group.next();
   private final ExecutorService diskThreads =
       Executors.newFixedThreadPool(DISK_THREADS, new DefaultThreadFactory("disk", true));
+  private final ExecutorService choreThreads =
+      Executors.newFixedThreadPool(CHORE_THREADS, new ChoreThreads());
   private final RandomGenerator random = new SecureRandom();
   private final long originNanos = System.nanoTime();
   private final Consumer<Throwable> fatal;
@@ -85,7 +88,17 @@ final class EventLoopAdapter implements Loop {
 
   @Override
   public <T> void offload(Work<T> work, Consumer<T> done, Consumer<IOException> failed) {
-    diskThreads.execute(
+    runOn(diskThreads, work, done, failed);
+  }
+
+  @Override
+  public <T> void offloadChore(Work<T> work, Consumer<T> done, Consumer<IOException> failed) {
+    runOn(choreThreads, work, done, failed);
+  }
+
+  private <T> void runOn(
+      ExecutorService threads, Work<T> work, Consumer<T> done, Consumer<IOException> failed) {
+    threads.execute(
         guarded(
             () -> {
               try {
@@ -100,6 +113,7 @@ final class EventLoopAdapter implements Loop {
   void close() {
     group.shutdownGracefully(0, 1000, MILLISECONDS).syncUninterruptibly();
     diskThreads.close();
+    choreThreads.close();
   }
 
   private static Timer timer(Future<?> future) {

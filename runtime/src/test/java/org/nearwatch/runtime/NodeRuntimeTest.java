@@ -20,6 +20,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.io.Address;
@@ -27,6 +29,7 @@ import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -49,6 +52,22 @@ class NodeRuntimeTest {
   @Test
   void aLinkCarriesWholeMessages() throws Exception {
     assertThat(call(echo(null), null, ECHO)).isEqualTo(LONG_TEXT);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aChoreRunsAtALowerPriorityThanOtherWork() throws Exception {
+    Loop loop = runtime(null).start(Env::loop);
+    BlockingQueue<Integer> heard = new LinkedBlockingQueue<>();
+    loop.offloadChore(NodeRuntimeTest::niceness, heard::add, fatal::add);
+    assertThat(heard.take()).isGreaterThanOrEqualTo(Math.min(19, niceness() + 1));
+    loop.offload(NodeRuntimeTest::niceness, heard::add, fatal::add);
+    assertThat(heard.take()).isEqualTo(niceness());
+  }
+
+  private static int niceness() throws IOException {
+    String stat = Files.readString(Path.of("/proc/thread-self/stat"));
+    return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16]);
   }
 
   @Test

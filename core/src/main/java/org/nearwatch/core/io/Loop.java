@@ -48,4 +48,9 @@ public interface Loop extends Executor {
 
   /** Runs work on another thread, in no set order with other work, then calls back on the loop. */
   <T> void offload(Work<T> work, Consumer<T> done, Consumer<IOException> failed);
+
+  /** Like {@link #offload}, for work that no client waits for: on one core, the loop goes first. */
+  default <T> void offloadChore(Work<T> work, Consumer<T> done, Consumer<IOException> failed) {
+    offload(work, done, failed);
+  }
 }

@@ -127,7 +127,7 @@ public final class BodyStore {
     sources.addAll(asked);
     int to = Math.min(positions.length, from + bytes / 64 + 1);
     env.loop()
-        .offload(
+        .offloadChore(
             () -> readRun(sources, Arrays.copyOfRange(positions, from, to), bytes),
             records -> {
               if (records.isEmpty() && !segments.equals(asked)) {
@@ -183,7 +183,7 @@ public final class BodyStore {
   /** Writes bodies to a file that is not yet part of the store. */
   public void write(BodyBuffer bodies, Consumer<Segment> done, Consumer<IOException> failed) {
     String name = nextName();
-    env.loop().offload(() -> Segment.write(env.disk(), name, bodies), done, failed);
+    env.loop().offloadChore(() -> Segment.write(env.disk(), name, bodies), done, failed);
   }
 
   /** Deletes files that are not, or no longer, part of the store. */

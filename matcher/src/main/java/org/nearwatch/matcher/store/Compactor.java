@@ -55,7 +55,7 @@ final class Compactor {
     List<Segment> segments = bodies.segments();
     long round = rounds++;
     env.loop()
-        .offload(
+        .offloadChore(
             () -> {
               Census census = Census.take(segments, checkpoints, floor);
               return new Survey(census, choose(census, floor, round));
@@ -111,7 +111,7 @@ final class Compactor {
     }
     String name = bodies.nextName();
     env.loop()
-        .offload(
+        .offloadChore(
             () -> rewrite(batch, name),
             written -> {
               rewrittenBytes += written.stream().mapToLong(Segment::fileBytes).sum();

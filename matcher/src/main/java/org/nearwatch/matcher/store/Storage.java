@@ -110,7 +110,7 @@ public final class Storage {
       Runnable failed) {
     String name = names.next();
     env.loop()
-        .offload(
+        .offloadChore(
             () -> CheckpointFile.write(env.disk(), name, snapshot, planVersion),
             checkpoint -> {
               failing = false;
@@ -137,7 +137,7 @@ public final class Storage {
       Consumer<T> done,
       Consumer<String> damaged) {
     env.loop()
-        .offload(
+        .offloadChore(
             () -> {
               try {
                 return decode.apply(CheckpointFile.readState(env.disk(), checkpoint.file()));

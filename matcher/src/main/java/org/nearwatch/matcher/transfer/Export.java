@@ -34,7 +34,7 @@ final class Export {
     this.unreadable = unreadable;
     bodies.seal();
     link.send(Message.BEGIN.start().varint(snapshot.position()).varint(snapshot.length()));
-    loop.offload(
+    loop.offloadChore(
         () -> PositionList.of(snapshot.bodies()).toArray(),
         sorted -> {
           positions = sorted;

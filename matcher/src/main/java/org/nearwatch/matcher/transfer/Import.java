@@ -183,7 +183,7 @@ final class Import implements LinkHandler {
 
   private void checkOnceWritten() {
     if (received && writes == 0) {
-      loop.offload(this::decode, this::install, this::onUnusable);
+      loop.offloadChore(this::decode, this::install, this::onUnusable);
     }
   }
 
