@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -173,7 +174,15 @@ public final class Engine {
    * yet, it gives a full one.
    */
   public void drainNarrowings(SummarySink sink) {
-    summaries.drain(store, sink);
+    drainNarrowings(sink, () -> true);
+  }
+
+  /**
+   * The same, but terms that have only shrunk are left for later once {@code hasTime} says no. It
+   * is first asked when all the others have been given.
+   */
+  public void drainNarrowings(SummarySink sink, BooleanSupplier hasTime) {
+    summaries.drain(store, sink, hasTime);
   }
 
   public void forEachSubscription(Consumer<SubscriptionView> visitor) {

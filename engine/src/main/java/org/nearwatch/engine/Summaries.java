@@ -2,6 +2,7 @@ package org.nearwatch.engine;
 
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.nearwatch.core.geo.Box;
 
 /**
@@ -18,13 +19,18 @@ final class Summaries {
   /** This many codes halve a ball's area. */
   private static final int HALF_AREA = 4;
 
+  /** The terms of subscriptions that came or went, which the next drain must give. */
+  private final IntLinkedOpenHashSet owed = new IntLinkedOpenHashSet(0);
+
+  /** Terms whose last box is merely too wide, oldest first. Each is owed or has a list. */
   private final IntLinkedOpenHashSet due = new IntLinkedOpenHashSet(0);
+
   private boolean published;
 
   /** Notes the terms of a subscription that comes or goes. */
   void noteTerms(byte[] page, int at) {
     for (int i = 0; published && i < Subscriptions.termCount(page, at); i++) {
-      due.add(Subscriptions.term(page, at, i));
+      owed.add(Subscriptions.term(page, at, i));
     }
   }
 
@@ -84,13 +90,14 @@ final class Summaries {
     }
   }
 
-  void drain(Store store, SummarySink sink) {
+  void drain(Store store, SummarySink sink, BooleanSupplier hasTime) {
     if (!published) {
       summarize(store, sink);
-    } else if (!due.isEmpty()) {
+    } else if (!owed.isEmpty() || !due.isEmpty()) {
       Cover cover = new Cover(store);
-      while (!due.isEmpty()) {
-        int term = due.removeFirstInt();
+      while (!owed.isEmpty() || (!due.isEmpty() && hasTime.getAsBoolean())) {
+        int term = owed.isEmpty() ? due.firstInt() : owed.removeFirstInt();
+        due.remove(term);
         int list = store.index.lists.get(term);
         sink.accept(term, list == Arena.NONE ? Box.EMPTY : cover.of(list));
       }

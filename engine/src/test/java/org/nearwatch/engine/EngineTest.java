@@ -203,6 +203,20 @@ class EngineTest {
   }
 
   @Test
+  void withNoTimeADrainStillGivesNewcomersAndKeepsShrunkenBoxesForLater() {
+    Map<Integer, Long> boxes = new HashMap<>();
+    apply(subscribe(1, 1, "bike"));
+    engine.summarize((_, _) -> {});
+    apply(post(2, north(10_000), "bike"));
+    apply(subscribe(3, 1, "sofa"));
+    engine.drainNarrowings(boxes::put, () -> false);
+    assertThat(boxes).containsOnlyKeys(Terms.ofKeyword("sofa"));
+    boxes.clear();
+    engine.drainNarrowings(boxes::put, () -> true);
+    assertThat(boxes).containsOnlyKeys(Terms.ofKeyword("bike"));
+  }
+
+  @Test
   void aSampleIsDistinctAndDrawnFromAllAges() {
     engine.apply(Event.batch(range(1, 10_000, p -> subscribe(p, 1, "bike"))));
     Set<Long> drawn = new HashSet<>();

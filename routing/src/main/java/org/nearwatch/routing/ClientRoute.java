@@ -19,10 +19,10 @@ final class ClientRoute {
   boolean caughtUp;
   long narrowedInPeriod = Long.MIN_VALUE;
 
-  /** How long its last narrowing took. */
-  long narrowingNanos;
+  /** How long the boxes that it last owed for subscribes took. */
+  long owedNanos;
 
-  long narrowedAtMillis;
+  long narrowedAtNanos;
   @Nullable RouterLink link;
 
   /** Its name on the link, once the router has been told of it. */

@@ -49,14 +49,6 @@ public final class RouteClient {
   /** Spreads the routes' narrowings over the period, so that no one step pays for them all. */
   private static final long STAGGER_MILLIS = 77;
 
-  /**
-   * A busy word's box costs its whole list however often it is asked for, so narrowings that would
-   * take more than one part in this many of the loop's time come less often.
-   */
-  private static final long NARROWING_SHARE = 25;
-
-  private static final long LONGEST_REST_MILLIS = 3000;
-
   private static final long REVIEW_MILLIS = 25;
 
   /** Long steps suit a crowd of newcomers; short ones keep a catch-up from delaying live copies. */
@@ -74,6 +66,7 @@ public final class RouteClient {
   private final Listener listener;
   private final long narrowEveryMillis;
   private final RouterChoice choice;
+  private final NarrowingBudget budget;
   private final SortedMap<Integer, ClientRoute> routes = new TreeMap<>();
   private final RouteStep step = new RouteStep();
 
@@ -96,6 +89,7 @@ public final class RouteClient {
     this.narrowEveryMillis = narrowEveryMillis;
     this.listener = listener;
     loop = env.loop();
+    budget = new NarrowingBudget(loop);
     choice = new RouterChoice(cluster, self.name(), this::dial);
     loop.every(REVIEW_MILLIS, this::review);
   }
@@ -269,14 +263,12 @@ public final class RouteClient {
     List<ClientRoute> due = new ArrayList<>();
     for (ClientRoute route : moved) {
       long period = Math.floorDiv(now + route.group * STAGGER_MILLIS, narrowEveryMillis);
-      long rest = route.narrowingNanos * routes.size() * NARROWING_SHARE / 1_000_000;
-      boolean rested = now - route.narrowedAtMillis >= Math.min(rest, LONGEST_REST_MILLIS);
+      boolean rested = budget.hasRested(route, routes.size());
       if (link.equals(route.link) && period != route.narrowedInPeriod && rested) {
         route.narrowedInPeriod = period;
-        route.narrowedAtMillis = now;
         due.add(route);
       }
     }
-    link.sendNarrowings(due);
+    link.sendNarrowings(due, budget);
   }
 }

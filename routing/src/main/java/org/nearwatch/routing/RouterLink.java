@@ -155,16 +155,15 @@ final class RouterLink implements LinkHandler {
   }
 
   /** Sends what the engines have to narrow. While the link is congested they keep it. */
-  void sendNarrowings(List<ClientRoute> due) {
+  void sendNarrowings(List<ClientRoute> due, NarrowingBudget budget) {
     WireWriter out = request(Request.NARROW);
+    int others = due.size();
     for (ClientRoute route : due) {
       if (!link.isWritable()) {
         break;
       }
       Boxes boxes = new Boxes();
-      long start = loop.nowNanos();
-      route.engine.drainNarrowings(boxes);
-      route.narrowingNanos = loop.nowNanos() - start;
+      budget.drain(route, --others, boxes);
       if (boxes.remaining() > 0) {
         boxes.write(out.varint(route.handle).varint(route.position), boxes.remaining());
       }
