@@ -7,11 +7,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.plan.Branch;
 import org.nearwatch.lab.placement.SimMatcher.Second;
 import org.nearwatch.placement.cost.Cause;
 import org.nearwatch.placement.planner.Rules;
@@ -178,9 +181,20 @@ public final class PlacementBench implements Callable<Integer> {
           Cause.ALL.stream()
               .map(cause -> cause.label() + " " + Math.round(1e9 * planned.model().seconds(cause)))
               .collect(Collectors.joining(", "));
+      Map<String, Integer> cuts = new TreeMap<>();
+      placement.plan().lanes().forEach(lane -> countCuts(lane, cuts));
       spec.commandLine().getOut().println("fitted prices in nanoseconds: " + prices);
+      spec.commandLine().getOut().println("cuts in the plan: " + cuts);
     }
     return recording;
+  }
+
+  private static void countCuts(Branch branch, Map<String, Integer> cuts) {
+    if (branch instanceof Branch.Fork fork) {
+      cuts.merge(fork.split().getClass().getSimpleName(), 1, Integer::sum);
+      countCuts(fork.low(), cuts);
+      countCuts(fork.high(), cuts);
+    }
   }
 
   private Placement planned(Strategy strategy, SimCluster cluster) {

@@ -126,7 +126,11 @@ final class Forecaster {
     future += slotRate * (changes(0, HORIZON_SECONDS) - 1);
     double insertions = rates.get(Cause.INSERTION);
     double young = Math.min(1, past / insertions);
-    double youngFall = future < CLEAR_FALL * past ? young * (1 - future / past) : 0;
+    // Fewer insertions than the law says mean rare words, which also lowers the future, or an
+    // engine
+    // that skipped early results, which does not. So the truth is taken to lie between.
+    double present = Math.sqrt(past * Math.min(past, insertions));
+    double youngFall = future < CLEAR_FALL * present ? young * (1 - future / present) : 0;
     double oldFall = 0;
     if (young < 1) {
       double seemingAge = slots / ((1 - young) * insertions);

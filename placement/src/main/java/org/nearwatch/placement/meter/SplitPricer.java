@@ -32,10 +32,13 @@ final class SplitPricer {
    * A cut by area may let this many times more posts through. Radii shrink for as long as the cut
    * stands, and each shrinking makes a cut by area better and does nothing for the other.
    */
-  private static final double KEYWORD_HANDICAP = 1.1;
+  private static final double KEYWORD_HANDICAP = 1.3;
 
   /** So that the samples' noise does not make strips, a cut along the longer side pays this. */
   private static final double STRIP_HANDICAP = 1.08;
+
+  /** Pins this close together, about a kilometre, share the few cells of a summary's box. */
+  private static final double TIGHT_E7 = 1e5;
 
   /** An anchor with more than this share of the load is given a side by name, not by hash. */
   private static final double NAMED_ANCHOR = 0.02;
@@ -134,8 +137,13 @@ final class SplitPricer {
       areaPrice = area == null ? 0 : area.load() / whole.load();
       keywordPrice = keyword == null ? 0 : keyword.load() / whole.load();
     }
-    // A group that is merely large is young, and its radii today say little of its life.
-    Cut best = cheaper(area, ask.bySize() && area != null ? null : keyword, KEYWORD_HANDICAP);
+    // A group that is merely large is young, and its radii today say little of its life: by
+    // today's, a cut by keyword always wins. It is trusted only where area has nothing to separate.
+    Cut best =
+        cheaper(
+            area,
+            ask.bySize() && area != null && !isTight(part) ? null : keyword,
+            KEYWORD_HANDICAP);
     return best != null ? best : cut(part, 0, new Split.Hash(random.nextInt()));
   }
 
@@ -150,6 +158,17 @@ final class SplitPricer {
     double latitude = key(part.members()[0]).latE7() * Sphere.RADIANS_PER_E7;
     return spread(part, SubscriptionKey::latE7)
         > spread(part, SubscriptionKey::lonE7) * StrictMath.cos(latitude);
+  }
+
+  private boolean isTight(Part part) {
+    return middleHalf(part, SubscriptionKey::latE7) + middleHalf(part, SubscriptionKey::lonE7)
+        < TIGHT_E7;
+  }
+
+  private double middleHalf(Part part, ToIntFunction<SubscriptionKey> coordinate) {
+    int[] sorted =
+        Arrays.stream(part.members()).map(i -> coordinate.applyAsInt(key(i))).sorted().toArray();
+    return (double) sorted[3 * sorted.length / 4] - sorted[sorted.length / 4];
   }
 
   private double spread(Part part, ToIntFunction<SubscriptionKey> coordinate) {
