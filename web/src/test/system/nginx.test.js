@@ -85,12 +85,13 @@ test("behind nginx", async (t) => {
     await until(() => assert.match(javaWatch.err, /502/));
     await until(() => assert.ok(interruptions.some(({ status }) => status === 502)));
     const posted = client.post({ id: "js", lat: 3, lon: 0, text: "bike" });
-    const javaPost = java("post", "--id", "java", "--lat", "2", "--lon", "0", "--text", "bike");
+    const javaPost = java("post", "--id", "java", "--lat", "2", "--lon", "0", "--text", "bike für zwei");
     await sleep(10_000);
     cluster.restart("gateway-1");
     assert.equal((await posted).id, "js");
     assert.equal(await javaPost.status, 0, javaPost.err);
     await expectBothToShow("java", "js", "first");
+    assert.equal(javaResults().at(-1).matches[0].text, "bike für zwei", "even under an ASCII locale");
   });
 
   await t.test("streams stay open through 130 s without a write", async () => {

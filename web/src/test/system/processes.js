@@ -37,7 +37,7 @@ export function start(t, [program, ...args], env = {}) {
 }
 
 export function nearwatch(t, ...args) {
-  return start(t, [LAUNCHER, ...args], args[0] === "demo" ? {} : { NEARWATCH_JAVA_OPTS: SMALL_JVMS });
+  return start(t, [LAUNCHER, ...args], args[0] === "demo" ? {} : { NEARWATCH_JAVA_OPTS: SMALL_JVMS, LC_ALL: "C" });
 }
 
 /** The URL that `up` or `demo` prints once its cluster is healthy. */
