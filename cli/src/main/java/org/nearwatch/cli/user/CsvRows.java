@@ -114,6 +114,14 @@ final class CsvRows implements Rows {
         throw new IOException("line " + headerLine + ": two columns are called " + name);
       }
     }
+    for (List<String> choice : kind.neededColumns()) {
+      if (choice.stream().noneMatch(header::contains)) {
+        throw new IOException(
+            Typed.printable(
+                "line %d: a column must be called %s, got %s"
+                    .formatted(headerLine, String.join(" or ", choice), header)));
+      }
+    }
     List<String> others =
         header.stream().filter(name -> !name.isEmpty() && !kind.fields().contains(name)).toList();
     if (others.isEmpty()) {

@@ -16,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.Nearwatch;
@@ -62,6 +63,9 @@ final class FileImport implements Rows.Sink {
         err.println(tally());
       }
     }
+    if (stored + repeated + rejected == 0) {
+      err.println("the file has no rows");
+    }
     return rejected == 0 ? 0 : 1;
   }
 
@@ -70,9 +74,14 @@ final class FileImport implements Rows.Sink {
     BufferedReader in = new BufferedReader(new InputStreamReader(unmarked, UTF_8.newDecoder()));
     char[] start = new char[PEEK_CHARS];
     in.mark(PEEK_CHARS);
-    String peeked = Typed.trim(new String(start, 0, Math.max(0, in.read(start))));
+    int length = IOUtils.read(in, start);
     in.reset();
-    return peeked.startsWith("{") ? new JsonRows(in, kind) : new CsvRows(in, kind, notes);
+    String peeked = Typed.trim(new String(start, 0, length));
+    if (peeked.isEmpty() && length < PEEK_CHARS) {
+      throw new IOException("the file is empty");
+    }
+    Rows json = JsonRows.of(peeked, in, kind);
+    return json != null ? json : new CsvRows(in, kind, notes);
   }
 
   private static IOException explained(Path file, IOException cause) {

@@ -1,42 +1,99 @@
 package org.nearwatch.cli.user;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Json;
 
-/** NDJSON: one object a line, in the API's form. */
-record JsonRows(BufferedReader in, WriteKind kind) implements Rows {
+/** Objects in the API's form: one a line, or all in one array. */
+record JsonRows(BufferedReader in, WriteKind kind, boolean inArray) implements Rows {
+  /** A comment, or the fence that came with a snippet. */
+  private static final String REMARK = "(?:#|//|```).*";
+
+  private static final Pattern LINES = Pattern.compile("(?:" + REMARK + "\\s++)*+\\{");
+  private static final Pattern ARRAY = Pattern.compile("\\[\\s*[{\\]]");
   private static final ObjectReader STRICT =
       Json.MAPPER.reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
 
+  /** The rows of a file that starts so, or null if it is not JSON. */
+  static @Nullable Rows of(String start, BufferedReader in, WriteKind kind) {
+    boolean inArray = ARRAY.matcher(start).lookingAt();
+    return inArray || LINES.matcher(start).lookingAt() ? new JsonRows(in, kind, inArray) : null;
+  }
+
   @Override
   public void readInto(Sink sink) throws IOException, InterruptedException {
+    if (inArray) {
+      readArray(sink);
+      return;
+    }
     long number = 0;
     for (String line = in.readLine(); line != null; line = in.readLine()) {
       number++;
       String json = Typed.trim(line);
-      if (!json.isEmpty()) {
-        take(number, json, sink);
+      try {
+        if (!json.isEmpty() && !json.matches(REMARK)) {
+          take(number, STRICT.readTree(json), sink);
+        }
+      } catch (JsonProcessingException e) {
+        sink.reject(number, "each line must be one whole JSON object: " + e.getOriginalMessage());
       }
     }
   }
 
-  private void take(long number, String json, Sink sink) throws InterruptedException {
+  /** Nothing tells where the next object begins after a slip, so one ends the file. */
+  private void readArray(Sink sink) throws IOException, InterruptedException {
+    ObjectReader element = STRICT.without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+    JsonParser parser = element.createParser(in);
     try {
-      if (!(STRICT.readTree(json) instanceof ObjectNode fields)) {
-        sink.reject(number, "each line must be one JSON object");
-      } else if (!fields.path("op").asText(kind.op()).equals(kind.op())) {
-        sink.reject(
-            number, "op must be \"%s\" here, got %s".formatted(kind.op(), fields.get("op")));
-      } else {
-        sink.accept(number, fields);
+      parser.nextToken();
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        take(parser.currentTokenLocation().getLineNr(), element.readTree(parser), sink);
+      }
+      if (parser.nextToken() != null) {
+        sink.reject(parser.currentLocation().getLineNr(), "nothing may follow the array");
       }
     } catch (JsonProcessingException e) {
-      sink.reject(number, "each line must be one whole JSON object: " + e.getOriginalMessage());
+      sink.reject(
+          parser.currentLocation().getLineNr(),
+          "the array is broken here, and the rest was not read: " + e.getOriginalMessage());
     }
+  }
+
+  private void take(long number, JsonNode row, Sink sink) throws InterruptedException {
+    if (!(row instanceof ObjectNode fields)) {
+      sink.reject(number, "each line must be one JSON object");
+    } else if (!fields.path("op").asText(kind.op()).equals(kind.op())) {
+      sink.reject(number, "op must be \"%s\" here, got %s".formatted(kind.op(), fields.get("op")));
+    } else {
+      try {
+        sink.accept(number, withNumbers(fields));
+      } catch (IllegalArgumentException e) {
+        sink.reject(number, String.valueOf(e.getMessage()));
+      }
+    }
+  }
+
+  /** A converted table has its numbers in quotes. */
+  private static ObjectNode withNumbers(ObjectNode fields) {
+    for (String name : List.of("lat", "lon")) {
+      if (fields.path(name).isTextual()) {
+        fields.put(name, Typed.degrees(name, fields.path(name).asText()));
+      }
+    }
+    if (fields.path("k").isTextual()) {
+      fields.put("k", Typed.whole("k", fields.path("k").asText()));
+    }
+    return fields;
   }
 }

@@ -21,6 +21,13 @@ enum WriteKind {
         : List.of("key", "lat", "lon", "keywords", "k");
   }
 
+  /** Besides the place, a table needs one column from each of these lists. */
+  List<List<String>> neededColumns() {
+    return this == POST
+        ? List.of(List.of("text", "keywords"))
+        : List.of(List.of("keywords"), List.of("k"));
+  }
+
   CompletableFuture<Receipt> send(Nearwatch client, ObjectNode fields) throws InterruptedException {
     return this == POST ? client.post(fields) : client.subscribe(fields);
   }

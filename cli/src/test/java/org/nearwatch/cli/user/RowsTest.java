@@ -27,6 +27,18 @@ class RowsTest {
         \uFEFF\r
         {"lat":52.52,"lon":-13.4,"keywords":["bike","coffee table"],"k":5}\r
         """,
+        """
+        # my pins
+        ```json
+        {"lat":"52,52","lon":"-13.4","keywords":["bike","coffee table"],"k":"5"}
+        ```\
+        """,
+        """
+        [
+          {"lat": 52.52, "lon": -13.4,
+           "keywords": ["bike", "coffee table"], "k": 5}
+        ]\
+        """,
       })
   void aFileReadsTheSameHoweverItWasSaved(String file) throws Exception {
     assertThat(read(WriteKind.SUBSCRIBE, file))
@@ -55,6 +67,30 @@ class RowsTest {
             "1 {'data':12345678901234567890123.10}",
             "2 op must be \"post\" here, got \"subscribe\"",
             "3 each line must be one JSON object");
+  }
+
+  @Test
+  void anArrayNamesItsLinesAndStopsWhereItIsBroken() throws Exception {
+    String file = "[{'k':1},\n{'lat':'n/a'},\nnull,\n{'k':2},\n{'k':3} {'k':4}]".replace('\'', '"');
+    assertThat(read(WriteKind.SUBSCRIBE, file))
+        .hasSize(6)
+        .startsWith(
+            "1 {'k':1}",
+            "2 lat must be decimal degrees such as 52.52, got \"n/a\"",
+            "3 each line must be one JSON object",
+            "4 {'k':2}",
+            "5 {'k':3}")
+        .last()
+        .asString()
+        .startsWith("5 the array is broken here");
+    assertThat(read(WriteKind.SUBSCRIBE, "[{}")).last().asString().contains("broken here");
+  }
+
+  @Test
+  void anEmptyFileOrAMissingColumnIsOneError() {
+    assertThatThrownBy(() -> read(WriteKind.POST, "\n")).hasMessage("the file is empty");
+    assertThatThrownBy(() -> read(WriteKind.POST, "lat,lon,Title\n1,2,bike\n"))
+        .hasMessage("line 1: a column must be called text or keywords, got [lat, lon, Title]");
   }
 
   @Test
