@@ -49,8 +49,9 @@ final class NodeTrust extends X509ExtendedTrustManager {
     try (InputStream in = Files.newInputStream(keys.authority())) {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);
-      store.setCertificateEntry(
-          "authority", CertificateFactory.getInstance("X.509").generateCertificate(in));
+      for (var each : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
+        store.setCertificateEntry("authority-" + store.size(), each);
+      }
       TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
       factory.init(store);
       return (X509TrustManager) factory.getTrustManagers()[0];

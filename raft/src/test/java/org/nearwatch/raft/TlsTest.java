@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import javax.net.ssl.SSLSocket;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.JdkSslContext;
@@ -36,6 +38,19 @@ class TlsTest {
           .isInstanceOf(IOException.class);
       assertThatThrownBy(() -> firstByte(port, keys, foreign.nodeCertificate(), foreign.nodeKey()))
           .isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void duringARotationBothAuthoritiesAreTrusted() throws IOException {
+    Keys keys = KeyMaker.make(root.resolve("keys"), List.of("127.0.0.1"));
+    Keys next = KeyMaker.make(root.resolve("next"), List.of("127.0.0.1"));
+    Files.write(keys.authority(), Files.readAllBytes(next.authority()), StandardOpenOption.APPEND);
+    try (RealLog log = new RealLog(root, 1 << 30, 10, keys)) {
+      log.start(0, 1, 2);
+      log.awaitReady(0, 1, 2);
+      Address port = Peer.founder(log.spec.nodes().getFirst()).address();
+      assertThat(firstByte(port, keys, next.nodeCertificate(), next.nodeKey())).isNotNegative();
     }
   }
 
