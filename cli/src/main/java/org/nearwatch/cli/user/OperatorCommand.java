@@ -117,7 +117,7 @@ public abstract class OperatorCommand implements Callable<Integer> {
       RESUME
     }
 
-    @Parameters(paramLabel = "pause|resume")
+    @Parameters(paramLabel = "pause|resume", description = "It lasts across restarts.")
     Order order;
 
     @Override
