@@ -1,0 +1,80 @@
+# What the simulation found
+
+No seed has yet found a wrong result, a lost write or a position that went back. It found one way to
+lose results, one broken order, and three ways to be stale while saying "healthy". A seed names a
+history only on its commit, so each seed here failed on the commit before its fix.
+
+## Bugs
+
+| Found by | Promise | Cause | Fix |
+|---|---|---|---|
+| Seeds 2, 21, 161: 26 of the first 500 | `HEALTHY_MEANS_FRESH` | A matcher that loses power closes no link. It was back and reported live within a second or two, while gateways sat out the link's 5 s of silence. Where it had the only copy that they knew of, reads and streams stood still | A gateway redials a matcher after 1.2 s of silence. All 26 then passed |
+| Seeds 597 and 2721, of 4,000 | `THE_CLUSTER_HEALS` | The planner counted only undrained matchers when it chose the number of copies. One of three matchers was drained, died and was forgotten; draining a second then took every group down to one copy, without a word; and one old disk lost them for good. Draining one of two matchers would have done the same | A drain never lowers the number of copies: it waits for another matcher. `RepairTest.aDrainNeverCostsACopyButWaitsForAnotherMatcher` |
+| Seed 508, of 1,200 | `WRITES_KEEP_THEIR_ORDER` | Before the first plan the log stores a batch's posts and rejects its subscribes. The answer was lost, the plan came, and the resend stored the subscribes: positions 39, 32, 33, 40, 34, 35 | Until it knows a plan, a gateway refuses a batch whole if it is not all posts |
+| Cutting each role from each other, one way | `HEALTHY_MEANS_FRESH` | Only a step could clear a route's "caught up". A route whose opening never reached the router took no step, so its matcher said "ready" for 5 s while 390 positions behind | The router's beats clear it, if the route has not moved in 500 ms and is behind. `HealthTest` |
+| The same cuts | `HEALTHY_MEANS_FRESH` | Health is each node's word about itself, and a gateway cut off from the matchers had nothing to say. It answered every read with 503 and called the cluster healthy | A gateway reports that it is not ready while a group has been out of reach for 1 s, or a default read has waited 2 s. `HealthTest` |
+
+The last two were not found by seeds. Reading `Health` suggested them, 5,200 seeds did not meet
+them, and a loop over the 50 one-way cuts between roles met them in 6. Random faults overlap so much
+that the cluster is rarely called healthy in a storm. Since the last fix, the check that no read
+times out under a "healthy" gateway mostly tests that the gateway owns up to its own late reads.
+
+## Making the seeds harsher
+
+| Version | Seeds | Failed | Simulated s a seed | CPU s a seed |
+|---|---|---|---|---|
+| First, after the redial fix | 7,000 | 0 | 14 | 0.13 |
+| Longer storms, smaller groups, crashes between two writes, unordered loss of names, congested links, small gateway limits | 1,000 | 0 | 30 | 0.29 |
+| One seed in 12 with faults far apart and up to 75 s long | 4,000 | 2 | 38 | 0.38 |
+| Cuts from a whole role | 1,200 | 1 | 39 | 0.50 |
+
+The machine was shared throughout. The wrong guess was that denser faults would find more. The
+crashes between writes, which looked the most promising, found nothing in 40,000 tries. The one bug
+that lost data needed quiet: time for the planner to give a node up, and to finish its moves.
+
+## Would it notice?
+
+`PlantedBugsTest` plants its bugs from outside. As a second check, single lines of production code
+were broken in a scratch copy, and the seeds run from 1 to at most 60.
+
+| Change | First seed to fail | Promise |
+|---|---|---|
+| A default read takes the gateway's last position in place of a barrier | 1 | `POSITIONS_NEVER_GO_BACK` |
+| `writeAtomically` does not sync | 1 | `THE_CLUSTER_HEALS` |
+| A log checkpoint does not sync its segments | 1 | `THE_CLUSTER_HEALS` |
+| The log trims to the matchers' positions, not their checkpoints | 1 | `THE_CLUSTER_HEALS` |
+| A matcher stores no post bodies | 1 | `THE_CLUSTER_HEALS` |
+| Neither side makes a read wait for the subscription's own position | 1 | `RESULTS_ARE_EXACT` |
+| The same for a watch | 2 | `RESULTS_ARE_EXACT` |
+| The planner drops a copy before its successor is durable | 3 | `THE_CLUSTER_HEALS` |
+| A parent's checkpoint is deleted while a child rests on it | 4 | `THE_CLUSTER_HEALS` |
+| A stale narrowing is not joined with later subscribes | 7 | `RESULTS_ARE_EXACT` |
+| Only the gateway's half of that wait is removed, for reads or for watches | none | the matcher's half covers it |
+| A hand-over does not wait for the holder's own checkpoint | none | |
+| The log does not hold the feed for a copy that is not live yet | none | |
+| A log checkpoint skips the first of its two syncs of names | none | |
+
+Each of the last three has a second guard: the planner waits for durable copies, the matcher counts
+a lacking copy in its durable position, and the other log nodes mend a missing segment. That is the
+likely reason, but it was not shown, and 60 seeds may just be too few.
+
+## Choices
+
+- **The truth comes from the commit, not from a reader.** A reader of the log can lag behind an
+  answer, or be trimmed away. A fourth state machine on the modelled consensus knows each position
+  first, so every answer is judged at once. That machine is production code, so the writers check it
+  in turn against what they sent.
+- **The production planner makes every change of plan.** It merges only after two cold minutes, so
+  that wait became the setting `merge_after_millis`. Moves come from its own balancing, and from drains.
+- **Only the modelled consensus is trusted.** A skipped sync therefore shows as a cluster that never
+  heals, and not as a lost write.
+
+## Full runs
+
+| Commit | Seeds | Passed | Time on 7 threads of a shared machine |
+|---|---|---|---|
+| `7a538ed` | 1 to 10,000 | 10,000 | 744 s |
+
+That run covered 386,800 simulated seconds, 82,196 splits, 115,612 merges, 740,202 added copies and
+2,424 surges, and checked 19.4 million streamed results, 11.2 million `progress` events and 10.9
+million reads.
