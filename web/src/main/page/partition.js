@@ -19,7 +19,7 @@ import { outlineMap } from "./maps.js";
  */
 export function loadColor(timesTheMean) {
   const off = Math.max(-1, Math.min(1, 2 * (timesTheMean - 1) || 0));
-  return `hsl(${off < 0 ? 130 - 90 * off : 130 - 125 * off} 62% 52%)`;
+  return `hsl(${off < 0 ? 130 - 90 * off : 130 - 125 * off} 48% 54%)`;
 }
 
 export class Partition {
