@@ -1,11 +1,12 @@
 package org.nearwatch.engine;
 
 import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 
 /**
  * Until the optimising compiler has seen it, vector code is far slower than its scalar twin. Under
- * load that compiler's queue is long, so a matcher runs the scans hot before it takes any work.
+ * load that compiler's queue is long, so a node runs the scans hot before it takes any work.
  */
 public final class WarmUp {
   private static final int CALLS_A_ROUND = 500;
@@ -16,22 +17,34 @@ public final class WarmUp {
 
   private WarmUp() {}
 
-  /** Blocks until the scans are compiled, and returns a value that depends on all their work. */
+  /** Blocks until the engine's scans are compiled. */
   public static long run(LongSupplier nanos) {
     SplittableRandom random = new SplittableRandom(1);
     int stride = Scan.WIDTH * Integer.BYTES;
     byte[] memory = new byte[4 * stride];
     random.nextBytes(memory);
     Scan scan = VectorScan.INSTANCE;
+    return run(
+        nanos,
+        i -> {
+          int count = 1 + random.nextInt(Scan.WIDTH);
+          return scan.touching(memory, 0, stride, count, i, -i, i, i)
+              + Float.floatToRawIntBits(scan.farthest(memory, 0, stride, count, i, -i, i));
+        });
+  }
+
+  /**
+   * Repeats a call that makes two short scans until it is compiled, and returns a value that
+   * depends on all its work.
+   */
+  public static long run(LongSupplier nanos, IntToLongFunction call) {
     long sum = 0;
     long deadline = nanos.getAsLong() + GIVE_UP_NANOS;
     long took;
     do {
       long start = nanos.getAsLong();
       for (int i = 0; i < CALLS_A_ROUND; i++) {
-        int count = 1 + random.nextInt(Scan.WIDTH);
-        sum += scan.touching(memory, 0, stride, count, i, -i, i, i);
-        sum += Float.floatToRawIntBits(scan.farthest(memory, 0, stride, count, i, -i, i));
+        sum += call.applyAsLong(i);
       }
       took = nanos.getAsLong() - start;
     } while (took > CALLS_A_ROUND * HOT_NANOS_A_CALL && nanos.getAsLong() - deadline < 0);

@@ -22,6 +22,7 @@ import org.nearwatch.matcher.MatcherNode;
 import org.nearwatch.placement.PlannerNode;
 import org.nearwatch.raft.RaftLogNode;
 import org.nearwatch.routing.RouterNode;
+import org.nearwatch.routing.RouterWarmUp;
 import org.nearwatch.runtime.NodeRuntime;
 import org.nearwatch.runtime.ProcessFigures;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,8 @@ record Wiring(
     NodeRuntime runtime = new NodeRuntime(dir, keys, fatal);
     if (self.role() == Role.MATCHER) {
       WarmUp.run(System::nanoTime);
+    } else if (self.role() == Role.ROUTER) {
+      RouterWarmUp.run(System::nanoTime);
     }
     Node node = runtime.start(this::boot);
     runtime.listen(new InetSocketAddress(self.address().host(), self.address().port()));
