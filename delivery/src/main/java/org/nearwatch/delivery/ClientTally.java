@@ -14,6 +14,11 @@ final class ClientTally {
   /** Results and holds that came from matchers. */
   long changes;
 
+  long holds;
+
+  /** Whether matchers are being asked for long rounds. */
+  boolean busy;
+
   long events;
   long switches;
   long parkings;

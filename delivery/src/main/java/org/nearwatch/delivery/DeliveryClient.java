@@ -19,10 +19,12 @@ public final class DeliveryClient {
 
   private static final int REVIEW_MILLIS = 100;
 
-  /** The client asks matchers to pace their crowds beyond either of these. */
-  private static final int BUSY_CHANGES_A_REVIEW = 2500;
+  /** One post can change a whole crowd, so the rate of results is a mean over a few reviews. */
+  private static final int SMOOTHED_REVIEWS = 4;
 
+  /** The client is busy when its streams wait this long for a turn, whatever the rate. */
   private static final int BUSY_BACKLOG_MILLIS = 100;
+
   private static final int BUSY_MEMORY_REVIEWS = 30;
 
   private final Loop loop;
@@ -30,7 +32,8 @@ public final class DeliveryClient {
   private final Directory directory;
   private final Pump pump;
   private final Loop.Timer reviews;
-  private long changesReviewed;
+  private long resultsReviewed;
+  private long resultRate;
   private int busyReviews;
 
   /**
@@ -140,11 +143,14 @@ public final class DeliveryClient {
   }
 
   private void review() {
+    long results = tally.changes - tally.holds;
+    long latestRate = (results - resultsReviewed) * (1000 / REVIEW_MILLIS);
+    resultRate += (latestRate - resultRate) / SMOOTHED_REVIEWS;
+    resultsReviewed = results;
     boolean busy =
-        tally.changes - changesReviewed > BUSY_CHANGES_A_REVIEW
-            || pump.backloggedMillis() > BUSY_BACKLOG_MILLIS;
-    changesReviewed = tally.changes;
+        resultRate > tally.limits.resultRate() || pump.backloggedMillis() > BUSY_BACKLOG_MILLIS;
     busyReviews = busy ? BUSY_MEMORY_REVIEWS : Math.max(0, busyReviews - 1);
-    directory.review(busyReviews > 0);
+    tally.busy = busyReviews > 0;
+    directory.review(tally.busy);
   }
 }

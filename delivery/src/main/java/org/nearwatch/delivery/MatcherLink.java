@@ -122,6 +122,7 @@ final class MatcherLink implements LinkHandler {
         case Protocol.FOUND -> readFound(in);
         case Protocol.HOLD -> {
           tally.changes++;
+          tally.holds++;
           if (asked.get(in.varlong()) instanceof Watch watch) {
             watch.held(step());
           }

@@ -2,7 +2,8 @@ package org.nearwatch.delivery;
 
 /**
  * Tells which of a copy's watches are in a crowd, and cuts the feed into <em>rounds</em> of about
- * half a second. A watch in a crowd gets one result a round.
+ * half a second for a busy gateway, and an eighth of that for any other. A watch in a crowd gets
+ * one result a round.
  *
  * <p>Watches packed at one place are a crowd as soon as their gateway is busy. The others are
  * judged by their own rate of change, so those who merely share a group with a crowd stay prompt.
@@ -14,6 +15,7 @@ final class Pace {
   private static final int WINDOW_MILLIS = 500;
   private static final int LONGEST_ROUND_MILLIS = 700;
   private static final int HIGHEST_LEVEL = 6;
+  private static final int SHORT_ROUND_HALVINGS = 3;
 
   /** Changes a second that make a crowd for a gateway that is busy, and for one that is not. */
   private static final int CROWD_WHEN_BUSY = 2000;
@@ -45,8 +47,16 @@ final class Pace {
     windowStartMillis = nowMillis;
   }
 
-  /** Counts a step, and says whether it ends a round. */
-  boolean step(long fromTick, long toTick, long nowMillis) {
+  static boolean isOneRound(long tick, long laterTick, int level) {
+    return tick >> level == laterTick >> level;
+  }
+
+  /** A round for a gateway has two to the power of this many ticks. */
+  int level(boolean busy) {
+    return busy ? level : Math.max(0, level - SHORT_ROUND_HALVINGS);
+  }
+
+  void step(long fromTick, long toTick, long nowMillis) {
     long elapsed = nowMillis - windowStartMillis;
     if (elapsed >= WINDOW_MILLIS) {
       long ticksInRound = Math.max(1, ticks * LONGEST_ROUND_MILLIS / elapsed);
@@ -57,7 +67,6 @@ final class Pace {
       ticks = 0;
     }
     ticks += fromTick == 0 ? 1 : toTick - fromTick;
-    return fromTick >> level != toTick >> level;
   }
 
   void countChange(Request watch) {

@@ -39,8 +39,8 @@ final class Request {
   /** The gateway has many watches at this subscription's place. */
   boolean packed;
 
-  /** The copy's round in which a result was last sent. */
-  int sentRound;
+  /** The copy's tick at which a result was last sent. */
+  long sentTick;
 
   /** Links the answered watches of one subscription. */
   @Nullable Request previous;

@@ -40,9 +40,12 @@ final class ServedCopy {
   private final LongConsumer noteChange = changed::add;
   private final long[] order = new long[Records.MAX_K];
   private int watchers;
-  private int round;
   private long steppedMillis;
   private long heldSinceMillis;
+
+  /** The tick at which even a busy gateway's held changes were last sent. */
+  private long releasedTick;
+
   private boolean damaged;
 
   ServedCopy(int serial, int group, Engine engine, long position, long nowMillis) {
@@ -98,20 +101,18 @@ final class ServedCopy {
       return;
     }
     engine.drainChanged(noteChange);
-    boolean endsRound = pace.step(tick, toTick, nowMillis);
+    pace.step(tick, toTick, nowMillis);
+    boolean endsRound = !Pace.isOneRound(tick, toTick, pace.level(/* busy= */ false));
     previousPosition = position;
     position = toPosition;
     tick = toTick;
     steppedMillis = nowMillis;
-    if (endsRound) {
-      round++;
-    }
     for (int i = 0; i < changed.size(); i++) {
-      report(changed.getLong(i), endsRound);
+      report(changed.getLong(i));
     }
     changed.clear();
     if (endsRound) {
-      release(nowMillis);
+      release(nowMillis, /* overdue= */ false);
     }
     while (!waiting.isEmpty() && waiting.first().floor <= position) {
       Request request = waiting.removeFirst();
@@ -123,11 +124,11 @@ final class ServedCopy {
   void releaseIfOverdue(long nowMillis) {
     if (nowMillis - steppedMillis >= RESTING_MILLIS
         || nowMillis - heldSinceMillis >= LONGEST_HOLD_MILLIS) {
-      release(nowMillis);
+      release(nowMillis, /* overdue= */ true);
     }
   }
 
-  private void report(long subscription, boolean endsRound) {
+  private void report(long subscription) {
     boolean fetched = false;
     int count = 0;
     for (Request watch = watched.get(subscription), next; watch != null; watch = next) {
@@ -136,8 +137,7 @@ final class ServedCopy {
       if (watch.state == State.HELD) {
         continue;
       }
-      if (watch.gateway.isCongested()
-          || (!endsRound && watch.sentRound == round && pace.isInCrowd(watch))) {
+      if (watch.gateway.isCongested() || (hasHadItsTurn(watch) && pace.isInCrowd(watch))) {
         hold(watch);
         continue;
       }
@@ -149,6 +149,10 @@ final class ServedCopy {
     }
   }
 
+  private boolean hasHadItsTurn(Request watch) {
+    return Pace.isOneRound(watch.sentTick, tick, pace.level(watch.gateway.isBusy()));
+  }
+
   private void hold(Request watch) {
     if (held.isEmpty()) {
       heldSinceMillis = steppedMillis;
@@ -158,14 +162,14 @@ final class ServedCopy {
     watch.gateway.frame.hold(watch);
   }
 
-  private void release(long nowMillis) {
+  private void release(long nowMillis, boolean overdue) {
     int kept = 0;
     for (int i = 0; i < held.size(); i++) {
       Request watch = held.get(i);
       if (watch.state != State.HELD) {
         continue;
       }
-      if (watch.gateway.isCongested()) {
+      if (watch.gateway.isCongested() || (!overdue && hasHadItsTurn(watch))) {
         held.set(kept++, watch);
       } else {
         watch.state = State.LIVE;
@@ -173,7 +177,10 @@ final class ServedCopy {
       }
     }
     held.subList(kept, held.size()).clear();
-    heldSinceMillis = nowMillis;
+    if (overdue || !Pace.isOneRound(releasedTick, tick, pace.level(/* busy= */ true))) {
+      releasedTick = tick;
+      heldSinceMillis = nowMillis;
+    }
   }
 
   private void send(Request request, int count) {
@@ -189,7 +196,7 @@ final class ServedCopy {
     } else if (request.kind == Protocol.WATCH) {
       request.known = position;
     }
-    request.sentRound = round;
+    request.sentTick = tick;
   }
 
   private void link(Request watch) {

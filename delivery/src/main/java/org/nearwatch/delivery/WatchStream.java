@@ -25,7 +25,7 @@ public final class WatchStream {
   private static final int WIDEST_WINDOW = 4096;
   private static final int WINDOW_WHEN_SHORT = 32;
 
-  /** The least time between batches of results, for an ordinary stream and for one in a crowd. */
+  /** The least time between batches of results: as a rule, and for a crowd on a busy gateway. */
   private static final int BATCH_MILLIS = 15;
 
   private static final int CROWD_BATCH_MILLIS = 100;
@@ -265,8 +265,9 @@ public final class WatchStream {
     if (limit < directory.expected() && mayOvertake(nowMillis)) {
       backlog.choose(limit(true));
     }
-    if (hasBatch() || nowMillis < crowdMillis) {
-      lookMillis = nowMillis + (nowMillis < crowdMillis ? CROWD_BATCH_MILLIS : BATCH_MILLIS);
+    boolean paced = tally.busy && nowMillis < crowdMillis;
+    if (hasBatch() || paced) {
+      lookMillis = nowMillis + (paced ? CROWD_BATCH_MILLIS : BATCH_MILLIS);
     }
   }
 

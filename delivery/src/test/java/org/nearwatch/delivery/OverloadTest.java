@@ -8,6 +8,9 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.core.record.SubscriptionKey;
 
 class OverloadTest {
+  /** A few hundred quickly changing watches keep it busy. */
+  private static final Limits WEAK_GATEWAY = new Limits(10_000, 10, 1 << 28, 1 << 27, 1000);
+
   @Test
   void aReaderThatStopsCostsBoundedMemoryDelaysNoOneAndGetsTheNewestState() {
     Rig rig = new Rig(2, 1);
@@ -73,7 +76,7 @@ class OverloadTest {
 
   @Test
   void aCrowdThatChangesAtEveryTickIsPacedWhileABystanderInItsGroupIsNot() {
-    Rig rig = new Rig(3, 2);
+    Rig rig = new Rig(1, 3, 2, WEAK_GATEWAY);
     List<SubscriptionKey> keys = rig.subscribeMany(300, 1, 2);
     keys.addAll(rig.subscribeMany(300, 2, 2));
     CheckedSink crowd = rig.watch(keys);
@@ -99,7 +102,7 @@ class OverloadTest {
 
   @Test
   void aNewcomerThatSharesItsGroupWithAPackedCrowdStaysPrompt() {
-    Rig rig = new Rig(2, 1);
+    Rig rig = new Rig(1, 2, 1, WEAK_GATEWAY);
     rig.watch(
         Collections.nCopies(Places.PACKED, rig.feed.subscribe(0, Rig.DEGREE / 2, "quiet", 1)));
     rig.world.runFor(200);
@@ -113,6 +116,21 @@ class OverloadTest {
     }
     assertThat(newcomer.results).isGreaterThan(60);
     assertThat(crowd.results - before).isLessThanOrEqualTo(600 * 4);
+  }
+
+  @Test
+  void aGatewayWithTimeToSpareGetsItsCrowdInShortRounds() {
+    Rig rig = new Rig(2, 1);
+    CheckedSink crowd = rig.watch(rig.subscribeMany(600, 1, 1));
+    rig.traffic = () -> rig.postNearer(1);
+    rig.world.runFor(1000);
+    int before = crowd.results;
+    long start = rig.world.nowMillis();
+    for (int n = 0; n < 20; n++) {
+      rig.awaitFresh(crowd, 150);
+    }
+    long ticks = (rig.world.nowMillis() - start) / Rig.TICK_MILLIS;
+    assertThat(crowd.results - before).isLessThan((int) (600 * ticks / 3));
   }
 
   @Test

@@ -55,7 +55,12 @@ public final class GatewayNode implements Node {
 
   /** Starts a gateway whose reads and watches may fill part of this process's heap. */
   public GatewayNode(Env env, ClusterSpec cluster, NodeSpec self) {
-    this(env, cluster, self, limitsForHeap(Runtime.getRuntime().maxMemory()));
+    this(
+        env,
+        cluster,
+        self,
+        limitsForHeap(Runtime.getRuntime().maxMemory())
+            .onCores(Runtime.getRuntime().availableProcessors()));
   }
 
   public GatewayNode(Env env, ClusterSpec cluster, NodeSpec self, Limits limits) {

@@ -16,7 +16,8 @@ public final class RouterWarmUp {
     int[] masks = new int[ROUTES];
     int[] hits = new int[ROUTES];
     return WarmUp.run(
-        nanos, i -> (long) BoxList.scan(list, i, i, masks, hits) + BoxList.find(list, i % (2 * ROUTES)));
+        nanos,
+        i -> (long) BoxList.scan(list, i, i, masks, hits) + BoxList.find(list, i % (2 * ROUTES)));
   }
 
   private static short[] someBoxes() {
