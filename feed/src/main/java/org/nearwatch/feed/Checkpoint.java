@@ -20,6 +20,9 @@ record Checkpoint(List<Listed> files, byte[] state) {
   private static final Format FORMAT = new Format("feed-checkpoint", 1);
   private static final Pattern SEGMENT = Pattern.compile("(" + TICKS + "|" + KEYS + ")\\d{16}");
 
+  /** Far past any segment, which closes with the frame that takes it over 32 MiB. */
+  private static final long LONGEST_BYTES = 128 << 20;
+
   record Listed(String name, long length) {}
 
   static boolean isSegment(String name) {
@@ -40,7 +43,10 @@ record Checkpoint(List<Listed> files, byte[] state) {
     WireReader in = new WireReader(data, 0, length);
     FORMAT.expect(in);
     List<Listed> files = in.list(_ -> new Listed(in.string(), in.varlong()));
-    if (!files.stream().allMatch(file -> isSegment(file.name()) && file.length() > 0)) {
+    if (!files.stream()
+        .allMatch(
+            file ->
+                isSegment(file.name()) && file.length() > 0 && file.length() <= LONGEST_BYTES)) {
       throw new MalformedException("a checkpoint lists something that is no segment");
     }
     return new Checkpoint(files, in.bytes());

@@ -8,6 +8,8 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.PlanChange;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -278,7 +280,12 @@ public final class FeedReader {
     /** Malformed bytes must surface here, where they close the link and not the node. */
     private static void checkTicks(WireReader in) {
       do {
-        Tick.read(in);
+        Tick tick = Tick.read(in);
+        if (tick.isPlan()) {
+          PlanChange.of(tick);
+        } else {
+          tick.forEach((_, data, at, length) -> Records.check(data, at, length));
+        }
       } while (in.hasMore());
     }
 

@@ -20,9 +20,6 @@ import org.nearwatch.feed.WriteProtocol.Verdict;
  * the same bytes on every node.
  */
 final class FeedState {
-  /** No feed gets through this many positions while one of its log nodes is unaware. */
-  static final long LEAP_POSITIONS = 1L << 40;
-
   private static final Entry.Item[] ITEMS = Entry.Item.values();
 
   /** Hears what an entry gives. */
@@ -206,7 +203,7 @@ final class FeedState {
   /** A plan record that changes nothing marks the far side, so that readers get there at once. */
   private void leap(Effects effects) {
     endTick(effects);
-    long to = (position / LEAP_POSITIONS + 2) * LEAP_POSITIONS;
+    long to = (position / Tick.LEAP_POSITIONS + 2) * Tick.LEAP_POSITIONS;
     leaps.add(new Leap(position, to));
     position = to;
     byte[] mark = new PlanChange(plan.version(), List.of()).toRecord();

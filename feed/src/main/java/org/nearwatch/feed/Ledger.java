@@ -10,6 +10,7 @@ import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -73,6 +74,9 @@ final class Ledger {
     } catch (IOException e) {
       ledger.close();
       throw e;
+    } catch (MalformedException e) {
+      ledger.close();
+      throw new Segment.DamagedException(Checkpoint.FILE + " (" + e.getMessage() + ")", 0);
     }
   }
 
@@ -82,9 +86,9 @@ final class Ledger {
     for (Checkpoint.Listed listed : checkpoint.files()) {
       Series series = keys.owns(listed.name()) ? keys : ticks;
       Segment.Frames frames =
-          series.equals(keys) && damage == null
-              ? (start, _, rows) -> retryKeys.read(start, rows)
-              : (_, _, _) -> {};
+          damage != null
+              ? (_, _, _) -> {}
+              : series.equals(keys) ? retryKeys::read : Ledger::checkTick;
       if (!series.load(listed, frames)) {
         Segment segment = series.segments().getLast();
         segment.file().truncate(segment.length());
@@ -94,6 +98,9 @@ final class Ledger {
     if (damage != null) {
       throw damage;
     }
+    if (ticks.end() != state.position() || keys.end() != state.ordinal()) {
+      throw new MalformedException("its files do not end where its state does");
+    }
     for (Segment segment : segments()) {
       segment.file().sync();
     }
@@ -101,6 +108,12 @@ final class Ledger {
     framedPosition = state.position();
     syncedPosition = state.position();
     syncedOrdinal = state.ordinal();
+  }
+
+  private static void checkTick(long start, long end, WireReader payload) {
+    if (start >= end || Tick.read(payload).endPosition() != end) {
+      throw new MalformedException("the frame after " + start + " holds another tick");
+    }
   }
 
   private void discardUnlisted() throws IOException {

@@ -3,6 +3,7 @@ package org.nearwatch.feed;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.Terms;
+import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -98,9 +99,12 @@ final class RetryKeys {
     out.i64(key).i64(check).i32(anchor).u16(lane);
   }
 
-  /** Adds the rows that follow the ordinal {@code after}. */
-  void read(long after, WireReader in) {
-    for (long ordinal = after + 1; in.hasMore(); ordinal++) {
+  /** Adds the rows that follow the ordinal {@code after}, through {@code end}. */
+  void read(long after, long end, WireReader in) {
+    if (after < 0 || end <= after || (last != 0 && after != last)) {
+      throw new MalformedException("the retry keys after " + after + " do not follow " + last);
+    }
+    for (long ordinal = after + 1; ordinal <= end; ordinal++) {
       add(ordinal, in.i64(), in.i64(), in.i32(), in.u16());
     }
   }

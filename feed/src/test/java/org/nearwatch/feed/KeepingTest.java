@@ -14,6 +14,7 @@ import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireWriter;
@@ -134,7 +135,7 @@ class KeepingTest {
     log.consensus().leap();
     long after = log.append(posts("q", 1)).getFirst().position();
 
-    assertThat(after).isGreaterThan(FeedState.LEAP_POSITIONS);
+    assertThat(after).isGreaterThan(Tick.LEAP_POSITIONS);
     assertThat(log.append(List.of(post("p2"), post("q0"))))
         .extracting(Outcome::position)
         .containsExactly(3L, after);

@@ -61,7 +61,13 @@ public final class ModelConsensus {
     commit(Entry.leap(0));
   }
 
-  private long nextIndex() {
+  /** Forgets committed entries, as the loss of two disks does. No node may be running. */
+  public void loseFrom(long index) {
+    log.subList((int) (index - firstIndex), log.size()).clear();
+    uncommitted.clear();
+  }
+
+  public long nextIndex() {
     return firstIndex + log.size();
   }
 

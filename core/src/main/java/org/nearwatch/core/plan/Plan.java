@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -89,13 +90,19 @@ public record Plan(
     in.list(Group::read).forEach(group -> groups.put(group.id(), group));
     SortedMap<String, Member> members = new TreeMap<>();
     in.list(Member::read).forEach(member -> members.put(member.name(), member));
+    List<Integer> leaves = lanes.stream().flatMap(lane -> lane.groups().stream()).sorted().toList();
+    int nextGroupId = in.varint();
+    if (!leaves.equals(List.copyOf(groups.keySet()))
+        || nextGroupId <= (leaves.isEmpty() ? 0 : leaves.getLast())) {
+      throw new MalformedException("a plan's groups are not the leaves of its lanes");
+    }
     return new Plan(
         version,
         position,
         lanes,
         Collections.unmodifiableSortedMap(groups),
         Collections.unmodifiableSortedMap(members),
-        in.varint(),
+        nextGroupId,
         in.varint(),
         in.bool(),
         in.string(),

@@ -140,6 +140,14 @@ public final class Records {
     }
   }
 
+  /** Throws {@link MalformedException} unless the bytes are a record of the given kind. */
+  public static void check(byte kind, byte[] data, int at, int length) {
+    check(data, at, length);
+    if (data[at] != kind) {
+      throw new MalformedException("a record of kind " + data[at] + " stands for one of " + kind);
+    }
+  }
+
   /** Whether the bytes are one to five keywords, none of them empty. */
   public static boolean areKeywords(byte[] data, int from, int to) {
     int count = 0;

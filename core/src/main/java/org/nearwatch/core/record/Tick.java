@@ -16,6 +16,12 @@ import org.nearwatch.core.wire.WireWriter;
 public record Tick(
     long number, long endPosition, long wallMillis, int count, byte[] data, int from, int length) {
 
+  /**
+   * When an operator forces the log on, positions leap to a multiple of this. No feed gets through
+   * so many while one of its log nodes is unaware.
+   */
+  public static final long LEAP_POSITIONS = 1L << 40;
+
   /** Receives records in order. */
   public interface Visitor {
     void visit(long position, byte[] data, int at, int length);

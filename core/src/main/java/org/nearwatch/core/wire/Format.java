@@ -25,8 +25,13 @@ public record Format(String name, int version) {
     }
     int found = in.varint();
     if (found != version) {
-      throw new UnknownVersionException(unknownVersion(found));
+      throw refusal(found);
     }
+  }
+
+  /** What to throw on meeting another version. */
+  public UnknownVersionException refusal(int found) {
+    return new UnknownVersionException(unknownVersion(found));
   }
 
   /** The words in which another version is refused. */
