@@ -31,7 +31,15 @@ final class Copies {
   /** Whether the group has state here that can still be brought up to date. */
   boolean hasUsable(int group) {
     Copy copy = byGroup.get(group);
-    return copy != null && !copy.isBroken();
+    return copy != null && copy.isUsable();
+  }
+
+  /** The half of a merge that this parent has become, if it still waits for the other. */
+  @Nullable Copy halfFrom(int parent) {
+    return byGroup.values().stream()
+        .filter(copy -> copy.isHalf() && copy.firstParent == parent)
+        .findAny()
+        .orElse(null);
   }
 
   /** False once the copy has been replaced or dropped, as work off the loop may find. */

@@ -21,6 +21,8 @@ final class Copy {
     /** One parent of a merge has retired, and the engine is that parent's. */
     HALF,
 
+    /** A half whose other parent is not here. It waits for that, or for the whole group. */
+    STRANDED,
     /** It follows the feed. */
     RUNNING,
 
@@ -100,7 +102,16 @@ final class Copy {
 
   /** True also for the moment in which it is being made from live parents. */
   boolean isLive() {
-    return caughtUp && !isBroken();
+    return caughtUp && isUsable();
+  }
+
+  /** Whether it is, or will become, up to date with no help from another matcher. */
+  boolean isUsable() {
+    return state != State.BROKEN && state != State.STRANDED;
+  }
+
+  boolean isHalf() {
+    return state == State.HALF || state == State.STRANDED;
   }
 
   boolean isBroken() {
@@ -110,6 +121,11 @@ final class Copy {
   /** Holds the loop for two passes over the subscriptions. The snapshot lives in {@code out}. */
   Snapshot snapshot(WireWriter out) {
     engine().write(out.clear());
-    return new Snapshot(group, position, out.array(), out.size(), engine().referencedPositions());
+    long[] bodies = engine().referencedPositions();
+    // A merge is a tick of its own, so a half is its parent as of the position before. Whoever
+    // follows the feed from there meets the merge, and the parent cannot outlive it.
+    return isHalf()
+        ? new Snapshot(firstParent, position - 1, out.array(), out.size(), bodies)
+        : new Snapshot(group, position, out.array(), out.size(), bodies);
   }
 }

@@ -59,7 +59,7 @@ final class Lineage {
       half.engine = engine;
       half.firstParent = parent.group;
       copies.put(half);
-    } else if (heir.state == Copy.State.HALF && heir.firstParent != parent.group) {
+    } else if (heir.isHalf() && heir.firstParent != parent.group) {
       if (heir.position != parent.position) {
         throw new IllegalStateException(
             "the parents of group %d retired at %d and %d"

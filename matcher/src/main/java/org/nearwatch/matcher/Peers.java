@@ -21,8 +21,10 @@ record Peers(String self, Copies copies, BodyStore bodies, Matching matching, Re
 
   @Override
   public @Nullable Snapshot snapshot(int group, long leastPosition) {
-    Copy copy = copies.get(group);
-    return copy != null && copy.isRunning() && copy.caughtUp && copy.position >= leastPosition
+    Copy whole = copies.get(group);
+    Copy copy =
+        whole != null && whole.isRunning() && whole.caughtUp ? whole : copies.halfFrom(group);
+    return copy != null && copy.position >= leastPosition
         ? copy.snapshot(new WireWriter(Math.toIntExact(copy.engine().bytes())))
         : null;
   }

@@ -7,6 +7,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.record.Tick;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.matcher.store.Checkpoint;
 import org.nearwatch.matcher.store.Storage;
@@ -47,6 +48,9 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
   /** A plan older than one known before the restart comes from a log node that is behind. */
   private final long leastPlanVersion;
 
+  /** Unless the feed has leapt to here since, and so may have lost the plan that was known. */
+  private final long nextLeap;
+
   private Plan plan = Plan.EMPTY;
   private boolean hasPlan;
   private long firstPlanAtMillis;
@@ -64,11 +68,13 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
     handover = new Handover(env, self, this);
     leastPlanVersion =
         storage.checkpoints().stream().mapToLong(Checkpoint::planVersion).max().orElse(0);
+    long newest = storage.checkpoints().stream().mapToLong(Checkpoint::position).max().orElse(0);
+    nextLeap = (newest / Tick.LEAP_POSITIONS + 1) * Tick.LEAP_POSITIONS;
     loop.every(PASS_MILLIS, this::pass);
   }
 
   void onPlan(Plan latest) {
-    if (latest.version() >= leastPlanVersion) {
+    if (latest.version() >= leastPlanVersion || latest.position() >= nextLeap) {
       long now = loop.nowMillis();
       firstPlanAtMillis = hasPlan ? firstPlanAtMillis : now;
       nextOfferAtMillis = now;
@@ -112,8 +118,12 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
       Group group = plan.groups().get(copy.group);
       boolean known = copy.group < plan.nextGroupId();
       boolean mine = group != null && group.holder(self) != null;
-      if (copy.state == Copy.State.HALF && known && !hasAncestor(copy.group, copy.position)) {
-        matching.abandon(copy, "the other parent of its merge is not here");
+      if (copy.isHalf() && known) {
+        boolean alone = !hasAncestor(copy.group, copy.position);
+        copy.state = alone ? Copy.State.STRANDED : Copy.State.HALF;
+        if (alone && group == null) {
+          matching.abandon(copy, "the other parent of its merge is not here");
+        }
       }
       if (copy.isBroken() && known && !mine) {
         copies.remove(copy);
@@ -182,7 +192,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
 
   @Override
   public void onFetched(Engine engine, Checkpoint checkpoint) {
-    if (copies.hasUsable(checkpoint.group())) {
+    if (copies.hasUsable(checkpoint.group()) || copies.halfFrom(checkpoint.group()) != null) {
       storage.delete(checkpoint);
       return;
     }
@@ -206,6 +216,12 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
       matching.start(copy, new Engine());
       passSoon();
     }
+  }
+
+  @Override
+  public int missingParent(Group merged) {
+    int low = merged.parents().getFirst();
+    return copies.halfFrom(low) == null ? low : merged.parents().getLast();
   }
 
   @Override

@@ -32,6 +32,7 @@ import org.nearwatch.delivery.DeliveryClient;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.feed.SimLog;
 import org.nearwatch.routing.RouterNode;
 import org.nearwatch.testkit.SimDisk;
@@ -170,6 +171,13 @@ final class BackEnd {
 
   /** Returns the position of the change. */
   long change(Step... steps) {
+    long position = changeUnseen(steps);
+    gateway.follow(plan);
+    return position;
+  }
+
+  /** Changes the plan without telling the gateway. */
+  long changeUnseen(Step... steps) {
     PlanChange change = new PlanChange(plan.version(), List.of(steps));
     Outcome outcome = log.propose(change);
     try {
@@ -179,8 +187,33 @@ final class BackEnd {
     }
     assertThat(outcome.isInFeed()).isTrue();
     LOG.debug("at position {}: {}", outcome.position(), change);
-    gateway.follow(plan);
     return outcome.position();
+  }
+
+  long entries() {
+    return log.consensus().nextIndex();
+  }
+
+  /** Restarts the log with only its first entries, which made the given plan. */
+  void loseAfter(long entries, Plan survivor) {
+    log.addresses().forEach(address -> world.node(address).kill());
+    log.addresses().forEach(address -> world.node(address).replaceDisk(new SimDisk()));
+    log.consensus().loseFrom(entries);
+    log.specs().forEach(log::start);
+    plan = survivor;
+  }
+
+  /** Forces the log on, and returns the position of the plan record that marks the far side. */
+  long leap() {
+    log.awaitReady();
+    log.consensus().leap();
+    List<Plan> heard = new ArrayList<>(List.of(plan));
+    PlanFollower follower = new PlanFollower(client, log.addresses(), heard::add);
+    await("the leap", () -> heard.getLast().version() > plan.version());
+    follower.close();
+    plan = heard.getLast();
+    gateway.follow(plan);
+    return plan.position();
   }
 
   /** Splits by hash, and returns the children. */

@@ -5,9 +5,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -40,15 +42,22 @@ public final class Fetcher {
 
     /** A round has found no matcher that has the group. More rounds follow while it is wanted. */
     void onNoSource(Group group);
+
+    /** A parent of a merged group that is not here, to ask for while nobody has the whole. */
+    int missingParent(Group merged);
   }
 
   private static final class Want {
     final int group;
     final ArrayDeque<Address> untried = new ArrayDeque<>();
-    @Nullable Address offeredBy;
+    final Set<Address> offeredBy = new LinkedHashSet<>();
     @Nullable Import current;
     boolean inRound;
     boolean promised;
+
+    /** This round asks for a parent of the merge, since the last found nobody with the whole. */
+    boolean byHalves;
+
     long notBeforeMillis;
 
     Want(int group, long nowMillis) {
@@ -97,7 +106,7 @@ public final class Fetcher {
   public void offer(int group, Address from) {
     Want want = wants.get(group);
     if (want != null) {
-      want.offeredBy = from;
+      want.offeredBy.add(from);
     }
   }
 
@@ -149,6 +158,7 @@ public final class Fetcher {
     if (source == null) {
       want.inRound = false;
       want.notBeforeMillis = env.loop().nowMillis() + ROUND_MILLIS;
+      want.byHalves = !want.byHalves && !want.promised && group.parents().size() == 2;
       if (!want.promised) {
         listener.onNoSource(group);
       }
@@ -156,13 +166,12 @@ public final class Fetcher {
     }
     // The log keeps the feed for this matcher from the record that made it a holder, no earlier.
     long since = Objects.requireNonNull(group.holder(self)).since();
+    Import.Request request =
+        want.byHalves
+            ? new Import.Request(listener.missingParent(group), group.bornAt() - 1, plan.version())
+            : new Import.Request(want.group, since, plan.version());
     want.current =
-        new Import(
-            env,
-            storage,
-            source,
-            new Import.Request(want.group, since, plan.version()),
-            outcome -> onOutcome(want, source, outcome));
+        new Import(env, storage, source, request, outcome -> onOutcome(want, source, outcome));
     return true;
   }
 
@@ -175,9 +184,9 @@ public final class Fetcher {
       }
     }
     Collections.shuffle(sources, env.loop().random());
-    if (want.offeredBy != null) {
-      sources.add(want.offeredBy);
-      want.offeredBy = null;
+    sources.addAll(want.offeredBy);
+    if (want.byHalves || group.parents().size() < 2) {
+      want.offeredBy.clear();
     }
     return sources;
   }

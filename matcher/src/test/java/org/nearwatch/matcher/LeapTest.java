@@ -1,0 +1,53 @@
+package org.nearwatch.matcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Step;
+
+/** Routers, matchers and a stream, when an operator forces the log on and positions leap. */
+class LeapTest {
+  @Test
+  void streamsCheckpointsMovesAndSplitsGoOnPastALeap() {
+    BackEnd cluster = new BackEnd(1, BackEnd.FORGETFUL);
+    cluster.node("m2").kill();
+    long leaptTo = cluster.leap();
+    cluster.world.runFor(1000);
+    cluster.start("m2");
+    cluster.assertExact();
+    cluster.change(new Step.AddCopy(1, "m3", "test"));
+    cluster.split(2, 3);
+    cluster.awaitTrimmed(leaptTo);
+    BackEnd.MATCHERS.forEach(name -> cluster.node(name).cutPower());
+    BackEnd.MATCHERS.forEach(cluster::start);
+    cluster.assertExact();
+    assertThat(cluster.history.position()).isGreaterThan(leaptTo);
+  }
+
+  @Test
+  void aMatcherWhoseCheckpointsKnewALostPlanTakesTheOneThatSurvived() {
+    BackEnd cluster = new BackEnd(2, BackEnd.PATIENT);
+    cluster.setLoaded(false);
+    cluster.await("the writes", cluster.history::isQuiet);
+    Plan survivor = cluster.plan();
+    long kept = cluster.entries();
+    cluster.changeUnseen(new Step.SetCopies(2));
+    cluster.changeUnseen(new Step.SetPaused(true));
+    cluster.changeUnseen(new Step.SetPaused(false));
+    cluster.changeUnseen(new Step.AddCopy(1, "m3", "test"));
+    cluster.awaitCopies();
+
+    List<String> others = List.of("r1", "r2", "m1", "m2", "m3");
+    others.forEach(name -> cluster.node(name).kill());
+    cluster.loseAfter(kept, survivor);
+    cluster.leap();
+    others.forEach(cluster::start);
+    cluster.setLoaded(true);
+    cluster.change(new Step.AddCopy(2, "m3", "test"));
+    cluster.world.runFor(3000);
+    assertThat(cluster.liveGroups("m3")).containsExactly(2);
+    cluster.assertExact();
+  }
+}
