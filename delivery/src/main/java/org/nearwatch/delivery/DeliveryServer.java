@@ -141,8 +141,9 @@ public final class DeliveryServer {
     return bySerial.get(serial);
   }
 
-  boolean hasRoom() {
-    return tally.requests < maxRequests;
+  /** Those that resume may go as far again, so that a lost matcher's watches fit on any other. */
+  boolean hasRoom(boolean resumes) {
+    return tally.requests < (resumes ? 2L : 1L) * maxRequests;
   }
 
   /** Has first answers and due frames sent soon. */

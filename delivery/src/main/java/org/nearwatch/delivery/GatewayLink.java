@@ -1,9 +1,14 @@
 package org.nearwatch.delivery;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
@@ -25,6 +30,14 @@ final class GatewayLink implements LinkHandler {
   private final SequencedSet<Request> urgent = new LinkedHashSet<>();
 
   private final SequencedSet<Request> starting = new LinkedHashSet<>();
+
+  /**
+   * Held watches whose round ended while the link was congested. They follow as it drains, the
+   * copies taking turns, so that one group's crowd keeps no other group waiting.
+   */
+  private final SequencedMap<ServedCopy, Queue<Request>> owed = new LinkedHashMap<>();
+
+  private boolean owedNext;
   private boolean busy;
   private boolean answered;
   private int copiesVersion = -1;
@@ -93,20 +106,20 @@ final class GatewayLink implements LinkHandler {
     // A copy that has not reached the subscribe would take it for gone.
     long floor = Math.max(subscription, in.varlong());
     boolean packed = kind != Protocol.READ && in.bool();
-    long known = kind == Protocol.WATCH ? in.varlong() : 0;
+    long known = kind == Protocol.READ ? 0 : in.varlong();
     if (requests.containsKey(id) || known > floor) {
       throw new MalformedException("request " + id + " is a repeat, or knows more than it asks");
     }
     if (copy == null) {
       return; // The list of copies that says so is on its way.
     }
-    if (!server.hasRoom()) {
+    if (!server.hasRoom(known > 0)) {
       tally.refusals++;
       frame.full(id);
       return;
     }
     Request request = new Request(this, id, kind, copy, subscription, floor);
-    request.known = known;
+    request.known = kind == Protocol.WATCH ? known : 0;
     request.packed = packed;
     requests.put(id, request);
     tally.requests++;
@@ -119,8 +132,33 @@ final class GatewayLink implements LinkHandler {
     server.wake();
   }
 
-  /** Answers the next request that is ready, if the link has room. */
+  void owe(Request watch) {
+    owed.computeIfAbsent(watch.copy, _ -> new ArrayDeque<>()).add(watch);
+  }
+
+  private void payOne() {
+    Map.Entry<ServedCopy, Queue<Request>> next = owed.pollFirstEntry();
+    Request watch = next.getValue().remove();
+    if (!next.getValue().isEmpty()) {
+      owed.put(next.getKey(), next.getValue());
+    }
+    if (watch.state == State.HELD) {
+      watch.copy.release(watch);
+      server.withdrawIfDamaged(watch.copy);
+      answered = true;
+    }
+  }
+
+  /** Answers the next request that is ready or owed, if the link has room. */
   boolean answerOne() {
+    owedNext = !owedNext;
+    if (!owed.isEmpty()
+        && urgent.isEmpty()
+        && (owedNext || starting.isEmpty())
+        && link.isWritable()) {
+      payOne();
+      return true;
+    }
     SequencedSet<Request> queue = urgent.isEmpty() ? starting : urgent;
     if (queue.isEmpty() || !link.isWritable()) {
       return false;
@@ -142,6 +180,7 @@ final class GatewayLink implements LinkHandler {
   }
 
   void forgetAll(ServedCopy copy) {
+    owed.remove(copy);
     requests.values().stream().filter(each -> each.copy == copy).toList().forEach(this::forget);
   }
 

@@ -82,10 +82,7 @@ final class MatcherLink implements LinkHandler {
     out.u8(kind).varint(interest.id).varint(copy.serial);
     out.varint(interest.key.position()).varint(floor);
     if (kind != Protocol.READ) {
-      out.bool(tally.places.isPacked(interest.key));
-    }
-    if (kind == Protocol.WATCH) {
-      out.varint(known);
+      out.bool(tally.places.isPacked(interest.key)).varint(known);
     }
     sendSoon();
   }
@@ -201,6 +198,7 @@ final class MatcherLink implements LinkHandler {
   private void readFound(WireReader in) {
     long id = in.varlong();
     byte[] subscribe = in.bytes();
+    Records.check(Records.SUBSCRIBE, subscribe, 0, subscribe.length);
     int count = in.u8();
     readBodies(in, count);
     if (added.size() != count) {

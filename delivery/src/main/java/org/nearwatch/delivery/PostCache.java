@@ -3,6 +3,7 @@ package org.nearwatch.delivery;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.WireReader;
 
 /**
@@ -25,6 +26,7 @@ final class PostCache {
     int slot = (int) HashCommon.mix(position) & (slots.length - 1);
     Post post = slots[slot];
     if (post == null || post.position() != position) {
+      Records.check(Records.POST, in.array(), from, length);
       post = new Post(position, Arrays.copyOfRange(in.array(), from, from + length));
       slots[slot] = post;
     }

@@ -10,8 +10,8 @@ import org.nearwatch.core.wire.Format;
  * <pre>
  * to the matcher
  *   READ      id serial subscription floor         answer once, at or past floor
- *   WATCH_ALL the same, then packed                answer, and again on each change
- *   WATCH     the same, then packed known          likewise, with only the bodies after known
+ *   WATCH_ALL the same, then packed known          answer, and again on each change
+ *   WATCH     the same as WATCH_ALL                likewise, with only the bodies after known
  *   FORGET    id
  *   BUSY      0 or 1                               whether to pace packed watches
  *

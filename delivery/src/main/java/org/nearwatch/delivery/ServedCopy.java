@@ -169,11 +169,12 @@ final class ServedCopy {
       if (watch.state != State.HELD) {
         continue;
       }
-      if (watch.gateway.isCongested() || (!overdue && hasHadItsTurn(watch))) {
+      if (!overdue && hasHadItsTurn(watch)) {
         held.set(kept++, watch);
+      } else if (watch.gateway.isCongested()) {
+        watch.gateway.owe(watch);
       } else {
-        watch.state = State.LIVE;
-        send(watch, engine.result(watch.subscription, order));
+        release(watch);
       }
     }
     held.subList(kept, held.size()).clear();
@@ -181,6 +182,12 @@ final class ServedCopy {
       releasedTick = tick;
       heldSinceMillis = nowMillis;
     }
+  }
+
+  /** Sends the present result of a held watch. */
+  void release(Request watch) {
+    watch.state = State.LIVE;
+    send(watch, engine.result(watch.subscription, order));
   }
 
   private void send(Request request, int count) {

@@ -50,11 +50,8 @@ final class Watch extends Interest {
   @Override
   void ask(RemoteCopy copy) {
     long floor = Math.max(Math.max(key.position(), gapFrom), stream.backlog.position());
-    if (forgetful) {
-      copy.link.ask(this, Protocol.WATCH_ALL, copy, floor, 0);
-    } else {
-      copy.link.ask(this, Protocol.WATCH, copy, floor, latest == null ? 0 : latest.at);
-    }
+    int kind = forgetful ? Protocol.WATCH_ALL : Protocol.WATCH;
+    copy.link.ask(this, kind, copy, floor, latest == null ? 0 : latest.at);
   }
 
   @Override

@@ -183,4 +183,47 @@ class OverloadTest {
     assertThat(second.refusal).contains("matcher m");
     assertThat(rig.figure("watches")).isEqualTo(40);
   }
+
+  @Test
+  void watchesFailOverToAMatcherThatIsAtItsLimit() {
+    Rig rig = new Rig(3, 3);
+    for (TestMatcher matcher : rig.matchers) {
+      matcher.node.kill();
+      matcher.maxRequests = 50;
+      matcher.boot(0);
+    }
+    rig.world.runFor(3000);
+    List<CheckedSink> sinks =
+        List.of(rig.watch(rig.subscribeMany(50, 1, 1)), rig.watch(rig.subscribeMany(50, 3, 1)));
+    sinks.forEach(sink -> rig.awaitFresh(sink, 500));
+    rig.matchers.get(1).node.kill();
+    rig.traffic = () -> List.of(1, 3).forEach(rig::postNearer);
+    sinks.forEach(sink -> rig.awaitFresh(sink, 2000));
+    assertThat(rig.matchers.getFirst().watchers()).isEqualTo(100);
+    assertThat(sinks).allMatch(sink -> sink.refusal == null);
+  }
+
+  @Test
+  void aCrowdThatFillsItsLinkEveryRoundDoesNotStarveAnotherGroup() {
+    Rig rig = new Rig(2, 2);
+    rig.matchers.getLast().node.kill();
+    CheckedSink crowd = rig.watch(rig.subscribeMany(100, 1, 20));
+    CheckedSink bystander = rig.watch(rig.subscribeMany(1, 2, 1));
+    rig.awaitFresh(crowd, 500);
+    rig.traffic =
+        () -> {
+          rig.feed.post(0, 0, "unwatched", 1);
+          if (rig.feed.ticks.size() % 32 == 0) {
+            for (int n = 0; n < 20; n++) {
+              rig.postNearer(1, 60_000);
+            }
+            rig.postNearer(2);
+          }
+        };
+    for (int n = 0; n < 3; n++) {
+      rig.world.runFor(500);
+      rig.awaitFresh(bystander, 2000);
+      rig.awaitFresh(crowd, 2000);
+    }
+  }
 }
