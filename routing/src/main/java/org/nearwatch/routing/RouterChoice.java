@@ -20,6 +20,9 @@ import org.nearwatch.core.plan.Plan;
  * <p>Changing routers costs a copy of every summary, so a silent one is kept while another is
  * tried, and is left only for one that has shown newer or equal feed for a while. An election in
  * the log silences all routers at once, and so moves nobody.
+ *
+ * <p>A router whose ticks arrive old is left for one that is well ahead of it. The clocks only
+ * prompt the trial, and tick numbers decide it.
  */
 final class RouterChoice {
   private static final long SILENCE_MILLIS = 600;
@@ -29,6 +32,11 @@ final class RouterChoice {
   private static final long TRIAL_MILLIS = 4000;
   private static final long RETURN_EVERY_MILLIS = 1000;
   private static final int RETURN_LAG_TICKS = 20;
+  private static final long SLOW_MILLIS = 700;
+  private static final int SLOW_LAG_TICKS = 50;
+
+  /** A router that was slow under load keeps up once it is left, so that is no ground to return. */
+  private static final long RETURN_AFTER_SLOW_MILLIS = 30_000;
 
   private final ClusterSpec cluster;
   private final String matcher;
@@ -39,6 +47,7 @@ final class RouterChoice {
   private @Nullable RouterLink trial;
   private int turn;
   private long returnAtMillis = Long.MIN_VALUE;
+  private long compareAtMillis = Long.MIN_VALUE;
 
   RouterChoice(ClusterSpec cluster, String matcher, Function<Address, RouterLink> dial) {
     this.cluster = cluster;
@@ -75,21 +84,35 @@ final class RouterChoice {
   /** May change {@link #current}. The link that it replaces is the caller's to close. */
   void review(long now) {
     boolean failing = isFailing(current, now);
-    if (trial != null && isHopeless(trial, failing, now)) {
+    boolean slow = !failing && current != null && current.lagMillis >= SLOW_MILLIS;
+    if (trial != null && isHopeless(trial, failing || slow, now)) {
       trial.close();
       trial = null;
-      returnAtMillis = now + RETURN_EVERY_MILLIS;
+      returnAtMillis = Math.max(returnAtMillis, now + RETURN_EVERY_MILLIS);
+      compareAtMillis = now + RETURN_EVERY_MILLIS;
     }
-    if (!failing) {
+    if (!failing && !slow) {
       turn = 0;
     }
     if (trial == null) {
-      Address next = failing ? nextInTurn() : now >= returnAtMillis ? wantedInstead() : null;
+      boolean seeks = failing || (slow && now >= compareAtMillis);
+      Address back = !slow && now >= returnAtMillis ? wantedInstead() : null;
+      Address next = seeks ? nextInTurn() : back;
       trial = next == null ? null : dial.apply(next);
-    } else if (isBetter(trial, failing, now)) {
+    } else if (isBetter(trial, failing, now) || (slow && isWellAhead(trial))) {
+      if (slow && !trial.address.equals(planned)) {
+        returnAtMillis = now + RETURN_AFTER_SLOW_MILLIS;
+      }
       current = trial;
       trial = null;
     }
+  }
+
+  private boolean isWellAhead(RouterLink tried) {
+    return current != null
+        && tried.hasSpoken()
+        && tried.heardAtMillis - tried.firstHeardAtMillis >= PROOF_MILLIS
+        && tried.newestTick >= current.newestTick + SLOW_LAG_TICKS;
   }
 
   private @Nullable Address wantedInstead() {
@@ -105,11 +128,11 @@ final class RouterChoice {
     return order.isEmpty() ? null : order.get(Math.floorMod(turn++, order.size()));
   }
 
-  private boolean isHopeless(RouterLink tried, boolean failing, long now) {
+  private boolean isHopeless(RouterLink tried, boolean seeking, long now) {
     return tried.isClosed()
         || now - tried.heardAtMillis >= TRIAL_SILENCE_MILLIS
         || now - tried.dialledAtMillis >= TRIAL_MILLIS
-        || (!failing && !tried.address.equals(wantedInstead()));
+        || (!seeking && !tried.address.equals(wantedInstead()));
   }
 
   private boolean isBetter(RouterLink tried, boolean failing, long now) {
@@ -123,6 +146,7 @@ final class RouterChoice {
     return failing
         ? proven >= PROOF_MILLIS && tried.newestPosition >= current.newestPosition
         : proven >= RETURN_PROOF_MILLIS
+            && tried.address.equals(wantedInstead())
             && tried.newestTick + RETURN_LAG_TICKS >= current.newestTick;
   }
 }

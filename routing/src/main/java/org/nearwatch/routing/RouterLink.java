@@ -38,6 +38,9 @@ final class RouterLink implements LinkHandler {
   /** When the router last showed that it has the feed; at first, when it was dialled. */
   long heardAtMillis;
 
+  /** The age on arrival of the last live delivery, by two machines' clocks: a hint and no more. */
+  long lagMillis;
+
   long firstHeardAtMillis;
   long newestTick = -1;
   long newestPosition = -1;
@@ -219,6 +222,9 @@ final class RouterLink implements LinkHandler {
         }
         route.receivedThrough = delivery.end;
       }
+    }
+    if (delivery.tick == delivery.newestTick) {
+      lagMillis = loop.wallMillis() - delivery.wallMillis;
     }
     hear(delivery.newestTick, delivery.end);
     backlog.add(delivery);

@@ -167,6 +167,25 @@ class RoutesTest {
   }
 
   @Test
+  void aMatcherLeavesARouterThatSpeaksButFallsBehind() {
+    cluster.node(ROUTER_A).kill();
+    SlowFeed slow = new SlowFeed(cluster.node(ROUTER_A).boot());
+    cluster.startRouter(ROUTER_A, slow.env());
+    Matcher matcher = caughtUp("m", 1, 2);
+    cluster.play(200);
+    assertThat(cluster.figure(ROUTER_A, "routes")).isEqualTo(2);
+    slow.gapMillis = 100;
+    cluster.play(200);
+    assertThat(cluster.figure(ROUTER_B, "routes")).isEqualTo(2);
+    matcher.awaitExact();
+    slow.gapMillis = 0;
+    cluster.play(500);
+    assertThat(cluster.figure(ROUTER_B, "routes")).isEqualTo(2);
+    cluster.world.await("the return", 40_000, () -> cluster.figure(ROUTER_A, "routes") == 2);
+    matcher.awaitExact();
+  }
+
+  @Test
   void aSilentLogMovesNobody() {
     Matcher matcher = caughtUp("m", 1);
     cluster.node(LOG).setPaused(true);

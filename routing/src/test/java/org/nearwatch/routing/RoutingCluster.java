@@ -89,7 +89,16 @@ final class RoutingCluster {
     return Objects.requireNonNull(status.build().figures().get(name)).longValue();
   }
 
-  void publish(Tick tick) {
+  void publish(Tick written) {
+    Tick tick =
+        new Tick(
+            written.number(),
+            written.endPosition(),
+            logEnv.loop().wallMillis(),
+            written.count(),
+            written.data(),
+            written.from(),
+            written.length());
     logEnv
         .loop()
         .execute(
