@@ -19,7 +19,8 @@ Floods against a real gateway with `-Xmx128m`:
 | A 16 MB batch of the ligature ﷺ | **out of memory** | 429, also four at once |
 
 That character is 3 bytes, and folds to 33. A request is now charged for each line, for each id to watch, and for whatever its
-records exceed twice their JSON. The price: a batch that swells past the whole budget gets 429 every time, and must be split.
+records exceed twice their JSON. At first a batch that swelled past the whole budget got 429 every time;
+[review-findings.md](review-findings.md) has the remedy.
 
 ## Slow readers
 

@@ -5,10 +5,13 @@ import static io.netty.handler.codec.http.HttpHeaderNames.LOCATION;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Problem;
@@ -27,6 +30,8 @@ import org.nearwatch.gateway.json.WriteParser;
 final class WriteCalls {
   /** An event loop's own tools. A parser holds nothing between lines, so its batches share it. */
   private record Desk(WriteParser parser, byte[] piece) {}
+
+  private static final String IN_DOUBT = "an earlier line is in doubt, so this one was not stored";
 
   private final Shared shared;
   private final FastThreadLocal<Desk> desks;
@@ -84,7 +89,7 @@ final class WriteCalls {
 
           @Override
           public void end() {
-            storeAll(exchange, parser.finish(), seal);
+            new Batch(exchange, parser.finish(), seal).storeRun();
           }
         });
   }
@@ -107,40 +112,79 @@ final class WriteCalls {
               outcome.status() == Outcome.Status.STORED && line.op() != Op.UNSUBSCRIBE;
           byte[] receipt = Answers.receipt(new JsonOut(), id, outcome).toBytes();
           exchange.answer(created ? 201 : 200, Exchange.JSON, receipt);
-        });
+        },
+        exchange::fail);
   }
 
-  private void storeAll(Exchange exchange, List<Line> lines, Seal seal) {
-    List<Write> writes = new ArrayList<>(lines.size());
-    for (Line line : lines) {
-      if (line instanceof Line.Good good) {
-        writes.add(good.write());
-      }
+  /**
+   * Stores a batch's lines in order: all at once, unless some are swollen. Those are parsed again a
+   * run at a time, and a run leaves only when the one before it is in the feed.
+   */
+  private final class Batch {
+    private final Exchange exchange;
+    private final Queue<Line> waiting;
+    private final Seal seal;
+    private final JsonOut out = new JsonOut();
+
+    Batch(Exchange exchange, List<Line> lines, Seal seal) {
+      this.exchange = exchange;
+      this.waiting = new ArrayDeque<>(lines);
+      this.seal = seal;
+      lines.clear();
     }
-    append(
-        exchange,
-        writes,
-        outcomes ->
-            exchange.answer(200, Exchange.NDJSON, render(lines, outcomes.iterator(), seal)));
-  }
 
-  private byte[] render(List<Line> lines, Iterator<Outcome> outcomes, Seal seal) {
-    var out = new JsonOut();
-    for (Line line : lines) {
-      switch (line) {
-        case Line.Bad(Problem problem) -> error(out, problem);
-        case Line.Good good -> {
-          Outcome outcome = outcomes.next();
-          Problem problem = Answers.problem(good, outcome);
-          if (problem == null) {
-            Answers.receipt(out, Answers.id(good, outcome, seal), outcome);
-          } else {
-            error(out, problem);
-          }
+    void storeRun() {
+      List<Line> run = new ArrayList<>(waiting.size());
+      List<Write> writes = new ArrayList<>(waiting.size());
+      // The first run has used the batch's room for excess already.
+      long room = out.size() == 0 ? 0 : BatchParser.EXCESS_BYTES;
+      while (!waiting.isEmpty() && (room > 0 || !(waiting.element() instanceof Line.Swollen))) {
+        Line line = waiting.remove();
+        if (line instanceof Line.Swollen(byte[] json)) {
+          Line.Good good = desks.get().parser().parse(null, json, 0, json.length);
+          room -= good.excessBytes(json.length);
+          line = good;
+        }
+        run.add(line);
+        if (line instanceof Line.Good good) {
+          writes.add(good.write());
         }
       }
+      Consumer<Problem> full = out.size() == 0 ? exchange::fail : problem -> answer(run, problem);
+      append(exchange, writes, outcomes -> stored(run, outcomes), full);
     }
-    return out.toBytes();
+
+    private void stored(List<Line> run, List<Outcome> outcomes) {
+      Iterator<Outcome> each = outcomes.iterator();
+      for (Line line : run) {
+        if (line instanceof Line.Good good) {
+          render(good, each.next());
+        } else if (line instanceof Line.Bad(Problem problem)) {
+          error(out, problem);
+        }
+      }
+      if (waiting.isEmpty() || outcomes.getLast().status() == Outcome.Status.UNKNOWN) {
+        answer(List.of(), Problem.unavailable(IN_DOUBT));
+      } else if (!exchange.isAnswered()) {
+        storeRun();
+      }
+    }
+
+    private void render(Line.Good line, Outcome outcome) {
+      Problem problem = Answers.problem(line, outcome);
+      if (problem == null) {
+        Answers.receipt(out, Answers.id(line, outcome, seal), outcome);
+      } else {
+        error(out, problem);
+      }
+    }
+
+    /** Answers, refusing whatever has not been sent to the log. */
+    private void answer(List<Line> unsent, Problem why) {
+      Stream.concat(unsent.stream(), waiting.stream())
+          .forEach(line -> error(out, line instanceof Line.Bad(Problem own) ? own : why));
+      exchange.answer(200, Exchange.NDJSON, out.toBytes());
+    }
   }
 
   private void error(JsonOut out, Problem problem) {
@@ -149,7 +193,8 @@ final class WriteCalls {
   }
 
   /** Crosses to the node's loop, and comes back to the connection's with the outcomes. */
-  private void append(Exchange exchange, List<Write> writes, Consumer<List<Outcome>> then) {
+  private void append(
+      Exchange exchange, List<Write> writes, Consumer<List<Outcome>> then, Consumer<Problem> full) {
     if (writes.isEmpty()) {
       then.accept(List.of());
       return;
@@ -163,7 +208,9 @@ final class WriteCalls {
                 exchange.onEventLoop(() -> then.accept(outcomes));
               };
           if (!shared.node().write(writes, done)) {
-            throw Problem.busy("too many writes are waiting for the log; nothing was stored");
+            Problem busy =
+                Problem.busy("too many writes are waiting for the log; nothing was stored");
+            exchange.onEventLoop(() -> full.accept(busy));
           }
         });
   }

@@ -1,6 +1,7 @@
 package org.nearwatch.gateway.json;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.nearwatch.core.wire.WireWriter;
@@ -8,6 +9,9 @@ import org.nearwatch.gateway.Problem;
 
 /** Parses NDJSON piece by piece as it arrives, holding at most one unfinished line. */
 public final class BatchParser {
+  /** By about this much a batch's records may outgrow their JSON at any one time. */
+  public static final int EXCESS_BYTES = 1 << 20;
+
   /** A line, with room for a byte-order mark and a carriage return. */
   private static final int HELD_BYTES = Limits.WRITE_BYTES + 4;
 
@@ -90,10 +94,16 @@ public final class BatchParser {
     }
     Line line;
     try {
-      Line.Good good = parser.parse(null, bytes, start, bytes[to - 1] == '\r' ? to - 1 : to);
+      int end = bytes[to - 1] == '\r' ? to - 1 : to;
+      Line.Good good = parser.parse(null, bytes, start, end);
       permit.accept(good.op());
-      excessBytes += good.excessBytes(to - start);
-      line = good;
+      int excess = good.excessBytes(to - start);
+      if (excess > 0 && excessBytes >= EXCESS_BYTES) {
+        line = new Line.Swollen(Arrays.copyOfRange(bytes, start, end));
+      } else {
+        excessBytes += excess;
+        line = good;
+      }
     } catch (Problem problem) {
       line = new Line.Bad(problem);
     }

@@ -23,6 +23,9 @@ public sealed interface Line {
     }
   }
 
+  /** A good line whose record is far longer than its JSON, kept as JSON until its turn comes. */
+  record Swollen(byte[] json) implements Line {}
+
   record Bad(Problem problem) implements Line {}
 
   static Good unsubscribe(String id, Seal seal) {

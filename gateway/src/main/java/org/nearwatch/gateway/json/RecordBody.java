@@ -3,6 +3,7 @@ package org.nearwatch.gateway.json;
 import java.util.Arrays;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Terms;
+import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.words.Words;
@@ -20,6 +21,7 @@ import org.nearwatch.words.Words;
  */
 final class RecordBody {
   private static final int VERSION = 1;
+  private static final Format FORMAT = new Format("record body", VERSION);
   private static final int VERSION_SHIFT = 5;
   private static final int NAME = 1;
   private static final int TEXT = 2;
@@ -50,9 +52,7 @@ final class RecordBody {
     var in = new WireReader(record, wordsTo, at + length - wordsTo);
     int head = in.u8();
     if (head >> VERSION_SHIFT != VERSION) {
-      throw new IllegalStateException(
-          "record body version %d is unknown: this release reads version %d"
-              .formatted(head >> VERSION_SHIFT, VERSION));
+      throw FORMAT.refusal(head >> VERSION_SHIFT);
     }
     name = piece(in, head & NAME);
     text =

@@ -1,6 +1,5 @@
 package org.nearwatch.gateway.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.gateway.http.TestCluster.await;
 
@@ -74,6 +73,22 @@ class OverloadTest {
   }
 
   @Test
+  void aBatchThatSwellsPastTheWholeBudgetIsStoredInOrder() throws Exception {
+    start(new Capacity(100, 3 << 20, 1 << 20));
+    String line = "{\"op\":\"post\",\"lat\":0,\"lon\":0,\"text\":\"%s\"}\n";
+    String three = line.formatted("ﷺ".repeat(1900)) + "x\n" + line.formatted("plain");
+    var answers = client.post("/v1/batch", three.repeat(100)).expect(200).lines();
+    assertThat(answers).hasSize(300);
+    assertThat(IntStream.range(0, 300).filter(n -> answers.get(n).has("error")))
+        .hasSize(100)
+        .allMatch(n -> n % 3 == 1);
+    assertThat(answers.stream().filter(answer -> !answer.has("error")))
+        .map(answer -> answer.get("position").asLong())
+        .isSorted()
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void aConnectionPastTheLimitIsToldSoAndAnEventSourceToReturn() throws Exception {
     start(new Capacity(1, 1 << 20, 1 << 20));
     String id = client.subscribe("bike", 1);
@@ -123,9 +138,18 @@ class OverloadTest {
       await("the budget to run out", () -> client.get("/v1/plan").status() == 429);
       long position = client.postAt(1, "small");
       assertThat(other.next("result").at("/matches/0/position").asLong()).isEqualTo(position);
-      await("the cut", () -> client.get("/v1/plan").status() == 200);
-      assertThat(new String(stuck.getInputStream().readAllBytes(), UTF_8))
-          .doesNotContain("progress");
+      await("the cut", () -> isCut(stuck));
+      await("the budget to return", () -> client.get("/v1/plan").status() == 200);
+    }
+  }
+
+  /** It writes, since reading would set the stream going again. */
+  private static boolean isCut(Socket socket) {
+    try {
+      socket.getOutputStream().write('\n');
+      return false;
+    } catch (IOException reset) {
+      return true;
     }
   }
 

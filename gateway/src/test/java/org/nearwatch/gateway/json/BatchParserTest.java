@@ -56,6 +56,7 @@ class BatchParserTest {
             line ->
                 switch (line) {
                   case Line.Good good -> good.name();
+                  case Line.Swollen _ -> "swollen";
                   case Line.Bad bad -> String.valueOf(bad.problem().status());
                 })
         .toList();

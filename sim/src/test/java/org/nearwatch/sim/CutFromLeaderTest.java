@@ -1,0 +1,41 @@
+package org.nearwatch.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.gateway.GatewayNode;
+
+class CutFromLeaderTest {
+  @Test
+  void aGatewayCutFromTheLeaderAloneTurnsClientsAwayAndStillServesWhatNeedsNoLeader() {
+    Simulation simulation = new Simulation(1);
+    simulation.calm();
+    simulation.world.runFor(1000);
+    Cluster cluster = simulation.cluster;
+    NodeSpec cut = cluster.all(Role.GATEWAY).getFirst();
+    NodeSpec leader = cluster.log.awaitReady();
+    simulation.world.network().cut(cut.address(), leader.address());
+    simulation.world.await("a refusal", 2000, () -> cluster.gateway(cut).whyNotReady() != null);
+    long before = simulation.feed.end();
+    simulation.world.runFor(3000);
+    assertThat(cluster.gateway(cluster.all(Role.GATEWAY).getLast()).whyNotReady()).isNull();
+    assertThat(simulation.feed.end()).isGreaterThan(before);
+
+    List<ReadOutcome> outcomes = new ArrayList<>();
+    var key = simulation.feed.standing().getLast().key;
+    for (long least : List.of(simulation.feed.end(), GatewayNode.NEWEST)) {
+      cluster.call(cut, gateway -> gateway.read(key, least, outcomes::add));
+    }
+    simulation.world.await("the reads", 6000, () -> outcomes.size() == 2);
+    assertThat(outcomes.getFirst()).isNotInstanceOf(ReadOutcome.Unavailable.class);
+    assertThat(outcomes.getLast()).isInstanceOf(ReadOutcome.Unavailable.class);
+
+    simulation.world.network().heal();
+    simulation.calm();
+  }
+}
