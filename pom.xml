@@ -33,6 +33,7 @@
     <module>bench</module>
     <module>lab</module>
     <module>sim</module>
+    <module>fuzz</module>
     <module>cli</module>
     <module>faults</module>
   </modules>

@@ -1,0 +1,130 @@
+package org.nearwatch.fuzz;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.io.Network;
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+
+/**
+ * A node's network whose peers say only what they are cued to. As in production, a malformed
+ * message closes its link only if it is noticed while it is being heard.
+ */
+final class Puppets implements Network {
+  private static final List<Address> PEERS = Stage.NODES.stream().map(NodeSpec::address).toList();
+
+  private final Loop loop;
+  private final Map<String, Function<Link, LinkHandler>> services = new HashMap<>();
+  private final List<Puppet> links = new ArrayList<>();
+
+  Puppets(Loop loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public Link connect(Address address, Format service, LinkHandler handler) {
+    Puppet link = new Puppet(service.name(), PEERS.indexOf(address));
+    link.handler = handler;
+    loop.execute(link::open);
+    return link;
+  }
+
+  @Override
+  public void serve(Format service, Function<Link, LinkHandler> acceptor) {
+    services.put(service.name(), acceptor);
+  }
+
+  void play(Cue cue) {
+    Puppet link = find(cue);
+    if (link == null) {
+      return;
+    }
+    if (cue.message().length == 0) {
+      link.fail();
+      return;
+    }
+    try {
+      link.handler.onMessage(link, new WireReader(cue.message()));
+    } catch (MalformedException e) {
+      link.fail();
+    }
+  }
+
+  /** A node picks some peers at random, so any link of the service will do for one not dialled. */
+  private Puppet find(Cue cue) {
+    Puppet other = null;
+    for (Puppet link : links) {
+      if (link.service.equals(cue.service())) {
+        if (link.peer == cue.peer()) {
+          return link;
+        }
+        other = other == null && link.peer < Cue.CALLER ? link : other;
+      }
+    }
+    if (cue.peer() < Cue.CALLER || !services.containsKey(cue.service())) {
+      return other;
+    }
+    Puppet accepted = new Puppet(cue.service(), cue.peer());
+    accepted.handler = services.get(cue.service()).apply(accepted);
+    accepted.open();
+    return accepted.isOpen() ? accepted : null;
+  }
+
+  private final class Puppet implements Link {
+    final String service;
+    final int peer;
+    LinkHandler handler;
+    private boolean closed;
+
+    Puppet(String service, int peer) {
+      this.service = service;
+      this.peer = peer;
+    }
+
+    void open() {
+      if (!closed) {
+        links.add(this);
+        handler.onOpen(this);
+      }
+    }
+
+    void fail() {
+      if (!closed) {
+        close();
+        handler.onClosed(this);
+      }
+    }
+
+    @Override
+    public void send(byte[] data, int from, int length) {
+      if (length < 1 || length > MAX_MESSAGE_BYTES) {
+        throw new IllegalArgumentException("a message cannot have " + length + " bytes");
+      }
+    }
+
+    @Override
+    public boolean isOpen() {
+      return links.contains(this);
+    }
+
+    @Override
+    public boolean isWritable() {
+      return isOpen();
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+      links.remove(this);
+    }
+  }
+}

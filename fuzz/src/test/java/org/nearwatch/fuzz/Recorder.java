@@ -1,0 +1,84 @@
+package org.nearwatch.fuzz;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.io.Network;
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.WireReader;
+
+/** A node's network that notes all that the node hears, for {@link Puppets} to say again. */
+final class Recorder implements Network {
+  private final Env env;
+  private final List<byte[]> cues = new ArrayList<>();
+  private long heardAtMillis;
+  private int callers;
+
+  Recorder(Env env) {
+    this.env = env;
+  }
+
+  byte[] script() {
+    return Parts.join(cues);
+  }
+
+  @Override
+  public Link connect(Address address, Format service, LinkHandler handler) {
+    int peer = Stage.NODES.stream().map(NodeSpec::address).toList().indexOf(address);
+    return env.network().connect(address, service, new Ear(service, peer, handler));
+  }
+
+  @Override
+  public void serve(Format service, Function<Link, LinkHandler> acceptor) {
+    env.network()
+        .serve(
+            service,
+            link -> new Ear(service, Cue.CALLER + callers++ % Cue.CALLER, acceptor.apply(link)));
+  }
+
+  private final class Ear implements LinkHandler {
+    private final Format service;
+    private final int peer;
+    private final LinkHandler handler;
+
+    Ear(Format service, int peer, LinkHandler handler) {
+      this.service = service;
+      this.peer = peer;
+      this.handler = handler;
+    }
+
+    @Override
+    public void onOpen(Link link) {
+      handler.onOpen(link);
+    }
+
+    @Override
+    public void onMessage(Link link, WireReader in) {
+      note(Arrays.copyOfRange(in.array(), in.offset(), in.offset() + in.remaining()));
+      handler.onMessage(link, in);
+    }
+
+    @Override
+    public void onWritable(Link link) {
+      handler.onWritable(link);
+    }
+
+    @Override
+    public void onClosed(Link link) {
+      note(new byte[0]);
+      handler.onClosed(link);
+    }
+
+    private void note(byte[] message) {
+      int wait = (int) Math.min(env.loop().nowMillis() - heardAtMillis, Cue.LONGEST_WAIT_MILLIS);
+      heardAtMillis += wait;
+      cues.add(new Cue(wait, service.name(), peer, message).toBytes());
+    }
+  }
+}
