@@ -70,6 +70,7 @@ final class RatisRun {
             .setProperties(RatisSettings.of(peer, store.ratisFolder(), settings))
             .setParameters(parameters)
             .setStateMachine(relay)
+            .setThreadGroup(RatisThreads.GROUP)
             .build();
     server.start();
     division = server.getDivision(RatisSettings.GROUP);

@@ -197,6 +197,11 @@ final class Running {
             reply = call.start();
           } catch (IOException e) {
             reply = CompletableFuture.failedFuture(e);
+          } catch (IllegalStateException e) {
+            if (!RatisThreads.metClosedLog(e)) {
+              throw e;
+            }
+            reply = CompletableFuture.failedFuture(e);
           }
           reply.whenComplete(
               (answer, failure) ->
