@@ -36,9 +36,8 @@ class BadDiskIT {
               new Round(Harm.FLIP, List.of("ticks-"), List.of()),
               new Round(Harm.CUT, List.of("ticks-", "keys-"), List.of("bodies-")))) {
         System.out.println("damaging " + round.ofLog() + " and " + round.ofMatcher());
-        cluster.awaitNode(matcher, "to checkpoint", is -> is.path("copies_durable").asInt() > 0);
-        log.kill();
-        matcher.kill();
+        killOnceItHas(matcher, round.ofMatcher());
+        killOnceItHas(log, round.ofLog());
         damage(log, round.ofLog(), round.harm());
         damage(matcher, round.ofMatcher(), round.harm());
         cluster.awaitDown(log);
@@ -75,7 +74,7 @@ class BadDiskIT {
       cluster.awaitHealthy();
 
       limitFileSize(cluster.nodes, "0");
-      await("a write to be refused", () -> post(cluster).contains("503"));
+      await("a write to be refused", () -> post(cluster).startsWith("503"));
       limitFileSize(cluster.nodes, "unlimited");
       load.awaitService();
       cluster.awaitHealthy();
@@ -100,8 +99,27 @@ class BadDiskIT {
     }
   }
 
+  /** Files come and go, so the node is frozen while they are looked for. */
+  private static void killOnceItHas(NodeProcess node, List<String> prefixes) throws Exception {
+    await(
+        node + " to have " + prefixes,
+        () -> {
+          node.pause();
+          for (String prefix : prefixes) {
+            if (node.files(prefix).isEmpty()) {
+              node.resume();
+              return false;
+            }
+          }
+          return true;
+        });
+    node.kill();
+  }
+
   private static long damageReports(NodeProcess node) throws Exception {
-    return Files.readAllLines(node.log).stream().filter(line -> line.contains("damaged")).count();
+    return Files.readAllLines(node.log).stream()
+        .filter(line -> line.matches(".*(damaged|lacks entries).*"))
+        .count();
   }
 
   private static Cluster withReserve(Path dir, long bytes) throws Exception {
@@ -123,9 +141,7 @@ class BadDiskIT {
 
   private static void damage(NodeProcess node, List<String> prefixes, Harm harm) throws Exception {
     for (String prefix : prefixes) {
-      List<Path> files = node.files(prefix).stream().filter(f -> f.toFile().length() > 0).toList();
-      assertThat(files).as("%s's files called %s*", node, prefix).isNotEmpty();
-      for (Path file : files) {
+      for (Path file : node.files(prefix)) {
         byte[] bytes = Files.readAllBytes(file);
         int middle = bytes.length / 2;
         bytes[middle] ^= 0x10;

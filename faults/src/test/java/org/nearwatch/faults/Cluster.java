@@ -9,12 +9,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpResponse;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.nearwatch.faults.record.Gateways;
 import org.nearwatch.faults.record.Json;
@@ -110,7 +112,19 @@ final class Cluster implements AutoCloseable {
     return node(busiest.path("name").asText());
   }
 
-  /** Repeats a call until it gets a 2xx. */
+  /** Repeats a call for as long as it is told to, or gets no answer. */
+  HttpResponse<String> answer(String method, String path, String body) throws Exception {
+    var last = new AtomicReference<HttpResponse<String>>();
+    await(
+        () -> "an answer to %s %s other than %s".formatted(method, path, last),
+        () -> {
+          last.set(gateways.call(method, path, body));
+          return last.get().statusCode() != 429 && last.get().statusCode() != 503;
+        });
+    return last.get();
+  }
+
+  /** Repeats a call until it gets a 2xx, which may also take a node's return to the plan. */
   JsonNode insist(String method, String path, String body) throws Exception {
     String[] answer = {"nothing"};
     await(

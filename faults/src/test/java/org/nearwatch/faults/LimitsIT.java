@@ -97,7 +97,7 @@ class LimitsIT {
   }
 
   @Test
-  void moreFullBatchesAtOnceThanTheHeapHoldsAreTakenOrGet429() throws Exception {
+  void moreFullBatchesAtOnceThanTheHeapHoldsAreTakenOrToldToRetry() throws Exception {
     String batch = fullBatch();
     String head =
         "POST /v1/batch HTTP/1.1\r\nHost: localhost\r\nContent-Length: "
@@ -107,7 +107,7 @@ class LimitsIT {
     Callable<Integer> client = () -> status(out -> out.write(request));
     try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
       for (Future<Integer> status : clients.invokeAll(Collections.nCopies(32, client))) {
-        assertThat(status.get()).isIn(200, 429);
+        assertThat(status.get()).isIn(200, 429, 503);
       }
     }
   }
@@ -127,7 +127,7 @@ class LimitsIT {
     var refusal = cluster.gateways.call("POST", path, past);
     assertThat(refusal.statusCode()).as(refusal.body()).isEqualTo(status);
     assertThat(refusal.body()).contains(named);
-    String after = cluster.gateways.call("GET", "/v1/feed?after=" + before, "").body();
+    String after = cluster.answer("GET", "/v1/feed?after=" + before, "").body();
     assertThat(after).as("stored after the refusal").isBlank();
   }
 

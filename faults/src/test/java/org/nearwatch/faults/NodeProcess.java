@@ -89,7 +89,7 @@ final class NodeProcess {
 
   List<Path> files(String prefix) throws IOException {
     try (Stream<Path> all = Files.walk(dir)) {
-      return all.filter(Files::isRegularFile)
+      return all.filter(file -> Files.isRegularFile(file) && file.toFile().length() > 0)
           .filter(file -> file.getFileName().toString().startsWith(prefix))
           .sorted()
           .toList();

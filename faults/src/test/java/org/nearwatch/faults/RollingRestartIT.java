@@ -18,7 +18,15 @@ class RollingRestartIT {
       load.awaitService();
       List<NodeProcess> gateways = cluster.withRole("gateway");
       for (NodeProcess node : cluster.nodes) {
-        if (!gateways.contains(node)) {
+        if (node.role.equals("log")) {
+          cluster.drain(node);
+          cluster.awaitNode(
+              node,
+              "to hand over",
+              is -> is.path("draining").asBoolean() && !is.path("leader").asBoolean());
+          restart(node, cluster);
+          cluster.undrain(node);
+        } else if (!gateways.contains(node)) {
           restart(node, cluster);
         }
       }

@@ -104,7 +104,7 @@ class StoredClusterIT {
     List<String> answers = new ArrayList<>();
     for (int n = 0; n < SUBSCRIPTIONS; n++) {
       String id = cluster.insist("POST", "/v1/subscriptions", subscribe(n)).path("id").asText();
-      var answer = cluster.gateways.call("GET", "/v1/subscriptions/" + id, "");
+      var answer = cluster.answer("GET", "/v1/subscriptions/" + id, "");
       assertThat(answer.statusCode()).isEqualTo(n % 10 == 0 ? 410 : 200);
       answers.add(
           n % 10 == 0

@@ -1,0 +1,58 @@
+# What the fault tests found
+
+The checker in `faults` was written from the API's promises alone, after the system existed, and shares
+no code with it. All runs below were on one 32-core machine shared with other work, at load averages from 35 to 85.
+
+## How the checker knows the truth
+
+| option | outcome |
+|---|---|
+| Read the whole feed, and compute results from it | Not built. It trusts the system's own account, needs the feed to be retained, and beside a load generator most of it is other people's |
+| Retry every write until it is acknowledged, and compute results from the acknowledgements | Chosen. Each run has words of its own, so other writers cannot matter. A post that is never acknowledged fails the run, and the results that it might be in are not judged |
+
+Acknowledgements alone would miss a lost post that entered no result. So each batch is a *witness*: a subscription with
+k = 20 on a new word, then 16 posts with that word. Its result lists them all for ever, and a double would show as well. This
+matters: in `CrashIT` the trimmed feed still held only 3,399 of 37,445 acknowledged writes at the end.
+
+## A log leader died when its disk refused a write
+
+`BadDiskIT` sets a file size limit of 0 on running nodes. It passed once; then, confined to 2 cores, the log's leader exited
+with 70. Its log said nothing, since the limit stops that file too. With the output on a pipe it happened in 2 of 8 rounds:
+
+    IllegalStateException: ...SegmentedRaftLog is expected to be opened but it is CLOSED
+        at org.apache.ratis.server.impl.LeaderStateImpl.updateCommit
+
+When an append fails, Ratis closes its log. If a follower's answer is then handled before the leader steps down, Ratis's own
+thread throws, and the process's handler took that for a broken invariant. Nothing was lost, but a node that should have
+waited for room needed a restart. The `raft` module's own test of a refusing disk could not see it: it runs inside the test's
+JVM, which has no such handler.
+
+Ratis's threads now run in `RatisThreads`, which lets exactly that exception end a thread; the server is restarted as for any
+failed log. Afterwards: no death in 14 rounds with 23 failed Raft logs. Ignoring all of Ratis's exceptions would have been
+shorter, and would have hidden real bugs.
+
+A really full disk needs a mount, and so root. The size limit fails the same calls with another error number, but leaves the
+free space as it is, so the refusal that names the disk is tested apart, with `disk_reserve_bytes`.
+
+## Mistakes in the tests themselves
+
+- **Freshness was timed only at events**, so a stream that fell silent for good looked fresh. The wait at a stream's close now
+  counts too, with a planted violation to show it. Streams are held for up to 6 s, which caps the lag shown.
+- **A flipped bit that nobody noticed.** The first round of damage hit the middle of a young segment, and the log node said
+  nothing. It checks every byte that its checkpoint lists, so the bit most likely lay in the tail that it discards and
+  replays. That round tested nothing. It now comes late, and each round must leave a report in the log node's log.
+- **A watch of 100,000 ids was expected to work on a 128 MiB heap.** It got 429, as the manual says. The test now expects that.
+
+## What held
+
+No run showed a wrong result, a lost or doubled write, or a position going back.
+
+| run | cores | took | acknowledgements | reads | events | failed attempts to write |
+|---|---|---|---|---|---|---|
+| `CrashIT`: 20 faults, then all at once | 32 | 155 s | 37,445 | 4,690 | 126,760 | 4,774 |
+| the same | 2 | 233 s | 53,089 | 7,114 | 175,580 | 17,782 |
+| `BadDiskIT`, damaged files | 2 | about 110 s | 25,999 | 3,874 | 100,818 | 0 |
+| `RollingRestartIT`, with no log node drained | 32 | 76 s | 16,804 | 2,554 | 64,951 | 0 |
+
+These tests cannot cut a network or lose unsynced writes, since a killed process leaves its pages with the kernel. Only the
+simulation does that.
