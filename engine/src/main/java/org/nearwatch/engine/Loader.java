@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
  * by term. Sorting takes the place of the three cache misses that filing each entry would cost.
  */
 final class Loader {
-  private static final int DIGIT_BITS = 11;
   private static final byte[] NONE = {};
 
   final Subscriptions subscriptions;
@@ -67,7 +66,7 @@ final class Loader {
         entries[count++] = (long) terms.getInt(t) << 32 | order[rank];
       }
     }
-    entries = sortByTerm(entries);
+    entries = RadixSort.byBits(entries, Integer.SIZE, Long.SIZE);
 
     int lists = 0;
     for (int i = 0; i < count; i++) {
@@ -83,28 +82,5 @@ final class Loader {
       index.build(term, list, dictionary);
     }
     return new Store(subscriptions, index);
-  }
-
-  /** A stable radix sort on the high half. */
-  private static long[] sortByTerm(long[] entries) {
-    long[] from = entries;
-    long[] to = new long[entries.length];
-    int mask = (1 << DIGIT_BITS) - 1;
-    for (int shift = 32; shift < 64; shift += DIGIT_BITS) {
-      int[] ends = new int[mask + 1];
-      for (long entry : from) {
-        ends[(int) (entry >>> shift) & mask]++;
-      }
-      for (int digit = 1; digit <= mask; digit++) {
-        ends[digit] += ends[digit - 1];
-      }
-      for (int i = from.length - 1; i >= 0; i--) {
-        to[--ends[(int) (from[i] >>> shift) & mask]] = from[i];
-      }
-      long[] swap = from;
-      from = to;
-      to = swap;
-    }
-    return from;
   }
 }

@@ -35,4 +35,15 @@ public final class Spelling {
     }
     return end;
   }
+
+  /** The words as UTF-8, with a gap between each and the next. */
+  public static byte[] join(int[] words, byte gap) {
+    byte[] bytes = new byte[words.length * (MAX_BYTES + 1)];
+    int end = 0;
+    for (int word : words) {
+      end = write(word, bytes, end);
+      bytes[end++] = gap;
+    }
+    return Arrays.copyOf(bytes, end - 1);
+  }
 }

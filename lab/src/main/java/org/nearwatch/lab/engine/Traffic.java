@@ -1,7 +1,6 @@
 package org.nearwatch.lab.engine;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.nearwatch.core.record.RecordBatch;
@@ -54,7 +53,7 @@ final class Traffic {
     RecordBatch batch = new RecordBatch();
     for (int i = 0; i < count; i++) {
       Post post = tidewell.post(posts++);
-      byte[] words = spell(post.words(), Terms.WORD_GAP);
+      byte[] words = Spelling.join(post.words(), Terms.WORD_GAP);
       audit.post(add(batch, Records.post(post.latE7(), post.lonE7(), words, NO_BODY)), post);
       if (posts % POSTS_PER_CHURN == 0) {
         subscribeNext(batch, NEWCOMERS_PER_AUDITED);
@@ -129,17 +128,7 @@ final class Traffic {
   }
 
   private static byte[] encode(Subscription s) {
-    byte[] keywords = spell(s.words(), Terms.FIELD_GAP);
+    byte[] keywords = Spelling.join(s.words(), Terms.FIELD_GAP);
     return Records.subscribe(s.latE7(), s.lonE7(), s.k(), keywords, NO_BODY);
-  }
-
-  private static byte[] spell(int[] words, byte gap) {
-    byte[] bytes = new byte[words.length * (Spelling.MAX_BYTES + 1)];
-    int end = 0;
-    for (int word : words) {
-      end = Spelling.write(word, bytes, end);
-      bytes[end++] = gap;
-    }
-    return Arrays.copyOf(bytes, end - 1);
   }
 }

@@ -1,7 +1,6 @@
 package org.nearwatch.lab.placement;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.nearwatch.core.record.Records;
@@ -72,23 +71,13 @@ final class Traffic {
   }
 
   static Write write(Post post) {
-    byte[] words = spell(post.words(), Terms.WORD_GAP);
+    byte[] words = Spelling.join(post.words(), Terms.WORD_GAP);
     return new Write(Records.post(post.latE7(), post.lonE7(), words, NONE), post.number());
   }
 
   static Write write(Subscription each) {
-    byte[] words = spell(each.words(), Terms.FIELD_GAP);
+    byte[] words = Spelling.join(each.words(), Terms.FIELD_GAP);
     return new Write(
         Records.subscribe(each.latE7(), each.lonE7(), each.k(), words, NONE), each.number());
-  }
-
-  private static byte[] spell(int[] words, byte gap) {
-    byte[] bytes = new byte[words.length * (Spelling.MAX_BYTES + 1)];
-    int end = 0;
-    for (int word : words) {
-      end = Spelling.write(word, bytes, end);
-      bytes[end++] = gap;
-    }
-    return Arrays.copyOf(bytes, end - 1);
   }
 }

@@ -5,13 +5,12 @@ import java.util.List;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.engine.RadixSort;
 
 /** An immutable set of feed positions, held as the varint gaps between them: 1 to 3 bytes each. */
 public final class PositionList {
   private static final long END = Long.MAX_VALUE;
   private static final long LIMIT = 1L << 53;
-  private static final int DIGIT_BITS = 11;
-  private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
 
   private final byte[] gaps;
   private final int size;
@@ -35,24 +34,7 @@ public final class PositionList {
    */
   private static long[] sorted(long[] positions) {
     long greatest = Arrays.stream(positions).max().orElse(0);
-    long[] from = positions;
-    long[] to = new long[from.length];
-    for (int shift = 0; shift < Long.SIZE && greatest >>> shift != 0; shift += DIGIT_BITS) {
-      int[] starts = new int[DIGIT_MASK + 2];
-      for (long position : from) {
-        starts[((int) (position >>> shift) & DIGIT_MASK) + 1]++;
-      }
-      for (int digit = 0; digit < DIGIT_MASK; digit++) {
-        starts[digit + 1] += starts[digit];
-      }
-      for (long position : from) {
-        to[starts[(int) (position >>> shift) & DIGIT_MASK]++] = position;
-      }
-      long[] spare = from;
-      from = to;
-      to = spare;
-    }
-    return from;
+    return RadixSort.byBits(positions, 0, Long.SIZE - Long.numberOfLeadingZeros(greatest));
   }
 
   /** Merges by halves, so that no position is ever held in more than its packed form. */
