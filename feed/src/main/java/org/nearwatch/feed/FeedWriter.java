@@ -257,6 +257,10 @@ public final class FeedWriter {
           case REJECTED -> Status.REJECTED;
         };
     long at = in.varlong();
+    if (status == Status.CONFLICT && resent) {
+      // Another sending may be on its way still, and would be stored if the key expired first.
+      return new Outcome(Status.UNKNOWN, 0, null);
+    }
     byte[] record = write.record();
     if (!verdict.isInFeed() || Records.kind(record, 0) != Records.SUBSCRIBE) {
       return new Outcome(status, at, null);
