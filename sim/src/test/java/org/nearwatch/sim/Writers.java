@@ -251,7 +251,9 @@ final class Writers {
   private static void checkChances(Sent sent) {
     WRITES_ARE_STORED_ONCE.require(
         sent.storedAt == 0 || sent.chances > 0,
-        () -> "every try was refused of what stands at " + sent.storedAt);
+        () ->
+            "every try was refused of what stands at %d; its rival stands at %d"
+                .formatted(sent.storedAt, sent.rival == null ? 0 : sent.rival.storedAt));
   }
 
   /** Whether the record is the one that was sent, apart from what the log stamps into it. */
