@@ -10,9 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
-import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
-import org.nearwatch.core.io.Redial;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -43,12 +41,11 @@ public final class FeedWriter {
   private static final long MAX_QUEUED_BYTES = 32 << 20;
   private static final long MAX_SENT_BYTES = 4 << 20;
   private static final long SWEEP_MILLIS = 50;
-  private static final long SILENCE_MILLIS = 6 * WriteProtocol.ALIVE_MILLIS;
   private static final Reply[] REPLIES = Reply.values();
   private static final Verdict[] VERDICTS = Verdict.values();
 
   private final Loop loop;
-  private final List<Line> lines = new ArrayList<>();
+  private final List<LogLine> lines = new ArrayList<>();
   private final Loop.Timer sweeper;
   private final Map<Long, Request> unsent = new LinkedHashMap<>();
   private final Map<Long, Request> sent = new LinkedHashMap<>();
@@ -56,6 +53,7 @@ public final class FeedWriter {
   private List<LongConsumer> barriers = new ArrayList<>();
   private @Nullable Link leader;
   private long leaderTerm;
+  private long leaderHeardAtMillis;
   private boolean leaderBusy;
   private long nextId;
   private long nextWrite;
@@ -68,7 +66,7 @@ public final class FeedWriter {
     nextWrite = loop.random().nextLong();
     ownKeyCheck = Fingerprint.check(loop.random().nextInt(1 << 16), 0);
     for (Address log : logs) {
-      lines.add(new Line(env, log));
+      lines.add(new LogLine(env, log, new Listener()));
     }
     sweeper = loop.every(SWEEP_MILLIS, this::sweep);
   }
@@ -128,7 +126,7 @@ public final class FeedWriter {
   /** Stops for good. Callbacks that are still due never come. */
   public void close() {
     sweeper.cancel();
-    lines.forEach(line -> line.redial.close());
+    lines.forEach(LogLine::close);
   }
 
   private void sendBarrier() {
@@ -190,6 +188,7 @@ public final class FeedWriter {
   private void follow(@Nullable Link link, long term) {
     leader = link;
     leaderTerm = term;
+    leaderHeardAtMillis = loop.nowMillis();
     leaderBusy = false;
     sent.putAll(unsent);
     unsent.clear();
@@ -211,7 +210,7 @@ public final class FeedWriter {
 
   private void sweep() {
     long now = loop.nowMillis();
-    lines.forEach(line -> line.redialIfSilent(now));
+    lines.forEach(line -> line.watch(now, lines));
     List<Request> all = new ArrayList<>(sent.values());
     all.addAll(unsent.values());
     for (Request request : all) {
@@ -284,31 +283,22 @@ public final class FeedWriter {
     batch.done.accept(batch);
   }
 
-  /** The link to one log node. */
-  private final class Line implements LinkHandler {
-    final Redial redial;
-    private @Nullable Link heardOn;
-    private long heardAtMillis = loop.nowMillis();
-
-    Line(Env env, Address log) {
-      redial = new Redial(env, () -> log, WriteProtocol.SERVICE, this);
-    }
-
-    /** A machine that lost power closes no link, and may be back long before one times out. */
-    void redialIfSilent(long nowMillis) {
-      if (nowMillis - heardAtMillis >= SILENCE_MILLIS) {
-        heardAtMillis = nowMillis;
-        redial.redial();
-        if (heardOn != null) {
-          onClosed(heardOn);
-        }
-      }
+  private final class Listener implements LogLine.Listener {
+    @Override
+    public boolean hearsLeader() {
+      return leader != null && loop.nowMillis() - leaderHeardAtMillis < LogLine.QUIET_MILLIS;
     }
 
     @Override
-    public void onMessage(Link link, WireReader in) {
-      heardOn = link;
-      heardAtMillis = loop.nowMillis();
+    public boolean leads(Link link) {
+      return link.equals(leader);
+    }
+
+    @Override
+    public void hear(Link link, WireReader in) {
+      if (link.equals(leader)) {
+        leaderHeardAtMillis = loop.nowMillis();
+      }
       switch (in.oneOf(REPLIES)) {
         case ALIVE -> {}
         case LEADING -> {
@@ -317,7 +307,7 @@ public final class FeedWriter {
             follow(link, term);
           }
         }
-        case NOT_LEADING -> onClosed(link);
+        case NOT_LEADING -> lost(link);
         case DONE -> done(in);
         case BUSY -> {
           Request request = take(in.varlong());
@@ -337,7 +327,7 @@ public final class FeedWriter {
     }
 
     @Override
-    public void onClosed(Link link) {
+    public void lost(Link link) {
       if (link.equals(leader)) {
         follow(null, 0);
       }

@@ -57,6 +57,7 @@ public final class LogNode implements Node {
     long tickMillis = spec.settings().get(Setting.TICK_MILLIS);
     gatherer = new Gatherer(env, consensus, tickMillis, this::needsSealKey, space::isShort);
     var _ = new CopyServer(env, keeper::flushed, () -> consensus.leadingTerm() > 0);
+    DetourServer.start(env.network(), peers);
     appliedAtMillis = env.loop().nowMillis() - QUIET_MILLIS;
     env.loop().every(WATCH_MILLIS, this::dismissReadersIfBehind);
   }
