@@ -35,8 +35,8 @@ import picocli.CommandLine.Spec;
     description = {
       "Drive the tidewell workload through the API, check the answers against brute force, and"
           + " print freshness, balance and CPU time.",
-      "Without --url it starts a cluster of its own, and stops it afterwards. It must be the"
-          + " cluster's only writer.",
+      "Without --url it starts a cluster of its own, and stops it afterwards. No one else"
+          + " may post its words, or write without an id or key.",
       "Exits with 0 if the gate passed, 1 if it failed, and 2 if the run could not be made."
     })
 public final class BenchCommand implements Callable<Integer> {
