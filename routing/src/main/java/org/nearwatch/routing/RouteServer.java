@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -25,7 +27,7 @@ import org.slf4j.LoggerFactory;
  *   <li>the oldest convoy within the ring, which sweeps up the others as it reaches them, so that a
  *       hundred routes at a hundred positions cost one pass over the feed;
  *   <li>the newest that is behind, so that a short way is not kept waiting by a long one;
- *   <li>one matcher's oldest convoy beyond the ring, fed from the log;
+ *   <li>the same beyond the ring, fed from the log, where the newest has one turn in four;
  *   <li>freeing the boxes of closed routes.
  * </ul>
  */
@@ -35,6 +37,7 @@ final class RouteServer {
   private static final int RECORDS_WORTH_A_DELIVERY = 10;
   private static final long BEAT_MILLIS = 40;
   private static final int KINDS_OF_WORK = 4;
+  private static final int TURNS_FOR_THE_NEWEST = 4;
   private static final Comparator<Convoy> BY_POSITION = Comparator.comparingLong(c -> c.position);
 
   private final Env env;
@@ -42,6 +45,10 @@ final class RouteServer {
   private final Supplier<List<Address>> logs;
   private final Dispatcher dispatcher;
   private final List<Session> sessions = new ArrayList<>();
+
+  /** By the position that each stands at. */
+  private final Map<Long, Backfill> backfills = new TreeMap<>();
+
   private boolean awake;
   private int turn;
   private int backfillTurn;
@@ -129,13 +136,7 @@ final class RouteServer {
     }
     long position = first.get().position;
     for (int work = 0; work < SLICE_RECORDS && position < ring.position(); ) {
-      List<Convoy> convoys = new ArrayList<>();
-      for (Session session : sessions) {
-        Convoy convoy = session.convoys.get(position);
-        if (convoy != null && session.hasRoomToCatchUp(ring.position())) {
-          convoys.add(convoy);
-        }
-      }
+      List<Convoy> convoys = readyAt(position);
       if (convoys.isEmpty()) {
         break;
       }
@@ -150,39 +151,72 @@ final class RouteServer {
     return true;
   }
 
-  private boolean catchUpFromLog() {
-    for (int tried = 0; tried < sessions.size(); tried++) {
-      backfillTurn = (backfillTurn + 1) % sessions.size();
-      if (catchUpFromLog(sessions.get(backfillTurn))) {
-        return true;
+  private List<Convoy> readyAt(long position) {
+    List<Convoy> convoys = new ArrayList<>();
+    for (Session session : sessions) {
+      Convoy convoy = session.convoys.get(position);
+      if (convoy != null && session.hasRoomToCatchUp(ring.position())) {
+        convoys.add(convoy);
       }
     }
-    return false;
+    return convoys;
   }
 
-  private boolean catchUpFromLog(Session session) {
+  /**
+   * The matchers in between wait to be swept up. If each had its turn they would never meet, and
+   * with a pass for each, a router that serves many could not gain on the feed at all.
+   */
+  private boolean catchUpFromLog() {
+    NavigableSet<Long> waiting = new TreeSet<>();
+    NavigableSet<Long> ready = new TreeSet<>();
+    for (Session session : sessions) {
+      if (session.convoys.lowerKey(ring.oldestPosition()) != null) {
+        waiting.add(session.convoys.firstKey());
+        if (session.hasRoomToCatchUp(ring.position())) {
+          ready.add(session.convoys.firstKey());
+        }
+      }
+    }
+    for (Backfill backfill : List.copyOf(backfills.values())) {
+      if (!waiting.contains(backfill.position())) {
+        backfills.remove(backfill.position());
+        backfill.close();
+      }
+    }
+    if (ready.isEmpty()) {
+      return false;
+    }
+    boolean worked =
+        (backfillTurn == TURNS_FOR_THE_NEWEST - 1 && catchUpFromLog(ready.last()))
+            || catchUpFromLog(ready.first());
+    if (worked) {
+      backfillTurn = (backfillTurn + 1) % TURNS_FOR_THE_NEWEST;
+    }
+    return worked;
+  }
+
+  private boolean catchUpFromLog(long from) {
+    Backfill backfill = backfills.remove(from);
+    if (backfill == null) {
+      backfill = new Backfill(env, logs.get(), from, this::wake);
+    }
     int work = 0;
-    while (work < SLICE_RECORDS) {
-      Map.Entry<Long, Convoy> first = session.convoys.firstEntry();
-      if (first == null || first.getKey() >= ring.oldestPosition()) {
-        session.stopBackfill();
-        break;
-      }
-      long position = first.getKey();
-      if (session.backfill == null || session.backfill.position() != position) {
-        session.stopBackfill();
-        session.backfill = new Backfill(env, logs.get(), position, this::wake);
-      }
-      Backfill backfill = Objects.requireNonNull(session.backfill);
+    while (work < SLICE_RECORDS && backfill.position() < ring.oldestPosition()) {
+      long position = backfill.position();
+      List<Convoy> convoys = readyAt(position);
       if (backfill.isTrimmed()) {
-        session.refuse(first.getValue());
+        convoys.forEach(convoy -> convoy.session.refuse(convoy));
+        backfill.close();
         return true;
       }
-      Tick tick = session.hasRoomToCatchUp(ring.position()) ? backfill.poll() : null;
+      Tick tick = convoys.isEmpty() ? null : backfill.poll();
       if (tick == null) {
         break;
       }
-      work += catchUp(tick, position, List.of(first.getValue()));
+      work += catchUp(tick, position, convoys);
+    }
+    if (backfills.putIfAbsent(backfill.position(), backfill) != null) {
+      backfill.close();
     }
     return work > 0;
   }

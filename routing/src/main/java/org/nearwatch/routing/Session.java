@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.wire.MalformedException;
@@ -30,7 +29,6 @@ final class Session implements LinkHandler {
   final NavigableMap<Long, Convoy> convoys = new TreeMap<>();
 
   long toldAtMillis = Long.MIN_VALUE / 2;
-  @Nullable Backfill backfill;
 
   private final RouteServer server;
   private final Dispatcher dispatcher;
@@ -169,13 +167,6 @@ final class Session implements LinkHandler {
     }
   }
 
-  void stopBackfill() {
-    if (backfill != null) {
-      backfill.close();
-      backfill = null;
-    }
-  }
-
   int routeCount() {
     return routes.size();
   }
@@ -183,7 +174,6 @@ final class Session implements LinkHandler {
   @Override
   public void onClosed(Link closed) {
     new ArrayList<>(routes.values()).forEach(this::close);
-    stopBackfill();
     server.remove(this);
   }
 }

@@ -61,6 +61,23 @@ class RoutesTest {
   }
 
   @Test
+  void matchersThatAreAllOlderThanTheRingShareAPassOverTheLog() {
+    List<Matcher> matchers =
+        IntStream.rangeClosed(1, 20).mapToObj(group -> caughtUp("m" + group, group)).toList();
+    for (int i = 0; i < matchers.size(); i++) {
+      cluster.play(5);
+      matchers.get(i).client.close(i + 1);
+    }
+    cluster.play(2000);
+    for (int i = 0; i < matchers.size(); i++) {
+      matchers.get(i).open(i + 1);
+    }
+    matchers.forEach(Matcher::awaitExact);
+    assertThat(cluster.figure(ROUTER_A, "catch_up_records_total"))
+        .isBetween(writes.position() / 2, 3 * writes.position());
+  }
+
+  @Test
   void aLargeSummaryArrivesWhole() {
     Matcher matcher = caughtUp("m", 1);
     for (int i = 0; i < 50_000; i++) {
