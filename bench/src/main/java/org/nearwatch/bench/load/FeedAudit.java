@@ -93,7 +93,7 @@ final class FeedAudit {
     for (String text : BlockingClient.bodyOf(answer).lines().toList()) {
       JsonNode line = Answers.JSON.readTree(text);
       long position = line.path("position").asLong();
-      if (position <= through && !Rendezvous.isOwn(line)) {
+      if (position <= through && !Rendezvous.isOwn(line) && !isAnotherWriters(line)) {
         records.add(
             switch (line.path("op").asText()) {
               case "post" ->
@@ -106,5 +106,19 @@ final class FeedAudit {
       }
     }
     pieces.add(new FeedPiece(after, through, records));
+  }
+
+  /**
+   * A double of one of this run's writes bears this run's name, so it is still seen; and another's
+   * write at a position that was acknowledged to this run still leaves that position lacking.
+   */
+  private boolean isAnotherWriters(JsonNode line) {
+    String name =
+        switch (line.path("op").asText()) {
+          case "post" -> line.path("id").asText("");
+          case "subscribe" -> line.path("key").asText("");
+          default -> "";
+        };
+    return !name.isEmpty() && !name.startsWith(context.runId());
   }
 }
