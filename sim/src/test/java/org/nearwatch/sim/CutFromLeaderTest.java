@@ -12,14 +12,34 @@ import org.nearwatch.gateway.GatewayNode;
 
 class CutFromLeaderTest {
   @Test
-  void aGatewayCutFromTheLeaderAloneTurnsClientsAwayAndStillServesWhatNeedsNoLeader() {
+  void aGatewayCutFromTheLeaderAloneGoesOnThroughAnotherLogNode() {
     Simulation simulation = new Simulation(1);
     simulation.calm();
     simulation.world.runFor(1000);
     Cluster cluster = simulation.cluster;
     NodeSpec cut = cluster.all(Role.GATEWAY).getFirst();
-    NodeSpec leader = cluster.log.awaitReady();
-    simulation.world.network().cut(cut.address(), leader.address());
+    simulation.world.network().cut(cut.address(), cluster.log.awaitReady().address());
+    simulation.world.runFor(3000);
+    assertThat(cluster.gateway(cut).whyNotReady()).isNull();
+
+    List<ReadOutcome> outcomes = new ArrayList<>();
+    var key = simulation.feed.standing().getLast().key;
+    cluster.call(cut, gateway -> gateway.read(key, GatewayNode.NEWEST, outcomes::add));
+    simulation.world.await("the read", 2000, () -> !outcomes.isEmpty());
+    assertThat(outcomes.getFirst()).isNotInstanceOf(ReadOutcome.Unavailable.class);
+
+    simulation.world.network().heal();
+    simulation.calm();
+  }
+
+  @Test
+  void aGatewayCutFromTheWholeLogTurnsClientsAwayAndStillServesWhatNeedsNoLeader() {
+    Simulation simulation = new Simulation(1);
+    simulation.calm();
+    simulation.world.runFor(1000);
+    Cluster cluster = simulation.cluster;
+    NodeSpec cut = cluster.all(Role.GATEWAY).getFirst();
+    cluster.log.addresses().forEach(log -> simulation.world.network().cut(cut.address(), log));
     simulation.world.await("a refusal", 2000, () -> cluster.gateway(cut).whyNotReady() != null);
     long before = simulation.feed.end();
     simulation.world.runFor(3000);
