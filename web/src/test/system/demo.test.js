@@ -37,17 +37,17 @@ test("the demo", async (t) => {
     await page.locator("#events small", { hasText: /\w/ }).first().waitFor();
   });
 
-  await t.test("kills a matcher, moves the hotspot, brings a crowd, and heals", async () => {
+  await t.test("brings a crowd, moves the hotspot, kills a matcher, and heals", async () => {
     const { hotspot } = await get("/demo");
-    await page.click("[data-press=kill]");
-    await page.locator("#matchers .down").waitFor();
-    await page.click("[data-press=hotspot]");
-    await until(async () => assert.notDeepEqual((await get("/demo")).hotspot, hotspot));
     await page.click("[data-press=surge]");
     await page.locator("[data-press=surge]:disabled").waitFor();
     assert.equal((await fetch(`${url}/demo/surge`, { method: "POST" })).status, 409);
     await until(async () => assert.ok((await shown("#subscriptions")) > 27_000));
-    await page.locator("#matchers .down").waitFor({ state: "detached" });
+    await page.click("[data-press=hotspot]");
+    await until(async () => assert.notDeepEqual((await get("/demo")).hotspot, hotspot));
+    await page.click("[data-press=kill]");
+    await page.locator("#matchers .down").first().waitFor();
+    await page.locator("#matchers .down").first().waitFor({ state: "detached" });
     await page.locator("#health", { hasText: "healthy" }).waitFor();
     assert.deepEqual(complaints, []);
   });

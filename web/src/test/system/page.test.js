@@ -30,9 +30,11 @@ test("the page", async (t) => {
   /** Posts due north of the pin, so that the order of distances needs no geometry. */
   async function post(kmNorth, text) {
     const [lat, lon] = (await page.inputValue("#pin")).split(",").map(Number);
-    const stored = await call("POST", "/v1/posts", { lat: lat + kmNorth / 111.195, lon, text });
-    assert.equal(stored.status, 201);
-    lastPosition = stored.position;
+    await until(async () => {
+      const stored = await call("POST", "/v1/posts", { id: text, lat: lat + kmNorth / 111.195, lon, text });
+      assert.ok(stored.position > lastPosition, stored.detail);
+      lastPosition = stored.position;
+    });
     if (text.includes("bike")) bikes.push({ kmNorth, text });
   }
 
