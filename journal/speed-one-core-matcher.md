@@ -74,3 +74,23 @@ Parallel and compact headers were not tried.
 - I lost a run to `nice -n -15`, which gives no priority over another session's processes where the kernel groups by session.
 
 The router's vector scans now get the matcher's warm-up too. That was done by analogy, and not measured.
+
+## Where it stands
+
+One more run began on empty disks, with all of the above and the changes to [streams](speed-streams.md). It had 35,000 posts a
+second, 130,000 watches on 2,600 connections, a jump every 60 s and a surge of 40,000, and measured 180 s from 150 s after loading.
+In a reading of 20 s, each matcher held 2.4 to 2.6 million subscriptions in 76 to 87 copies, received 25,000 to 29,000 posts a second,
+and served 33,000 to 35,000 watches. Every checked result was exact, and nothing was refused.
+
+| freshness, ms | p50 | p99 | max | worst 5 s p99 |
+|---|--:|--:|--:|--:|
+| all | 44 | 124 | 218 | 160 |
+| outside the surge | 41 | 67 | 218 | 147 |
+| in the surge | 47 | 126 | 185 | 162 |
+
+Matchers used 38% of their cores, and at most 2.7 GiB of resident memory. All roles together took 3.9 cores. No copy moved in the
+measured time. The collector still paused a matcher for 80 to 140 ms about once in two minutes.
+
+Loading took 125 s, and the watchers had their results 9 s later. The step from 6,000 to 35,000 posts a second still left results up
+to 4.1 s behind, and it was 49 s before they stayed fresh. This time only four copies had moved, so the young subscriptions' own work
+is the cause, and the moves of the first run only added to it.
