@@ -85,6 +85,9 @@ final class Watch extends Interest {
         order[rank] = post.position();
       } else if (base != null) {
         order[rank] = base.order[rank - fresh];
+        if (order[rank] > sentAt && base.posts.length == 0) {
+          throw new MalformedException("a result leaves out a body that is not kept here");
+        }
         post = order[rank] > sentAt ? base.posts[rank - fresh] : null;
       }
       posts[rank] = post;

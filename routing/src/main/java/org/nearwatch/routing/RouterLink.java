@@ -212,6 +212,12 @@ final class RouterLink implements LinkHandler {
   }
 
   private void receive(Delivery delivery) {
+    for (Delivery.Retirement retirement : delivery.retirements) {
+      ClientRoute route = routes.get(retirement.handle());
+      if (route != null && !retirement.step().retires(route.group)) {
+        throw new MalformedException("group " + route.group + " is retired by another's step");
+      }
+    }
     for (int handle : delivery.handles) {
       ClientRoute route = routes.get(handle);
       if (route != null) {

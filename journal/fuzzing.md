@@ -1,0 +1,60 @@
+# Fuzzing the parsers
+
+Most of the parsing is inside link handlers, and what a message does depends on the messages before it. A fuzzer that calls
+`read` on one message would not reach that. So five targets each run one whole node in the simulated world, and the input is
+all that it hears, with the timing. Their seeds are recorded from a small cluster as it subscribes, splits and drains.
+
+Checksums would stop nearly every change to a file at the door, so the file targets make them good again. That tests more
+than a disk does by accident, and it reaches the code behind the checksum.
+
+## Runs
+
+Jazzer 0.30.0, a 192 MB heap, 20 s allowed to one input, one core a target on a shared machine. Each target had from 45 s
+to about three minutes in all, in up to four rounds with fixes between. Coverage is Jazzer's count of edges in our own code
+after the last round; it is not a share of anything.
+
+| target | executions | edges | faults found |
+|---|---:|---:|---:|
+| `log` | 49,215 | 1,586 | 0 |
+| `router` | 497,319 | 1,679 | 1 |
+| `matcher` | 62,787 | 4,232 | 1 |
+| `gateway` | 199,036 | 2,037 | 2 |
+| `planner` | 54,962 | 2,207 | 0 |
+| `frames` | 3,954,848 | 32 | 0 |
+| `standing` | 3,797,237 | 141 | 0 |
+| `plan` | 1,903,806 | 571 | 1 |
+| `engine` | 418,542 | 1,248 | 0 |
+| `bodies` | 15,804,842 | 211 | 0 |
+| `log-files` | 235,831 | 442 | 1 |
+| `matcher-files` | 2,035,826 | 866 | 0 |
+| `json` | 313,837 | 769 | 0 |
+| `credentials` | 10,524,192 | 61 | 0 |
+
+No input hung or ran out of memory.
+
+## Findings
+
+All are fixed, and their inputs are in `fuzz/findings/`. Each stopped the node, and none can be reached through the API.
+
+| target | fault | fix |
+|---|---|---|
+| `router` | A reader checked a tick's header but not its records, so a bad one failed later, in routing | Records and plan changes are checked on arrival |
+| `gateway` | A body from a matcher went unchecked as far as rendering | It must be a sound record of the right kind |
+| `gateway` | A result could leave out a body that the watch no longer kept | Malformed |
+| `matcher` | A router could retire a group with a step that does not retire it | Malformed |
+| `plan` | A plan whose leaves and groups differed was read, and then divided by zero | They must agree |
+| `log-files` | A checkpoint copied from another node, with a good checksum and a bad state | It counts as damage, and the copy is tried again |
+
+Reading the code round the last one added checks that no search had asked for: a segment's listed length is capped, retry
+keys must follow each other, and the files must end where the state does.
+
+## What is left
+
+- The node targets are slow, at 250 to 3,000 inputs a second, and were still finding new edges when stopped. Two of the six
+  faults came only in the last round, so longer runs will probably find more.
+- Two stops are kept on purpose: a gap in the feed's tick numbers, and a result older than its stream. The messages are
+  well-formed, and mean that a peer has broken a promise.
+- `standing` covers the parser, and not what Raft's start-up does with it. The `feed-detour` link, which came later, the
+  `raft.peer` file, the command line's CSV and
+  cluster files, and the clients' event parsers are not fuzzed.
+- Jazzer's check of `Unsafe` fails inside Netty on JDK 25, and is turned off.
