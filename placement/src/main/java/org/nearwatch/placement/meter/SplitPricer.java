@@ -137,8 +137,8 @@ final class SplitPricer {
       areaPrice = area == null ? 0 : area.load() / whole.load();
       keywordPrice = keyword == null ? 0 : keyword.load() / whole.load();
     }
-    // A group that is merely large is young, and its radii today say little of its life: by
-    // today's, a cut by keyword always wins. It is trusted only where area has nothing to separate.
+    // A group that is merely large is young, and its wide radii flatter a cut by keyword. That is
+    // trusted only where area has nothing to separate.
     Cut best =
         cheaper(
             area,

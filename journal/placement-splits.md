@@ -1,0 +1,47 @@
+# Placement: the choice of split
+
+## The problem
+
+A cut does not change how many insertions there are, only how many posts each side is sent. A holder prices a cut by latitude, by
+longitude and by keyword on up to 4,096 subscriptions and 512 recent posts, and falls back on a hash where none separates anything.
+
+## How much the keyword cut gains
+
+**On the default traffic, nothing.** The plan for 1,000 matchers had no cut by keyword. We found it to pay only when posts have about
+one word *and* pins stand within about a kilometre. Fan-out in the simulator, 16 matchers, one run each:
+
+| traffic | area alone | keyword with a margin of 10% | with 30% (the default) |
+|---|--:|--:|--:|
+| default | 3.3 | 3.3 | not run |
+| words that go with places | 3.3 | 3.3 | not run |
+| one word in 80% of posts | 3.3 | 3.3 | not run |
+| five tiny towns, default words | 3.6 | 4.2 | 3.8, with no keyword cut made |
+| five tiny towns, one word a post and a subscription | 2.0 | 1.2 | **1.3** |
+
+A post has 3 to 8 words and passes if any one does, so halving a group's vocabulary removes few posts. A subscription is also placed
+by one keyword and brings its others along. Meanwhile radii shrink, which improves a cut by area for as long as it stands.
+
+A group that is split for its size alone is young, and is cut by keyword only if its pins are that close. We
+feared that on young groups, whose circles all cover the map, keyword cuts would win every time and ruin the plan. With
+that guard removed, they were 5 of 234 cuts, and 41 of 232 with one keyword a subscription, and fan-out
+hardly moved (3.3 and 3.4, against 3.3 and 3.5). The guard stays, since those cuts bought nothing either.
+
+## How many pieces
+
+The first version cut a hot group straight into up to 32 pieces of a tenth of a matcher each, and only then moved them. At 40 million
+subscriptions the busiest matcher used 6.1 times the mean CPU in the 10 s after a jump, for 3.4 times the counted work: the rest was
+splitting and sending. Until they leave, the pieces also multiply the probes on the matcher that can least afford them.
+
+60 matchers, 8 million subscriptions, 18,000 hot posts a second jumping every 30 s; one run each:
+
+| | busiest matcher's worst 10 s, cores | subscriptions moved |
+|---|--:|--:|
+| never rebalance | 0.220 | 0 |
+| split into up to 32, then move | 0.247 | 7.9 million |
+| see a leap in 1 s, fade its insertions, move heavy groups whole first | 0.151 | 15.1 million |
+| and at most 4 pieces | 0.131 | 14.8 million |
+| at most 8 | 0.134 | 14.2 million |
+| at most 8, and move whole only if the receiver ends under 55% of the sender, not 75% (the default) | **0.117** | 12.5 million |
+
+The first planner was worse at its peak than none at all. The last three rows are within the noise of each other. The price of the
+gain is about 60% more bytes moved.
