@@ -53,6 +53,10 @@ No run showed a wrong result, a lost or doubled write, or a position going back.
 | the same | 2 | 233 s | 53,089 | 7,114 | 175,580 | 17,782 |
 | `BadDiskIT`, damaged files | 2 | about 110 s | 25,999 | 3,874 | 100,818 | 0 |
 | `RollingRestartIT`, with no log node drained | 32 | 76 s | 16,804 | 2,554 | 64,951 | 0 |
+| Once, by a script: 20 pauses, 13 kills and 3 wipes at random and overlapping, beside `bench` at 4,000 posts a second; 148 moves | 18 | 90 s | 126,779 | 16,602 | 289,302 | 43 |
 
-These tests cannot cut a network or lose unsynced writes, since a killed process leaves its pages with the kernel. Only the
-simulation does that.
+All the tests on real processes took 8 min 45 s on 18 shared cores, and 11 min on 2. They restart about 60 JVMs one after
+another, and wait for each death to be noticed.
+
+These tests cannot cut a network or lose unsynced writes, since a killed process leaves its pages with the kernel. The
+simulation does both.
