@@ -46,8 +46,9 @@ node each minute.
 
 **A log node's heap rose steadily**, from 115 MB at minute 10 to 125 MB at minute 45, nearly all of it Ratis's cached
 entries. Sampling a fresh cluster every 3 s under the same load showed a sawtooth: its byte arrays climb from 25 to 59 MB
-(5,900 to 17,400 entries) and fall when a Raft segment closes, every 63 s or so. Samples 60 s apart crept along that
-slope, from 8,100 to 11,100 entries, and stayed within what a two-minute-old node reaches.
+(5,900 to 17,400 entries) and fall when a Raft segment closes, about once a minute. The soak's samples, 8,100 rising to
+11,100 entries, stay within what that two-minute-old node reached, so they most likely crept along one tooth. That needs a
+period just under 60 s, and the one tooth timed took 63 s; sampling at uneven times would settle it.
 
 **A gateway's heap**, once seen rising, grew only while the watched newcomers built up in the first turnover.
 
