@@ -1,7 +1,7 @@
 # What the simulation found
 
 No seed has yet found a wrong result, a lost write or a position that went back. It found one way to
-lose results, one broken order, and three ways to be stale while saying "healthy". A seed names a
+lose results, one broken order, one false refusal, and three ways to be stale while saying "healthy". A seed names a
 history only on its commit, so each seed here failed on the commit before its fix.
 
 ## Bugs
@@ -11,6 +11,7 @@ history only on its commit, so each seed here failed on the commit before its fi
 | Seeds 2, 21, 161: 26 of the first 500 | `HEALTHY_MEANS_FRESH` | A matcher that loses power closes no link. It was back and reported live within a second or two, while gateways sat out the link's 5 s of silence. Where it had the only copy that they knew of, reads and streams stood still | A gateway redials a matcher after 1.2 s of silence. All 26 then passed |
 | Seeds 597 and 2721, of 4,000 | `THE_CLUSTER_HEALS` | The planner counted only undrained matchers when it chose the number of copies. One of three matchers was drained, died and was forgotten; draining a second then took every group down to one copy, without a word; and one old disk lost them for good. Draining one of two matchers would have done the same | A drain never lowers the number of copies: it waits for another matcher. `RepairTest.aDrainNeverCostsACopyButWaitsForAnotherMatcher` |
 | Seed 508, of 1,200 | `WRITES_KEEP_THEIR_ORDER` | Before the first plan the log stores a batch's posts and rejects its subscribes. The answer was lost, the plan came, and the resend stored the subscribes: positions 39, 32, 33, 40, 34, 35 | Until it knows a plan, a gateway refuses a batch whole if it is not all posts |
+| Seed 13832 | `WRITES_ARE_STORED_ONCE` | A post was refused as a conflict, and then stored. Its request had been sent twice, and the other sending landed after a surge had pushed the key out of the window (300 positions in that seed, 16 million by default) | A conflict on a request that was sent twice is answered as unknown, as a full disk already was. A retry gets the conflict |
 | Cutting each role from each other, one way | `HEALTHY_MEANS_FRESH` | Only a step could clear a route's "caught up". A route whose opening never reached the router took no step, so its matcher said "ready" for 5 s while 390 positions behind | The router's beats clear it, if the route has not moved in 500 ms and is behind. `HealthTest` |
 | The same cuts | `HEALTHY_MEANS_FRESH` | Health is each node's word about itself, and a gateway cut off from the matchers had nothing to say. It answered every read with 503 and called the cluster healthy | A gateway reports that it is not ready while a group has been out of reach for 1 s, or a default read has waited 2 s. `HealthTest` |
 
@@ -74,7 +75,9 @@ likely reason, but it was not shown, and 60 seeds may just be too few.
 | Commit | Seeds | Passed | Time on 7 threads of a shared machine |
 |---|---|---|---|
 | `7a538ed` | 1 to 10,000 | 10,000 | 744 s |
+| `e3be3c3` | 10,001 to 20,000 | stopped early, after seed 13832 failed | |
+| `8760c4f` | 10,001 to 20,000, in four parts | 10,000 | 686 s |
 
-That run covered 386,800 simulated seconds, 82,196 splits, 115,612 merges, 740,202 added copies and
+The first run covered 386,800 simulated seconds, 82,196 splits, 115,612 merges, 740,202 added copies and
 2,424 surges, and checked 19.4 million streamed results, 11.2 million `progress` events and 10.9
 million reads.
