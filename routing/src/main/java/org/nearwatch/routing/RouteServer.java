@@ -21,22 +21,19 @@ import org.slf4j.LoggerFactory;
  * Decides which routes move over which tick next.
  *
  * <p>A new tick goes at once to every convoy that is waiting for it. All other work is done in
- * slices of a few milliseconds, between which the links are served. Four kinds take turns:
+ * slices of a few milliseconds, between which the links are served. Catching up and freeing the
+ * boxes of closed routes take turns.
  *
- * <ul>
- *   <li>the oldest convoy within the ring, which sweeps up the others as it reaches them, so that a
- *       hundred routes at a hundred positions cost one pass over the feed;
- *   <li>the newest that is behind, so that a short way is not kept waiting by a long one;
- *   <li>the same beyond the ring, fed from the log, where the newest has one turn in four;
- *   <li>freeing the boxes of closed routes.
- * </ul>
+ * <p>A pass over the feed starts at the oldest convoy and sweeps up the others as it reaches them,
+ * so that a hundred routes at a hundred positions cost one pass. It only ends if it outruns the
+ * feed, which passes that share the router's time may all fail to do. So they have a strict order,
+ * the shortest first: the newest quarter of the ring, the whole ring, and then the log.
  */
 final class RouteServer {
   private static final Logger LOG = LoggerFactory.getLogger(RouteServer.class);
   private static final int SLICE_RECORDS = 1000;
   private static final int RECORDS_WORTH_A_DELIVERY = 10;
   private static final long BEAT_MILLIS = 40;
-  private static final int KINDS_OF_WORK = 4;
   private static final int TURNS_FOR_THE_NEWEST = 4;
   private static final Comparator<Convoy> BY_POSITION = Comparator.comparingLong(c -> c.position);
 
@@ -50,7 +47,6 @@ final class RouteServer {
   private final Map<Long, Backfill> backfills = new TreeMap<>();
 
   private boolean awake;
-  private int turn;
   private int backfillTurn;
 
   RouteServer(Env env, TickRing ring, Supplier<List<Address>> logs, Narrowing narrowing) {
@@ -105,24 +101,19 @@ final class RouteServer {
 
   private void slice() {
     awake = false;
-    for (int tried = 0; tried < KINDS_OF_WORK; tried++) {
-      turn = (turn + 1) % KINDS_OF_WORK;
-      boolean worked =
-          switch (turn) {
-            case 0 -> catchUpFromRing(behindInRing().min(BY_POSITION));
-            case 1 -> catchUpFromRing(behindInRing().max(BY_POSITION));
-            case 2 -> catchUpFromLog();
-            default -> dispatcher.table.sweep();
-          };
-      if (worked) {
-        wake();
-        return;
-      }
+    long oldest = ring.oldestPosition();
+    long recent = ring.position() - (ring.position() - oldest) / 4;
+    boolean advanced =
+        catchUpFromRing(behindSince(recent).min(BY_POSITION))
+            || catchUpFromRing(behindSince(oldest).min(BY_POSITION))
+            || catchUpFromLog();
+    boolean swept = dispatcher.table.sweep();
+    if (advanced || swept) {
+      wake();
     }
   }
 
-  private Stream<Convoy> behindInRing() {
-    long oldest = ring.oldestPosition();
+  private Stream<Convoy> behindSince(long oldest) {
     long newest = ring.position();
     return sessions.stream()
         .filter(session -> session.convoys.lowerKey(newest) != null)
