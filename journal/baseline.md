@@ -1,0 +1,48 @@
+# The baseline
+
+The tag `baseline` is commit `f067c0e51ce3`, the first that did the whole job on a real cluster. The one
+earlier commit that was tried, `3734d55`, missed the 2 s promise just after a start (`cold-vector-code.md`).
+
+Later versions run the same command, and compare freshness p99 and the CPU seconds of all nodes:
+
+```sh
+bin/nearwatch bench --json
+```
+
+It starts 8 matchers, 2 routers and 2 gateways on one machine, loads 1 million subscriptions, and
+measures 180 s of 20,000 posts a second with churn and a jumping hotspot.
+
+## When it was tagged
+
+Both runs were on a 32-core AMD EPYC machine that other work kept at a load average of 50 to 95. The
+gate passed in both. The first missed 2 s, and was repeated when the machine seemed quieter.
+
+| run | p50, ms | p99 | max | moves | CPU seconds |
+|---|--:|--:|--:|--:|--:|
+| 1 | 118 | 1,108 | 2,111 | 20 | 748 |
+| 2 | 127 | 666 | 1,116 | 23 | 721 |
+
+A few commits earlier (`3734d55`), the same load ran on six separate 4-core machines with TLS, five
+for the nodes and one for the load, measuring 90 s. The gate passed, with p50 58 ms, p99 1,454 ms and
+max 2,848 ms. The worst waits came in the first half minute after loading, with cold vector code and
+groups still spreading.
+
+## At three times the rate, through a surge
+
+`bin/nearwatch bench --json --post-rate 60000 --surge 300000 --surge-at 45 --settle 20 --measure 50`,
+alternating with commit `3f8795c` on an otherwise idle 32-core machine. The gate passed in all six,
+with no refusal. Times are in ms.
+
+| commit | outside the surge: p99 | its worst 5 s | in the surge: p99 | max | ack p99 | CPU seconds |
+|---|--:|--:|--:|--:|--:|--:|
+| baseline | 560 | 762 | 1,628 | 2,314 | 136 | 410 |
+| `3f8795c` | 184 | 382 | 881 | 1,266 | 72 | 396 |
+| baseline | 618 | 1,037 | 1,658 | 2,288 | 89 | 398 |
+| `3f8795c` | 188 | 302 | 929 | 1,464 | 64 | 388 |
+| baseline | 336 | 477 | 895 | 1,134 | 72 | 366 |
+| `3f8795c` | 153 | 270 | 890 | 1,078 | 67 | 379 |
+
+Bystanders' p99 fell in every pair. CPU time did not change beyond the noise. The host took more time
+from the baseline's two worse runs (12 s of waiting, against 1 to 5 s), so part of the gap is luck.
+With the later commit the load generator skipped 148 to 11,519 of its 100,000 reads, because too many
+were unanswered at once; the cause was not looked into.
