@@ -38,17 +38,17 @@ maxima, from each post's scheduled send. A *kept* stream did not lose its gatewa
 
 In every pass the bench's gate passed, and the recorder found all nine promises kept. Two things were slow by design.
 
-### A restart of everything did not catch up under load
+### A restart of everything was slow to catch up
 
 In the first pass, with 20,000 posts a second, the slowest stream had shown nothing new 105 s after
-`kill_all`. It became healthy at 115 s, after the load had ended. The routers' loops were two thirds busy
-and had routed 13 and 16 million records again: routes older than a router's ring swept each other up only within one matcher,
-so four matchers cost four passes over the feed. The cost grows with a router's matchers, and past a few it cannot gain on the
+`kill_all`. It became healthy at 115 s, after the load had ended. The routers' loops were over half busy,
+and at 95 s they had routed 13 and 16 million records again: routes older than a router's ring swept each other up only within one matcher,
+so four matchers cost four passes over the feed. The cost grows with a router's matchers, and by that arithmetic one with many could not gain on the
 feed at all. One matcher's restart never shows it.
 
 Now the oldest route sweeps up those of all matchers, and the newest has one turn in four so that a short way does not wait
 for a long one. In simulation 20 matchers cost 19.5 passes before, and the test holds them to 3. At the same size and a load
-average of 84, all matchers moved together and the cluster was healthy after 76 s with the load still on, 20 s of it before the
+average of 84, the routers needed 6 and 8 million records, and the cluster was healthy after 76 s with the load still on, 20 s of it before the
 log was back. What remains is the replay of up to 90 s of feed since each copy's checkpoint.
 
 ### A gateway cut from the leader alone refused all writes
@@ -83,10 +83,37 @@ node through one that speaks, which passes the messages on unread. Keys already 
 | lose_gateway | 77 / 55 | 680 / 161 | 738 / 185 | 2049 / 185 | none lost | 3.2 | 17 |
 | kill_all | 10665 / 442 | 0 / 12338 | 0 / 22640 | 0 / 22640 | on restart | 24.3 | 25 |
 
+### Full size
+
+1 million subscriptions, 20,000 posts and 2,500 subscribes a second, 25,000 watched, at commit 80c1c2d.
+
+| fault | pause in writes, ms | acknowledgement, ms | freshness on kept streams, ms | on all streams, ms | copies back, s | healthy after repair, s | load average |
+|---|---|---|---|---|---|---|---|
+| none | 103 / 61 | 78 / 56 | 112 / 94 | 112 / 94 | none lost | 0.2 | 43 |
+| lose_leader | 508 / 138 | 1379 / 332 | 1445 / 453 | 1445 / 453 | 12.9 | 10.8 | 40 |
+| lose_leader_disks | 515 / 103 | 929 / 1818 | 779 / 2005 | 779 / 2005 | 10.7 | 9.2 | 35 |
+| freeze_leader | 517 / 69 | 494 / 65 | 597 / 105 | 597 / 105 | 9.0 | 1.0 | 34 |
+| isolate_leader | 398 / 62 | 889 / 36 | 1040 / 109 | 1040 / 109 | 9.9 | 2.8 | 40 |
+| mute_leader | 731 / 92 | 1667 / 62 | 1616 / 203 | 1616 / 203 | 10.5 | 4.3 | 41 |
+| deafen_leader | 695 / 86 | 685 / 116 | 1081 / 197 | 1081 / 197 | 12.2 | 6.0 | 45 |
+| leader_from_peers | 595 / 63 | 1262 / 36 | 1249 / 91 | 1249 / 91 | none lost | 4.9 | 43 |
+| leader_unheard_by_peers | 575 / 69 | 1431 / 46 | 1457 / 82 | 1457 / 82 | none lost | 5.2 | 41 |
+| gateway_from_leader | 600 / 56 | 905 / 32 | 906 / 143 | 906 / 143 | none lost | 0.2 | 39 |
+| router_from_source | 109 / 56 | 1363 / 44 | 1589 / 88 | 1589 / 88 | none lost | 0.2 | 38 |
+| packet_loss | 1115 / 56 | 1183 / 255 | 1878 / 1228 | 1878 / 1228 | none lost | 0.3 | 35 |
+| lose_router | 64 / 64 | 33 / 44 | 1535 / 171 | 1535 / 171 | 9.6 | 5.8 | 33 |
+| lose_gateway | 91 / 63 | 1257 / 351 | 1289 / 490 | 2219 / 490 | none lost | 4.0 | 30 |
+| kill_all | 10389 / 629 | 0 / 12589 | 0 / 28715 | 0 / 28741 | on restart | 32.6 | 31 |
+
+Copies were back within 13 s, and no kept stream was more than 1.9 s behind during a fault, `kill_all` aside. The single
+connection paused for at most 731 ms, except under packet loss (1,115 ms). The misses: the bench's longest acknowledgement passed
+1 s in seven faults, up to 1.7 s, and freshness reached 2,005 ms while the emptied host came back. `router_from_source` does not
+touch writes and still shows 1.4 s, so some of that is a stall in the bench or in gateway-2, which the single connection does not use.
+
 ## Left as it is
 
 - **A busy machine misses the limits.** At full size and a load average of about 90, losing the leader's host gave
-  acknowledgements of up to 2.2 s and freshness of up to 3.0 s, and 5% loss gave 3.6 s and 4.6 s; the bench said that it was itself
+  acknowledgements of up to 2.2 s and freshness of up to 3.0 s, and 5% loss gave 1.8 s and 2.3 s; the bench said that it was itself
   at its limit. I first took the former for slow elections, but a new leader was ready within 0.7 s of the fault. The bench opens a
   connection for each write that waits, and the handshakes count in its figure, so the single connection was added. In one run
   it saw 415 ms where the bench saw 2,029 ms, eleven seconds after the loss; that stall's cause was not found.
@@ -95,4 +122,4 @@ node through one that speaks, which passes the messages on unread. Keys already 
 - **`healthy` flickers during ordinary moves.** For about a second a few groups are said to lack a copy though no node is down.
   Probably the planner hears that a new copy is live before the roster does. It made the first pass's *copies back* useless for
   faults that took no matcher, so the script now counts only while a matcher is down.
-- **A log node that was cut off takes 4 to 7 s to be ready** after the repair, during which the log has no spare node.
+- **A log node that was cut off takes 3 to 7 s to be ready** after the repair, during which the log has no spare node.
