@@ -1,7 +1,8 @@
 # The baseline
 
-The tag `baseline` is commit `f067c0e51ce3`, the first that did the whole job on a real cluster. The one
-earlier commit that was tried, `3734d55`, missed the 2 s promise just after a start (`cold-vector-code.md`).
+The tag `baseline` is commit `f067c0e51ce3`, the first that did the whole job on a real cluster. The
+one earlier commit that was tried, `3734d55`, missed the 2 s promise just after a start (`cold-
+vector-code.md`).
 
 Later versions run the same command, and compare freshness p99 and the CPU seconds of all nodes:
 
@@ -46,3 +47,19 @@ Bystanders' p99 fell in every pair. CPU time did not change beyond the noise. Th
 from the baseline's two worse runs (12 s of waiting, against 1 to 5 s), so part of the gap is luck.
 With the later commit the load generator skipped 148 to 11,519 of its 100,000 reads, because too many
 were unanswered at once; the cause was not looked into.
+
+## The baseline's command, against commit `8b6cba8`
+
+Alternating, on an otherwise idle 32-core AMD EPYC machine. The gate passed in all six, with no refusal.
+
+| commit | p50, ms | p99 | max | worst 5 s p99 | CPU seconds |
+|---|--:|--:|--:|--:|--:|
+| baseline | 38 | 75 | 692 | 177 | 785 |
+| `8b6cba8` | 37 | 56 | 278 | 206 | 726 |
+| baseline | 37 | 61 | 453 | 378 | 705 |
+| `8b6cba8` | 36 | 56 | 248 | 175 | 719 |
+| baseline | 37 | 57 | 273 | 248 | 711 |
+| `8b6cba8` | 41 | 70 | 656 | 590 | 956 |
+
+Neither figure differs beyond the noise. At this load the wait is mostly the fixed periods of batches,
+ticks and frames, and the later work went into full matchers, crowds and faults.

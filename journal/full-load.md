@@ -71,6 +71,18 @@ and the way into it does not.
 Fan-out was 9.6, so a matcher received 46,000 posts a second, where the four-matcher rig had assumed
 25,000. Balance was 1.6 with the planner paused.
 
+## Faults on the same cluster
+
+Power cuts of each role and of all, partitions, a slow disk, packet loss, clock jumps and a destroyed
+matcher followed, at 20,000 posts a second. The table is in `docs/performance.md`, and the reports in
+`reports/full-load-faults/`. Both checkers found nothing wrong or lost. The planner was still paused,
+so no move or split was under way, and there was no surge; only the simulation kills nodes in those.
+
+Two single faults passed 2 s, and neither was diagnosed. Both came soon after a router had been away,
+while its matchers were opening their routes again, so slow catching up is the suspect here too.
+After the cut of all machines, every copy replayed from its checkpoint through the routers, and
+streams waited 90 s.
+
 ## Next, in order
 
 1. Make a pass cost what it carries. A route that is behind should be scanned from a small table of
