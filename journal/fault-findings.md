@@ -60,3 +60,20 @@ another, and wait for each death to be noticed.
 
 These tests cannot cut a network or lose unsynced writes, since a killed process leaves its pages with the kernel. The
 simulation does both.
+
+## A new log member that the leader never wrote to
+
+A black-box fault run put back an old disk on a follower. The node rejoined under a new peer id, the leader announced it as a
+member, and it then stood still for the 120 s allowed, saying that it was catching up. The same seed had passed on an earlier
+commit, so this is a race. Nothing was wrong or lost, but the log ran on two nodes.
+
+A thread dump of the leader showed no sender for that member. Ratis's source gives a way there: when a sender fails,
+`LeaderStateImpl.restart` replaces it only if its peer is in the configuration, which a joining peer is not yet. `checkStaging` then
+finds nobody lagging, and admits the peer. Why the sender failed is not known, since Ratis logs that below the level that is kept.
+
+| option | verdict |
+|---|---|
+| Hand over the lead when a member's log stops growing | Not built: that is also how a member looks while it copies the feed, and a new leader restarts the copy. |
+| Hand it over when a member has had no sender for a second | Kept. A new leader makes a sender for every member. |
+
+`LostSenderTest` removes a sender from a real leader and waits for the log to mend.

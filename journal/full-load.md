@@ -76,7 +76,7 @@ Fan-out was 9.6, so a matcher received 46,000 posts a second, where the four-mat
 Power cuts of each role and of all, partitions, a slow disk, packet loss, clock jumps and a destroyed
 matcher followed, at 20,000 posts a second. The table is in `docs/performance.md`, and the reports in
 `reports/full-load-faults/`. Both checkers found nothing wrong or lost. The planner was still paused,
-so no move or split was under way, and there was no surge; only the simulation kills nodes in those.
+so no move or split was under way, and crowds were small; only the simulation aims kills at those.
 
 Two single faults passed 2 s, and neither was diagnosed. Both came soon after a router had been away,
 while its matchers were opening their routes again, so slow catching up is the suspect here too.

@@ -285,6 +285,7 @@ final class RaftConsensus implements Consensus {
       replica.leadershipChanged();
     }
     run.handOverIfStuck(members.answers().values());
+    run.handOverIfNeglectful(members.answers().values());
     if (leadingTerm > 0 && replica.isDraining(self.name())) {
       run.handOver("this node is draining", members.recentAnswers(n -> !replica.isDraining(n)));
     }

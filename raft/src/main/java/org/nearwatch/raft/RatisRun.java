@@ -139,6 +139,14 @@ final class RatisRun {
     return indexes == null ? -1 : LongStream.of(indexes).min().orElse(-1);
   }
 
+  /** Whether this leader has a member that it does not count among its followers. */
+  boolean neglectsAMember() {
+    List<String> followers = followers();
+    return division.getRaftConf().getCurrentPeers().stream()
+        .map(member -> member.getId().toString())
+        .anyMatch(id -> !id.equals(peer.id()) && !followers.contains(id));
+  }
+
   private List<String> followers() {
     return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
         .map(ServerRpcProto::getId)

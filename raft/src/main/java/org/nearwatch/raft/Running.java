@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class Running {
   private static final Logger LOG = LoggerFactory.getLogger(Running.class);
   private static final long STUCK_MILLIS = 300;
+  private static final long NEGLECT_MILLIS = 1000;
   private static final long HAND_OVER_EVERY_MILLIS = 5000;
   private static final long SYNC_POLL_MILLIS = 2;
   private static final long SYNC_PATIENCE_MILLIS = 2000;
@@ -35,6 +36,7 @@ final class Running {
   private long doubts;
   private long awaitedIndex = -1;
   private long keptUpAtMillis;
+  private long servedAllAtMillis;
   private long handedOverAtMillis;
   private boolean swapping;
   private boolean releasing;
@@ -48,6 +50,7 @@ final class Running {
     this.joinPoint = joinPoint;
     id = loop.random().nextLong() | 1;
     keptUpAtMillis = loop.nowMillis();
+    servedAllAtMillis = keptUpAtMillis;
     handedOverAtMillis = keptUpAtMillis - HAND_OVER_EVERY_MILLIS;
   }
 
@@ -151,6 +154,20 @@ final class Running {
     }
     if (now - keptUpAtMillis >= STUCK_MILLIS) {
       handOver("this node's disk is holding up the log", answers);
+    }
+  }
+
+  /**
+   * If the sender to a joining peer fails, Ratis drops it, and then admits the peer with no sender
+   * at all. Only a new leader makes one.
+   */
+  void handOverIfNeglectful(Collection<Answer> answers) {
+    long now = loop.nowMillis();
+    if (!ratis.isLeading() || !ratis.neglectsAMember()) {
+      servedAllAtMillis = now;
+    }
+    if (now - servedAllAtMillis >= NEGLECT_MILLIS) {
+      handOver("a member gets no entries from this node", answers);
     }
   }
 
