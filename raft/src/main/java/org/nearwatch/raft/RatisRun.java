@@ -86,6 +86,10 @@ final class RatisRun {
 
   /** Why it must be restarted, if it must. Ratis closes itself after a long pause or a failure. */
   @Nullable String failure() {
+    if (store.hasLostVote()) {
+      // It may never stand for election again, and only the start gate can recover its promises.
+      return "the disk refused its term and vote";
+    }
     boolean alive = division.getInfo().isAlive() && division.getRaftLog().isOpened();
     return alive || relay.failure() != null ? relay.failure() : "it closed itself";
   }
