@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>org.nearwatch</groupId>
-      <artifactId>nearwatch-workload</artifactId>
+      <artifactId>nearwatch-bench</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -3,12 +3,10 @@ package org.nearwatch.bench;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import org.nearwatch.bench.figures.Figures;
 import org.nearwatch.bench.figures.Printout;
 import org.nearwatch.bench.http.Gateways;
@@ -49,17 +47,7 @@ public final class BenchCommand implements Callable<Integer> {
       description = "The gateways of a running cluster.")
   List<URI> urls = new ArrayList<>();
 
-  @Option(
-      names = "--token",
-      defaultValue = "${env:NEARWATCH_TOKEN}",
-      description = "The operator's token (the variable NEARWATCH_TOKEN).")
-  @Nullable String token;
-
-  @Option(
-      names = "--ca",
-      paramLabel = "FILE",
-      description = "PEM certificates to trust for https gateways.")
-  @Nullable Path caFile;
+  @Mixin Credentials credentials;
 
   @Option(
       names = "--share",
@@ -134,7 +122,11 @@ public final class BenchCommand implements Callable<Integer> {
     Report report =
         Run.perform(
             new Run.Request(
-                new Gateways(gateways, token, caFile, run.faults), tidewell, run, part, startAt),
+                new Gateways(gateways, credentials.token, credentials.authority, run.faults),
+                tidewell,
+                run,
+                part,
+                startAt),
             out);
     if (output.directory != null) {
       out.println("wrote " + ReportFiles.write(report, output.directory));

@@ -1,7 +1,6 @@
 package org.nearwatch.fuzz;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -11,7 +10,7 @@ import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Network;
 import org.nearwatch.core.wire.Format;
-import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.testkit.Tap;
 
 /** A node's network that notes all that the node hears, for {@link Puppets} to say again. */
 final class Recorder implements Network {
@@ -31,7 +30,7 @@ final class Recorder implements Network {
   @Override
   public Link connect(Address address, Format service, LinkHandler handler) {
     int peer = Stage.NODES.stream().map(NodeSpec::address).toList().indexOf(address);
-    return env.network().connect(address, service, new Ear(service, peer, handler));
+    return env.network().connect(address, service, ear(service, peer, handler));
   }
 
   @Override
@@ -39,46 +38,17 @@ final class Recorder implements Network {
     env.network()
         .serve(
             service,
-            link -> new Ear(service, Cue.CALLER + callers++ % Cue.CALLER, acceptor.apply(link)));
+            link -> ear(service, Cue.CALLER + callers++ % Cue.CALLER, acceptor.apply(link)));
   }
 
-  private final class Ear implements LinkHandler {
-    private final Format service;
-    private final int peer;
-    private final LinkHandler handler;
+  private Tap ear(Format service, int peer, LinkHandler handler) {
+    return new Tap(
+        handler, message -> note(service, peer, message), () -> note(service, peer, new byte[0]));
+  }
 
-    Ear(Format service, int peer, LinkHandler handler) {
-      this.service = service;
-      this.peer = peer;
-      this.handler = handler;
-    }
-
-    @Override
-    public void onOpen(Link link) {
-      handler.onOpen(link);
-    }
-
-    @Override
-    public void onMessage(Link link, WireReader in) {
-      note(Arrays.copyOfRange(in.array(), in.offset(), in.offset() + in.remaining()));
-      handler.onMessage(link, in);
-    }
-
-    @Override
-    public void onWritable(Link link) {
-      handler.onWritable(link);
-    }
-
-    @Override
-    public void onClosed(Link link) {
-      note(new byte[0]);
-      handler.onClosed(link);
-    }
-
-    private void note(byte[] message) {
-      int wait = (int) Math.min(env.loop().nowMillis() - heardAtMillis, Cue.LONGEST_WAIT_MILLIS);
-      heardAtMillis += wait;
-      cues.add(new Cue(wait, service.name(), peer, message).toBytes());
-    }
+  private void note(Format service, int peer, byte[] message) {
+    int wait = (int) Math.min(env.loop().nowMillis() - heardAtMillis, Cue.LONGEST_WAIT_MILLIS);
+    heardAtMillis += wait;
+    cues.add(new Cue(wait, service.name(), peer, message).toBytes());
   }
 }

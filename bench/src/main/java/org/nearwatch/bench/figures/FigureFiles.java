@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
+import org.nearwatch.bench.chart.LineChart;
+import org.nearwatch.bench.chart.LineChart.Scale;
 import org.nearwatch.bench.check.Freshness.Kind;
 import org.nearwatch.bench.figures.ClusterFigures.Window;
 import org.nearwatch.bench.figures.Figures.Second;
@@ -55,7 +57,9 @@ public final class FigureFiles {
   }
 
   private static String freshnessChart(Figures figures) {
-    var chart = new LineChart("Freshness: p99 of each second, in milliseconds", TIME_LABEL);
+    var chart =
+        new LineChart(
+            "Freshness: p99 of each second, in milliseconds", TIME_LABEL, Scale.FROM_ZERO);
     for (Kind kind : CHARTED) {
       var line = new TreeMap<Integer, Double>();
       for (Second second : figures.timeline()) {
@@ -76,7 +80,10 @@ public final class FigureFiles {
 
   private static String balanceChart(List<Window> windows) {
     var chart =
-        new LineChart("Balance: the busiest matcher over the mean, in the 10 s before", TIME_LABEL);
+        new LineChart(
+            "Balance: the busiest matcher over the mean, in the 10 s before",
+            TIME_LABEL,
+            Scale.FROM_ZERO);
     addLine(chart, "by CPU time", windows, Window::balanceByCpu);
     addLine(chart, "by counted work", windows, Window::balanceByWork);
     addLine(chart, "mean CPU use, in cores", windows, Window::matcherCpuUse);

@@ -1,10 +1,10 @@
 package org.nearwatch.cli.user;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
+import org.nearwatch.bench.Credentials;
 import org.nearwatch.client.Nearwatch;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that say which cluster to talk to. */
@@ -16,18 +16,7 @@ final class Connection {
       description = "Gateways, or set NEARWATCH_URL (${DEFAULT-VALUE}).")
   String[] urls;
 
-  @Option(
-      names = "--token",
-      defaultValue = "${env:NEARWATCH_TOKEN}",
-      description = "A token. NEARWATCH_TOKEN keeps it out of the process list.")
-  @Nullable String token;
-
-  @Option(
-      names = "--ca",
-      paramLabel = "FILE",
-      defaultValue = "${env:NEARWATCH_CA}",
-      description = "The cluster's ca.crt, or set NEARWATCH_CA.")
-  @Nullable Path authority;
+  @Mixin Credentials credentials;
 
   @Option(
       names = "--patience",
@@ -37,11 +26,11 @@ final class Connection {
 
   Nearwatch open() throws IOException {
     Nearwatch.Builder client = Nearwatch.at(urls).patience(Duration.ofSeconds(patienceSeconds));
-    if (token != null) {
-      client.token(token);
+    if (credentials.token != null) {
+      client.token(credentials.token);
     }
-    if (authority != null) {
-      client.trust(authority);
+    if (credentials.authority != null) {
+      client.trust(credentials.authority);
     }
     return client.connect();
   }

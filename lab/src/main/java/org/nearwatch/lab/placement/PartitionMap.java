@@ -1,6 +1,7 @@
 package org.nearwatch.lab.placement;
 
 import java.util.Objects;
+import org.nearwatch.bench.chart.Svg;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Split;

@@ -11,8 +11,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.ToDoubleBiFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.bench.chart.LineChart;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.lab.placement.SimMatcher.Second;
@@ -120,17 +122,39 @@ public final class PlacementBench implements Callable<Integer> {
     int from = warmUp + Recording.WINDOW_SECONDS;
     save(
         "busiest",
-        new LineChart(runs, from, (run, end) -> run.busiest(end, Second::cpu))
-            .svg("Cores used by the busiest of " + matchers + " matchers, over 10 s"));
+        chart(
+            "Cores used by the busiest of " + matchers + " matchers, over 10 s",
+            runs,
+            from,
+            (run, end) -> run.busiest(end, Second::cpu)));
     save(
         "balance",
-        new LineChart(runs, from, (run, end) -> run.balance(end, Second::cpu))
-            .svg("The busiest of " + matchers + " matchers over the mean, over 10 s"));
+        chart(
+            "The busiest of " + matchers + " matchers over the mean, over 10 s",
+            runs,
+            from,
+            (run, end) -> run.balance(end, Second::cpu)));
     save(
         "fan-out",
-        new LineChart(runs, from, Recording::fanOut)
-            .svg("Matchers reached by a post, for each copy, of " + matchers));
+        chart(
+            "Matchers reached by a post, for each copy, of " + matchers,
+            runs,
+            from,
+            Recording::fanOut));
     return 0;
+  }
+
+  private static String chart(
+      String title, List<Recording> runs, int from, ToDoubleBiFunction<Recording, Integer> figure) {
+    var chart = new LineChart(title, "seconds after loading", LineChart.Scale.POWERS_OF_TWO);
+    for (Recording run : runs) {
+      var line = new TreeMap<Integer, Double>();
+      for (int second = from; second <= run.end(); second++) {
+        line.put(second, figure.applyAsDouble(run, second));
+      }
+      chart.add(run.strategy.label(), line);
+    }
+    return chart.toSvg();
   }
 
   private Tidewell checkedWorkload() {

@@ -1,7 +1,6 @@
 package org.nearwatch.lab.routing;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.nearwatch.core.io.Address;
@@ -9,7 +8,7 @@ import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Network;
 import org.nearwatch.core.wire.Format;
-import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.testkit.Tap;
 
 /** A network that records every message that its node receives, for a {@link Replay}. */
 final class Tape implements Network {
@@ -36,45 +35,15 @@ final class Tape implements Network {
 
   @Override
   public Link connect(Address address, Format service, LinkHandler handler) {
-    return inner.connect(address, service, new Recorder(service, DIALLED, handler));
+    return inner.connect(address, service, tap(service, DIALLED, handler));
   }
 
   @Override
   public void serve(Format service, Function<Link, LinkHandler> acceptor) {
-    inner.serve(service, link -> new Recorder(service, accepted++, acceptor.apply(link)));
+    inner.serve(service, link -> tap(service, accepted++, acceptor.apply(link)));
   }
 
-  private final class Recorder implements LinkHandler {
-    private final Format service;
-    private final int number;
-    private final LinkHandler handler;
-
-    Recorder(Format service, int number, LinkHandler handler) {
-      this.service = service;
-      this.number = number;
-      this.handler = handler;
-    }
-
-    @Override
-    public void onOpen(Link link) {
-      handler.onOpen(link);
-    }
-
-    @Override
-    public void onMessage(Link link, WireReader in) {
-      byte[] bytes = Arrays.copyOfRange(in.array(), in.offset(), in.offset() + in.remaining());
-      messages.add(new Message(service, number, bytes));
-      handler.onMessage(link, in);
-    }
-
-    @Override
-    public void onWritable(Link link) {
-      handler.onWritable(link);
-    }
-
-    @Override
-    public void onClosed(Link link) {
-      handler.onClosed(link);
-    }
+  private Tap tap(Format service, int link, LinkHandler handler) {
+    return new Tap(handler, bytes -> messages.add(new Message(service, link, bytes)), () -> {});
   }
 }
