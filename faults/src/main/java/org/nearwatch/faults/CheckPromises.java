@@ -5,15 +5,20 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.faults.aim.Aim;
+import org.nearwatch.faults.aim.Machine;
+import org.nearwatch.faults.aim.Striker;
 import org.nearwatch.faults.check.Promises;
 import org.nearwatch.faults.check.Verdict;
 import org.nearwatch.faults.history.History;
 import org.nearwatch.faults.record.Gateways;
 import org.nearwatch.faults.record.Recorder;
 import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -26,9 +31,12 @@ import picocli.CommandLine.Option;
     description = {
       "Write, read and watch while someone else causes faults, then judge every answer.",
       "Other writers do no harm. What it writes stays in the cluster.",
-      "Exits with 1 if a promise was broken."
+      "Exits with 1 if a promise was broken, or else with 3 if a kill was not made."
     })
 public final class CheckPromises implements Callable<Integer> {
+  private static final int BROKEN = 1;
+  private static final int MISSED = 3;
+
   @Option(names = "--url", required = true, split = ",", description = "Each gateway.")
   List<URI> urls;
 
@@ -56,12 +64,73 @@ public final class CheckPromises implements Callable<Integer> {
   @Option(names = "--seed", description = "Shapes the writes.")
   long seed = 1;
 
+  @ArgGroup(exclusive = false, heading = "%nKilling nodes of this machine:%n")
+  @Nullable Kills kills;
+
+  /** The options of aimed kills. */
+  static final class Kills {
+    @Option(names = "--dir", required = true, description = "As given to `nearwatch up` here.")
+    Path dir;
+
+    @Option(
+        names = "--kill",
+        required = true,
+        split = ",",
+        paramLabel = "DURING:WHOM",
+        description = {
+          "In turn: move, split or surge, and source, target, router or planner.",
+          "Each is brought about, and the node is started again. Writing lasts until all are done."
+        })
+    List<Aim> aims;
+
+    @Option(names = "--after", defaultValue = "10", description = "Seconds before the first.")
+    int afterSeconds;
+
+    @Option(names = "--window", defaultValue = "180", description = "Seconds to try for each.")
+    int windowSeconds;
+
+    @Option(names = "--down", defaultValue = "5", description = "Seconds away, once missed.")
+    int downSeconds;
+
+    @Option(
+        names = "--arrivals",
+        defaultValue = "5000",
+        description = "Subscribes a second, to cause a split or a surge.")
+    int arrivals;
+
+    /** Returns the aims that were not hit. */
+    List<Aim> carryOut(Machine machine, Gateways gateways, Recorder recorder)
+        throws InterruptedException {
+      var pace =
+          new Striker.Pace(
+              Duration.ofSeconds(windowSeconds), Duration.ofSeconds(downSeconds), arrivals);
+      var striker = new Striker(machine, gateways, recorder, pace, System.out::println);
+      Thread.sleep(Duration.ofSeconds(afterSeconds));
+      List<Aim> missed = new ArrayList<>(aims);
+      try {
+        for (Aim aim : aims) {
+          if (striker.strike(aim)) {
+            missed.remove(aim);
+          }
+        }
+      } catch (IOException e) {
+        System.out.println("no more kills: " + e.getMessage());
+      }
+      return missed;
+    }
+  }
+
   public static void main(String[] args) {
-    System.exit(new CommandLine(new CheckPromises()).execute(args));
+    System.exit(
+        new CommandLine(new CheckPromises())
+            .registerConverter(Aim.class, Aim::parse)
+            .execute(args));
   }
 
   @Override
   public Integer call() throws IOException, GeneralSecurityException, InterruptedException {
+    Machine machine = kills == null ? null : Machine.read(kills.dir);
+    List<Aim> missed = List.of();
     History history;
     try (var gateways = new Gateways(urls, token, authority);
         var recorder = new Recorder(gateways, seed)) {
@@ -71,13 +140,20 @@ public final class CheckPromises implements Callable<Integer> {
         return CommandLine.ExitCode.USAGE;
       }
       recorder.start(rate, surge);
-      Thread.sleep(Duration.ofSeconds(seconds));
+      long start = System.nanoTime();
+      if (kills != null && machine != null) {
+        missed = kills.carryOut(machine, gateways, recorder);
+      }
+      Thread.sleep(Duration.ofSeconds(seconds).minusNanos(System.nanoTime() - start));
       history = recorder.finish(Duration.ofSeconds(settleSeconds));
     }
     List<Verdict> verdicts =
         Promises.judge(history, healthy ? List.of(Promises.values()) : Promises.ALWAYS);
     System.out.println(Promises.summary(history));
     verdicts.forEach(System.out::println);
-    return verdicts.stream().anyMatch(Verdict::broken) ? 1 : 0;
+    if (kills != null) {
+      System.out.printf("%d kills hit; not hit: %s%n", kills.aims.size() - missed.size(), missed);
+    }
+    return verdicts.stream().anyMatch(Verdict::broken) ? BROKEN : missed.isEmpty() ? 0 : MISSED;
   }
 }

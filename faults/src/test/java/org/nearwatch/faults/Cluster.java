@@ -71,7 +71,9 @@ final class Cluster implements AutoCloseable {
       await("up to be ready", () -> !up.isAlive() || Files.readString(output).contains("ready "));
       assertThat(output).content().contains("ready http");
       JsonNode manifest = Json.parse(Files.readString(dir.resolve("cluster.json")));
-      manifest.required("nodes").forEach(listing -> nodes.add(new NodeProcess(listing)));
+      for (JsonNode listing : manifest.required("nodes")) {
+        nodes.add(new NodeProcess(listing));
+      }
       manifest.required("gateways").forEach(url -> urls.add(URI.create(url.asText())));
       gateways = connect();
     } catch (Exception | AssertionError e) {

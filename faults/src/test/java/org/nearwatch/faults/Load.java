@@ -16,7 +16,7 @@ final class Load implements AutoCloseable {
   private static final int SURGE = 400;
   private static final long SEED = 1;
 
-  private final Recorder recorder;
+  final Recorder recorder;
   final Gateways gateways;
   final History history;
 

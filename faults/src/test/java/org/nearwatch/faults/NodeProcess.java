@@ -9,46 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.nearwatch.faults.aim.LocalNode;
 
-/** One node of {@code cluster.json}, and what can happen to its process and its disk. */
-final class NodeProcess {
-  final String name;
-  final String role;
-  final Path dir;
-  final Path log;
-  private final List<String> command;
-  private volatile ProcessHandle process;
-
-  NodeProcess(JsonNode listing) {
-    name = listing.required("name").asText();
-    role = listing.required("role").asText();
-    dir = Path.of(listing.required("dir").asText());
-    log = dir.resolveSibling("logs").resolve(name + ".log");
-    command = listing.required("command").valueStream().map(JsonNode::asText).toList();
-    process = ProcessHandle.of(listing.required("pid").longValue()).orElseThrow();
-  }
-
-  long pid() {
-    return process.pid();
-  }
-
-  boolean isAlive() {
-    return process.isAlive();
-  }
-
-  Process start() throws IOException {
-    Process started =
-        new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
-            .start();
-    process = started.toHandle();
-    return started;
-  }
-
-  /** Sends SIGKILL, and does not wait. */
-  void strike() {
-    process.destroyForcibly();
+/** What else can happen to a node's process and its disk. */
+final class NodeProcess extends LocalNode {
+  NodeProcess(JsonNode listing) throws IOException {
+    super(listing);
   }
 
   void kill() throws Exception {
@@ -57,7 +23,7 @@ final class NodeProcess {
   }
 
   void terminate() throws Exception {
-    process.destroy();
+    askToStop();
     await(name + " to stop", () -> !isAlive());
   }
 
@@ -98,10 +64,5 @@ final class NodeProcess {
 
   private Path backup() {
     return dir.resolveSibling(name + ".old");
-  }
-
-  @Override
-  public String toString() {
-    return name;
   }
 }

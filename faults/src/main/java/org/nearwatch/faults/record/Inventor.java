@@ -62,7 +62,10 @@ final class Inventor {
 
   /** A crowd within about 300 m, on the three busiest words. */
   synchronized List<Write> crowd(int size) {
-    Place centre = TOWNS.get(random.nextInt(3));
+    return crowd(TOWNS.get(random.nextInt(3)), size);
+  }
+
+  synchronized List<Write> crowd(Place centre, int size) {
     return Stream.<Write>generate(
             () ->
                 new Write.Subscribe(
@@ -72,6 +75,27 @@ final class Inventor {
                     random.nextInt(1, 21)))
         .limit(size)
         .toList();
+  }
+
+  /**
+   * People all over an area. Nine in ten wait for a word that never comes, which is cheap to judge.
+   */
+  synchronized List<Write> settlers(Place southWest, Place northEast, int size) {
+    return Stream.<Write>generate(
+            () ->
+                new Write.Subscribe(
+                    name(),
+                    Place.ofDegrees(
+                        between(southWest.lat(), northEast.lat()),
+                        between(southWest.lon(), northEast.lon())),
+                    List.of(random.nextInt(10) == 0 ? word() : tag + "never"),
+                    random.nextInt(1, 21)))
+        .limit(size)
+        .toList();
+  }
+
+  private double between(double low, double high) {
+    return low + random.nextDouble() * (high - low);
   }
 
   private Write.Post post(List<String> keywords) {

@@ -1,6 +1,7 @@
 package org.nearwatch.faults.record;
 
 import static org.nearwatch.faults.history.History.DEFAULT_FLOOR;
+import static org.nearwatch.faults.record.Writer.batches;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -10,16 +11,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.nearwatch.faults.history.Event;
 import org.nearwatch.faults.history.History;
 import org.nearwatch.faults.history.History.Ack;
+import org.nearwatch.faults.history.Place;
 import org.nearwatch.faults.history.Write;
 import org.nearwatch.faults.record.Watcher.Kind;
 
@@ -77,6 +80,34 @@ public final class Recorder implements AutoCloseable {
     every(0.05, 2, () -> surge(surge));
   }
 
+  /** Subscribers spread over an area. */
+  public Influx settle(Place southWest, Place northEast, int perSecond) {
+    return influx(perSecond, size -> inventor.settlers(southWest, northEast, size));
+  }
+
+  /** Subscribers at one spot. */
+  public Influx crowd(Place spot, int perSecond) {
+    return influx(perSecond, size -> inventor.crowd(spot, size));
+  }
+
+  /** Some of each batch are watched at once, and one joins those that the other clients use. */
+  private Influx influx(int perSecond, IntFunction<List<Write>> batch) {
+    int size = Math.clamp(perSecond / 10, 2, Writer.BATCH_LINES);
+    return new Influx(
+        writer,
+        influx ->
+            every(
+                (double) perSecond / size,
+                128,
+                () -> {
+                  List<String> ids = influx.admit(batch.apply(size));
+                  subscriptions.add(ids.getFirst());
+                  if (oneIn(8)) {
+                    watchAndResume(Kind.DELTA, ids.stream().limit(WATCHED_TOGETHER).toList());
+                  }
+                }));
+  }
+
   /**
    * Lets the clients finish, then reads back every subscription and the feed. If that takes more
    * than the patience, the history says so by what it lacks.
@@ -102,21 +133,24 @@ public final class Recorder implements AutoCloseable {
     clients.close();
   }
 
-  private void every(double perSecond, int mostAtOnce, Client client) {
+  /** Returns what cancels the calls, which most callers leave to {@link #finish}. */
+  private Runnable every(double perSecond, int mostAtOnce, Client client) {
     Semaphore room = new Semaphore(mostAtOnce);
-    pace.scheduleAtFixedRate(
-        () -> {
-          if (room.tryAcquire()) {
-            clients.execute(
-                () -> {
-                  run(client);
-                  room.release();
-                });
-          }
-        },
-        0,
-        (long) (1e9 / perSecond),
-        TimeUnit.NANOSECONDS);
+    Future<?> calls =
+        pace.scheduleAtFixedRate(
+            () -> {
+              if (room.tryAcquire()) {
+                clients.execute(
+                    () -> {
+                      run(client);
+                      room.release();
+                    });
+              }
+            },
+            0,
+            (long) (1e9 / perSecond),
+            TimeUnit.NANOSECONDS);
+    return () -> calls.cancel(false);
   }
 
   private void run(Client client) {
@@ -158,15 +192,11 @@ public final class Recorder implements AutoCloseable {
 
   private void surge(int size) throws InterruptedException {
     List<String> ids = new ArrayList<>();
-    for (List<Write> batch : batches(inventor.crowd(size), 1000)) {
+    for (List<Write> batch : batches(inventor.crowd(size), Writer.BATCH_LINES)) {
       writer.write(batch).forEach(ack -> ids.add(ack.id()));
     }
     watchAndResume(Kind.DELTA, ids);
-    List<Write.Unsubscribe> leaving =
-        ids.stream().skip(size / 10).map(Write.Unsubscribe::new).toList();
-    for (List<Write.Unsubscribe> batch : batches(leaving, 1000)) {
-      writer.write(batch);
-    }
+    writer.unsubscribe(ids.stream().skip(size / 10).toList());
   }
 
   private void watchAndResume(Kind kind, List<String> ids) throws InterruptedException {
@@ -206,10 +236,6 @@ public final class Recorder implements AutoCloseable {
         .distinct()
         .map(subscriptions::get)
         .toList();
-  }
-
-  private static <T> List<List<T>> batches(List<T> all, int size) {
-    return all.stream().gather(Gatherers.windowFixed(size)).toList();
   }
 
   /** Leaves room for a fault between a write and its repeat. */

@@ -8,12 +8,15 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.nearwatch.faults.history.History;
 import org.nearwatch.faults.history.History.Ack;
 import org.nearwatch.faults.history.Write;
 
 /** Sends writes again and again, to any gateway, until each is acknowledged. */
 final class Writer {
+  static final int BATCH_LINES = 1000;
+
   private final Gateways gateways;
   private final History history;
   private final AtomicLong requests = new AtomicLong();
@@ -46,6 +49,16 @@ final class Writer {
       }
     }
     return acks;
+  }
+
+  void unsubscribe(List<String> ids) throws InterruptedException {
+    for (var some : batches(ids.stream().map(Write.Unsubscribe::new).toList(), BATCH_LINES)) {
+      write(some);
+    }
+  }
+
+  static <T> List<List<T>> batches(List<T> all, int size) {
+    return all.stream().gather(Gatherers.windowFixed(size)).toList();
   }
 
   /** Sends other content under the id of a stored post. */

@@ -1,0 +1,144 @@
+package org.nearwatch.faults.aim;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.nearwatch.faults.aim.Occasion.Chance;
+import org.nearwatch.faults.record.Gateways;
+import org.nearwatch.faults.record.Recorder;
+
+/**
+ * Carries out one aim at a time: waits for calm, brings the occasion about, kills, and starts the
+ * node again. It kills only while all nodes are up, and repeats a kill that came too late.
+ */
+public final class Striker {
+  /**
+   * How hard to try.
+   *
+   * @param window no attempt begins after this long, and no single wait lasts longer
+   * @param down how long the victim stays away once the cluster has missed it
+   * @param arrivalsPerSecond of the subscribers who cause a split or a surge
+   */
+  public record Pace(Duration window, Duration down, int arrivalsPerSecond) {}
+
+  private static final Duration ATTEMPT = Duration.ofSeconds(20);
+
+  private final Machine machine;
+  private final Operator operator;
+  private final Recorder recorder;
+  private final Pace pace;
+  private final Consumer<String> log;
+  private int attempts;
+
+  /**
+   * The recorder's clients must be running. The subscribers that it is asked for are judged too.
+   */
+  public Striker(
+      Machine machine, Gateways gateways, Recorder recorder, Pace pace, Consumer<String> log) {
+    this.machine = machine;
+    this.operator = new Operator(gateways, pace.window());
+    this.recorder = recorder;
+    this.pace = pace;
+    this.log = log;
+  }
+
+  /** Whether a kill was shown to have come in mid-flight. The cluster is calm again afterwards. */
+  public boolean strike(Aim aim) throws IOException, InterruptedException {
+    if (!machine.hasRole(aim.victim().role)) {
+      note(aim, "this machine has no " + aim.victim().role);
+      return false;
+    }
+    long start = System.nanoTime();
+    boolean hit;
+    do {
+      hit = attempt(aim);
+      operator.await("calm", Scene::isCalm);
+    } while (!hit && System.nanoTime() - start < pace.window().toNanos());
+    note(aim, hit ? "the cluster is calm again" : "the window has closed without a hit");
+    return hit;
+  }
+
+  private boolean attempt(Aim aim) throws IOException, InterruptedException {
+    if (aim.victim() == Aim.Victim.PLANNER) {
+      bringTheLeadHere();
+    }
+    Occasion occasion = provoke(aim, operator.await("calm", Scene::isCalm)).orElse(null);
+    if (occasion == null) {
+      note(aim, "no group is placed so that a node of this machine would have that part");
+      Thread.sleep(ATTEMPT.dividedBy(4));
+      return false;
+    }
+    try {
+      long start = System.nanoTime();
+      while (System.nanoTime() - start < ATTEMPT.toNanos()) {
+        Scene scene = operator.look();
+        Optional<Chance> chance = scene.allAreUp() ? occasion.spot(scene) : Optional.empty();
+        if (chance.isPresent()) {
+          return kill(aim, chance.get());
+        }
+        Thread.sleep(5);
+      }
+      note(aim, "no chance came");
+      return false;
+    } finally {
+      occasion.end();
+    }
+  }
+
+  private Optional<Occasion> provoke(Aim aim, Scene calm) throws IOException, InterruptedException {
+    return switch (aim.during()) {
+      case MOVE -> Move.provoke(aim.victim(), calm, machine, operator, attempts++);
+      case SPLIT -> Split.provoke(aim.victim(), calm, machine, recorder, pace.arrivalsPerSecond());
+      case SURGE -> Surge.provoke(aim.victim(), calm, machine, recorder, pace.arrivalsPerSecond());
+    };
+  }
+
+  /** A drained planner hands over, and does not take the lead back when it is undrained. */
+  private void bringTheLeadHere() throws IOException, InterruptedException {
+    Scene scene = operator.await("calm", Scene::isCalm);
+    if (!machine.has(scene.planner())) {
+      List<String> others =
+          scene.withRole("planner").stream().filter(name -> !machine.has(name)).toList();
+      for (String other : others) {
+        operator.drain(other);
+      }
+      operator.await("this machine's planner to lead", now -> machine.has(now.planner()));
+      for (String other : others) {
+        operator.undrain(other);
+      }
+    }
+  }
+
+  private boolean kill(Aim aim, Chance chance) throws IOException, InterruptedException {
+    LocalNode node = machine.node(chance.victim());
+    node.strike();
+    Instant killedAt = Instant.now();
+    try {
+      Optional<String> proof = chance.proof().seek();
+      log.accept(
+          "%s %s: %s %s, pid %d. Before the kill: %s. After it: %s."
+              .formatted(
+                  killedAt,
+                  aim,
+                  proof.isPresent() ? "HIT" : "too late for",
+                  node,
+                  node.pid(),
+                  chance.seen(),
+                  proof.orElse("that had ended")));
+      operator.await(node + " to be missed", now -> !now.isUp(node.name) && !node.isAlive());
+      Thread.sleep(pace.down());
+      return proof.isPresent();
+    } finally {
+      machine.restart(node);
+      note(aim, "started %s again, pid %d".formatted(node, node.pid()));
+      operator.await(node + " to return", now -> now.isUp(node.name));
+    }
+  }
+
+  private void note(Aim aim, String text) {
+    log.accept("%s %s: %s".formatted(Instant.now(), aim, text));
+  }
+}
