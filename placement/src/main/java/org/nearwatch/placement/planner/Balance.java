@@ -1,7 +1,6 @@
 package org.nearwatch.placement.planner;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * matcher with far too much gives whole runs of neighbours to one empty matcher after another,
  * which keeps fan-out low; and one under a hotspot gives away the hot groups, not cold ones in
  * their stead, so that nothing needs to move back when the hotspot leaves.
+ *
+ * <p>Every move is one more route to catch up, so none goes to a matcher that is behind or whose
+ * router is. Only a sender in distress is let past that, a few copies at a time.
  */
 final class Balance {
   /** Shares of the unit above the mean: where shedding stops, and how far a receiver is filled. */
@@ -41,10 +43,8 @@ final class Balance {
   /** or to one that would still have less than this share of the sender's load. */
   private static final double FAR_LESS = 0.55;
 
-  /** Shares of a matcher's room: where it sheds for memory, and how far a receiver is filled. */
-  private static final double FULL = 0.95;
-
-  private static final double ROOMY = 0.8;
+  /** A matcher that expects this many cores has no time to catch up, whatever the mean is. */
+  private static final double SATURATED = 0.8;
 
   /** A move must shift at least this load, in cores, for each subscription of its price. */
   private static final double LEAST_LOAD_A_BULK = 10e-9;
@@ -81,15 +81,16 @@ final class Balance {
         informed ? List.copyOf(layout.lightestFirst.descendingSet()) : List.of();
     judge(layout, busiestFirst, now);
     for (Site site : busiestFirst) {
-      freeMemory(layout, site);
+      Memory.free(layout, site);
     }
     for (Site site : busiestFirst) {
-      if (isShedding(site)) {
+      // A matcher that lags while the others of its router do not is itself the cause.
+      if (isShedding(site) && (!site.feed.congested || isInDistress(layout, site))) {
         shed(layout, site, tooHeavy);
       }
     }
     if (!hungry.isEmpty() && !isUrgent(layout, layout.lightestFirst.last())) {
-      busiestFirst.forEach(site -> feedTheHungry(layout, site));
+      busiestFirst.stream().filter(Site::isCalm).forEach(site -> feedTheHungry(layout, site));
     }
   }
 
@@ -186,6 +187,10 @@ final class Balance {
     return site.load > layout.meanLoad + URGENT * layout.unit;
   }
 
+  private static boolean isInDistress(Layout layout, Site site) {
+    return isUrgent(layout, site) || (site.load > SATURATED && isOver(layout, site));
+  }
+
   /** Whether a part of the group could go to a matcher that has clearly less. */
   static boolean couldShedPart(Layout layout, Piece piece, Site from) {
     return receivers(layout, piece, from).stream()
@@ -215,25 +220,6 @@ final class Balance {
       int percent = (int) (100 * move.to().load / mean);
       String reason = move.to().name + " has " + percent + "% of the mean load";
       layout.move(move.piece(), from, move.to(), reason);
-    }
-  }
-
-  /** Gives away the groups with the most bytes for their load. */
-  private static void freeMemory(Layout layout, Site from) {
-    if (from.fullness(0) <= FULL) {
-      return;
-    }
-    String reason =
-        from.name + " has used " + (int) (100 * from.fullness(0)) + "% of its memory for groups";
-    List<Piece> pieces = new ArrayList<>(from.pieces);
-    pieces.sort(Comparator.comparingDouble(piece -> piece.load / (piece.bytes() + 1)));
-    for (Piece piece : pieces) {
-      if (from.fullness(0) > FULL && from.canSend() && piece.restsOn(from)) {
-        layout.lightestFirst.stream()
-            .filter(to -> accepts(piece, from, to))
-            .findFirst()
-            .ifPresent(to -> layout.move(piece, from, to, reason));
-      }
     }
   }
 
@@ -268,9 +254,15 @@ final class Balance {
   }
 
   private static List<Site> receivers(Layout layout, Piece piece, Site from) {
-    Predicate<Site> willDo = to -> accepts(piece, from, to) && !layout.moves.hasLeft(piece, to);
+    boolean distress = isInDistress(layout, from);
+    Predicate<Site> willDo =
+        to ->
+            (distress ? to.tolerates() : to.welcomes())
+                && piece.mayMove(from, to)
+                && Memory.isRoomy(layout, to, piece)
+                && !layout.moves.hasLeft(piece, to);
     List<Site> receivers = new ArrayList<>();
-    for (Site to : layout.lightestFirst) {
+    for (Site to : layout.receiving) {
       if (to.load >= from.load) {
         break;
       }
@@ -286,13 +278,6 @@ final class Balance {
       piece.after.sites.stream().filter(willDo).forEach(receivers::add);
     }
     return receivers;
-  }
-
-  private static boolean accepts(Piece piece, Site from, Site to) {
-    return to.canReceive()
-        && !piece.involves(to)
-        && to.fullness(piece.bytes()) <= ROOMY
-        && piece.conflictAt(to, from) <= piece.conflictAt(from, from);
   }
 
   private static String overload(Layout layout, Site site) {

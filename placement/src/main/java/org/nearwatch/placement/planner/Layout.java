@@ -36,6 +36,9 @@ final class Layout {
 
   private static final double AFFORDABLE = 1.1;
 
+  /** A new copy that has not caught up after this long shows that its matcher is behind. */
+  private static final long CATCH_UP_MILLIS = 10_000;
+
   final Plan plan;
   final Rules rules;
   final Moves moves;
@@ -45,6 +48,9 @@ final class Layout {
 
   /** The usable sites. */
   final NavigableSet<Site> lightestFirst = new TreeSet<>(Site.LIGHTEST_FIRST);
+
+  /** Those of them that have budget left for one more copy, or had when last asked. */
+  final NavigableSet<Site> receiving = new TreeSet<>(Site.LIGHTEST_FIRST);
 
   /** How many copies each group can have. */
   final int copies;
@@ -56,6 +62,8 @@ final class Layout {
 
   final double meanSize;
 
+  final double meanBytes;
+
   /** The load that bands and pieces are shares of. */
   final double unit;
 
@@ -63,13 +71,13 @@ final class Layout {
   private final LoadBook book;
   private int nextGroupId;
 
-  Layout(Plan plan, Rules rules, LoadBook book, Liveness liveness, Moves moves) {
+  Layout(Plan plan, Rules rules, LoadBook book, Liveness liveness, Lag lag, Moves moves) {
     this.plan = plan;
     this.rules = rules;
     this.book = book;
     this.moves = moves;
     nextGroupId = plan.nextGroupId();
-    addSites(liveness);
+    addSites(liveness, lag);
     // A drain never costs a copy: with too few matchers left, it waits for another to join.
     long staying = sites.stream().filter(site -> !site.draining).count();
     copies = Math.clamp(Math.max(staying, plan.copies()), 1, rules.copies());
@@ -78,13 +86,16 @@ final class Layout {
     }
     weigh();
     sites.stream().filter(Site::isUsable).forEach(lightestFirst::add);
+    lightestFirst.stream().filter(Site::tolerates).forEach(receiving::add);
     working = Math.max(1, sites.stream().filter(site -> !site.dead && !site.draining).count());
     meanLoad = sites.stream().mapToDouble(site -> site.load).sum() / working;
     meanSize = (double) copies * pieces.stream().mapToLong(Piece::size).sum() / working;
+    meanBytes = (double) copies * pieces.stream().mapToLong(Piece::bytes).sum() / working;
     unit = Math.max(meanLoad, rules.leastUnit());
   }
 
-  private void addSites(Liveness liveness) {
+  private void addSites(Liveness liveness, Lag lag) {
+    Map<String, Site.Feed> feeds = new HashMap<>();
     Map<String, Integer> numbers = new HashMap<>();
     List<Member> matchers = plan.withRole(Role.MATCHER);
     List<Member> working =
@@ -99,11 +110,14 @@ final class Layout {
           new Site(
               sites.size(),
               member,
+              feeds.computeIfAbsent(
+                  member.upstream(), name -> new Site.Feed(lag.isCongested(name))),
               numbers.computeIfAbsent(member.node().host(), _ -> numbers.size()),
               numbers.computeIfAbsent(router.apply(member), _ -> numbers.size()),
               numbers.computeIfAbsent(root.apply(member), _ -> numbers.size()));
       LoadReport report = book.report(site.name);
       site.dead = liveness.isDead(site.name);
+      site.behind = lag.isBehind(site.name);
       if (report != null && liveness.isUp(site.name)) {
         site.reporting = true;
         site.sharing = report.sharing();
@@ -159,12 +173,15 @@ final class Layout {
   }
 
   /** Charges the copies that are still being fetched to the budgets at both ends. */
-  private static void countTransfers(Piece piece) {
+  private void countTransfers(Piece piece) {
     for (Copy copy : piece.copies) {
       if (!piece.sites.contains(copy.site())) {
         copy.site().outgoing += piece.bulk();
       } else if (!copy.isDurable() && !piece.isHeir(copy)) {
-        copy.site().incoming += piece.bulk();
+        copy.site().expect(piece);
+      }
+      if (copy.isCatchingUp() && moves.millisSinceSent(piece, copy.site()) > CATCH_UP_MILLIS) {
+        copy.site().behind = true;
       }
     }
   }
@@ -233,7 +250,7 @@ final class Layout {
     piece.touched = true;
     piece.sites.add(to);
     to.pieces.add(piece);
-    to.incoming += piece.bulk();
+    to.expect(piece);
     charge(to, piece, 1);
     moves.record(piece, from, to);
     steps.add(new Step.AddCopy(piece.id(), to.name, reason));
@@ -241,11 +258,15 @@ final class Layout {
 
   private void charge(Site site, Piece piece, int sign) {
     boolean listed = lightestFirst.remove(site);
+    receiving.remove(site);
     site.load += sign * piece.load * site.slowness;
     site.bytes += sign * piece.bytes();
     site.laneCopies += piece.lane > 0 ? sign : 0;
     if (listed) {
       lightestFirst.add(site);
+    }
+    if (site.tolerates()) {
+      receiving.add(site);
     }
   }
 }

@@ -48,7 +48,7 @@ final class Merging {
       if (now - since < layout.rules.coldMillis() || mergeable <= 0 || !layout.hasRoomForSteps()) {
         continue;
       }
-      if (!low.isSettled() || !high.isSettled()) {
+      if (!low.isSettled() || !high.isSettled() || !low.isCalm() || !high.isCalm()) {
         surplus--;
       } else if (low.sites.size() == high.sites.size() && low.sites.containsAll(high.sites)) {
         merge(layout, low, high);
@@ -92,7 +92,7 @@ final class Merging {
     List<Site> to = host.sites.stream().filter(site -> !guest.sites.contains(site)).toList();
     if (from.size() == to.size()
         && from.stream().allMatch(Site::canSend)
-        && to.stream().allMatch(site -> site.canReceive() && site.fullness(guest.bytes()) < 1)) {
+        && to.stream().allMatch(site -> site.welcomes() && Memory.isRoomy(layout, site, guest))) {
       for (int i = 0; i < from.size(); i++) {
         layout.move(guest, from.get(i), to.get(i), "to merge with its cold sibling " + host.id());
       }

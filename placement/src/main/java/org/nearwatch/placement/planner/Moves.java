@@ -94,7 +94,11 @@ final class Moves {
         .toList();
   }
 
+  /** A copy that a congested router is catching up would only start again elsewhere. */
   private boolean isStuck(Piece piece, Copy copy) {
+    if (copy.isCatchingUp() && copy.site().feed.congested) {
+      return false;
+    }
     return byGroup.getOrDefault(piece.id(), List.of()).stream()
         .anyMatch(
             move ->

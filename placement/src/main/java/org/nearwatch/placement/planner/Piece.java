@@ -21,6 +21,10 @@ final class Piece {
       return report != null && report.live();
     }
 
+    boolean isCatchingUp() {
+      return report != null && !report.live();
+    }
+
     long position() {
       return report == null ? 0 : report.position();
     }
@@ -95,6 +99,11 @@ final class Piece {
             .anyMatch(copy -> copy.site() == site && (copy.isDurable() || isHeir(copy)));
   }
 
+  /** Whether all its matchers and their routers keep up with the feed. */
+  boolean isCalm() {
+    return sites.stream().allMatch(Site::isCalm);
+  }
+
   /** Whether the copy is made where it stands, rather than fetched. */
   boolean isHeir(Copy copy) {
     return copy.holder().since() == group.bornAt();
@@ -117,6 +126,11 @@ final class Piece {
       conflict += other == replaced ? 0 : other.conflictWith(site);
     }
     return conflict;
+  }
+
+  /** Whether a copy could go there and be no likelier to fail with the others. */
+  boolean mayMove(Site from, Site to) {
+    return !involves(to) && conflictAt(to, from) <= conflictAt(from, from);
   }
 
   int neighboursOn(Site site) {

@@ -41,6 +41,8 @@ public final class Planner {
   private final String self;
   private final Rules rules;
   private final Liveness liveness = new Liveness();
+  private final Lag lag = new Lag();
+  private final Rewirings rewirings = new Rewirings(lag);
   private final LoadBook book = new LoadBook();
   private final Moves moves = new Moves();
   private final Balance balance = new Balance();
@@ -79,10 +81,14 @@ public final class Planner {
     return imbalance;
   }
 
-  /** Notes who is up. Call it at least every second with a roster that is known to be current. */
+  /**
+   * Notes who is up, and who is behind. Call it at least every second with a roster that is known
+   * to be current.
+   */
   public void observe(Plan plan, Roster roster, long nowMillis) {
     firstRound = Math.min(firstRound, nowMillis);
     liveness.observe(plan, roster, nowMillis);
+    lag.observe(plan, roster, nowMillis);
   }
 
   /**
@@ -92,6 +98,7 @@ public final class Planner {
   public Decision decide(Plan plan, Roster roster, long nowMillis) {
     book.refresh(plan, nowMillis);
     moves.refresh(plan, nowMillis);
+    rewirings.refresh(nowMillis);
     if (plan.lanes().isEmpty()) {
       return found(plan, roster, nowMillis);
     }
@@ -101,7 +108,7 @@ public final class Planner {
           ? propose(plan, List.of(new Step.SetPlanner(self)))
           : Decision.NOTHING;
     }
-    List<Step> wiring = Wiring.steps(plan, roster, List.of(), liveness);
+    List<Step> wiring = Wiring.steps(plan, roster, List.of(), liveness, rewirings);
     return wiring.isEmpty() ? place(plan, nowMillis) : propose(plan, wiring);
   }
 
@@ -120,7 +127,7 @@ public final class Planner {
       return Decision.NOTHING;
     }
     List<NodeSpec> logs = cluster.withRole(Role.LOG);
-    List<Step> steps = new ArrayList<>(Wiring.steps(plan, roster, logs, liveness));
+    List<Step> steps = new ArrayList<>(Wiring.steps(plan, roster, logs, liveness, rewirings));
     Plan wired;
     try {
       wired = plan.apply(new PlanChange(plan.version(), steps), plan.position());
@@ -130,7 +137,7 @@ public final class Planner {
     if (wired.withRole(Role.MATCHER).isEmpty() || wired.withRole(Role.ROUTER).isEmpty()) {
       return Decision.NOTHING;
     }
-    Layout layout = new Layout(wired, rules, book, liveness, moves);
+    Layout layout = new Layout(wired, rules, book, liveness, lag, moves);
     EmptyGroups.addMissing(layout);
     steps.add(new Step.SetPlanner(self));
     steps.add(new Step.SetCopies(layout.copies));
@@ -140,7 +147,7 @@ public final class Planner {
   }
 
   private Decision place(Plan plan, long now) {
-    Layout layout = new Layout(plan, rules, book, liveness, moves);
+    Layout layout = new Layout(plan, rules, book, liveness, lag, moves);
     if (layout.copies != plan.copies()) {
       layout.steps.add(new Step.SetCopies(layout.copies));
     }
@@ -148,7 +155,10 @@ public final class Planner {
     repair.run();
     List<Ask> asks = List.of();
     if (!isRidingOutSurge(layout, now) && !plan.paused()) {
-      repair.separate();
+      // Which copies share a router is not known until the matchers have found their places.
+      if (!rewirings.isUnderWay()) {
+        repair.separate();
+      }
       balance.run(layout, piece -> splitting.isTooHeavy(layout, piece), now);
       asks = splitting.run(layout, balance::isShedding, now);
       merging.run(layout, now);

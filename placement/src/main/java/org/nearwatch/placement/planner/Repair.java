@@ -86,10 +86,14 @@ final class Repair {
       }
       Site from = piece.sites.getLast();
       int conflict = piece.conflictAt(from, from);
-      if (conflict > leastConflict(piece, from) && from.canSend() && piece.isSettled()) {
+      if (conflict > leastConflict(piece, from)
+          && from.canSend()
+          && piece.isSettled()
+          && piece.isCalm()
+          && !layout.receiving.isEmpty()) {
         Site to = bestSite(piece, from);
         if (to != null
-            && to.canReceive()
+            && to.welcomes()
             && to.fullness(piece.bytes()) < TIGHT
             && piece.conflictAt(to, from) < conflict) {
           layout.move(piece, from, to, "its copy on " + from.name + " could fail with another");
@@ -113,7 +117,7 @@ final class Repair {
     return sum;
   }
 
-  /** Room comes first, then independence, then the budget, and then load and neighbours. */
+  /** Room comes first, then independence, then the budget and lag, and then load and neighbours. */
   private @Nullable Site bestSite(Piece piece, @Nullable Site replaced) {
     Site best = null;
     double bestPenalty = Double.POSITIVE_INFINITY;
@@ -126,6 +130,8 @@ final class Repair {
           (fullness > TIGHT ? 1e9 : 0)
               + 1e6 * piece.conflictAt(site, replaced)
               + (site.canReceive() ? 0 : 1e4)
+              + (site.isCalm() ? 0 : 1e3)
+              + (Memory.isRoomy(layout, site, piece) ? 0 : 1e2)
               + (piece.lane > 0 ? site.laneCopies : 0)
               + site.load / (layout.unit + 1e-9)
               + 1e-3 * site.pieces.size()

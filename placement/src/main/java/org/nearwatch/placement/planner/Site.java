@@ -18,7 +18,26 @@ final class Site {
 
   private static final int OUTGOING_BULK = 150_000;
 
+  /**
+   * How many new copies one router may have to catch up, and how many if the receiver is behind. A
+   * copy counts until it is durable, so a slow router is given them slowly.
+   */
+  private static final int ROUTES_OPENING = 48;
+
+  private static final int ROUTES_OPENING_BEHIND = 4;
+
+  /** What the matchers of one router share. */
+  static final class Feed {
+    final boolean congested;
+    int opening;
+
+    Feed(boolean congested) {
+      this.congested = congested;
+    }
+  }
+
   final int index;
+  final Feed feed;
   final String name;
   final boolean draining;
   final List<Piece> pieces = new ArrayList<>();
@@ -28,6 +47,10 @@ final class Site {
 
   boolean reporting;
   boolean dead;
+
+  /** Some copy here is behind the feed. */
+  boolean behind;
+
   double sharing = 1;
 
   /** How much longer work takes here than on the others: 1, unless that is plain. */
@@ -45,7 +68,8 @@ final class Site {
   boolean stuck;
 
   /** The last three number the things that it fails together with. */
-  Site(int index, Member member, int host, int router, int root) {
+  Site(int index, Member member, Feed feed, int host, int router, int root) {
+    this.feed = feed;
     this.index = index;
     name = member.name();
     draining = member.draining();
@@ -61,6 +85,26 @@ final class Site {
 
   boolean canReceive() {
     return isUsable() && incoming < INCOMING_BULK;
+  }
+
+  /** Whether it and its router keep up, so that nothing is lost by giving them more to do. */
+  boolean isCalm() {
+    return !behind && !feed.congested;
+  }
+
+  /** Whether it may be given a copy that could stay where it is. */
+  boolean welcomes() {
+    return canReceive() && isCalm() && feed.opening < ROUTES_OPENING;
+  }
+
+  /** The same for a sender in distress, which cannot wait for the cluster to catch up. */
+  boolean tolerates() {
+    return welcomes() || (isUsable() && incoming == 0 && feed.opening < ROUTES_OPENING_BEHIND);
+  }
+
+  void expect(Piece piece) {
+    incoming += piece.bulk();
+    feed.opening++;
   }
 
   boolean canSend() {

@@ -155,6 +155,7 @@ final class Splitting {
 
   private boolean shouldChip(Layout layout, Piece piece) {
     return piece.load > 2 * CHIP * layout.unit
+        && piece.isCalm()
         && !refusedAt.containsKey(piece.id())
         && piece.sites.stream()
             .anyMatch(site -> site.stuck && Balance.couldShedPart(layout, piece, site));

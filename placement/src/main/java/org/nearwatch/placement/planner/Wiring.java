@@ -5,8 +5,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
@@ -26,19 +28,22 @@ final class Wiring {
 
   private final Plan plan;
   private final Roster roster;
+  private final Rewirings rewirings;
   private final SortedMap<String, Member> members;
   private final Map<String, Integer> routersFed = new HashMap<>();
   private final Map<String, Integer> matchersFed = new HashMap<>();
 
-  private Wiring(Plan plan, Roster roster) {
+  private Wiring(Plan plan, Roster roster, Rewirings rewirings) {
+    this.rewirings = rewirings;
     this.plan = plan;
     this.roster = roster;
     members = new TreeMap<>(plan.members());
   }
 
   /** The steps that bring the members up to date. {@code founders} join even if they are down. */
-  static List<Step> steps(Plan plan, Roster roster, List<NodeSpec> founders, Liveness liveness) {
-    Wiring wiring = new Wiring(plan, roster);
+  static List<Step> steps(
+      Plan plan, Roster roster, List<NodeSpec> founders, Liveness liveness, Rewirings rewirings) {
+    Wiring wiring = new Wiring(plan, roster, rewirings);
     founders.forEach(wiring::admit);
     roster.sightings().values().stream()
         .filter(Roster.Sighting::up)
@@ -118,17 +123,32 @@ final class Wiring {
       return;
     }
     for (Member matcher : withRole(Role.MATCHER)) {
-      Member emptiest =
-          routers.stream()
-              .min(
-                  Comparator.<Member>comparingInt(router -> matchersOf(router.name()))
-                      .thenComparing(router -> !router.node().host().equals(matcher.node().host())))
-              .orElseThrow();
-      boolean crowded = matchersOf(matcher.upstream()) > matchersOf(emptiest.name()) + 1;
-      if (needsUpstream(matcher) || (crowded && roster.isUp(emptiest.name()))) {
-        connect(matcher, emptiest);
+      String now = matcher.upstream();
+      if (!members.containsKey(now) || (needsUpstream(matcher) && !roster.isUp(now))) {
+        connect(matcher, emptiest(routers.stream(), matcher).orElseThrow());
+      } else if (needsUpstream(matcher)) {
+        emptiest(routers.stream(), matcher)
+            .filter(router -> !rewirings.isBusy(router.name()))
+            .ifPresent(router -> rewire(matcher, router));
+      } else if (rewirings.mayLeave(matcher)) {
+        Stream<Member> emptier =
+            routers.stream()
+                .filter(router -> matchersOf(now) > matchersOf(router.name()) + 1)
+                .filter(router -> roster.isUp(router.name()) && rewirings.welcomes(router.name()));
+        emptiest(emptier, matcher).ifPresent(router -> rewire(matcher, router));
       }
     }
+  }
+
+  private Optional<Member> emptiest(Stream<Member> routers, Member matcher) {
+    return routers.min(
+        Comparator.<Member>comparingInt(router -> matchersOf(router.name()))
+            .thenComparing(router -> !router.node().host().equals(matcher.node().host())));
+  }
+
+  private void rewire(Member matcher, Member router) {
+    rewirings.record(matcher, router.name());
+    connect(matcher, router);
   }
 
   private int matchersOf(String router) {

@@ -49,6 +49,7 @@ final class Rig {
 
   final Set<String> down = new HashSet<>();
   final Set<String> neverDurable = new HashSet<>();
+  final Set<String> behind = new HashSet<>();
   final Map<String, Double> slowness = new HashMap<>();
   final List<Step> steps = new ArrayList<>();
   final int blocks;
@@ -118,7 +119,12 @@ final class Rig {
     now += ROUND_MILLIS;
     Roster roster = Roster.empty();
     for (NodeSpec node : nodes) {
-      NodeStatus status = new NodeStatus.Builder(node).leader(node.name().equals("log0")).build();
+      NodeStatus status =
+          new NodeStatus.Builder(node)
+              .leader(node.name().equals("log0"))
+              .position(behind.contains(node.name()) ? 0 : now)
+              .liveGroups(node.role() == Role.MATCHER ? new int[] {1} : new int[0])
+              .build();
       long age = down.contains(node.name()) ? Roster.DOWN_AFTER_MILLIS : 0;
       roster.sightings().put(node.name(), new Roster.Sighting(status, age));
     }
