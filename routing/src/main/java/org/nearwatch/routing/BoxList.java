@@ -3,7 +3,6 @@ package org.nearwatch.routing;
 import static jdk.incubator.vector.VectorOperators.ULE;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
@@ -21,6 +20,13 @@ import org.nearwatch.core.geo.Box;
  * box at a time. A method that returns a list may have moved it.
  */
 final class BoxList {
+  /** Takes some routes' boxes out of a list, which it must leave alone meanwhile. */
+  interface Taker {
+    boolean wants(int route);
+
+    void take(int route, long box);
+  }
+
   private static final int BLOCK = 32;
   private static final int COLUMNS = 5;
   private static final VectorSpecies<Short> SPECIES =
@@ -144,10 +150,13 @@ final class BoxList {
     return trimmed(list);
   }
 
-  static short[] removeAll(short[] list, BitSet routes) {
+  /** Removes the boxes of the routes that the taker wants, and gives it each. */
+  static short[] hand(short[] list, Taker taker) {
     int from = 1 + 4 * capacity(list);
     for (int slot = size(list) - 1; slot >= 0; slot--) {
-      if (routes.get(list[from + slot] & 0xffff)) {
+      int route = list[from + slot] & 0xffff;
+      if (taker.wants(route)) {
+        taker.take(route, box(list, slot));
         fillFromEnd(list, slot);
       }
     }

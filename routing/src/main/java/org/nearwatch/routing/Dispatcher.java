@@ -32,8 +32,8 @@ final class Dispatcher {
     table = new SummaryTable(narrowing);
   }
 
-  Route open(int handle, int group, long position) {
-    Route route = new Route(table.open(group, position), handle, group, position);
+  Route open(int handle, int group, long position, Shelf shelf) {
+    Route route = new Route(table.open(group, position, shelf), handle, group, position);
     if (route.id >= routes.length) {
       routes = Arrays.copyOf(routes, 2 * route.id);
     }
@@ -118,6 +118,7 @@ final class Dispatcher {
         .figure("catch_up_records_total", catchUpRecords)
         .figure("route_bytes_total", bytesSent)
         .figure("route_terms", table.terms())
+        .figure("route_shelves", table.shelves())
         .figure("route_boxes", table.boxes())
         .figure("followed_keywords", table.followedKeywords())
         .figure("widened_keywords_total", table.widenedKeywords());

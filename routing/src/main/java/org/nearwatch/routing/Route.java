@@ -22,6 +22,9 @@ final class Route {
   /** Null while its summary is still arriving. */
   @Nullable Convoy convoy;
 
+  /** How many looks in a row have found it at the newest tick or, if negative, behind that. */
+  int looksLive;
+
   Route(int id, int handle, int group, long openedAt) {
     this.id = id;
     this.handle = handle;

@@ -21,8 +21,9 @@ import org.slf4j.LoggerFactory;
  * Decides which routes move over which tick next.
  *
  * <p>A new tick goes at once to every convoy that is waiting for it. All other work is done in
- * slices of a few milliseconds, between which the links are served. Catching up and freeing the
- * boxes of closed routes take turns.
+ * slices of a few milliseconds, between which the links are served. Catching up and sweeping the
+ * table take turns. A sweep costs the same for one route as for many, so one begins only with each
+ * new second on the feed's clock.
  *
  * <p>A pass over the feed starts at the oldest convoy and sweeps up the others as it reaches them,
  * so that a hundred routes at a hundred positions cost one pass. It only ends if it outruns the
@@ -47,6 +48,8 @@ final class RouteServer {
   private final Map<Long, Backfill> backfills = new TreeMap<>();
 
   private boolean awake;
+  private boolean sweeping;
+  private long sweptInSecond;
   private int backfillTurn;
 
   RouteServer(Env env, TickRing ring, Supplier<List<Address>> logs, Narrowing narrowing) {
@@ -83,6 +86,11 @@ final class RouteServer {
         session.beat(ring.newestNumber(), ring.position());
       }
     }
+    if (tick.wallMillis() / 1000 != sweptInSecond) {
+      sweptInSecond = tick.wallMillis() / 1000;
+      sessions.forEach(session -> session.shelve(ring.position()));
+      sweeping = true;
+    }
     wake();
   }
 
@@ -107,8 +115,8 @@ final class RouteServer {
         catchUpFromRing(behindSince(recent).min(BY_POSITION))
             || catchUpFromRing(behindSince(oldest).min(BY_POSITION))
             || catchUpFromLog();
-    boolean swept = dispatcher.table.sweep();
-    if (advanced || swept) {
+    sweeping = sweeping && dispatcher.table.sweep();
+    if (advanced || sweeping) {
       wake();
     }
   }

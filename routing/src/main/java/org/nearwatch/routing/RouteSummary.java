@@ -36,9 +36,9 @@ final class RouteSummary {
   private final Int2LongOpenHashMap widenedAt = new Int2LongOpenHashMap();
   private final Int2LongOpenHashMap held = new Int2LongOpenHashMap();
 
-  RouteSummary(TermBoxes boxes, int group, long position) {
+  RouteSummary(TermBoxes boxes, Shelf shelf, int group, long position) {
     this.boxes = boxes;
-    this.id = boxes.newRoute();
+    this.id = boxes.newRoute(shelf);
     this.group = group;
     this.position = position;
     latestStamp = position;

@@ -18,10 +18,16 @@ import org.nearwatch.routing.RouteProtocol.Request;
  *
  * <p>Nothing is queued for a matcher beyond the window. When that is full its routes stay where
  * they are, and later catch up like any others.
+ *
+ * <p>Routes that are behind are kept on a shelf of the session's own, so that catching up costs
+ * what these routes need and no more, however many others the router has.
  */
 final class Session implements LinkHandler {
   /** Routes that catch up may use this much of the window, so that live ones wait little. */
   private static final int CATCH_UP_WINDOW_BYTES = 1 << 20;
+
+  /** A change of shelf costs as much as several seconds on the wrong one, so it is not hurried. */
+  private static final int LOOKS_BEFORE_SHELVING = 3;
 
   private static final Request[] REQUESTS = Request.values();
 
@@ -34,6 +40,7 @@ final class Session implements LinkHandler {
   private final Dispatcher dispatcher;
   private final Link link;
   private final Int2ObjectLinkedOpenHashMap<Route> routes = new Int2ObjectLinkedOpenHashMap<>();
+  private final Shelf ownShelf = new Shelf();
   private long unappliedBytes;
 
   Session(RouteServer server, Dispatcher dispatcher, Link link) {
@@ -69,7 +76,7 @@ final class Session implements LinkHandler {
     if (routes.containsKey(handle) || position < 0 || dispatcher.table.isFull()) {
       throw new MalformedException("route " + handle + " at " + position + " cannot be opened");
     }
-    routes.put(handle, dispatcher.open(handle, group, position));
+    routes.put(handle, dispatcher.open(handle, group, position, ownShelf));
   }
 
   private void takeSummary(WireReader in) {
@@ -113,6 +120,20 @@ final class Session implements LinkHandler {
       Boxes.read(in, (term, box) -> dispatcher.table.narrow(route.id, stamp, term, box));
       if (route.convoy == null || !dispatcher.table.settle(route.id, stamp)) {
         throw new MalformedException("group " + route.group + " was never sent through " + stamp);
+      }
+    }
+  }
+
+  /** Takes one look at the routes, and shelves those that have long been live, or long behind. */
+  void shelve(long newest) {
+    for (Route route : routes.values()) {
+      boolean live = route.convoy != null && route.convoy.position >= newest;
+      route.looksLive =
+          live
+              ? Math.clamp(route.looksLive + 1, 1, LOOKS_BEFORE_SHELVING)
+              : Math.clamp(route.looksLive - 1, -LOOKS_BEFORE_SHELVING, -1);
+      if (Math.abs(route.looksLive) == LOOKS_BEFORE_SHELVING) {
+        dispatcher.table.shelve(route.id, live ? dispatcher.table.liveShelf : ownShelf);
       }
     }
   }

@@ -16,7 +16,8 @@ import org.nearwatch.core.record.Records;
  * Decides which routes get which records. It has no I/O, and is confined to one thread.
  *
  * <p>Each route stands at a position of its own. {@link #route} moves some of them, which stand
- * together, over the next stretch of the feed, and leaves the others alone.
+ * together, over the next stretch of the feed, and leaves the others alone. It scans only the
+ * shelves that those routes are on.
  *
  * <p>Nothing is missed, because radii only shrink: an old summary is merely too wide. The one thing
  * that needs a wider summary is a subscribe, and the table meets that in feed order, before the
@@ -31,7 +32,11 @@ public final class SummaryTable {
   private static final int PREFETCH_RECORDS = 16;
   private static final int IDLE = Integer.MAX_VALUE;
 
+  /** For the routes that keep up with the feed. */
+  final Shelf liveShelf = new Shelf();
+
   private final TermBoxes boxes = new TermBoxes();
+  private final List<Shelf> scanned = new ArrayList<>();
   private final Newcomers newcomers;
   private final Int2ObjectOpenHashMap<List<RouteSummary>> byGroup = new Int2ObjectOpenHashMap<>();
   private @Nullable RouteSummary[] routes = new RouteSummary[0];
@@ -54,7 +59,11 @@ public final class SummaryTable {
 
   /** Opens a route with an empty summary, and returns its id: a small number, reused in time. */
   public int open(int group, long position) {
-    RouteSummary route = new RouteSummary(boxes, group, position);
+    return open(group, position, liveShelf);
+  }
+
+  int open(int group, long position, Shelf shelf) {
+    RouteSummary route = new RouteSummary(boxes, shelf, group, position);
     if (route.id >= routes.length) {
       int before = routes.length;
       routes = Arrays.copyOf(routes, 2 * route.id + 16);
@@ -115,7 +124,15 @@ public final class SummaryTable {
     boxes.close(route);
   }
 
-  /** Frees a slice of what closed routes left behind, and returns whether more is left. */
+  /** Has the next {@link #sweep} move a route to a shelf. It may go on over the feed meanwhile. */
+  void shelve(int route, Shelf shelf) {
+    boxes.shelve(get(route).id, shelf);
+  }
+
+  /**
+   * Does a slice of a sweep, and returns whether it has more. A sweep frees or moves the boxes of
+   * the routes that were closed or shelved before it began.
+   */
   public boolean sweep() {
     return boxes.sweep();
   }
@@ -151,9 +168,10 @@ public final class SummaryTable {
       route.position = endPosition;
       lastPick[route.id] = -1;
     }
+    boxes.findShelves(moving, scanned);
     for (int record = 0; record < batch.size(); record++) {
-      if (record % PREFETCH_RECORDS == 0) {
-        boxes.prefetch(batch, record, Math.min(record + PREFETCH_RECORDS, batch.size()));
+      for (int i = 0; record % PREFETCH_RECORDS == 0 && i < scanned.size(); i++) {
+        scanned.get(i).prefetch(batch, record, Math.min(record + PREFETCH_RECORDS, batch.size()));
       }
       if (batch.kind(record) == Records.POST) {
         routePost(batch, record, picks);
@@ -171,9 +189,11 @@ public final class SummaryTable {
     int column = Box.column(batch.lonE7(post));
     for (int t = batch.firstTerm(post); t < batch.firstTerm(post + 1); t++) {
       int term = batch.term(t);
-      int found = BoxList.scan(boxes.list(term), row, column, masks, hits);
-      for (int i = 0; i < found; i++) {
-        pick(hits[i], post, picks);
+      for (int shelf = 0; shelf < scanned.size(); shelf++) {
+        int found = BoxList.scan(scanned.get(shelf).list(term), row, column, masks, hits);
+        for (int i = 0; i < found; i++) {
+          pick(hits[i], post, picks);
+        }
       }
       List<Newcomers.Keyword> followed = newcomers.of(term);
       for (int i = 0; i < followed.size(); i++) {
@@ -209,13 +229,18 @@ public final class SummaryTable {
     return Objects.requireNonNull(routes[route], "the route is closed");
   }
 
-  /** The number of terms that have a box. */
+  /** The number of terms that have a box, counted once for each shelf. */
   public int terms() {
-    return boxes.terms();
+    return boxes.shelves().mapToInt(Shelf::terms).sum();
+  }
+
+  /** The number of shelves in use, which is 1 when all routes have long been live. */
+  long shelves() {
+    return boxes.shelves().count();
   }
 
   public long boxes() {
-    return boxes.boxes();
+    return boxes.shelves().mapToLong(Shelf::boxes).sum();
   }
 
   /** The newcomers' keywords that the table follows by itself. */

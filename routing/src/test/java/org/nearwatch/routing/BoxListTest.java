@@ -16,7 +16,7 @@ class BoxListTest {
   void aScanFindsExactlyTheBoxesThatContainTheCell(
       @ForAll long seed, @ForAll @IntRange(min = 1, max = 200) int routes) {
     SplittableRandom random = new SplittableRandom(seed);
-    TermBoxes boxes = new TermBoxes();
+    Shelf boxes = new Shelf();
     Map<Integer, Long> plain = new HashMap<>();
     int[] hits = new int[routes];
     for (int step = 0; step < 600; step++) {

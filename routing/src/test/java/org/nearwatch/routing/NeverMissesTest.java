@@ -26,8 +26,8 @@ import org.nearwatch.core.record.Tick;
 import org.nearwatch.engine.Engine;
 
 /**
- * Drives a table with real engines whose routes lag, reopen, and narrow late, and holds what each
- * is given to a brute force.
+ * Drives a table with real engines whose routes lag, reopen, change shelves and narrow late, and
+ * holds what each is given to a brute force.
  */
 class NeverMissesTest {
   @Provide
@@ -81,6 +81,7 @@ class NeverMissesTest {
     private final List<Tick> ticks = new ArrayList<>();
     private final SplittableRandom random;
     private final SummaryTable table;
+    private final List<Shelf> shelves;
     private final int churn;
 
     Trial(long seed, Narrowing policy, int groups, int copiesEach, int churn) {
@@ -88,6 +89,8 @@ class NeverMissesTest {
       feed = new AwkwardFeed(seed, groups);
       random = new SplittableRandom(~seed);
       table = new SummaryTable(policy);
+      Shelf crowded = table.liveShelf;
+      shelves = List.of(crowded, crowded, crowded, crowded, new Shelf(), new Shelf());
       for (int i = 0; i < groups * copiesEach; i++) {
         copies.add(new Copy(1 + i % groups));
         open(copies.getLast());
@@ -114,8 +117,12 @@ class NeverMissesTest {
       }
     }
 
+    private Shelf anyShelf() {
+      return shelves.get(random.nextInt(shelves.size()));
+    }
+
     private void open(Copy copy) {
-      copy.route = table.open(copy.group, copy.position);
+      copy.route = table.open(copy.group, copy.position, anyShelf());
       copy.engine.summarize((term, box) -> table.summarize(copy.route, term, box));
     }
 
@@ -154,6 +161,8 @@ class NeverMissesTest {
         Note note = copy.inFlight.removeFirst();
         note.boxes.forEach((term, box) -> table.narrow(copy.route, note.stamp, term, box));
         assertThat(table.settle(copy.route, note.stamp)).isTrue();
+      } else if (dice >= 80 && dice < 90) {
+        table.shelve(copy.route, anyShelf());
       } else if (dice == 97) {
         int term = Terms.ofKeyword("bicycle");
         assertThat(table.narrow(copy.route, copy.position + 1, term, Box.EMPTY)).isFalse();
@@ -162,7 +171,7 @@ class NeverMissesTest {
         table.close(copy.route);
         copy.inFlight.clear();
         open(copy);
-      } else if (dice == 99) {
+      } else if (dice >= 90) {
         table.sweep();
       }
     }

@@ -113,6 +113,34 @@ class RoutesTest {
   }
 
   @Test
+  void routesThatAreBehindStandApartUntilTheyHaveCaughtUp() {
+    Matcher frozen = caughtUp("frozen", 1);
+    Matcher other = caughtUp("other", 2);
+    assertThat(cluster.figure(ROUTER_A, "route_shelves")).isEqualTo(2);
+    playUntilShelves(1);
+    writes.subscribe(1, 0, 0, 1, "bike");
+    cluster.node(frozen.spec).setPaused(true);
+    for (int tick = 0; tick < 100; tick++) {
+      writes.post(0, 0, "bike", 100_000);
+      cluster.publish(writes.tick());
+    }
+    playUntilShelves(2);
+    cluster.node(frozen.spec).setPaused(false);
+    playUntilShelves(1);
+    frozen.awaitExact();
+    other.awaitExact();
+  }
+
+  private void playUntilShelves(int shelves) {
+    for (int tick = 0;
+        tick < 1000 && cluster.figure(ROUTER_A, "route_shelves") != shelves;
+        tick++) {
+      cluster.play(1);
+    }
+    assertThat(cluster.figure(ROUTER_A, "route_shelves")).isEqualTo(shelves);
+  }
+
+  @Test
   void trapCopiesThatSkipTicksStillMeet() {
     Matcher matcher = caughtUp("m", 1);
     cluster.play(3);

@@ -223,6 +223,33 @@ class SummaryTableTest {
   }
 
   @Test
+  void aRouteHalfWayBetweenShelvesHasEachBoxOnce() {
+    int route = table.open(1, 0, new Shelf());
+    int words = 20_000;
+    for (int word = 0; word < words; word++) {
+      table.summarize(route, Terms.ofKeyword("w" + word), Box.EVERYWHERE);
+    }
+    table.shelve(route, table.liveShelf);
+    assertThat(table.sweep()).isTrue();
+    List<Long> wanted = new ArrayList<>();
+    for (int word = 0; word < words; word += 2) {
+      table.narrow(route, 0, Terms.ofKeyword("w" + word), NEAR_ORIGIN);
+      feed.post(DEGREE, 0, "w" + word);
+      wanted.add(feed.post(0, 0, "w" + word));
+      wanted.add(feed.post(DEGREE, 0, "w" + (word + 1)));
+    }
+    assertThat(given(route)).isEqualTo(wanted);
+    while (table.sweep()) {
+      assertThat(table.shelves()).isEqualTo(2);
+    }
+    assertThat(table.shelves()).isOne();
+    assertThat(table.boxes()).isEqualTo(words);
+    feed.post(DEGREE, 0, "w0");
+    long far = feed.post(DEGREE, 0, "w1");
+    assertThat(given(route)).containsExactly(far);
+  }
+
+  @Test
   void offeringARouteWhatItHasHadStopsTheNode() {
     int route = table.open(1, 5);
     feed.post(0, 0, "bike");

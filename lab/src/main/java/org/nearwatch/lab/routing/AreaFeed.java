@@ -97,7 +97,8 @@ final class AreaFeed {
         append(out, Records.post(post.latE7(), post.lonE7(), spell(post.words(), " "), BODY));
       }
     }
-    return new Tick(++number, position, 0, (int) (position - start), out.array(), 0, out.size());
+    long millis = ++number * 1000 / TICKS_PER_SECOND;
+    return new Tick(number, position, millis, (int) (position - start), out.array(), 0, out.size());
   }
 
   private static boolean isDue(long slot, long slots, int count) {

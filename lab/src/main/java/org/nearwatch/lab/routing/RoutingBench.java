@@ -20,7 +20,7 @@ import picocli.CommandLine.Spec;
     description = "Time a router on one core, and compare it with other ways of routing.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the spec.
 public final class RoutingBench implements Runnable {
-  private static final int SETTLE_SECONDS = 3;
+  private static final int SETTLE_SECONDS = 5;
   private static final int BULK_SECONDS = 2;
   private static final int BULK_RATE = 150_000;
   private static final int REPLAYS = 3;
