@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.faults.aim.Aim;
 import org.nearwatch.faults.aim.Machine;
 import org.nearwatch.faults.aim.Striker;
+import org.nearwatch.faults.history.History;
 
 /** Each kill is shown to have come while the work was unfinished, and is repeated otherwise. */
 class AimedKillsIT {
@@ -26,6 +27,7 @@ class AimedKillsIT {
         assertThat(striker.strike(aim)).as("a hit of %s", aim).isTrue();
       }
       load.assertPromisesKept();
+      assertThat(load.history.streams).noneMatch(History.Stream::broken);
     }
   }
 }

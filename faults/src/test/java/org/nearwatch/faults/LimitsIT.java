@@ -106,14 +106,17 @@ class LimitsIT {
     byte[] request = (head + batch).getBytes(UTF_8);
     Callable<Integer> client = () -> status(out -> out.write(request));
     try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (Future<Integer> status : clients.invokeAll(Collections.nCopies(32, client))) {
-        assertThat(status.get()).isIn(200, 429, 503);
-      }
+      // On a slow machine the log may not answer for a batch that was let in, which gives 503.
+      assertThat(clients.invokeAll(Collections.nCopies(32, client)))
+          .extracting(Future::get)
+          .isSubsetOf(200, 429, 503)
+          .as("some were let in")
+          .containsAnyOf(200, 503);
     }
+    awaitTaken("/v1/batch", batch);
   }
 
-  private static void edge(String path, String within, String past, int status, String named)
-      throws Exception {
+  private static void awaitTaken(String path, String within) throws Exception {
     String[] taken = {""};
     Programs.await(
         () -> "input within the limits to be taken: " + taken[0],
@@ -123,6 +126,11 @@ class LimitsIT {
           assertThat(answer.statusCode()).as(taken[0]).isIn(200, 201, 429, 503);
           return answer.statusCode() / 100 == 2 && !answer.body().contains("\"error\"");
         });
+  }
+
+  private static void edge(String path, String within, String past, int status, String named)
+      throws Exception {
+    awaitTaken(path, within);
     long before = cluster.insist("POST", "/v1/posts", POST.formatted("")).path("position").asLong();
     var refusal = cluster.gateways.call("POST", path, past);
     assertThat(refusal.statusCode()).as(refusal.body()).isEqualTo(status);

@@ -30,6 +30,8 @@ class RollingRestartIT {
           restart(node, cluster);
         }
       }
+      // An operator who forgets the drain costs writers an election's wait, and no more.
+      restart(cluster.busiest("log"), cluster);
       assertThat(load.history.streams).isNotEmpty().noneMatch(History.Stream::broken);
       for (NodeProcess gateway : gateways) {
         restartBehindLoadBalancer(gateway, cluster, load);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
@@ -24,9 +25,21 @@ class CutFromLeaderTest {
 
     List<ReadOutcome> outcomes = new ArrayList<>();
     var key = simulation.feed.standing().getLast().key;
+    long shown = simulation.feed.shown();
     cluster.call(cut, gateway -> gateway.read(key, GatewayNode.NEWEST, outcomes::add));
     simulation.world.await("the read", 2000, () -> !outcomes.isEmpty());
-    assertThat(outcomes.getFirst()).isNotInstanceOf(ReadOutcome.Unavailable.class);
+    assertThat(outcomes.getFirst())
+        .isInstanceOfSatisfying(
+            ReadOutcome.Found.class,
+            found -> assertThat(found.position()).isGreaterThanOrEqualTo(shown));
+
+    cluster.machine(cluster.all(Role.GATEWAY).getLast()).kill();
+    simulation.world.runFor(500);
+    LongSupplier stored = () -> simulation.trace.counts().getOrDefault("write: STORED", 0L);
+    long before = stored.getAsLong();
+    simulation.world.await(
+        "a write through the cut gateway", 2000, () -> stored.getAsLong() > before);
+    cluster.start(cluster.all(Role.GATEWAY).getLast());
 
     simulation.world.network().heal();
     simulation.calm();

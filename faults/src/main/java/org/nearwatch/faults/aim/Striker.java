@@ -67,8 +67,8 @@ public final class Striker {
     }
     Occasion occasion = provoke(aim, operator.await("calm", Scene::isCalm)).orElse(null);
     if (occasion == null) {
-      note(aim, "no group is placed so that a node of this machine would have that part");
-      Thread.sleep(ATTEMPT.dividedBy(4));
+      note(aim, "no node of this machine would have that part, so some groups are dealt anew");
+      dealAnew();
       return false;
     }
     try {
@@ -94,6 +94,22 @@ public final class Striker {
       case SPLIT -> Split.provoke(aim.victim(), calm, machine, recorder, pace.arrivalsPerSecond());
       case SURGE -> Surge.provoke(aim.victim(), calm, machine, recorder, pace.arrivalsPerSecond());
     };
+  }
+
+  /**
+   * Empties the next matcher in turn, which changes who holds what, and who has held it longest.
+   */
+  private void dealAnew() throws IOException, InterruptedException {
+    List<String> matchers = operator.look().withRole("matcher");
+    String matcher = matchers.get(attempts++ % matchers.size());
+    operator.drain(matcher);
+    try {
+      operator.await(
+          matcher + " to be empty",
+          now -> now.groups().stream().noneMatch(group -> group.holders().contains(matcher)));
+    } finally {
+      operator.undrain(matcher);
+    }
   }
 
   /** A drained planner hands over, and does not take the lead back when it is undrained. */

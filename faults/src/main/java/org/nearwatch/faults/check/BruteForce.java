@@ -1,5 +1,6 @@
 package org.nearwatch.faults.check;
 
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -14,9 +15,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.nearwatch.faults.history.Write;
 
-/** Works out a result by measuring every post that mentions a keyword. Words are plain ASCII. */
+/** Works out a result by measuring every post that mentions a keyword. Words fold to ASCII. */
 final class BruteForce {
   private static final Pattern GAP = Pattern.compile("[^a-z0-9]+");
+  private static final Pattern ACCENT = Pattern.compile("\\p{Mn}");
 
   /** A post, with the words of its text and of each of its keywords. */
   record Known(Write.Post post, long position, Geometry at, List<List<String>> fields) {
@@ -89,6 +91,7 @@ final class BruteForce {
   }
 
   private static List<String> words(String text) {
-    return GAP.splitAsStream(text.toLowerCase(Locale.ROOT)).filter(w -> !w.isEmpty()).toList();
+    String plain = ACCENT.matcher(Normalizer.normalize(text, Normalizer.Form.NFKD)).replaceAll("");
+    return GAP.splitAsStream(plain.toLowerCase(Locale.ROOT)).filter(w -> !w.isEmpty()).toList();
   }
 }

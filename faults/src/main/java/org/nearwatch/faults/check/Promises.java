@@ -1,9 +1,13 @@
 package org.nearwatch.faults.check;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import org.nearwatch.faults.check.ServicePromises.Wait;
 import org.nearwatch.faults.history.History;
 
 /** Each promise with its validator. */
@@ -27,6 +31,9 @@ public enum Promises {
           .filter(each -> each != RESULTS_ARE_FRESH && each != SERVICE_IS_UNINTERRUPTED)
           .toList();
 
+  private static final int WORST_WAITS = 5;
+  private static final long APART_NANOS = 10_000_000_000L;
+
   private final BiConsumer<Truth, Verdict> validator;
 
   Promises(BiConsumer<Truth, Verdict> validator) {
@@ -47,26 +54,48 @@ public enum Promises {
 
   /** How much a history holds, and how much the faults were felt. */
   public static String summary(History history) {
-    List<Long> lags = ServicePromises.lagsMillis(history);
+    List<Wait> answers =
+        history.acks.stream().map(ack -> new Wait(ack.sentNanos(), ack.atNanos())).toList();
     return """
-    %d acknowledgements (%d duplicates), %d failed attempts, %d reads, %d feed lines
-    %d streams (%d broken), %d events, behind an acknowledgement by ms: %s\
+    %d acknowledgements (%d duplicates), %d failed attempts, %d reads (%d failed), %d feed lines
+    %d streams (%d broken), %d events
+    ms to an acknowledgement, retries included: %s
+    ms that a stream was behind an acknowledgement: %s\
     """
         .formatted(
             history.acks.size(),
             history.acks.stream().filter(History.Ack::duplicate).count(),
             history.failedWrites.size(),
             history.reads.size() + history.gone.size(),
+            history.failedReads.size(),
             history.feed.stream().mapToLong(page -> page.writes().size()).sum(),
             history.streams.size(),
             history.streams.stream().filter(History.Stream::broken).count(),
             history.streams.stream().mapToLong(stream -> stream.events().size()).sum(),
-            lags.isEmpty()
-                ? "unknown"
-                : "p50 %d, p99 %d, max %d"
-                    .formatted(
-                        lags.get(lags.size() / 2),
-                        lags.get((int) (lags.size() * 0.99)),
-                        lags.getLast()));
+            spread(history, answers),
+            spread(history, ServicePromises.lags(history)));
+  }
+
+  /** Percentiles, then the longest waits that began over 10 s apart, each with its beginning. */
+  private static String spread(History history, List<Wait> waits) {
+    if (waits.isEmpty()) {
+      return "unknown";
+    }
+    List<Wait> sorted = waits.stream().sorted(Comparator.comparingLong(Wait::millis)).toList();
+    List<Wait> worst = new ArrayList<>();
+    for (Wait wait : sorted.reversed()) {
+      if (worst.size() < WORST_WAITS
+          && worst.stream()
+              .allMatch(w -> Math.abs(w.fromNanos() - wait.fromNanos()) > APART_NANOS)) {
+        worst.add(wait);
+      }
+    }
+    return "p50 %d, p99 %d, worst %s"
+        .formatted(
+            sorted.get(sorted.size() / 2).millis(),
+            sorted.get((int) (sorted.size() * 0.99)).millis(),
+            worst.stream()
+                .map(wait -> wait.millis() + " from " + history.timeOfDay(wait.fromNanos()))
+                .collect(Collectors.joining(", ")));
   }
 }

@@ -11,6 +11,7 @@ import org.nearwatch.faults.check.BruteForce.Known;
 import org.nearwatch.faults.history.Event;
 import org.nearwatch.faults.history.Event.Match;
 import org.nearwatch.faults.history.History;
+import org.nearwatch.faults.history.Write;
 
 /** The validators of what reads and streams show. */
 final class ResultPromises {
@@ -24,7 +25,15 @@ final class ResultPromises {
   static void exact(Truth truth, Verdict verdict) {
     for (History.Read read : truth.history.reads) {
       Event.Result result = read.result();
-      verdict.expect(read.since() == truth.since(result.id()), "a wrong since", read);
+      Write.Subscribe made = truth.subscribe(read.id());
+      verdict.expect(
+          result.id().equals(read.id())
+              && read.since() == truth.since(read.id())
+              && read.echo()
+                  .equals(new Write.Subscribe("", made.place(), made.keywords(), made.k())),
+          "not the subscription that was made",
+          made,
+          read);
       compare(truth, verdict, result.id(), result.position(), result.matches());
     }
     for (History.Stream stream : truth.history.streams) {
@@ -63,6 +72,9 @@ final class ResultPromises {
 
   private static void compare(
       Truth truth, Verdict verdict, String id, long position, List<Match> shown) {
+    if (position < truth.since(id)) {
+      verdict.expect(false, "a result from before its subscribe", id, position);
+    }
     if (!truth.knows(id)) {
       return;
     }
@@ -147,10 +159,14 @@ final class ResultPromises {
               verdict.expect(open.contains(id) && at < truth.endedBy(id), "past its end", event);
           case Event.Delta(_, long at, String id, _, _) ->
               verdict.expect(open.contains(id) && at < truth.endedBy(id), "past its end", event);
-          case Event.End(long atNanos, _, String id, String reason) ->
+          case Event.End(long atNanos, long at, String id, String reason) ->
               verdict.expect(
-                  open.remove(id) && reason.equals("unsubscribed") && wasAsked(truth, id, atNanos),
-                  "ended unasked, or twice",
+                  open.remove(id)
+                      && reason.equals("unsubscribed")
+                      && wasAsked(truth, id, atNanos)
+                      && at
+                          > truth.seenBefore(truth.unsubscribeSentNanos.getOrDefault(id, atNanos)),
+                  "ended unasked, twice, or at a position before its unsubscribe",
                   event);
           case Event.Progress _ -> {}
         }

@@ -1,23 +1,42 @@
 package org.nearwatch.faults.check;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.nearwatch.faults.history.Event;
 import org.nearwatch.faults.history.History;
+import org.nearwatch.faults.history.Write;
 
 /** The validators of when, and whether, the cluster answers. */
 final class ServicePromises {
   private static final long FRESH_MILLIS = 2000;
+  private static final long POSITIONS = 1L << 53;
+  private static final Pattern URL_SAFE = Pattern.compile("[A-Za-z0-9_.~-]+");
+
+  /** A wait that began at a moment. */
+  record Wait(long fromNanos, long untilNanos) {
+    long millis() {
+      return Math.max(0, untilNanos - fromNanos) / 1_000_000;
+    }
+  }
 
   private ServicePromises() {}
 
   static void answersAreAllowed(Truth truth, Verdict verdict) {
-    truth.history.acks.forEach(ack -> verdict.expect(ack.position() > 0, "a position", ack));
+    for (History.Ack ack : truth.history.acks) {
+      verdict.expect(ack.position() > 0 && ack.position() < POSITIONS, "no position", ack);
+      boolean named =
+          switch (ack.write()) {
+            case Write.Post post -> post.id().equals(ack.id());
+            case Write.Unsubscribe(String id) -> id.equals(ack.id());
+            case Write.Subscribe _ -> URL_SAFE.matcher(ack.id()).matches();
+          };
+      verdict.expect(named, "a wrong id", ack);
+    }
     truth.history.surprises.forEach(surprise -> verdict.expect(false, "unexpected", surprise));
   }
 
@@ -47,26 +66,28 @@ final class ServicePromises {
   }
 
   static void fresh(Truth truth, Verdict verdict) {
-    for (long millis : lagsMillis(truth.history)) {
-      verdict.expect(millis <= FRESH_MILLIS, "a stream was behind by ms", millis);
+    for (Wait lag : lags(truth.history)) {
+      verdict.expect(
+          lag.millis() <= FRESH_MILLIS,
+          "a stream was behind (ms, from)",
+          lag.millis(),
+          truth.history.timeOfDay(lag.fromNanos()));
     }
   }
 
   static void uninterrupted(Truth truth, Verdict verdict) {
     truth.history.failedWrites.forEach(why -> verdict.expect(false, "a write failed", why));
+    truth.history.failedReads.forEach(why -> verdict.expect(false, "a read failed", why));
     for (History.Stream stream : truth.history.streams) {
       verdict.expect(!stream.broken(), "a stream broke, of subscriptions", stream.ids().size());
     }
   }
 
-  /**
-   * At each event, and when a stream closed, how long it had owed the next acknowledged write.
-   * Sorted.
-   */
-  static List<Long> lagsMillis(History history) {
+  /** At each event, and when a stream closed, how long it had owed the next acknowledged write. */
+  static List<Wait> lags(History history) {
     NavigableMap<Long, Long> ackedNanos = new TreeMap<>();
     history.acks.forEach(ack -> ackedNanos.merge(ack.position(), ack.atNanos(), Math::min));
-    List<Long> lags = new ArrayList<>();
+    List<Wait> lags = new ArrayList<>();
     for (History.Stream stream : history.streams) {
       List<Event> events = new ArrayList<>(stream.events());
       events.add(new Event.Progress(stream.closedNanos(), Long.MAX_VALUE));
@@ -75,12 +96,11 @@ final class ServicePromises {
         var owed = ackedNanos.higherEntry(reached);
         if (owed != null && owed.getKey() <= event.position()) {
           long dueNanos = Math.max(owed.getValue(), stream.sentNanos());
-          lags.add(Math.max(0, event.atNanos() - dueNanos) / 1_000_000);
+          lags.add(new Wait(dueNanos, event.atNanos()));
         }
         reached = event.position();
       }
     }
-    Collections.sort(lags);
     return lags;
   }
 }

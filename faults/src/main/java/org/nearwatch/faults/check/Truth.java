@@ -47,7 +47,7 @@ final class Truth {
     }
     for (Write write : history.pending) {
       if (write instanceof Write.Unsubscribe(String id)) {
-        unsubscribeSentNanos.put(id, Long.MIN_VALUE);
+        unsubscribeSentNanos.put(id, Long.MIN_VALUE + 1);
       }
     }
     events().forEach(event -> seen(event.atNanos(), event.position()));

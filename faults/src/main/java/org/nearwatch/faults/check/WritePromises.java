@@ -25,6 +25,10 @@ final class WritePromises {
     for (Ack ack : truth.history.acks) {
       Write owner = owners.computeIfAbsent(ack.position(), _ -> ack.write());
       verdict.expect(owner.equals(ack.write()), "two writes have one position", ack, owner);
+      if (ack.write() instanceof Write.Subscribe) {
+        Ack first = truth.subscriptions.getOrDefault(ack.id(), ack);
+        verdict.expect(first.write().equals(ack.write()), "two subscribes have one id", ack, first);
+      }
       var range = listedRanges.lowerEntry(ack.position());
       if (range != null && ack.position() <= range.getValue()) {
         var expected = new Stored(ack.position(), ack.id(), ack.write());
@@ -62,6 +66,13 @@ final class WritePromises {
   }
 
   static void ordered(Truth truth, Verdict verdict) {
+    for (FeedPage page : truth.history.feed) {
+      long last = page.after();
+      for (Stored stored : page.writes()) {
+        verdict.expect(stored.position() > last, "listed out of order", stored, last);
+        last = stored.position();
+      }
+    }
     Map<Long, Long> lastOfRequest = new HashMap<>();
     for (Ack ack : truth.firstAcks.values()) {
       long before = truth.seenBefore(ack.sentNanos());

@@ -1,5 +1,7 @@
 package org.nearwatch.faults.history;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -26,8 +28,18 @@ public final class History {
       long position,
       boolean duplicate) {}
 
-  /** A read that was answered with a result. */
-  public record Read(long sentNanos, long floor, long since, Event.Result result) {}
+  /**
+   * A read of {@code id} that was answered with a result.
+   *
+   * @param echo the place, keywords and k that the answer gave, with no key
+   */
+  public record Read(
+      String id,
+      long sentNanos,
+      long floor,
+      long since,
+      Write.Subscribe echo,
+      Event.Result result) {}
 
   /** A read that was answered with 410. */
   public record Gone(String id, long atNanos) {}
@@ -47,6 +59,9 @@ public final class History {
   /** A feed line. {@code id} is the post's or the subscription's. */
   public record Stored(long position, String id, Write write) {}
 
+  private final Instant began = Instant.now();
+  private final long beganNanos = System.nanoTime();
+
   public final Collection<Ack> acks = new ConcurrentLinkedQueue<>();
   public final Collection<Read> reads = new ConcurrentLinkedQueue<>();
   public final Collection<Gone> gone = new ConcurrentLinkedQueue<>();
@@ -56,12 +71,20 @@ public final class History {
   /** Writes that were sent and are not yet acknowledged. They may or may not be stored. */
   public final Set<Write> pending = ConcurrentHashMap.newKeySet();
 
-  /** The status that each post got when it was sent again with other content. */
+  /** The status that each post or subscribe got when it was sent again with other content. */
   public final Collection<Integer> conflicts = new ConcurrentLinkedQueue<>();
 
   /** Attempts to write that got 429, 503 or no answer. A fault may cause these. */
   public final Collection<String> failedWrites = new ConcurrentLinkedQueue<>();
 
+  /** Reads and streams that got 429, 503 or no answer. A fault may cause these too. */
+  public final Collection<String> failedReads = new ConcurrentLinkedQueue<>();
+
   /** Answers that the API allows at no time. */
   public final Collection<String> surprises = new ConcurrentLinkedQueue<>();
+
+  /** For setting a moment beside the time of a fault. */
+  public Instant timeOfDay(long nanos) {
+    return began.plusNanos(nanos - beganNanos).truncatedTo(ChronoUnit.MILLIS);
+  }
 }

@@ -102,9 +102,19 @@ final class Inventor {
     StringBuilder text = new StringBuilder(word());
     for (int more = random.nextInt(4); more > 0; more--) {
       text.append(SEPARATORS.get(random.nextInt(SEPARATORS.size())));
-      text.append(random.nextBoolean() ? word() : word().toUpperCase(Locale.ROOT));
+      text.append(respell(word()));
     }
     return new Write.Post(name(), place(), text.toString(), keywords, random.nextLong());
+  }
+
+  /** The same word to a matcher: in capitals, with an accent, or with a full-width letter. */
+  private String respell(String word) {
+    return switch (random.nextInt(6)) {
+      case 0, 1 -> word.toUpperCase(Locale.ROOT);
+      case 2 -> word.replace('w', 'ŵ');
+      case 3 -> word.replace('w', 'Ｗ');
+      default -> word;
+    };
   }
 
   private String name() {

@@ -72,14 +72,13 @@ public final class Json {
   Write feedLine(JsonNode line) {
     return switch (line.required("op").asText()) {
       case "post" -> post(line);
-      case "subscribe" ->
-          new Write.Subscribe(
-              line.required("key").asText(),
-              place(line),
-              keywords(line),
-              line.required("k").intValue());
+      case "subscribe" -> subscribe(line.required("key").asText(), line);
       default -> new Write.Unsubscribe(id(line));
     };
+  }
+
+  static Write.Subscribe subscribe(String key, JsonNode node) {
+    return new Write.Subscribe(key, place(node), keywords(node), node.required("k").intValue());
   }
 
   Event.Result result(JsonNode node, long atNanos) {

@@ -17,18 +17,28 @@ record Reader(Gateways gateways, History history, Json json) {
   /** Keeps an audit short when the feed is mostly other people's. */
   private static final int MOST_PAGES = 1000;
 
-  void read(String id, long floor) throws IOException, InterruptedException {
+  void read(String id, long floor) throws InterruptedException {
     String query = floor == History.DEFAULT_FLOOR ? "" : "?min_position=" + floor;
     long sentNanos = System.nanoTime();
-    HttpResponse<String> answer = gateways.call("GET", "/v1/subscriptions/" + id + query, "");
+    HttpResponse<String> answer;
+    try {
+      answer = gateways.call("GET", "/v1/subscriptions/" + id + query, "");
+    } catch (IOException e) {
+      history.failedReads.add(e.toString());
+      return;
+    }
     long atNanos = System.nanoTime();
     if (answer.statusCode() == 200) {
       JsonNode body = Json.parse(answer.body());
       long since = body.required("since").longValue();
-      history.reads.add(new History.Read(sentNanos, floor, since, json.result(body, atNanos)));
+      history.reads.add(
+          new History.Read(
+              id, sentNanos, floor, since, Json.subscribe("", body), json.result(body, atNanos)));
     } else if (answer.statusCode() == 410) {
       history.gone.add(new History.Gone(id, atNanos));
-    } else if (!Writer.isRefusal(answer)) {
+    } else if (Writer.isRefusal(answer)) {
+      history.failedReads.add(answer.body());
+    } else {
       history.surprises.add("reading %s got %s".formatted(id, answer.body()));
     }
   }

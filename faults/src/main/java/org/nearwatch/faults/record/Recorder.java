@@ -34,6 +34,7 @@ public final class Recorder implements AutoCloseable {
   private static final int RECENT = 1500;
   private static final int WATCHED_TOGETHER = 100;
   private static final int SWEPT_TOGETHER = 5000;
+  private static final Duration LASTING = Duration.ofMinutes(2);
 
   private interface Client {
     void run() throws IOException, InterruptedException;
@@ -55,7 +56,7 @@ public final class Recorder implements AutoCloseable {
     inventor = new Inventor(tag, seed);
     writer = new Writer(gateways, history);
     reader = new Reader(gateways, history, json);
-    watcher = new Watcher(gateways, history, json);
+    watcher = new Watcher(gateways, history, json, pace::isShutdown);
   }
 
   public History history() {
@@ -77,6 +78,7 @@ public final class Recorder implements AutoCloseable {
     every(2, 12, () -> watchAndResume(Kind.SINGLE, recent(1)));
     every(0.5, 3, () -> watchAndResume(Kind.FULL, recent(WATCHED_TOGETHER)));
     every(0.5, 3, () -> watchAndResume(Kind.DELTA, recent(WATCHED_TOGETHER)));
+    every(0.2, 2, () -> watchAndResume(Kind.LASTING, recent(WATCHED_TOGETHER)));
     every(0.05, 2, () -> surge(surge));
   }
 
@@ -181,10 +183,11 @@ public final class Recorder implements AutoCloseable {
       reader.read(id, DEFAULT_FLOOR);
       dawdle();
       writer.write(subscribe);
+      writer.contradict(subscribe.getFirst());
     }
   }
 
-  private void read() throws IOException, InterruptedException {
+  private void read() throws InterruptedException {
     for (String id : recent(1)) {
       reader.read(id, oneIn(2) ? DEFAULT_FLOOR : oneIn(4) ? 1 : writer.newest());
     }
@@ -202,7 +205,10 @@ public final class Recorder implements AutoCloseable {
   private void watchAndResume(Kind kind, List<String> ids) throws InterruptedException {
     long floor = DEFAULT_FLOOR;
     for (int turn = 0; turn < 3 && !ids.isEmpty() && !pace.isShutdown(); turn++) {
-      Duration life = Duration.ofMillis(ThreadLocalRandom.current().nextInt(500, 6000));
+      Duration life =
+          kind == Kind.LASTING
+              ? LASTING
+              : Duration.ofMillis(ThreadLocalRandom.current().nextInt(500, 6000));
       List<Event> events = watcher.watch(kind, ids, floor, life);
       floor = events.isEmpty() ? floor : events.getLast().position();
     }

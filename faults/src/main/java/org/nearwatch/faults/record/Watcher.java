@@ -14,15 +14,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.nearwatch.faults.history.Event;
 import org.nearwatch.faults.history.History;
 
 /** Holds one stream open at a time for its caller, and notes its events. */
-record Watcher(Gateways gateways, History history, Json json) {
+record Watcher(Gateways gateways, History history, Json json, BooleanSupplier finishing) {
+  private static final Duration STEP = Duration.ofMillis(100);
+
   enum Kind {
     SINGLE,
     FULL,
     DELTA,
+    /** Deltas, for so long that it is closed early when the run is finishing. */
+    LASTING,
     /** Deltas, until every subscription has been shown once. */
     ONCE
   }
@@ -44,13 +49,20 @@ record Watcher(Gateways gateways, History history, Json json) {
                 history.surprises.add("a stream: " + e);
               }
               long ended = events.stream().filter(Event.End.class::isInstance).count();
+              if (events.isEmpty() && !over.get()) {
+                history.failedReads.add("a stream of kind " + kind + " did not begin");
+              }
               boolean broken =
                   !over.get() && kind != Kind.ONCE && !events.isEmpty() && ended < ids.size();
               history.streams.add(
                   new History.Stream(ids, sentNanos, System.nanoTime(), floor, events, broken));
             });
     try {
-      reading.join(life);
+      while (!reading.join(STEP)
+          && System.nanoTime() - sentNanos < life.toNanos()
+          && !(kind == Kind.LASTING && finishing.getAsBoolean())) {
+        // It is still wanted.
+      }
     } finally {
       over.set(true);
       reading.interrupt();
@@ -106,7 +118,7 @@ record Watcher(Gateways gateways, History history, Json json) {
         json.event(
             fields.getOrDefault("event", ""),
             Json.parse(fields.getOrDefault("data", "")),
-            kind == Kind.DELTA || kind == Kind.ONCE,
+            kind != Kind.SINGLE && kind != Kind.FULL,
             System.nanoTime());
     if (!Long.toString(event.position()).equals(fields.get("id"))) {
       throw new IllegalStateException("an event's id is not its position: " + fields);

@@ -1,6 +1,7 @@
 package org.nearwatch.faults.record;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
@@ -61,10 +62,12 @@ final class Writer {
     return all.stream().gather(Gatherers.windowFixed(size)).toList();
   }
 
-  /** Sends other content under the id of a stored post. */
-  void contradict(Write.Post stored) throws IOException, InterruptedException {
-    HttpResponse<String> answer =
-        gateways.call("POST", "/v1/posts", Json.body(stored).put("text", "other").toString());
+  /** Sends other content under the id of a stored post, or the key of a stored subscribe. */
+  void contradict(Write stored) throws IOException, InterruptedException {
+    ObjectNode other = Json.body(stored);
+    other.withArrayProperty("keywords").removeAll().add("other");
+    String path = stored instanceof Write.Post ? "/v1/posts" : "/v1/subscriptions";
+    HttpResponse<String> answer = gateways.call("POST", path, other.toString());
     if (!isRefusal(answer)) {
       history.conflicts.add(answer.statusCode());
     }

@@ -15,6 +15,7 @@ import static org.nearwatch.faults.check.Promises.WRITES_LAND_IN_ORDER;
 import static org.nearwatch.faults.history.History.DEFAULT_FLOOR;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -34,8 +35,10 @@ class PromisesTest {
   private static final String ID = "s";
   private static final Write SUBSCRIBE =
       new Write.Subscribe("key", Place.ofDegrees(0, 180), List.of("bike", "coffee table"), 2);
+  private static final Write.Subscribe ECHO =
+      new Write.Subscribe("", Place.ofDegrees(0, 180), List.of("bike", "coffee table"), 2);
   private static final Match EARLY = match(1, 180, "bike", 0);
-  private static final Match FAR = match(3, 178, "Coffee-table", 222_390.2);
+  private static final Match FAR = match(3, 178, "Ｃoffée-table", 222_390.2);
   private static final Match NEAR = match(4, -179, "#BIKE", 111_195.1);
   private static final Match TIED = match(5, -179, "bike", 111_195.1);
   private static final Match UNRELATED = match(6, 180, "table coffee bikes", 0);
@@ -99,6 +102,27 @@ class PromisesTest {
               history.acks.add(new Ack(other, LATER, LATER, 9, "p9", 10, false));
               history.acks.add(new Ack(another, LATER, LATER, 9, "p10", 9, false));
             }),
+        caught(
+            "one id for two subscribes",
+            ACKNOWLEDGED_WRITES_SURVIVE,
+            history -> {
+              history.feed.clear();
+              history.acks.add(new Ack(ECHO, LATER, LATER, 9, ID, 9, false));
+            }),
+        caught(
+            "a feed out of order",
+            WRITES_LAND_IN_ORDER,
+            history -> history.feed.forEach(page -> Collections.swap(page.writes(), 2, 3))),
+        caught(
+            "a post answered with another's id",
+            ANSWERS_ARE_AS_DOCUMENTED,
+            history -> history.acks.add(new Ack(other, LATER, LATER, 9, "p4", 9, false))),
+        caught(
+            "a position that JavaScript cannot hold",
+            ANSWERS_ARE_AS_DOCUMENTED,
+            history -> history.acks.add(new Ack(other, LATER, LATER, 9, "p9", 1L << 53, false))),
+        caught(
+            "a read refused", SERVICE_IS_UNINTERRUPTED, history -> history.failedReads.add("503")),
         caught("a write never taken", SERVICE_RETURNS, history -> history.pending.add(other)),
         caught("a subscription never shown", SERVICE_RETURNS, history -> history.streams.clear()),
         caught("a 500", ANSWERS_ARE_AS_DOCUMENTED, history -> history.surprises.add("500")),
@@ -109,7 +133,25 @@ class PromisesTest {
   Stream<DynamicTest> plantedWrongResultsAreCaught() {
     Match reworded = match(4, -179, "bike", NEAR.meters());
     Match misplaced = new Match(NEAR.post(), 4, NEAR.meters() + 0.1);
+    var otherK = new Write.Subscribe("", ECHO.place(), ECHO.keywords(), 3);
+    var twin = new Write.Subscribe("twin", ECHO.place(), ECHO.keywords(), 2);
     return Stream.of(
+        caught("a result before its subscribe", RESULTS_ARE_EXACT, h -> read(h, 1, 1)),
+        caught(
+            "another since",
+            RESULTS_ARE_EXACT,
+            h -> h.reads.add(new History.Read(ID, NOW, 1, 1, ECHO, result(3, FAR)))),
+        caught(
+            "another k",
+            RESULTS_ARE_EXACT,
+            h -> h.reads.add(new History.Read(ID, NOW, 1, 2, otherK, result(3, FAR)))),
+        caught(
+            "another subscription's result",
+            RESULTS_ARE_EXACT,
+            h -> {
+              h.acks.add(new Ack(twin, LATER, LATER, 9, "t", 9, false));
+              h.reads.add(new History.Read("t", NOW, 1, 9, ECHO, result(3, FAR)));
+            }),
         caught("a missed post", RESULTS_ARE_EXACT, h -> read(h, 1, 4, FAR)),
         caught("a post from the future", RESULTS_ARE_EXACT, h -> read(h, 1, 3, NEAR, FAR)),
         caught("a post before the subscribe", RESULTS_ARE_EXACT, h -> read(h, 1, 3, EARLY, FAR)),
@@ -157,6 +199,10 @@ class PromisesTest {
             "a known id called unknown",
             SUBSCRIPTIONS_END_WHEN_ASKED,
             h -> watch(h, 1, new Event.End(LATER, ENDED, ID, "unknown"))),
+        caught(
+            "an end before the unsubscribe's position",
+            SUBSCRIPTIONS_END_WHEN_ASKED,
+            h -> watch(h, 1, new Event.End(LATER, 6, ID, "unsubscribed"))),
         caught(
             "an event 2.1 s late",
             RESULTS_ARE_FRESH,
@@ -223,7 +269,7 @@ class PromisesTest {
   }
 
   private static void read(History history, long floor, long position, Match... matches) {
-    history.reads.add(new History.Read(NOW, floor, 2, result(position, matches)));
+    history.reads.add(new History.Read(ID, NOW, floor, 2, ECHO, result(position, matches)));
   }
 
   private static void watch(History history, long floor, Event... events) {
