@@ -21,6 +21,7 @@ final class ClientTally {
 
   long events;
   long switches;
+  long leaps;
   long parkings;
 
   ClientTally(Limits limits) {
@@ -31,6 +32,11 @@ final class ClientTally {
     return unsentBytes > limits.unsentBytes();
   }
 
+  /** Whether even streams that are only waiting for a group must give up what they hold. */
+  boolean isOutOfMemory() {
+    return unsentBytes / 2 > limits.unsentBytes();
+  }
+
   void report(NodeStatus.Builder status) {
     status.figure("watches", watches);
     status.figure("reads_waiting", reads);
@@ -39,6 +45,7 @@ final class ClientTally {
     status.figure("changes_received_total", changes);
     status.figure("events_sent_total", events);
     status.figure("copy_switches_total", switches);
+    status.figure("streams_leapt_total", leaps);
     status.figure("streams_parked_total", parkings);
   }
 }

@@ -31,7 +31,9 @@ public final class DeliveryClient {
   private final ClientTally tally;
   private final Directory directory;
   private final Pump pump;
+  private final FeedClock clock;
   private final Loop.Timer reviews;
+  private long committed;
   private long resultsReviewed;
   private long resultRate;
   private int busyReviews;
@@ -50,6 +52,7 @@ public final class DeliveryClient {
     loop = env.loop();
     tally = new ClientTally(limits);
     directory = new Directory(env, seat, tally);
+    clock = new FeedClock(loop.nowMillis());
     pump = new Pump(loop, directory::pass);
     reviews = loop.every(REVIEW_MILLIS, this::review);
   }
@@ -62,6 +65,24 @@ public final class DeliveryClient {
   /** The highest position that any matcher has reported. */
   public long position() {
     return directory.highest();
+  }
+
+  /** Notes that the feed has reached a position, which may be news to every matcher. */
+  public void committed(long position) {
+    committed = Math.max(committed, position);
+  }
+
+  /** The greatest lag of any live copy whose matcher is neither dead nor frozen. */
+  public Lag slowestCopy() {
+    return directory.slowestCopy();
+  }
+
+  /**
+   * The greatest lag that load has caused in any group's best copy. A copy that stands still, as
+   * without a router, has none.
+   */
+  public Lag slowestGroup() {
+    return directory.slowestGroup();
   }
 
   /** How many of the plan's groups have no copy on offer, and so cannot be read. */
@@ -132,6 +153,8 @@ public final class DeliveryClient {
   public void report(NodeStatus.Builder status) {
     tally.report(status);
     status.figure("streams", pump.streams());
+    status.figure("slowest_copy_lag_millis", slowestCopy().ageMillis());
+    status.figure("slowest_group_lag_millis", slowestGroup().ageMillis());
     status.figure("groups_without_copy", directory.groupsWithoutCopy());
   }
 
@@ -151,6 +174,7 @@ public final class DeliveryClient {
         resultRate > tally.limits.resultRate() || pump.backloggedMillis() > BUSY_BACKLOG_MILLIS;
     busyReviews = busy ? BUSY_MEMORY_REVIEWS : Math.max(0, busyReviews - 1);
     tally.busy = busyReviews > 0;
-    directory.review(tally.busy);
+    clock.note(Math.max(committed, directory.highest()), loop.nowMillis());
+    directory.review(tally.busy, clock);
   }
 }

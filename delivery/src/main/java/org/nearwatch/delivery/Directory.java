@@ -33,6 +33,8 @@ final class Directory {
   private final Int2ObjectMap<Source> sources = new Int2ObjectLinkedOpenHashMap<>();
   private Plan plan = Plan.EMPTY;
   private long highest;
+  private Lag slowestCopy = Lag.NONE;
+  private Lag slowestGroup = Lag.NONE;
 
   /** What {@link #highest} was at each of the last passes, as a ring. */
   private final long[] highestBefore = new long[PATIENCE_PASSES];
@@ -100,6 +102,12 @@ final class Directory {
         int turn = Math.floorMod(group.id() + seat, holders.size());
         source(group.id()).preferred = holders.get(turn).matcher();
       }
+      for (int parent : group.parents()) {
+        Source retired = sources.get(parent);
+        if (retired != null && !retired.heirs.contains(source(group.id()))) {
+          retired.heirs.add(source(group.id()));
+        }
+      }
     }
     List<Interest> homeless = new ArrayList<>();
     for (Source source : List.copyOf(sources.values())) {
@@ -113,9 +121,33 @@ final class Directory {
     homeless.forEach(this::attach);
   }
 
-  void review(boolean busy) {
+  Lag slowestCopy() {
+    return slowestCopy;
+  }
+
+  Lag slowestGroup() {
+    return slowestGroup;
+  }
+
+  void review(boolean busy, FeedClock clock) {
     links.values().forEach(link -> link.review(busy));
-    sources.values().forEach(source -> source.review(expected()));
+    slowestCopy = Lag.NONE;
+    slowestGroup = Lag.NONE;
+    for (Source source : sources.values()) {
+      source.review(expected(), clock);
+      slowestCopy = slowestCopy.worse(source.slowestCopy(clock));
+      RemoteCopy ahead = source.ahead();
+      Lag lag = ahead == null ? Lag.NONE : ahead.stride.whileMoving();
+      if (lag.ageMillis() > slowestGroup.ageMillis() && isNeeded(source)) {
+        slowestGroup = lag;
+      }
+    }
+  }
+
+  /** A retired group matters only while no matcher has come as far as its heirs. */
+  private boolean isNeeded(Source source) {
+    return plan.groups().containsKey(source.group)
+        || source.heirs.stream().anyMatch(heir -> !heir.hasCopies() && isNeeded(heir));
   }
 
   void close() {

@@ -26,7 +26,10 @@ final class GatewayLink implements LinkHandler {
   private final ServerTally tally;
   private final Long2ObjectOpenHashMap<Request> requests = new Long2ObjectOpenHashMap<>();
 
-  /** Reads, and watches that resume: someone who was being served is waiting for these. */
+  /** Reads go first: they are few, and run out of time. */
+  private final SequencedSet<Request> reads = new LinkedHashSet<>();
+
+  /** Watches that resume: someone who was being served is waiting for these. */
   private final SequencedSet<Request> urgent = new LinkedHashSet<>();
 
   private final SequencedSet<Request> starting = new LinkedHashSet<>();
@@ -153,13 +156,14 @@ final class GatewayLink implements LinkHandler {
   boolean answerOne() {
     owedNext = !owedNext;
     if (!owed.isEmpty()
+        && reads.isEmpty()
         && urgent.isEmpty()
         && (owedNext || starting.isEmpty())
         && link.isWritable()) {
       payOne();
       return true;
     }
-    SequencedSet<Request> queue = urgent.isEmpty() ? starting : urgent;
+    SequencedSet<Request> queue = !reads.isEmpty() ? reads : urgent.isEmpty() ? starting : urgent;
     if (queue.isEmpty() || !link.isWritable()) {
       return false;
     }
@@ -185,7 +189,7 @@ final class GatewayLink implements LinkHandler {
   }
 
   private SequencedSet<Request> queueOf(Request request) {
-    return request.kind == Protocol.READ || request.known > 0 ? urgent : starting;
+    return request.kind == Protocol.READ ? reads : request.known > 0 ? urgent : starting;
   }
 
   /**

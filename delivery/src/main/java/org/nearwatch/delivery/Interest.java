@@ -11,7 +11,9 @@ abstract sealed class Interest permits Read, Watch {
   /** Its place in the source's list. */
   int slot;
 
-  /** Its name on the link to the source's copy, while the source has one. */
+  /** The copy that has the request, and the request's name on the link to it. */
+  @Nullable RemoteCopy asked;
+
   long id;
 
   Interest(SubscriptionKey key) {
@@ -32,6 +34,15 @@ abstract sealed class Interest permits Read, Watch {
   void joined(Source joined) {}
 
   void left(Source left) {}
+
+  /** Takes the request back from the copy that has it, if any. */
+  final void recall() {
+    if (asked != null) {
+      asked.link.forget(this);
+      interrupted(asked.position);
+      asked = null;
+    }
+  }
 
   /** Withdraws the request, if there is one. */
   final void detach() {

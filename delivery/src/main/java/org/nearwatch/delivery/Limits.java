@@ -6,8 +6,10 @@ package org.nearwatch.delivery;
  *
  * @param watches subscriptions on all streams, at about 350 bytes each; more are refused
  * @param reads reads in progress; more are unavailable
- * @param unsentBytes bodies in results not yet sent; beyond it, streams that have stalled drop
- *     theirs and fetch the newest when they move again, and new streams start in smaller steps
+ * @param unsentBytes bodies in results not yet sent; beyond it, streams stop waiting for lagging
+ *     groups, those whose readers have stalled drop theirs and fetch the newest when they move
+ *     again, and new streams start in smaller steps. Beyond twice as much, any stream that waits
+ *     drops them
  * @param keptBytes bodies kept so that streams without deltas can repeat them; beyond it, a watch
  *     has the matcher send all its bodies each time
  * @param resultRate results a second from matchers, beyond which crowds get long rounds

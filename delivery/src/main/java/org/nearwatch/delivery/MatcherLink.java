@@ -78,6 +78,7 @@ final class MatcherLink implements LinkHandler {
 
   void ask(Interest interest, int kind, RemoteCopy copy, long floor, long known) {
     interest.id = ++ids;
+    interest.asked = copy;
     asked.put(interest.id, interest);
     out.u8(kind).varint(interest.id).varint(copy.serial);
     out.varint(interest.key.position()).varint(floor);
@@ -172,6 +173,7 @@ final class MatcherLink implements LinkHandler {
         throw new MalformedException("the position of group " + copy.source.group + " fell");
       }
       copy.position = position;
+      copy.source.steerReads();
     }
     directory.reached(highest);
     newCopies.forEach(copy -> copy.source.offer(copy));

@@ -35,6 +35,11 @@ final class Read extends Interest {
   @Override
   void interrupted(long position) {}
 
+  /** Whether a copy could answer at once. */
+  boolean isWithinReachOf(RemoteCopy copy) {
+    return copy.position >= floor && !copy.link.isSilent();
+  }
+
   void found(Step step, byte[] subscribe, List<Post> matches) {
     finish(new ReadOutcome.Found(step.position(), subscribe, matches));
   }
@@ -50,14 +55,19 @@ final class Read extends Interest {
   }
 
   private void expire() {
-    RemoteCopy copy = source == null ? null : source.copy();
+    RemoteCopy copy = asked;
     if (copy == null) {
       refused("no matcher has a copy of this subscription's group just now");
     } else if (copy.position < floor) {
-      refused("position %d was wanted, but matching is at %d".formatted(floor, copy.position));
+      refused("position %d was wanted, but matching is at %d".formatted(floor, reached()));
     } else {
       refused("matcher %s did not answer in time".formatted(copy.link.name));
     }
+  }
+
+  private long reached() {
+    RemoteCopy ahead = source == null ? null : source.ahead();
+    return ahead == null ? 0 : ahead.position;
   }
 
   private void finish(ReadOutcome outcome) {

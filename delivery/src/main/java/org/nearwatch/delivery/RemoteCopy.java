@@ -13,6 +13,7 @@ final class RemoteCopy {
   final MatcherLink link;
   final int serial;
   final Source source;
+  final Stride stride = new Stride();
   long position;
 
   private long mark;
@@ -48,6 +49,14 @@ final class RemoteCopy {
    */
   boolean hasStumbled(long expected) {
     return position < expected && lateReviews < LAGGING_REVIEWS;
+  }
+
+  /**
+   * Its lag, unless its matcher is dead or frozen. One that speaks and stands still counts, since a
+   * busy router may be starving it.
+   */
+  Lag lag(FeedClock clock) {
+    return link.isSilent() ? stride.whileMoving() : stride.now(clock);
   }
 
   boolean isSound() {

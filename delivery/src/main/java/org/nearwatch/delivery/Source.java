@@ -2,7 +2,9 @@ package org.nearwatch.delivery;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Any copy gives right answers, so the choice is only about time. A copy is left when it is
  * silent or lags and another is sound. The preferred copy, which spreads the load, gets its watches
- * back only after some seconds of keeping up, so a shaky one causes no flapping.
+ * back only after some seconds of keeping up, so a shaky one causes no flapping. A read is cheap to
+ * move, so it goes to whichever copy can answer it.
  */
 final class Source {
   private static final int RETURN_REVIEWS = 50;
@@ -30,9 +33,13 @@ final class Source {
   /** The name of the matcher that this gateway should use when all is well. */
   String preferred = "";
 
+  /** The groups that it became, once it has retired. */
+  final List<Source> heirs = new ArrayList<>(0);
+
   private final ClientTally tally;
   private final List<RemoteCopy> copies = new ArrayList<>(2);
   private final List<Interest> interests = new ArrayList<>();
+  private final Set<Read> reads = new LinkedHashSet<>(0);
   private @Nullable RemoteCopy copy;
   private int unservedReviews;
 
@@ -49,19 +56,43 @@ final class Source {
     return !copies.isEmpty();
   }
 
+  /** The copy that has come furthest, if there is any. */
+  @Nullable RemoteCopy ahead() {
+    RemoteCopy ahead = null;
+    for (RemoteCopy each : copies) {
+      ahead = ahead == null || each.position > ahead.position ? each : ahead;
+    }
+    return ahead;
+  }
+
+  Lag slowestCopy(FeedClock clock) {
+    Lag slowest = Lag.NONE;
+    for (RemoteCopy each : copies) {
+      slowest = slowest.worse(each.lag(clock));
+    }
+    return slowest;
+  }
+
   void add(Interest interest) {
     interest.source = this;
     interest.slot = interests.size();
     interests.add(interest);
     interest.joined(this);
+    if (interest instanceof Read read) {
+      reads.add(read);
+    }
     if (copy != null) {
-      interest.ask(copy);
+      interest.ask(interest instanceof Read read ? copyFor(read, copy) : copy);
     }
   }
 
   void remove(Interest interest) {
-    if (copy != null) {
-      copy.link.forget(interest);
+    if (interest.asked != null) {
+      interest.asked.link.forget(interest);
+      interest.asked = null;
+    }
+    if (interest instanceof Read read) {
+      reads.remove(read);
     }
     Interest last = interests.removeLast();
     if (last != interest) {
@@ -76,9 +107,7 @@ final class Source {
   List<Interest> evict() {
     List<Interest> evicted = List.copyOf(interests);
     for (Interest interest : evicted) {
-      if (copy != null) {
-        interest.interrupted(copy.position);
-      }
+      interest.recall();
       remove(interest);
     }
     return evicted;
@@ -95,23 +124,53 @@ final class Source {
       use(null);
       choose();
     }
+    steerReads();
   }
 
-  void review(long expected) {
+  void review(long expected, FeedClock clock) {
     long best = 0;
     for (RemoteCopy each : copies) {
       best = Math.max(best, each.position);
     }
     for (RemoteCopy each : copies) {
       each.review(best, expected);
+      each.stride.review(each.position, clock);
     }
     choose();
+    steerReads();
     boolean served = copy != null && !copy.link.isSilent();
     unservedReviews = served ? 0 : Math.min(unservedReviews + 1, OUT_OF_REACH_REVIEWS);
   }
 
   boolean isOutOfReach() {
     return unservedReviews == OUT_OF_REACH_REVIEWS;
+  }
+
+  /** Moves each read that its copy cannot answer yet to one that can. */
+  void steerReads() {
+    if (reads.isEmpty() || copy == null) {
+      return;
+    }
+    for (Read read : reads) {
+      RemoteCopy asked = read.asked;
+      RemoteCopy next = copyFor(read, asked != null && copies.contains(asked) ? asked : copy);
+      if (next != asked) {
+        read.recall();
+        read.ask(next);
+      }
+    }
+  }
+
+  /** The usual copy, unless it cannot answer the read yet and another can. */
+  private RemoteCopy copyFor(Read read, RemoteCopy usual) {
+    if (!read.isWithinReachOf(usual)) {
+      for (RemoteCopy each : copies) {
+        if (read.isWithinReachOf(each)) {
+          return each;
+        }
+      }
+    }
+    return usual;
   }
 
   private void choose() {
@@ -137,10 +196,7 @@ final class Source {
     copy = next;
     tally.switches += last != null && !interests.isEmpty() ? 1 : 0;
     for (Interest interest : interests) {
-      if (last != null) {
-        last.link.forget(interest);
-        interest.interrupted(last.position);
-      }
+      interest.recall();
       if (next != null) {
         interest.ask(next);
       }

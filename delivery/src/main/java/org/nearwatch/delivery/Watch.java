@@ -144,8 +144,7 @@ final class Watch extends Interest {
     forgetful = true;
     RemoteCopy copy = source == null ? null : source.copy();
     if (copy != null) {
-      copy.link.forget(this);
-      interrupted(copy.position);
+      recall();
       ask(copy);
     }
   }

@@ -17,6 +17,11 @@ import org.nearwatch.core.record.SubscriptionKey;
  * position, so that positions never fall. A group with no copy holds back progress, but not the
  * others' results.
  *
+ * <p>Behind a lasting lag the other groups' results pile up. When the gateway is short of memory
+ * the stream <em>leaps</em>: it sends them all, which frees them and asks no matcher for anything.
+ * It does not leap again until the lagging copy has come that far, so that copy's results are still
+ * shown.
+ *
  * <p>Watches are started a window at a time, and the window moves as their events are sent. So a
  * wide stream or a slow reader never has more than a window of first results in memory.
  */
@@ -78,6 +83,12 @@ public final class WatchStream {
   private long lookMillis;
   private long movedMillis;
   private long crowdMillis;
+  private long leaptTo;
+  private boolean wantsToLeap;
+
+  /** It dropped its results while it waited for a group, and asks again only when there is room. */
+  private boolean awaitsRoom;
+
   private boolean inCrowd;
   private boolean stuck;
   private boolean closed;
@@ -140,12 +151,10 @@ public final class WatchStream {
     }
     if (backlog.bytes() == 0) {
       movedMillis = nowMillis;
-    } else if (tally.isShortOfMemory()
-        && nowMillis - movedMillis > STALLED_MILLIS
-        && (stuck || !sink.isWritable())) {
-      park();
-      movedMillis = nowMillis;
+    } else if (tally.isShortOfMemory() && nowMillis - movedMillis > STALLED_MILLIS) {
+      makeRoom(nowMillis);
     }
+    awaitsRoom &= tally.isShortOfMemory();
     boolean mayHaveNews =
         nowMillis >= lookMillis
             && (backlog.earliest() <= directory.highest()
@@ -227,6 +236,7 @@ public final class WatchStream {
 
   private boolean canStart() {
     return !unstarted.isEmpty()
+        && !awaitsRoom
         && starting < (tally.isShortOfMemory() ? WINDOW_WHEN_SHORT : window);
   }
 
@@ -262,7 +272,12 @@ public final class WatchStream {
       }
     }
     backlog.choose(Math.max(limit, Math.min(backlog.position(), directory.highest())));
-    if (limit < directory.expected() && mayOvertake(nowMillis)) {
+    if (wantsToLeap) {
+      wantsToLeap = false;
+      tally.leaps++;
+      backlog.choose(directory.highest());
+      leaptTo = Math.max(backlog.position(), limit + 1);
+    } else if (limit < directory.expected() && mayOvertake(nowMillis)) {
       backlog.choose(limit(true));
     }
     boolean paced = tally.busy && nowMillis < crowdMillis;
@@ -350,6 +365,20 @@ public final class WatchStream {
     } else {
       directory.attach(watch);
     }
+  }
+
+  private void makeRoom(long nowMillis) {
+    if (!sink.isWritable()) {
+      park();
+    } else if (!stuck) {
+      return;
+    } else if (limit(false) >= leaptTo) {
+      wantsToLeap = true;
+    } else if (tally.isOutOfMemory()) {
+      park();
+      awaitsRoom = true;
+    }
+    movedMillis = nowMillis;
   }
 
   /** Drops all that is unsent. Those watches start again when the reader has room. */

@@ -41,6 +41,8 @@ public final class GatewayNode implements Node {
 
   static final String NO_LEADER = "the log has no leader just now";
 
+  private static final long THROTTLE_MILLIS = 50;
+
   private final Loop loop;
   private final NodeSpec self;
   private final FeedWriter writer;
@@ -50,6 +52,7 @@ public final class GatewayNode implements Node {
   private final FeedPages pages;
   private final PlanChanger changer;
   private final WaitingReads defaultReads;
+  private final Throttle throttle;
   private final List<Node> parts = new ArrayList<>();
   private volatile @Nullable Seal seal;
 
@@ -75,6 +78,8 @@ public final class GatewayNode implements Node {
     pages = new FeedPages(env, cluster.logAddresses(), writer);
     defaultReads = new WaitingReads(loop);
     changer = new PlanChanger(loop, plans, writer);
+    throttle = new Throttle(loop.nowMillis());
+    loop.every(THROTTLE_MILLIS, this::reviewLag);
   }
 
   public Loop loop() {
@@ -97,16 +102,24 @@ public final class GatewayNode implements Node {
   /**
    * Appends writes in order, and gives an outcome for each.
    *
-   * @return false, with nothing stored and no callback to come, if too many are waiting already
+   * @return null, or why they are refused, with nothing stored and no callback to come
    */
-  public boolean write(List<Write> writes, Consumer<List<Outcome>> done) {
-    if (plans.plan().lanes().isEmpty() && !writes.stream().allMatch(GatewayNode::isPost)) {
+  public @Nullable Problem write(List<Write> writes, Consumer<List<Outcome>> done) {
+    int posts = count(writes, Records.POST);
+    if (plans.plan().lanes().isEmpty() && posts < writes.size()) {
       // The log might take the posts now and, on a resend, the subscribes that stood before them.
       Outcome rejected = new Outcome(Outcome.Status.REJECTED, 0, null);
       loop.execute(() -> done.accept(Collections.nCopies(writes.size(), rejected)));
-      return true;
+      return null;
     }
-    return writer.append(writes, done);
+    Problem refusal =
+        writer.isFull()
+            ? Problem.busy("too many writes are waiting for the log; nothing was stored")
+            : throttle.admit(count(writes, Records.SUBSCRIBE), posts);
+    if (refusal == null && !writer.append(writes, done)) {
+      throw new IllegalStateException("the feed's writer had room, yet refused");
+    }
+    return refusal;
   }
 
   /** Reads a result at or past {@code minPosition}, which may be {@link #NEWEST}. */
@@ -204,8 +217,17 @@ public final class GatewayNode implements Node {
     return Math.max(writer.position(), delivery.position());
   }
 
-  private static boolean isPost(Write write) {
-    return Records.kind(write.record(), 0) == Records.POST;
+  private void reviewLag() {
+    delivery.committed(writer.position());
+    throttle.review(delivery.slowestCopy(), delivery.slowestGroup(), position(), loop.nowMillis());
+  }
+
+  private static int count(List<Write> writes, int kind) {
+    int count = 0;
+    for (Write write : writes) {
+      count += Records.kind(write.record(), 0) == kind ? 1 : 0;
+    }
+    return count;
   }
 
   private @Nullable String whyUnable() {

@@ -180,7 +180,7 @@ final class Writers {
     cluster.call(
         dice.any(cluster.all(Role.GATEWAY)),
         gateway -> {
-          if (!gateway.write(writes, outcomes -> answered(batch, outcomes))) {
+          if (gateway.write(writes, outcomes -> answered(batch, outcomes)) != null) {
             batch.forEach(this::refused);
           }
         });

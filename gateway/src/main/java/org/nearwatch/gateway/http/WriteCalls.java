@@ -207,9 +207,8 @@ final class WriteCalls {
                 shared.metrics().acknowledged(outcomes, receivedNanos);
                 exchange.onEventLoop(() -> then.accept(outcomes));
               };
-          if (!shared.node().write(writes, done)) {
-            Problem busy =
-                Problem.busy("too many writes are waiting for the log; nothing was stored");
+          Problem busy = shared.node().write(writes, done);
+          if (busy != null) {
             exchange.onEventLoop(() -> full.accept(busy));
           }
         });

@@ -1,0 +1,67 @@
+package org.nearwatch.gateway;
+
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.delivery.Lag;
+
+/**
+ * Decides which writes to refuse because the matchers cannot keep up. The log would take them all,
+ * and results would fall behind without bound.
+ *
+ * <p>A bulk load gives way first, to the slowest live copy, so that when it is acknowledged it is
+ * also matched. Churn and surges are told from it by their size alone: they fit in a
+ * <em>reserve</em>. They, and posts, give way only once some group has no copy that keeps up.
+ * Unsubscribes always pass, since they take work away.
+ */
+final class Throttle {
+  /** One gateway may get the whole of a surge of 300,000, and all the churn of 2,500 a second. */
+  private static final int RESERVE = 400_000;
+
+  private static final int RESERVE_A_SECOND = 3000;
+
+  private final Valve subscribes = new Valve(1000, 1.5, 0.5, 500);
+  private final Valve posts = new Valve(3000, 4, 0.75, 1000);
+  private double reserve = RESERVE;
+  private long reviewedMillis;
+  private long reviewedEnd;
+  private Lag slowestCopy = Lag.NONE;
+  private Lag slowestGroup = Lag.NONE;
+
+  Throttle(long nowMillis) {
+    reviewedMillis = nowMillis;
+  }
+
+  /** To be called a few times a second, with the end of the feed. */
+  void review(Lag slowestCopy, Lag slowestGroup, long end, long nowMillis) {
+    this.slowestCopy = slowestCopy;
+    this.slowestGroup = slowestGroup;
+    double seconds = (double) (nowMillis - reviewedMillis) / 1000;
+    long growth = reviewedEnd == 0 ? 0 : Math.max(0, end - reviewedEnd);
+    reviewedMillis = nowMillis;
+    reviewedEnd = end;
+    reserve = Math.min(RESERVE, reserve + RESERVE_A_SECOND * seconds);
+    subscribes.review(slowestCopy, seconds, growth);
+    posts.review(slowestGroup, seconds, growth);
+  }
+
+  /** Counts writes that go together, or gives the reason why none of them may. */
+  @Nullable Problem admit(int subscribeCount, int postCount) {
+    boolean reserved = subscribeCount <= reserve && !posts.isLagging();
+    if (subscribeCount > 0 && !reserved && !subscribes.isOpen()) {
+      reserve = posts.isLagging() ? 0 : reserve;
+      return refusal("subscribes", slowestCopy);
+    }
+    if (postCount > 0 && !posts.isOpen()) {
+      return refusal("posts", slowestGroup);
+    }
+    reserve = Math.max(0, reserve - subscribeCount);
+    subscribes.passed(subscribeCount);
+    posts.passed(postCount);
+    return null;
+  }
+
+  private static Problem refusal(String what, Lag lag) {
+    return Problem.busy(
+        "%s are coming faster than the matchers can take them (%d ms behind); nothing was stored"
+            .formatted(what, lag.ageMillis()));
+  }
+}

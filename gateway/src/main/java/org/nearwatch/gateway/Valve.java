@@ -1,0 +1,92 @@
+package org.nearwatch.gateway;
+
+import org.nearwatch.delivery.Lag;
+
+/**
+ * Paces one kind of write to what a lagging copy gets through.
+ *
+ * <p>Each gateway keeps the share of the feed that it lately had, and allows itself that share of
+ * the copy's speed: more while the backlog is under the target, and less while it is over. So the
+ * gateways need not talk, the matchers never run dry, and a copy that is catching up faster than
+ * the feed grows causes no refusal.
+ *
+ * <p>When the lag has gone, the rate rises by a quarter each second until nothing is refused.
+ * Opening at once would let in many seconds of work before the lag showed again.
+ */
+final class Valve {
+  private static final double MOST_GAIN = 1.25;
+
+  /** The memory of the rates from which the share is worked out. */
+  private static final double SHARE_SECONDS = 1;
+
+  /** How much unused allowance is kept, for writes that come in lumps. */
+  private static final double SAVED_SECONDS = 0.5;
+
+  /** It stops judging writes once it has been this long without lag and without running dry. */
+  private static final double CALM_SECONDS = 3;
+
+  private final long fromAgeMillis;
+  private final double targetSeconds;
+  private final double leastGain;
+  private final int leastPerSecond;
+  private double recentWrites;
+  private double recentPositions;
+  private double credit;
+  private double calmSeconds = CALM_SECONDS;
+  private boolean lagging;
+
+  /**
+   * Makes a valve that is open.
+   *
+   * @param fromAgeMillis the lag below which everything passes
+   * @param targetSeconds the backlog at which writes come as fast as the copy takes them
+   * @param leastGain the part of the copy's speed that passes however long the backlog
+   * @param leastPerSecond what passes besides, so that a gateway with no share can gain one
+   */
+  Valve(long fromAgeMillis, double targetSeconds, double leastGain, int leastPerSecond) {
+    this.fromAgeMillis = fromAgeMillis;
+    this.targetSeconds = targetSeconds;
+    this.leastGain = leastGain;
+    this.leastPerSecond = leastPerSecond;
+  }
+
+  /** To be called a few times a second, with the time and the feed's growth since the last call. */
+  void review(Lag lag, double seconds, long positions) {
+    recentPositions += (double) positions;
+    double share = Math.min(1, recentWrites / Math.max(1, recentPositions));
+    double kept = SHARE_SECONDS / (SHARE_SECONDS + seconds);
+    recentWrites *= kept;
+    recentPositions *= kept;
+    lagging = lag.ageMillis() >= fromAgeMillis;
+    double perSecond = leastPerSecond;
+    if (lagging) {
+      double gain = Math.clamp(targetSeconds / lag.backlogSeconds(), leastGain, MOST_GAIN);
+      perSecond += gain * share * (double) lag.perSecond();
+    } else {
+      perSecond += MOST_GAIN * recentWrites / SHARE_SECONDS;
+    }
+    double saved = perSecond * SAVED_SECONDS;
+    boolean ranDry = !isOpen();
+    credit = isPacing() ? Math.min(saved, credit + perSecond * seconds) : saved;
+    calmSeconds = lagging || ranDry ? 0 : calmSeconds + seconds;
+  }
+
+  boolean isLagging() {
+    return lagging;
+  }
+
+  /** A batch of any size passes while this holds, and is paid for afterwards. */
+  boolean isOpen() {
+    return !isPacing() || credit > 0;
+  }
+
+  /** Writes that were let past it while it was shut run up no debt. */
+  void passed(int writes) {
+    recentWrites += writes;
+    credit -= credit > 0 ? writes : 0;
+  }
+
+  private boolean isPacing() {
+    return calmSeconds < CALM_SECONDS;
+  }
+}

@@ -1,0 +1,114 @@
+package org.nearwatch.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.delivery.Lag;
+
+class ThrottleTest {
+  /** Gateways in front of one queue, which they see 200 ms late. Rates are a second. */
+  private static final class Model {
+    private static final int STEP_MILLIS = 50;
+    private static final int STEPS = 1000 / STEP_MILLIS;
+
+    final List<Throttle> gateways;
+    final List<Long> ends = new ArrayList<>(List.of(1L));
+    final List<Long> applied = new ArrayList<>(List.of(1L));
+    int capacity;
+    boolean otherCopyKeepsUp;
+    long subscribes;
+    long refusedSubscribes;
+    long refusedPosts;
+    long worstMillis;
+
+    Model(int gatewayCount, int capacity) {
+      gateways = Stream.generate(() -> new Throttle(0)).limit(gatewayCount).toList();
+      this.capacity = capacity;
+    }
+
+    void run(int seconds, int subscribeRate, int postRate) {
+      int parts = STEPS * gateways.size();
+      for (int step = 0; step < seconds * STEPS; step++) {
+        long end = ends.getLast();
+        Lag lag = lag();
+        worstMillis = Math.max(worstMillis, lag.ageMillis());
+        for (Throttle gateway : gateways) {
+          long now = (long) ends.size() * STEP_MILLIS;
+          gateway.review(lag, otherCopyKeepsUp ? Lag.NONE : lag, ends.getLast(), now);
+          int taken = gateway.admit(subscribeRate / parts, 0) == null ? subscribeRate / parts : 0;
+          int posted = gateway.admit(0, postRate / parts) == null ? postRate / parts : 0;
+          subscribes += taken;
+          refusedSubscribes += subscribeRate / parts - taken;
+          refusedPosts += postRate / parts - posted;
+          end += taken + posted;
+        }
+        ends.add(end);
+        applied.add(Math.min(end, applied.getLast() + capacity / STEPS));
+      }
+    }
+
+    Lag lag() {
+      int seen = Math.max(0, applied.size() - 4);
+      long position = applied.get(seen);
+      int past = ends.size();
+      while (ends.get(past - 1) > position) {
+        past--;
+      }
+      long speed = position - applied.get(Math.max(0, seen - STEPS));
+      return new Lag((long) (ends.size() - past) * STEP_MILLIS, ends.getLast() - position, speed);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void aBulkLoadGoesAtTheSpeedOfTheSlowestCopyAndPostsPass(int gateways) {
+    Model model = new Model(gateways, 140_000);
+    model.otherCopyKeepsUp = true;
+    model.run(60, 200_000, 6000);
+    model.worstMillis = 0;
+    long before = model.subscribes;
+    model.run(100, 200_000, 6000);
+    assertThat(model.subscribes - before).isGreaterThan(100 * 130_000);
+    assertThat(model.worstMillis).isLessThan(2500);
+    assertThat(model.refusedPosts).isZero();
+  }
+
+  @Test
+  void churnAndAWholeSurgeOnOneGatewayPassThoughACopyLags() {
+    Model model = new Model(1, 30_000);
+    model.otherCopyKeepsUp = true;
+    model.run(200, 2500, 60_000);
+    model.run(10, 32_500, 60_000);
+    model.run(60, 2500, 60_000);
+    assertThat(model.refusedSubscribes + model.refusedPosts).isZero();
+  }
+
+  @Test
+  void postsBeyondWhatAnyCopyCanMatchAreRefusedAndTheLagStaysBounded() {
+    Model model = new Model(8, 250_000);
+    model.run(10, 2500, 60_000);
+    model.run(10, 2500, 600_000);
+    assertThat(model.refusedPosts).isPositive();
+    model.run(100, 2500, 600_000);
+    assertThat(model.worstMillis).isLessThan(8000);
+    model.run(10, 2500, 60_000);
+    assertThat(model.lag().ageMillis()).isLessThan(300);
+  }
+
+  @Test
+  void catchingUpAfterAFaultRefusesNoPost() {
+    Model model = new Model(8, 0);
+    model.otherCopyKeepsUp = true;
+    model.run(20, 0, 60_000);
+    model.capacity = 90_000;
+    model.run(2, 0, 60_000);
+    model.otherCopyKeepsUp = false;
+    model.run(60, 0, 60_000);
+    assertThat(model.refusedPosts).isZero();
+  }
+}
