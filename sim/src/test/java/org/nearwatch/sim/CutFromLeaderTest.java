@@ -3,7 +3,9 @@ package org.nearwatch.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -59,14 +61,15 @@ class CutFromLeaderTest {
     assertThat(cluster.gateway(cluster.all(Role.GATEWAY).getLast()).whyNotReady()).isNull();
     assertThat(simulation.feed.end()).isGreaterThan(before);
 
-    List<ReadOutcome> outcomes = new ArrayList<>();
+    Map<Long, ReadOutcome> outcomes = new HashMap<>();
     var key = simulation.feed.standing().getLast().key;
-    for (long least : List.of(simulation.feed.end(), GatewayNode.NEWEST)) {
-      cluster.call(cut, gateway -> gateway.read(key, least, outcomes::add));
+    long end = simulation.feed.end();
+    for (long least : List.of(end, GatewayNode.NEWEST)) {
+      cluster.call(cut, gateway -> gateway.read(key, least, got -> outcomes.put(least, got)));
     }
     simulation.world.await("the reads", 6000, () -> outcomes.size() == 2);
-    assertThat(outcomes.getFirst()).isNotInstanceOf(ReadOutcome.Unavailable.class);
-    assertThat(outcomes.getLast()).isInstanceOf(ReadOutcome.Unavailable.class);
+    assertThat(outcomes.get(end)).isNotInstanceOf(ReadOutcome.Unavailable.class);
+    assertThat(outcomes.get(GatewayNode.NEWEST)).isInstanceOf(ReadOutcome.Unavailable.class);
 
     simulation.world.network().heal();
     simulation.calm();

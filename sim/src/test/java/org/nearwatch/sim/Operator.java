@@ -8,7 +8,10 @@ import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
 
-/** Drains one matcher after another and takes it back, so that copies move without pause. */
+/**
+ * Drains one node after another and takes it back. Most are matchers, so that copies move without
+ * pause; the others make matchers change router, and planners and log nodes give up the lead.
+ */
 final class Operator {
   private final Cluster cluster;
   private final Feed feed;
@@ -30,7 +33,11 @@ final class Operator {
   }
 
   private void choose() {
-    drained = restless && !dice.oneIn(3) ? dice.any(cluster.all(Role.MATCHER)) : null;
+    Role role =
+        dice.oneIn(4)
+            ? dice.any(List.of(Role.ROUTER, Role.ROUTER, Role.PLANNER, Role.LOG))
+            : Role.MATCHER;
+    drained = restless && !dice.oneIn(3) ? dice.any(cluster.all(role)) : null;
     cluster.world.after(dice.between(500, 4000), this::choose);
   }
 
@@ -44,7 +51,7 @@ final class Operator {
   }
 
   private List<Step> steps(Plan plan) {
-    return plan.withRole(Role.MATCHER).stream()
+    return plan.members().values().stream()
         .filter(member -> member.draining() != member.node().equals(drained))
         .<Step>map(
             old -> new Step.PutMember(new Member(old.node(), old.upstream(), !old.draining())))
