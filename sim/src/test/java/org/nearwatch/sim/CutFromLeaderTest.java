@@ -3,13 +3,12 @@ package org.nearwatch.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.plan.Step;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.gateway.GatewayNode;
 
@@ -47,13 +46,16 @@ class CutFromLeaderTest {
     simulation.calm();
   }
 
+  /** Such a gateway hears of no split or merge either, so the planner is paused. */
   @Test
   void aGatewayCutFromTheWholeLogTurnsClientsAwayAndStillServesWhatNeedsNoLeader() {
     Simulation simulation = new Simulation(1);
     simulation.calm();
-    simulation.world.runFor(1000);
     Cluster cluster = simulation.cluster;
     NodeSpec cut = cluster.all(Role.GATEWAY).getFirst();
+    List<Step> pause = List.of(new Step.SetPaused(true));
+    cluster.call(cut, gateway -> gateway.changePlan(_ -> pause, _ -> {}, _ -> {}));
+    simulation.world.runFor(1000);
     cluster.log.addresses().forEach(log -> simulation.world.network().cut(cut.address(), log));
     simulation.world.await("a refusal", 2000, () -> cluster.gateway(cut).whyNotReady() != null);
     long before = simulation.feed.end();
@@ -61,15 +63,18 @@ class CutFromLeaderTest {
     assertThat(cluster.gateway(cluster.all(Role.GATEWAY).getLast()).whyNotReady()).isNull();
     assertThat(simulation.feed.end()).isGreaterThan(before);
 
-    Map<Long, ReadOutcome> outcomes = new HashMap<>();
-    var key = simulation.feed.standing().getLast().key;
+    List<ReadOutcome> positioned = new ArrayList<>();
+    List<ReadOutcome> newest = new ArrayList<>();
+    List<Subscription> all = List.copyOf(simulation.feed.standing());
     long end = simulation.feed.end();
-    for (long least : List.of(end, GatewayNode.NEWEST)) {
-      cluster.call(cut, gateway -> gateway.read(key, least, got -> outcomes.put(least, got)));
+    for (Subscription each : all) {
+      cluster.call(cut, gateway -> gateway.read(each.key, end, positioned::add));
+      cluster.call(cut, gateway -> gateway.read(each.key, GatewayNode.NEWEST, newest::add));
     }
-    simulation.world.await("the reads", 6000, () -> outcomes.size() == 2);
-    assertThat(outcomes.get(end)).isNotInstanceOf(ReadOutcome.Unavailable.class);
-    assertThat(outcomes.get(GatewayNode.NEWEST)).isInstanceOf(ReadOutcome.Unavailable.class);
+    simulation.world.await(
+        "the reads", 6000, () -> positioned.size() + newest.size() == 2 * all.size());
+    assertThat(positioned).isNotEmpty().noneMatch(ReadOutcome.Unavailable.class::isInstance);
+    assertThat(newest).allMatch(ReadOutcome.Unavailable.class::isInstance);
 
     simulation.world.network().heal();
     simulation.calm();
