@@ -35,6 +35,11 @@ final class Backlog {
     return runs.isEmpty();
   }
 
+  /** Whether more is waiting than one step can take. */
+  boolean isLong() {
+    return runs.stream().anyMatch(run -> run.size() > MAX_STEP_TICKS);
+  }
+
   /** The first delivery of each run that can be applied now, in order of arrival. */
   List<Delivery> heads(Predicate<Delivery> isNext) {
     return runs.stream().map(ArrayDeque::getFirst).filter(isNext).toList();

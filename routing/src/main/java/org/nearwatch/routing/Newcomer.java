@@ -15,10 +15,10 @@ import org.nearwatch.core.record.Terms;
  */
 final class Newcomer {
   final long position;
+  final double x;
+  final double y;
+  final double z;
 
-  private final double x;
-  private final double y;
-  private final double z;
   private final double[] nearest;
   private double bound = Double.POSITIVE_INFINITY;
   private long countedThrough;
@@ -32,6 +32,11 @@ final class Newcomer {
     z = vectors[3 * subscribe + 2];
     nearest = new double[Records.k(batch.array(subscribe), batch.offset(subscribe))];
     Arrays.fill(nearest, Double.POSITIVE_INFINITY);
+  }
+
+  /** No post of a higher rank can enter the result. */
+  double bound() {
+    return bound;
   }
 
   /** Whether a post could enter the result through this keyword. If so, it is counted. */

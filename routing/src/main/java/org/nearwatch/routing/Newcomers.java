@@ -1,9 +1,7 @@
 package org.nearwatch.routing;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.nearwatch.core.record.RecordBatch;
 
 /**
@@ -37,23 +35,24 @@ final class Newcomers {
   }
 
   private final Narrowing policy;
-  private final Int2ObjectOpenHashMap<List<Keyword>> byTerm = new Int2ObjectOpenHashMap<>(64, 0.4f);
+  private final Int2ObjectOpenHashMap<Followed> byTerm = new Int2ObjectOpenHashMap<>(64, 0.4f);
   private int queued;
   private long widened;
 
   Newcomers(Narrowing policy) {
     this.policy = policy;
-    byTerm.defaultReturnValue(new ArrayList<>());
+    byTerm.defaultReturnValue(new Followed());
   }
 
-  /** The keywords filed under a term, oldest first. Not to be changed. */
-  List<Keyword> of(int term) {
+  /** The keywords filed under a term. */
+  Followed of(int term) {
     return byTerm.get(term);
   }
 
   boolean follows(RouteSummary route, int term) {
-    for (Keyword keyword : of(term)) {
-      if (keyword.route.id == route.id) {
+    Followed filed = of(term);
+    for (int i = 0; i < filed.size(); i++) {
+      if (filed.route(i) == route.id) {
         return true;
       }
     }
@@ -75,7 +74,7 @@ final class Newcomers {
       }
       byte[] words = Arrays.copyOfRange(batch.array(subscribe), batch.termFrom(t), batch.termTo(t));
       Keyword keyword = new Keyword(newcomer, route, term, words);
-      byTerm.computeIfAbsent(term, _ -> new ArrayList<>(2)).add(keyword);
+      byTerm.computeIfAbsent(term, _ -> new Followed()).add(keyword);
       route.followed.add(keyword);
       queued++;
     }
@@ -85,9 +84,9 @@ final class Newcomers {
     if (queued >= policy.keywords()) {
       return false;
     }
-    List<Keyword> filed = of(term);
-    if (filed.size() == MAX_PER_TERM && filed.getFirst().isSettled()) {
-      letGo(filed.getFirst());
+    Followed filed = of(term);
+    if (filed.size() == MAX_PER_TERM && filed.get(0).isSettled()) {
+      letGo(filed.get(0));
     }
     return filed.size() < MAX_PER_TERM;
   }
@@ -115,9 +114,9 @@ final class Newcomers {
     if (!keyword.letGo) {
       keyword.letGo = true;
       keyword.route.applyHeld(keyword.term);
-      List<Keyword> filed = of(keyword.term);
+      Followed filed = of(keyword.term);
       filed.remove(keyword);
-      if (filed.isEmpty()) {
+      if (filed.size() == 0) {
         byTerm.remove(keyword.term);
       }
     }

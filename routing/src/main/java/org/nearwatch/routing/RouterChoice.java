@@ -22,7 +22,9 @@ import org.nearwatch.core.plan.Plan;
  * the log silences all routers at once, and so moves nobody.
  *
  * <p>A router whose ticks arrive old is left for one that is well ahead of it. The clocks only
- * prompt the trial, and tick numbers decide it.
+ * prompt the trial, and tick numbers decide it. Ticks also arrive old at a matcher that is too busy
+ * to read them, and a change would only add to its work. So only a calm matcher finds a router
+ * slow.
  */
 final class RouterChoice {
   private static final long SILENCE_MILLIS = 600;
@@ -35,6 +37,11 @@ final class RouterChoice {
   private static final long SLOW_MILLIS = 700;
   private static final int SLOW_LAG_TICKS = 50;
 
+  /** A matcher is calm once its reviews have come no further apart than this, for that long. */
+  private static final long PUNCTUAL_MILLIS = 100;
+
+  private static final long CALM_MILLIS = 300;
+
   /** A router that was slow under load keeps up once it is left, so that is no ground to return. */
   private static final long RETURN_AFTER_SLOW_MILLIS = 30_000;
 
@@ -46,6 +53,8 @@ final class RouterChoice {
   private @Nullable RouterLink current;
   private @Nullable RouterLink trial;
   private int turn;
+  private long reviewedAtMillis;
+  private long lateAtMillis;
   private long returnAtMillis = Long.MIN_VALUE;
   private long compareAtMillis = Long.MIN_VALUE;
 
@@ -83,8 +92,13 @@ final class RouterChoice {
 
   /** May change {@link #current}. The link that it replaces is the caller's to close. */
   void review(long now) {
+    if (now - reviewedAtMillis > PUNCTUAL_MILLIS || (current != null && current.backlog.isLong())) {
+      lateAtMillis = now;
+    }
+    reviewedAtMillis = now;
+    boolean calm = now - lateAtMillis >= CALM_MILLIS;
     boolean failing = isFailing(current, now);
-    boolean slow = !failing && current != null && current.lagMillis >= SLOW_MILLIS;
+    boolean slow = calm && !failing && current != null && current.lagMillis >= SLOW_MILLIS;
     if (trial != null && isHopeless(trial, failing || slow, now)) {
       trial.close();
       trial = null;

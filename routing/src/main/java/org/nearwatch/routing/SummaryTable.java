@@ -195,13 +195,19 @@ public final class SummaryTable {
           pick(hits[i], post, picks);
         }
       }
-      List<Newcomers.Keyword> followed = newcomers.of(term);
-      for (int i = 0; i < followed.size(); i++) {
+      offer(newcomers.of(term), batch, post, picks);
+    }
+  }
+
+  private void offer(Followed followed, RecordBatch batch, int post, Picks picks) {
+    for (int i = 0; i < followed.size(); i++) {
+      int route = followed.route(i);
+      if (lastPick[route] != IDLE && followed.mayReach(i, batch.vector(post), 3 * post)) {
         Newcomers.Keyword keyword = followed.get(i);
-        int route = keyword.route.id;
-        if (lastPick[route] != IDLE && keyword.newcomer.offer(batch, post, keyword.words)) {
+        if (keyword.newcomer.offer(batch, post, keyword.words)) {
           pick(route, post, picks);
         }
+        followed.refresh(i);
       }
     }
   }

@@ -231,6 +231,26 @@ class RoutesTest {
   }
 
   @Test
+  void aMatcherThatIsItselfLateBlamesNoRouterUntilItIsCalm() {
+    cluster.node(ROUTER_A).kill();
+    SlowFeed slow = new SlowFeed(cluster.node(ROUTER_A).boot());
+    cluster.startRouter(ROUTER_A, slow.env());
+    Matcher matcher = caughtUp("m", 1, 2);
+    cluster.play(200);
+    slow.gapMillis = 100;
+    for (int stall = 0; stall < 20; stall++) {
+      cluster.node(matcher.spec).setPaused(true);
+      cluster.play(15);
+      cluster.node(matcher.spec).setPaused(false);
+      cluster.play(5);
+      assertThat(cluster.figure(ROUTER_B, "routes")).isZero();
+    }
+    cluster.play(100);
+    assertThat(cluster.figure(ROUTER_B, "routes")).isEqualTo(2);
+    matcher.awaitExact();
+  }
+
+  @Test
   void aSilentLogMovesNobody() {
     Matcher matcher = caughtUp("m", 1);
     cluster.node(LOG).setPaused(true);
