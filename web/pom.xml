@@ -19,7 +19,7 @@
         <directory>src/main/client</directory>
         <targetPath>web</targetPath>
         <includes>
-          <include>nearwatch.js</include>
+          <include>*.js</include>
         </includes>
       </resource>
     </resources>

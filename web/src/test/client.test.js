@@ -126,6 +126,14 @@ test("many writes keep their order, in batches under 1 MiB", async (t) => {
   assert.ok(requests.every(({ body }) => Buffer.byteLength(body) < 1 << 20));
 });
 
+test("every write gets a name of its own", async (t) => {
+  const echo = (response, body) =>
+    response.end(lines(body.split("\n").map((line) => ({ id: JSON.parse(line).id, position: 1 }))));
+  const { client } = await scripted(t, [echo]);
+  const receipts = await Promise.all(Array.from({ length: 1000 }, () => client.post(POST)));
+  assert.equal(new Set(receipts.map(({ id }) => id).filter((id) => /^[\da-f]{32}$/.test(id))).size, 1000);
+});
+
 test("a call fails when patience runs out, and at once when it is refused", async (t) => {
   const { client, requests } = await scripted(t, [answer(410, { detail: "gone" }), badGateway], { patienceMs: 200 });
   await assert.rejects(client.read("s"), { status: 410, message: "gone", passing: false });

@@ -1,3 +1,5 @@
+import { NearwatchError } from "./error.js";
+export { NearwatchError };
 export type Post = {
     lat: number;
     lon: number;
@@ -71,18 +73,49 @@ export type Watch = {
      */
     close: () => void;
 };
-/** A call failed for good, or for longer than the client's patience. */
-export declare class NearwatchError extends Error {
-    /** The HTTP status, or 0 if no gateway answered. */
-    status: number;
-    /** Whether a later try may succeed. The outcome of such a write is unknown. */
-    passing: boolean;
-    /**
-     * @param {number} status
-     * @param {string} message
-     */
-    constructor(status: number, message: string);
-}
+/**
+ * @typedef {object} Post It needs text or keywords.
+ * @property {number} lat
+ * @property {number} lon
+ * @property {string} [text]
+ * @property {string[]} [keywords]
+ * @property {string} [id] Random if left out.
+ * @property {unknown} [data] Any JSON, returned with the post.
+ */
+/**
+ * @typedef {object} Subscription
+ * @property {number} lat
+ * @property {number} lon
+ * @property {string[]} keywords
+ * @property {number} k
+ * @property {string} [key] Makes a repeat harmless. Random if left out.
+ */
+/**
+ * @typedef {object} Receipt A write is on disk at this position.
+ * @property {string} id
+ * @property {number} position
+ * @property {boolean} duplicate An earlier try had stored it.
+ */
+/** @typedef {Post & {id: string, position: number, text: string, keywords: string[], distance_m: number}} Match */
+/**
+ * @typedef {object} Result The exact result as of a position, nearest first.
+ * @property {string} id
+ * @property {number} position
+ * @property {readonly Match[]} matches
+ */
+/**
+ * @typedef {object} Listener Positions never fall, even across reconnects.
+ * @property {(result: Result) => void} onResult First for each subscription, then on each change.
+ * @property {(position: number) => void} [onProgress] Every latest result is still exact as of here.
+ * @property {(id: string, reason: "unsubscribed" | "unknown") => void} [onEnd] The id's last call.
+ * @property {(cause: NearwatchError) => void} [onInterruption] The stream is being opened again.
+ */
+/**
+ * @typedef {object} Watch
+ * @property {Promise<void>} done Settles when the watch is closed or all its subscriptions have
+ *   ended. It rejects if a gateway refuses the watch for good, or if the listener throws.
+ * @property {() => void} close No call to the listener follows.
+ */
 /** A connection to a cluster. It stays with one gateway until that one fails. */
 export declare class Nearwatch {
     #private;
@@ -99,11 +132,11 @@ export declare class Nearwatch {
         silenceMs?: number;
     });
     /** @param {Post} post */
-    post(post: Post): Promise<Receipt>;
+    post(post: Post): Promise<import("./nearwatch.js").Receipt>;
     /** @param {Subscription} subscription */
-    subscribe(subscription: Subscription): Promise<Receipt>;
+    subscribe(subscription: Subscription): Promise<import("./nearwatch.js").Receipt>;
     /** @param {string} id */
-    unsubscribe(id: string): Promise<Receipt>;
+    unsubscribe(id: string): Promise<import("./nearwatch.js").Receipt>;
     /**
      * The result as of a position at or past all that was acknowledged or shown before.
      * @param {string} id
@@ -133,8 +166,3 @@ export declare class Nearwatch {
      */
     call(method: string, path: string): Promise<any>;
 }
-export type Line = {
-    json: string;
-    resolve: (receipt: Receipt) => void;
-    reject: (cause: unknown) => void;
-};

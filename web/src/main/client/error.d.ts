@@ -1,0 +1,25 @@
+/** A call failed for good, or for longer than the client's patience. */
+export declare class NearwatchError extends Error {
+    /** The HTTP status, or 0 if no gateway answered. */
+    status: number;
+    /** Whether a later try may succeed. The outcome of such a write is unknown. */
+    passing: boolean;
+    /**
+     * @param {number} status
+     * @param {string} message
+     */
+    constructor(status: number, message: string);
+}
+/**
+ * The error for an answer that is not a success.
+ * @param {number} status
+ * @param {{detail?: string} | undefined} problem
+ */
+export declare function refusal(status: number, problem: {
+    detail?: string;
+} | undefined): NearwatchError;
+/**
+ * A proxy's error page is not JSON.
+ * @param {string} text
+ */
+export declare function jsonOrNothing(text: string): any;

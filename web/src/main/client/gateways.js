@@ -1,0 +1,69 @@
+import { jsonOrNothing, NearwatchError, refusal } from "./error.js";
+import { Patience } from "./patience.js";
+
+/** A gateway answers within 5 s, if only with a 503. */
+const ANSWER_MS = 10_000;
+
+/** HTTP to a list of gateways. It stays with one until that one fails. */
+export class Gateways {
+  /**
+   * @param {string[]} urls
+   * @param {string | undefined} token
+   * @param {number} patienceMs
+   */
+  constructor(urls, token, patienceMs) {
+    if (urls.length === 0 || !urls.every((url) => /^https?:\/\/[^/\s]\S*$/.test(url))) {
+      throw new TypeError(`each gateway needs a URL such as http://127.0.0.1:7700, got [${urls}]`);
+    }
+    if (token !== undefined && !/^[!-~]+$/.test(token)) {
+      throw new TypeError("a token is one word of printable ASCII");
+    }
+    this.urls = urls.map((url) => url.replace(/\/+$/, ""));
+    this.headers = new Headers(token === undefined ? {} : { authorization: `Bearer ${token}` });
+    this.patienceMs = patienceMs;
+    this.current = Math.floor(Math.random() * urls.length);
+  }
+
+  /**
+   * The body of a 2xx answer. Passing failures are retried, so the call must be repeatable.
+   * @param {string} method
+   * @param {string} path
+   * @param {string} [body]
+   */
+  async call(method, path, body, patience = new Patience(this.patienceMs)) {
+    for (;;) {
+      const gateway = this.current;
+      try {
+        const answer = await this.send(gateway, path, { method, body, signal: AbortSignal.timeout(ANSWER_MS) });
+        return await answer.text();
+      } catch (cause) {
+        await patience.waitOut(this.blame(gateway, cause));
+      }
+    }
+  }
+
+  /**
+   * @param {number} gateway
+   * @param {string} path
+   * @param {RequestInit} request
+   */
+  async send(gateway, path, request) {
+    const answer = await fetch(this.urls[gateway] + path, { headers: this.headers, ...request });
+    if (answer.ok) return answer;
+    throw refusal(answer.status, jsonOrNothing(await answer.text()));
+  }
+
+  /**
+   * Names a failure. If it may pass, turns to the next gateway, unless another caller already has.
+   * @param {number} gateway
+   * @param {any} cause
+   */
+  blame(gateway, cause) {
+    const failure =
+      cause instanceof NearwatchError
+        ? cause
+        : new NearwatchError(0, `no answer from ${this.urls[gateway]}: ${cause.cause?.message ?? cause.message}`);
+    if (failure.passing && this.current === gateway) this.current = (gateway + 1) % this.urls.length;
+    return failure;
+  }
+}

@@ -1,0 +1,25 @@
+/** @import { NearwatchError } from "./error.js" */
+
+const FIRST_WAIT_MS = 100;
+const LONGEST_WAIT_MS = 2000;
+
+/** The waits between the tries of one call: growing, jittered, and limited in all. */
+export class Patience {
+  #waitMs = FIRST_WAIT_MS;
+  #deadline;
+
+  /** @param {number} limitMs */
+  constructor(limitMs) {
+    this.#deadline = performance.now() + limitMs;
+  }
+
+  /**
+   * Sleeps before the next try, or throws the failure if no try should follow.
+   * @param {NearwatchError} failure
+   */
+  async waitOut(failure) {
+    if (!failure.passing || performance.now() >= this.#deadline) throw failure;
+    await new Promise((resolve) => setTimeout(resolve, this.#waitMs * (0.5 + Math.random())));
+    this.#waitMs = Math.min(2 * this.#waitMs, LONGEST_WAIT_MS);
+  }
+}
