@@ -41,7 +41,7 @@ final class Gateways {
   }
 
   /** The body of a 2xx answer. Passing failures are retried, so the call must be repeatable. */
-  String call(String method, String path, String body, Patience waits) throws InterruptedException {
+  String call(String method, String path, byte[] body, Patience waits) throws InterruptedException {
     while (true) {
       int gateway = current.get();
       try {
@@ -60,6 +60,20 @@ final class Gateways {
     }
   }
 
+  /**
+   * Ends the connections and their thread, which would otherwise delay the JVM's exit by 300 ms.
+   * Before Java 21, only the collector can.
+   */
+  void release() {
+    if (http instanceof AutoCloseable closeable) {
+      try {
+        closeable.close();
+      } catch (Exception e) {
+        throw new IllegalStateException("HttpClient.close declares no exception", e);
+      }
+    }
+  }
+
   int current() {
     return current.get();
   }
@@ -70,12 +84,12 @@ final class Gateways {
   }
 
   <T> HttpResponse<T> send(
-      int gateway, String method, String path, String body, HttpResponse.BodyHandler<T> handler)
+      int gateway, String method, String path, byte[] body, HttpResponse.BodyHandler<T> handler)
       throws InterruptedException {
     String url = urls.get(gateway);
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url + path))
-            .method(method, HttpRequest.BodyPublishers.ofString(body));
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.Collection;
@@ -41,6 +44,7 @@ public final class Nearwatch implements AutoCloseable {
   private final Gateways gateways;
   private final WriteBatcher writes;
   private final Duration silence;
+  private volatile boolean hasWatched;
 
   private Nearwatch(Builder settings) {
     gateways =
@@ -79,11 +83,11 @@ public final class Nearwatch implements AutoCloseable {
 
   private CompletableFuture<Receipt> write(String op, String retryField, ObjectNode fields)
       throws InterruptedException {
-    ObjectNode line = fields.deepCopy().put("op", op);
+    ObjectNode line = Json.MAPPER.createObjectNode().<ObjectNode>setAll(fields).put("op", op);
     if (!line.hasNonNull(retryField)) {
       line.put(retryField, UUID.randomUUID().toString());
     }
-    return writes.add(line.toString());
+    return writes.add(line.toString().getBytes(UTF_8));
   }
 
   /** The result as of a position at or past all that was acknowledged or shown before. */
@@ -94,19 +98,23 @@ public final class Nearwatch implements AutoCloseable {
 
   /** Follows up to 100,000 subscriptions until the watch is closed. */
   public Watch watch(Collection<String> ids, WatchListener listener) {
+    hasWatched = true;
     return new Watch(gateways, silence, ids, listener);
   }
 
   /** Any other call that has no body and is safe to repeat, such as {@code GET /v1/cluster}. */
   public JsonNode call(String method, String path) throws InterruptedException {
-    return Json.orMissing(gateways.call(method, path, "", gateways.patience()));
+    return Json.orMissing(gateways.call(method, path, new byte[0], gateways.patience()));
   }
 
-  /** Waits for the writes that are under way. Watches are closed by themselves. */
+  /** Waits for the writes that are under way. An open watch goes on until it is closed too. */
   @Override
   public void close() {
     try {
       writes.close();
+      if (!hasWatched) {
+        gateways.release();
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -124,16 +132,28 @@ public final class Nearwatch implements AutoCloseable {
     private Duration silence = Duration.ofSeconds(8);
 
     private Builder(List<String> given) {
-      if (given.isEmpty() || !given.stream().allMatch(url -> url.matches("https?://[^/\\s]\\S*"))) {
+      if (given.isEmpty() || !given.stream().allMatch(Builder::isUrl)) {
         throw new IllegalArgumentException(
             "each gateway needs a URL such as http://127.0.0.1:7700, got " + given);
       }
       urls = given.stream().map(url -> url.replaceFirst("/+$", "")).toList();
     }
 
+    private static boolean isUrl(String text) {
+      try {
+        return text.matches("https?://[^?#]+")
+            && new URI(text).parseServerAuthority().getHost() != null
+            && new URI(text).getPort() <= 65_535;
+      } catch (URISyntaxException e) {
+        return false;
+      }
+    }
+
     public Builder token(String value) {
       if (!value.strip().matches("[!-~]+")) {
-        throw new IllegalArgumentException("a token is one word of printable ASCII");
+        throw new IllegalArgumentException(
+            "a token is one word of printable ASCII"
+                + (value.isBlank() ? ", got an empty one" : ""));
       }
       token = value.strip();
       return this;
@@ -149,6 +169,9 @@ public final class Nearwatch implements AutoCloseable {
         for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(in)) {
           store.setCertificateEntry("authority-" + store.size(), each);
         }
+        if (store.size() == 0) {
+          throw new CertificateException("the file is empty");
+        }
         TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
         trust.init(store);
         SSLContext tls = SSLContext.getInstance("TLS");
@@ -156,7 +179,7 @@ public final class Nearwatch implements AutoCloseable {
         http.sslContext(tls);
         return this;
       } catch (GeneralSecurityException e) {
-        throw new IOException(authority + " is not a PEM certificate", e);
+        throw new IOException("\"" + authority + "\" is not a PEM certificate", e);
       }
     }
 

@@ -1,5 +1,7 @@
 package org.nearwatch.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.net.http.HttpResponse;
@@ -20,6 +22,8 @@ public final class Watch implements AutoCloseable {
    * A gateway that is cut off from its cluster still sends comments. It is left after this long.
    */
   private static final int SILENCES_TO_A_STALL = 4;
+
+  private static final Set<String> EVENTS = Set.of("result", "progress", "end");
 
   private final Gateways gateways;
   private final Duration silence;
@@ -67,7 +71,7 @@ public final class Watch implements AutoCloseable {
         } catch (NearwatchException failure) {
           gateways.leave(gateway);
           patience.waitOut(failure);
-          listener.onInterruption(failure);
+          tell(() -> listener.onInterruption(failure));
         }
       }
       done.complete(null);
@@ -87,7 +91,7 @@ public final class Watch implements AutoCloseable {
             gateway,
             "POST",
             "/v1/watch",
-            request.toString(),
+            request.toString().getBytes(UTF_8),
             HttpResponse.BodyHandlers.ofPublisher());
     try (StreamLines lines = StreamLines.of(answer.body())) {
       if (answer.statusCode() != 200) {
@@ -118,6 +122,9 @@ public final class Watch implements AutoCloseable {
   }
 
   private void take(String event, JsonNode data) {
+    if (!EVENTS.contains(event)) {
+      return;
+    }
     long at = data.path("position").asLong(-1);
     if (at < position) {
       throw new NearwatchException(0, "the stream went back from " + position + " to " + at);
@@ -127,11 +134,11 @@ public final class Watch implements AutoCloseable {
     String id = data.path("id").asText();
     switch (event) {
       case "result" -> takeDelta(id, data);
-      case "progress" -> listener.onProgress(at);
+      case "progress" -> tell(() -> listener.onProgress(at));
       case "end" -> {
         live.remove(id);
         latest.remove(id);
-        listener.onEnd(id, data.path("reason").asText());
+        tell(() -> listener.onEnd(id, data.path("reason").asText()));
       }
       default -> {}
     }
@@ -154,7 +161,18 @@ public final class Watch implements AutoCloseable {
     }
     List<Match> result = List.copyOf(matches);
     if (!result.equals(latest.put(id, result))) {
-      listener.onResult(new Result(id, position, result));
+      tell(() -> listener.onResult(new Result(id, position, result)));
+    }
+  }
+
+  /** Whatever the listener throws ends the watch, and is never taken for a gateway's failure. */
+  private void tell(Runnable call) {
+    try {
+      if (!done.isDone()) {
+        call.run();
+      }
+    } catch (RuntimeException | Error e) {
+      done.completeExceptionally(e);
     }
   }
 }

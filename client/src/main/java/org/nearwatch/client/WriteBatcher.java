@@ -1,13 +1,15 @@
 package org.nearwatch.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 
 /**
  * Sends whatever has gathered as one batch, one batch at a time, so that writes keep their order.
@@ -16,12 +18,19 @@ final class WriteBatcher {
   private static final int QUEUED_LINES = 20_000;
   private static final int BATCH_LINES = 5000;
 
-  /** A char is at most three bytes, so a batch stays under the 1 MiB that nginx lets through. */
-  private static final int BATCH_CHARS = 256 << 10;
+  private static final int LINE_BYTES = 64 << 10;
 
-  private static final int LINE_CHARS = 64 << 10;
+  /** With one more line, a batch is still under the 1 MiB that nginx lets through. */
+  private static final int BATCH_BYTES = 768 << 10;
 
-  private record Line(String json, CompletableFuture<Receipt> receipt) {}
+  /**
+   * Callers' continuations run here, since they could block the sender. The default executor will
+   * not do: on two cores, Java 17's starts a thread for each task.
+   */
+  private static final Executor CONTINUATIONS = new ForkJoinPool();
+
+  @SuppressWarnings("ArrayRecordComponent") // Lines are never compared.
+  private record Line(byte[] json, CompletableFuture<Receipt> receipt) {}
 
   private final Gateways gateways;
   private final BlockingQueue<Line> queue = new ArrayBlockingQueue<>(QUEUED_LINES);
@@ -35,19 +44,17 @@ final class WriteBatcher {
   }
 
   /** Blocks while the queue is full. */
-  synchronized CompletableFuture<Receipt> add(String json) throws InterruptedException {
+  synchronized CompletableFuture<Receipt> add(byte[] json) throws InterruptedException {
     if (closed) {
       throw new IllegalStateException("the client is closed");
     }
-    if (json.length() > LINE_CHARS) {
+    if (json.length > LINE_BYTES) {
       return CompletableFuture.failedFuture(
-          new NearwatchException(
-              413, "a write is at most 16 KiB, got " + json.length() + " characters"));
+          new NearwatchException(413, "a write is at most 16 KiB, got " + json.length + " bytes"));
     }
     Line line = new Line(json, new CompletableFuture<>());
     queue.put(line);
-    // The caller's continuations must not run on the sender, where they could block it.
-    return line.receipt().whenCompleteAsync((receipt, failure) -> {});
+    return line.receipt().whenCompleteAsync((receipt, failure) -> {}, CONTINUATIONS);
   }
 
   /** Waits until every queued write has its outcome. */
@@ -62,11 +69,11 @@ final class WriteBatcher {
     try {
       while (!closed || !queue.isEmpty()) {
         List<Line> batch = new ArrayList<>();
-        int chars = 0;
+        int bytes = 0;
         for (Line line = queue.poll(50, TimeUnit.MILLISECONDS); line != null; ) {
           batch.add(line);
-          chars += line.json().length();
-          line = batch.size() < BATCH_LINES && chars < BATCH_CHARS ? queue.poll() : null;
+          bytes += line.json().length + 1;
+          line = batch.size() < BATCH_LINES && bytes < BATCH_BYTES ? queue.poll() : null;
         }
         send(batch);
       }
@@ -79,8 +86,13 @@ final class WriteBatcher {
     Patience patience = gateways.patience();
     try {
       while (!batch.isEmpty()) {
-        String body = batch.stream().map(Line::json).collect(Collectors.joining("\n"));
-        List<String> answers = gateways.call("POST", "/v1/batch", body, patience).lines().toList();
+        var body = new ByteArrayOutputStream();
+        for (Line line : batch) {
+          body.writeBytes(line.json());
+          body.write('\n');
+        }
+        List<String> answers =
+            gateways.call("POST", "/v1/batch", body.toByteArray(), patience).lines().toList();
         NearwatchException passing =
             new NearwatchException(502, "the answer to a batch was incomplete");
         for (int i = 0; i < batch.size() && answers.size() == batch.size(); i++) {
@@ -89,7 +101,7 @@ final class WriteBatcher {
           NearwatchException refusal =
               error.isObject() ? NearwatchException.of(error.path("status").asInt(), error) : null;
           if (answer.has("position")) {
-            batch.get(i).receipt().complete(Json.MAPPER.convertValue(answer, Receipt.class));
+            batch.get(i).receipt().complete(receipt(answer));
           } else if (refusal != null && refusal.isPassing()) {
             passing = refusal;
           } else if (refusal != null) {
@@ -104,5 +116,12 @@ final class WriteBatcher {
     } catch (RuntimeException failure) {
       batch.forEach(line -> line.receipt().completeExceptionally(failure));
     }
+  }
+
+  private static Receipt receipt(JsonNode answer) {
+    return new Receipt(
+        answer.path("id").asText(),
+        answer.path("position").asLong(),
+        answer.path("duplicate").asBoolean());
   }
 }

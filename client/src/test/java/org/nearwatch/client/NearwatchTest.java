@@ -10,13 +10,16 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -128,6 +131,60 @@ class NearwatchTest {
       exchange.getResponseBody().flush();
       LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
     }
+  }
+
+  @Test
+  void whateverAListenerThrowsFailsItsWatch() {
+    for (Throwable thrown : List.of(new NearwatchException(503, "mine"), new AssertionError())) {
+      script.add(new Answer(200, delta(10, "5", 5), true));
+      WatchListener listener =
+          result -> {
+            if (thrown instanceof Error error) {
+              throw error;
+            }
+            throw (RuntimeException) thrown;
+          };
+      assertThatThrownBy(() -> client.watch(List.of("s"), listener).done().join())
+          .cause()
+          .isSameAs(thrown);
+    }
+  }
+
+  @Test
+  void anEventOfALaterReleaseIsSkipped() {
+    String end = "event: end\ndata: {'id':'s','position':2,'reason':'unknown'}\n\n";
+    script.add(new Answer(200, "event: news\ndata: {}\n\n" + end, true));
+    client.watch(List.of("s"), result -> {}).done().join();
+    assertThat(bodies).hasSize(1);
+  }
+
+  @Test
+  void manyWritesKeepTheirOrderInBatchesUnderOneMebibyte() throws InterruptedException {
+    server.createContext("/a/v1/batch", this::answerWithIds);
+    server.createContext("/b/v1/batch", this::answerWithIds);
+    List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
+    for (int i = 0; i < 3000; i++) {
+      receipts.add(client.post(new Post("" + i, 1, 2, "自転車".repeat(300), null, null)));
+    }
+    List<Long> numbers = LongStream.range(0, 3000).boxed().toList();
+    assertThat(receipts).map(receipt -> receipt.join().position()).isEqualTo(numbers);
+    assertThat(bodies.stream().flatMap(String::lines).map(NearwatchTest::idOf)).isEqualTo(numbers);
+    assertThat(bodies).allMatch(body -> body.getBytes(UTF_8).length < 1 << 20);
+  }
+
+  private void answerWithIds(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      bodies.add(body);
+      exchange.sendResponseHeaders(200, 0);
+      for (String line : body.lines().toList()) {
+        exchange.getResponseBody().write(("{\"position\":" + idOf(line) + "}\n").getBytes(UTF_8));
+      }
+    }
+  }
+
+  private static long idOf(String line) {
+    return Json.orMissing(line).path("id").asLong();
   }
 
   @Test
