@@ -22,9 +22,11 @@
       <includes>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
+        <include>CONTRIBUTING.md</include>
         <include>LICENSE</include>
         <include>NOTICE</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>deploy/**</include>
       </includes>
     </fileSet>

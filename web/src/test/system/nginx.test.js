@@ -72,6 +72,13 @@ test("behind nginx", async (t) => {
     await expectBothToShow("first");
   });
 
+  await t.test("a watch ends when no one reads its output", async () => {
+    const unread = java("watch", id);
+    unread.child.stdout.destroy();
+    assert.equal(await unread.status, 1);
+    assert.match(unread.err, /the output was closed/);
+  });
+
   await t.test("megabytes of posts get through", async () => {
     const posts = Array.from({ length: 3000 }, () => ({ lat: 1, lon: 1, text: "sofa", data: "自転車".repeat(100) }));
     writeFileSync(scratchPath("posts.ndjson"), posts.map((post) => JSON.stringify(post)).join("\n"));

@@ -1,6 +1,11 @@
 package org.nearwatch.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -27,7 +32,10 @@ import org.nearwatch.lab.routing.RoutingBench;
 import org.nearwatch.workload.GenerateCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The entry point. */
 @Command(
@@ -51,12 +59,17 @@ import picocli.CommandLine.ScopeType;
       OperatorCommand.Forget.class,
       OperatorCommand.Planner.class,
       GenerateCommand.class,
+      HelpCommand.class,
     })
 public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    // System.out would hide a full disk or a closed pipe from checkError.
+    var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
+    int status = commandLine().setOut(out).execute(args);
+    out.flush();
+    System.exit(status);
   }
 
   static CommandLine commandLine() {
@@ -71,7 +84,22 @@ public final class Main {
         .addSubcommand(bench)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setParameterExceptionHandler(Main::explainUsage)
         .setExecutionExceptionHandler((failure, command, _) -> explain(failure, command));
+  }
+
+  /** The whole usage would push the cause off the screen. */
+  private static int explainUsage(ParameterException mistake, String[] args) {
+    CommandLine command = mistake.getCommandLine();
+    PrintWriter err = command.getErr();
+    if (args.length == 0) {
+      command.usage(err);
+    } else {
+      err.println("nearwatch: " + mistake.getMessage());
+      UnmatchedArgumentException.printSuggestions(mistake, err);
+      err.println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+    }
+    return command.getCommandSpec().exitCodeOnInvalidInput();
   }
 
   /** A mistake of the user's or the machine's gets one line; a bug gets its stack trace. */
@@ -93,7 +121,7 @@ public final class Main {
     if (message == null) {
       failure.printStackTrace(command.getErr());
     } else {
-      command.getErr().println("nearwatch: " + message);
+      ("nearwatch: " + message).lines().map(Typed::printable).forEach(command.getErr()::println);
     }
     return 1;
   }

@@ -2,20 +2,28 @@ package org.nearwatch.cli.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -23,6 +31,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
+import org.nearwatch.gateway.access.Origins;
 
 /** The JSON description of a cluster. */
 record ClusterFile(
@@ -35,7 +44,12 @@ record ClusterFile(
 
   private static final int VERSION = 1;
   private static final ObjectMapper JSON =
-      new ObjectMapper().setDefaultPropertyInclusion(JsonInclude.Include.NON_EMPTY);
+      new ObjectMapper()
+          .setDefaultPropertyInclusion(JsonInclude.Include.NON_EMPTY)
+          .setDefaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL))
+          .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT);
 
   /** One node. The host label defaults to the host in its address. */
   record Entry(
@@ -57,7 +71,7 @@ record ClusterFile(
       Address at = Address.parse(address);
       int http =
           parsed == Role.GATEWAY ? Objects.requireNonNullElse(httpPort, DEFAULT_HTTP_PORT) : 0;
-      if (http < 0 || http > 65_535) {
+      if (parsed == Role.GATEWAY && (http < 1 || http > 65_535)) {
         throw new IllegalArgumentException("http_port must be from 1 to 65535, got " + http);
       }
       return new NodeSpec(name, parsed, Objects.requireNonNullElse(host, at.host()), at, http);
@@ -92,6 +106,9 @@ record ClusterFile(
           "%s: unknown field \"%s\"; expected one of %s"
               .formatted(file, e.getPropertyName(), e.getKnownPropertyIds()),
           e);
+    } catch (MismatchedInputException e) {
+      throw new IOException(
+          "%s, line %d: %s".formatted(file, e.getLocation().getLineNr(), expectation(e)), e);
     } catch (JsonProcessingException e) {
       throw new IOException(
           "%s, line %d: %s".formatted(file, e.getLocation().getLineNr(), e.getOriginalMessage()),
@@ -99,6 +116,25 @@ record ClusterFile(
     } catch (IllegalArgumentException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }
+  }
+
+  private static String expectation(MismatchedInputException mistake) {
+    if (mistake.getPath().isEmpty()) {
+      return "expected one object with nodes";
+    }
+    String field =
+        mistake.getPath().stream()
+            .map(
+                step ->
+                    step.getIndex() < 0 ? "." + step.getFieldName() : "[" + step.getIndex() + "]")
+            .collect(Collectors.joining());
+    Class<?> type = Objects.requireNonNullElse(mistake.getTargetType(), Object.class);
+    return field.substring(1)
+        + (Number.class.isAssignableFrom(type)
+            ? " must be a whole number"
+            : Collection.class.isAssignableFrom(type)
+                ? " must be a list"
+                : type == String.class ? " must be text" : " must be an object");
   }
 
   /** Replaces a file with pretty JSON in one step, so that no reader sees half of it. */
@@ -141,20 +177,25 @@ record ClusterFile(
     if (logs != 3) {
       throw new IllegalArgumentException("a cluster has 3 log nodes, got " + logs);
     }
+    var _ = new Origins(allowedOrigins(), false);
     Set<String> names = new HashSet<>();
     Set<Address> taken = new HashSet<>();
     for (NodeSpec node : spec.nodes()) {
       if (!names.add(node.name())) {
         throw new IllegalArgumentException("two nodes are called " + node.name());
       }
-      int ports = node.role() == Role.LOG ? NodeSpec.LOG_PORTS : 1;
-      for (int i = 0; i < ports; i++) {
-        claim(taken, node, node.address().port() + i);
-      }
-      if (node.role() == Role.GATEWAY) {
-        claim(taken, node, node.httpPort());
-      }
+      ports(node).forEach(port -> claim(taken, node, port));
     }
+  }
+
+  /** All the ports that are a node's own. */
+  private static List<Integer> ports(NodeSpec node) {
+    int first = node.address().port();
+    return switch (node.role()) {
+      case LOG -> IntStream.range(first, first + NodeSpec.LOG_PORTS).boxed().toList();
+      case GATEWAY -> List.of(first, node.httpPort());
+      case ROUTER, MATCHER, PLANNER -> List.of(first);
+    };
   }
 
   private static void claim(Set<Address> taken, NodeSpec node, int port) {

@@ -30,7 +30,14 @@ public final class KeysCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Set<String> hosts = new LinkedHashSet<>(List.of("localhost", "127.0.0.1"));
-    hosts.addAll(apiHosts);
+    for (String host : apiHosts) {
+      if (!host.matches("(\\*\\.)?[\\w.-]+|[\\p{XDigit}.]*(:[\\p{XDigit}.]*){2,}")) {
+        throw new IllegalArgumentException(
+            "--api-host must be a host name or an IP address, with no scheme or port, got \"%s\""
+                .formatted(host));
+      }
+      hosts.add(host);
+    }
     if (cluster != null) {
       ClusterFile.read(cluster)
           .toSpec()

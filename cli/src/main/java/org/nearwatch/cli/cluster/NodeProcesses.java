@@ -74,6 +74,8 @@ final class NodeProcesses {
       command.add("-XX:ActiveProcessorCount=" + Math.clamp(2L * cores / sharers, 1, cores));
     }
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    // Not in the launcher, where the JVM's warning about it would be the first thing a user sees.
+    command.add("--add-modules=jdk.incubator.vector");
     command.add("-jar");
     command.add(Path.of(System.getProperty("java.class.path")).toAbsolutePath().toString());
     return command;

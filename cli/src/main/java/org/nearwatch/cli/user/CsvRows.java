@@ -7,12 +7,15 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -56,20 +59,37 @@ final class CsvRows implements Rows {
     checkHeader();
     CSVParser parser = format.parse(in);
     Iterator<CSVRecord> records = parser.iterator();
-    for (long line = headerLine + 1;
-        records.hasNext();
-        line = headerLine + parser.getCurrentLineNumber() + 1) {
-      List<String> cells = records.next().toList();
-      if (cells.stream().allMatch(cell -> Typed.trim(cell).isEmpty())
-          || names(cells).equals(header)) {
-        continue;
+    long line = headerLine + 1;
+    try {
+      for (; records.hasNext(); line = headerLine + parser.getCurrentLineNumber() + 1) {
+        take(line, Arrays.asList(records.next().values()), sink);
       }
-      try {
-        sink.accept(line, fields(cells));
-      } catch (IllegalArgumentException e) {
-        sink.reject(line, String.valueOf(e.getMessage()));
+    } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof CSVException) {
+        throw new IOException(
+            "line %d: a quote is not closed, or text follows it; inside quotes, write a quote as \"\""
+                .formatted(line),
+            e);
       }
+      throw e.getCause() == null ? new IOException(e) : e.getCause();
     }
+  }
+
+  private void take(long line, List<String> cells, Sink sink)
+      throws IOException, InterruptedException {
+    if (cells.stream().allMatch(cell -> Typed.trim(cell).isEmpty()) || repeatsHeader(cells)) {
+      return;
+    }
+    try {
+      sink.accept(line, fields(cells));
+    } catch (IllegalArgumentException e) {
+      sink.reject(line, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private boolean repeatsHeader(List<String> cells) {
+    return name(Typed.trim(cells.getFirst())).equals(header.getFirst())
+        && names(cells).equals(header);
   }
 
   private void findHeader() throws IOException {
@@ -93,7 +113,7 @@ final class CsvRows implements Rows {
       }
     }
     throw new IOException(
-        "found neither JSON objects nor a header row with lat and lon; the columns are "
+        "found neither JSON objects nor a header row with lat and lon; name the columns "
             + String.join(", ", kind.fields()));
   }
 

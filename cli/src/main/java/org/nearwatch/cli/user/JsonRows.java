@@ -18,12 +18,18 @@ import org.nearwatch.client.Json;
 /** Objects in the API's form: one a line, or all in one array. */
 record JsonRows(BufferedReader in, WriteKind kind, boolean inArray) implements Rows {
   /** A comment, or the fence that came with a snippet. */
-  private static final String REMARK = "(?:#|//|```).*";
+  private static final Pattern REMARK = Pattern.compile("(?:#|//|```).*");
 
   private static final Pattern LINES = Pattern.compile("(?:" + REMARK + "\\s++)*+\\{");
   private static final Pattern ARRAY = Pattern.compile("\\[\\s*[{\\]]");
-  private static final ObjectReader STRICT =
-      Json.MAPPER.reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
+  private static final Pattern UNDECIDED = Pattern.compile("(?:" + REMARK + "\\s*+)*+|\\[");
+  static final ObjectReader STRICT =
+      Json.MAPPER.readerFor(JsonNode.class).with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
+
+  /** Whether it takes more of a file than this to tell if it is JSON. */
+  static boolean mayFollow(String start) {
+    return UNDECIDED.matcher(start).matches();
+  }
 
   /** The rows of a file that starts so, or null if it is not JSON. */
   static @Nullable Rows of(String start, BufferedReader in, WriteKind kind) {
@@ -42,7 +48,7 @@ record JsonRows(BufferedReader in, WriteKind kind, boolean inArray) implements R
       number++;
       String json = Typed.trim(line);
       try {
-        if (!json.isEmpty() && !json.matches(REMARK)) {
+        if (!json.isEmpty() && !REMARK.matcher(json).matches()) {
           take(number, STRICT.readTree(json), sink);
         }
       } catch (JsonProcessingException e) {
@@ -70,7 +76,7 @@ record JsonRows(BufferedReader in, WriteKind kind, boolean inArray) implements R
     }
   }
 
-  private void take(long number, JsonNode row, Sink sink) throws InterruptedException {
+  private void take(long number, JsonNode row, Sink sink) throws IOException, InterruptedException {
     if (!(row instanceof ObjectNode fields)) {
       sink.reject(number, "each line must be one JSON object");
     } else if (!fields.path("op").asText(kind.op()).equals(kind.op())) {

@@ -1,16 +1,48 @@
 package org.nearwatch.cli.user;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.PrintWriter;
+import org.apache.commons.io.input.BOMInputStream;
 
 /** The writes in a file. */
 interface Rows {
+  int PEEK_CHARS = 4096;
+
   /** Receives each row with the number of its first line. */
   interface Sink {
-    void accept(long line, ObjectNode fields) throws InterruptedException;
+    void accept(long line, ObjectNode fields) throws IOException, InterruptedException;
 
-    void reject(long line, String cause) throws InterruptedException;
+    void reject(long line, String cause) throws IOException, InterruptedException;
   }
 
   void readInto(Sink sink) throws IOException, InterruptedException;
+
+  /** Tells the format by the start. It waits for no more than that takes, as a pipe may be slow. */
+  static Rows in(InputStream bytes, WriteKind kind, PrintWriter notes) throws IOException {
+    InputStream unmarked = BOMInputStream.builder().setInputStream(bytes).get();
+    BufferedReader in = new BufferedReader(new InputStreamReader(unmarked, UTF_8.newDecoder()));
+    in.mark(PEEK_CHARS);
+    char[] peeked = new char[PEEK_CHARS];
+    String start = "";
+    int length = 0;
+    while (length < PEEK_CHARS && JsonRows.mayFollow(start)) {
+      int more = in.read(peeked, length, PEEK_CHARS - length);
+      if (more < 0 && start.isEmpty()) {
+        throw new IOException("the file is empty");
+      } else if (more < 0) {
+        break;
+      }
+      length += more;
+      start = Typed.trim(new String(peeked, 0, length));
+    }
+    in.reset();
+    Rows json = JsonRows.of(start, in, kind);
+    return json != null ? json : new CsvRows(in, kind, notes);
+  }
 }

@@ -13,12 +13,28 @@ public final class Typed {
   private static final String NUMBER = "[-+]?(?:\\d+[.,]?\\d*|[.,]\\d+)(?:[eE][-+]?\\d{1,2})?";
 
   private static final Pattern DEGREES = Pattern.compile("(" + NUMBER + ") ?°? ?([NSEWnsew]?)");
+  private static final Pattern WHOLE = Pattern.compile("([-+]?\\d{1,9})(?:[.,]0{1,2})?");
+  private static final Pattern BETWEEN_KEYWORDS = Pattern.compile("[,;|\\r\\n，、；]");
 
   private Typed() {}
 
   /** The text without surrounding space, including the kinds that do not show. */
   static String trim(String text) {
-    return text.replaceAll("^[\\s\\p{Z}\\p{Cf}]+|[\\s\\p{Z}\\p{Cf}]+$", "");
+    int from = 0;
+    int to = text.length();
+    while (from < to && isBlank(text.charAt(from))) {
+      from++;
+    }
+    while (from < to && isBlank(text.charAt(to - 1))) {
+      to--;
+    }
+    return text.substring(from, to);
+  }
+
+  private static boolean isBlank(char c) {
+    return Character.isWhitespace(c)
+        || Character.isSpaceChar(c)
+        || Character.getType(c) == Character.FORMAT;
   }
 
   /** Decimal degrees, with a point or a comma, and a sign or a compass letter. */
@@ -44,16 +60,16 @@ public final class Typed {
 
   /** A whole number, which a spreadsheet may have saved as 5.0. */
   static int whole(String field, String text) {
-    String digits = plain(text).replaceFirst("[.,]0{1,2}$", "");
-    if (!digits.matches("[-+]?\\d{1,9}")) {
+    Matcher parts = WHOLE.matcher(plain(text));
+    if (!parts.matches()) {
       throw new IllegalArgumentException(
           "%s must be a whole number, got \"%s\"".formatted(field, text));
     }
-    return Integer.parseInt(digits);
+    return Integer.parseInt(parts.group(1));
   }
 
   static List<String> keywords(String text) {
-    return Arrays.stream(text.split("[,;|\\r\\n，、；]"))
+    return Arrays.stream(BETWEEN_KEYWORDS.split(text))
         .map(Typed::trim)
         .filter(keyword -> !keyword.isEmpty())
         .toList();
@@ -64,9 +80,9 @@ public final class Typed {
     return text.replaceAll("[\\p{Cc}\\u2028\\u2029\\u202a-\\u202e\\u2066-\\u2069]+", " ");
   }
 
+  /** Without wide digits, a spreadsheet's apostrophe for text, or a typesetter's minus. */
   private static String plain(String text) {
-    return Normalizer.normalize(trim(text), Normalizer.Form.NFKC)
-        .replaceFirst("^'", "")
-        .replaceFirst("^[−–]", "-");
+    String plain = Normalizer.normalize(trim(text), Normalizer.Form.NFKC);
+    return plain.substring(plain.startsWith("'") ? 1 : 0).replace('−', '-').replace('–', '-');
   }
 }

@@ -2,6 +2,7 @@ package org.nearwatch.cli.user;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -66,7 +67,7 @@ public final class WatchCommand implements Callable<Integer>, WatchListener {
       result.matches().forEach(match -> out.println(describe(match)));
     }
     if (out.checkError()) {
-      throw new IllegalArgumentException("the output was closed");
+      throw new UncheckedIOException(new IOException("the output was closed"));
     }
   }
 

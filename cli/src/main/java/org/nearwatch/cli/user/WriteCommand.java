@@ -1,11 +1,13 @@
 package org.nearwatch.cli.user;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Json;
@@ -36,6 +38,12 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
   @Option(names = "--keywords", description = "Words or phrases, with commas between.")
   List<String> keywords = new ArrayList<>();
 
+  @Option(
+      names = "--resume",
+      paramLabel = "RUN",
+      description = "Repeat a run of FILE that failed, under the name that it gave.")
+  @Nullable UUID resume;
+
   abstract WriteKind kind();
 
   /** Adds the fields that only this kind of write has. */
@@ -50,10 +58,13 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "Give either a FILE, or --lat, --lon and the other fields.");
     }
+    if (file != null) {
+      return importFile(file, out, err);
+    }
+    if (resume != null) {
+      throw new ParameterException(spec.commandLine(), "--resume needs a FILE.");
+    }
     try (Nearwatch client = connection.open()) {
-      if (file != null) {
-        return new FileImport(client, kind(), out, err).run(file);
-      }
       Receipt receipt = kind().send(client, fields).join();
       out.println(Typed.printable(receipt.id()));
       err.println(
@@ -62,6 +73,21 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
               + receipt.position());
       return 0;
     }
+  }
+
+  /** If it fails, the client is not closed, which would wait out every batch still queued. */
+  private int importFile(Path source, PrintWriter out, PrintWriter err)
+      throws IOException, InterruptedException {
+    Nearwatch client = connection.open();
+    var job = new FileImport(client, kind(), resume == null ? UUID.randomUUID() : resume, out, err);
+    var lastWord = new Thread(job::explainResuming);
+    Runtime.getRuntime().addShutdownHook(lastWord);
+    int status = job.run(source);
+    client.close();
+    if (status == 0) {
+      Runtime.getRuntime().removeShutdownHook(lastWord);
+    }
+    return status;
   }
 
   private ObjectNode givenFields() throws IOException {
@@ -100,9 +126,10 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
     void addOwnFields(ObjectNode fields) {
       fields.put("text", text).put("id", id);
       try {
-        fields.set("data", data == null ? null : Json.MAPPER.readTree(data));
+        fields.set("data", data == null ? null : JsonRows.STRICT.<JsonNode>readValue(data));
       } catch (IOException e) {
-        throw new IllegalArgumentException("--data must be JSON, got " + data, e);
+        throw new IllegalArgumentException(
+            "--data must be JSON that repeats no field, got '" + data + "'", e);
       }
     }
   }

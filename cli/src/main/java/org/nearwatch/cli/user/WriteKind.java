@@ -21,6 +21,11 @@ enum WriteKind {
         : List.of("key", "lat", "lon", "keywords", "k");
   }
 
+  /** The field by which the log knows a repeat. */
+  String retryField() {
+    return this == POST ? "id" : "key";
+  }
+
   /** Besides the place, a table needs one column from each of these lists. */
   List<List<String>> neededColumns() {
     return this == POST

@@ -45,6 +45,12 @@ class ClusterFileTest {
         "\"g\" | \"a\" | two nodes are called a",
         "\"copies\": 2 | \"copies\": 9 | copies must be from 1 to 3, got 9",
         "copies | copy | no setting is called \"copy\"",
+        "\"copies\": 2 | \"copies\": 2.5 | line 1: settings.copies must be a whole number",
+        "\"copies\": 2 | \"copies\": null | settings.copies must be a whole number",
+        "\"copies\": 2 | \"copies\": 2, \"copies\": 1 | Duplicate field 'copies'",
+        "}]} | }, null]} | nodes[4] must be an object",
+        "}]} | }]} {} | expected one object",
+        "}]} | }], \"origins\": \"https://a\"} | origins must be a list",
         "settings | setings | unknown field \"setings\"",
       })
   void aMistakeIsNamed(String right, String wrong, String message) {

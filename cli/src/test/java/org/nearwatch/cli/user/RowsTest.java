@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -93,6 +96,25 @@ class RowsTest {
         .hasMessage("line 1: a column must be called text or keywords, got [lat, lon, Title]");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1,2,\"27\" screen\n", "1,2,\"bike\n1,2,lamp\n"})
+  void aStrayQuoteNamesTheLineWhereItsRowBegins(String rest) {
+    assertThatThrownBy(() -> read(WriteKind.POST, "Sale\n\nlat,lon,text\n1,2,\"a\nb\"\n" + rest))
+        .hasMessageStartingWith("line 6: a quote");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lat,lon,text\n", "# mine\n{}\n", "[\n  {}"})
+  @Timeout(60)
+  void aPipeIsReadWithoutWaitingForMore(String start) throws IOException {
+    try (var writer = new PipedOutputStream();
+        var pipe = new PipedInputStream(writer)) {
+      writer.write(start.getBytes(UTF_8));
+      assertThat(Rows.in(pipe, WriteKind.POST, new PrintWriter(Writer.nullWriter())))
+          .isInstanceOf(start.startsWith("lat") ? CsvRows.class : JsonRows.class);
+    }
+  }
+
   @Test
   void aTableWithoutAHeaderIsRefused() {
     assertThatThrownBy(() -> read(WriteKind.POST, "1,2,bike\n")).hasMessageContaining("header row");
@@ -102,7 +124,7 @@ class RowsTest {
       throws IOException, InterruptedException {
     List<String> rows = new ArrayList<>();
     PrintWriter notes = new PrintWriter(Writer.nullWriter());
-    FileImport.rows(new ByteArrayInputStream(file.getBytes(UTF_8)), kind, notes)
+    Rows.in(new ByteArrayInputStream(file.getBytes(UTF_8)), kind, notes)
         .readInto(
             new Rows.Sink() {
               @Override

@@ -1,0 +1,113 @@
+package org.nearwatch.cli.user;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.nearwatch.client.NearwatchException;
+import org.nearwatch.client.Receipt;
+
+/** Reports what became of a file's rows, in the file's order, with progress and a tally. */
+final class Outcomes {
+  private static final int MOST_UNSETTLED = 15_000;
+  private static final long PROGRESS_NANOS = 2_000_000_000L;
+
+  /** The token or the certificate is refused, so no other row would fare better. */
+  private static final Set<Integer> NO_ACCESS = Set.of(401, 403, 495);
+
+  private record Pending(long line, CompletableFuture<Receipt> receipt) {}
+
+  private final PrintWriter out;
+  private final PrintWriter err;
+  private final Queue<Pending> pending = new ArrayDeque<>();
+  private long stored;
+  private long repeated;
+  private long rejected;
+  private boolean inDoubt;
+  private long reportedAtNanos = System.nanoTime();
+  private volatile boolean mayHaveStored;
+
+  Outcomes(PrintWriter out, PrintWriter err) {
+    this.out = out;
+    this.err = err;
+  }
+
+  /** Waits while too many rows are under way, and throws if the import cannot go on. */
+  void add(long line, CompletableFuture<Receipt> receipt) throws IOException, InterruptedException {
+    pending.add(new Pending(line, receipt));
+    mayHaveStored = true;
+    settle(MOST_UNSETTLED);
+  }
+
+  /** Waits for all rows. */
+  void finish() throws IOException, InterruptedException {
+    try {
+      settle(0);
+    } finally {
+      mayHaveStored = stored + repeated > 0 || inDoubt;
+      if (stored + repeated + rejected > 0) {
+        err.println(tally());
+      }
+    }
+  }
+
+  /** Any thread may ask. */
+  boolean mayHaveStored() {
+    return mayHaveStored;
+  }
+
+  long rejected() {
+    return rejected;
+  }
+
+  private void settle(int leave) throws IOException, InterruptedException {
+    long before = stored + repeated;
+    while (pending.size() > leave || (!pending.isEmpty() && pending.element().receipt().isDone())) {
+      Pending next = pending.remove();
+      try {
+        count(next.line(), next.receipt().get());
+      } catch (ExecutionException e) {
+        countFailure(next.line(), e.getCause() == null ? e : e.getCause());
+      }
+      if (System.nanoTime() - reportedAtNanos > PROGRESS_NANOS) {
+        reportedAtNanos = System.nanoTime();
+        err.println("at line " + next.line() + ": " + tally());
+      }
+    }
+    if (stored + repeated > before && out.checkError()) {
+      pending.clear();
+      throw new IOException("the ids cannot be written: the output is closed, or its disk is full");
+    }
+  }
+
+  private void count(long line, Receipt receipt) {
+    if (receipt.duplicate()) {
+      repeated++;
+    } else {
+      stored++;
+    }
+    String id = new String(JsonStringEncoder.getInstance().quoteAsString(receipt.id()));
+    out.print(
+        "{\"line\":" + line + ",\"id\":\"" + id + "\",\"position\":" + receipt.position() + "}\n");
+  }
+
+  private void countFailure(long line, Throwable cause) {
+    if (cause instanceof NearwatchException refusal
+        && (refusal.isPassing() || NO_ACCESS.contains(refusal.status()))) {
+      pending.clear();
+      inDoubt = refusal.isPassing();
+      err.println("stopped at line " + line + "; it and later lines may not be stored");
+      throw refusal;
+    }
+    rejected++;
+    err.println(Typed.printable("line " + line + ": " + cause.getMessage()));
+  }
+
+  private String tally() {
+    return "%,d stored, %,d there already, %,d rejected".formatted(stored, repeated, rejected);
+  }
+}

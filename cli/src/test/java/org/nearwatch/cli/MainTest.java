@@ -1,0 +1,42 @@
+package org.nearwatch.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Mistakes that are caught before anything is sent or started. */
+class MainTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "pots | 2 | Did you mean: nearwatch post",
+        "subscribe -k five | 2 | See `nearwatch subscribe --help`",
+        "post --lat 1 --resume 1-1-1-1-1 | 2 | --resume needs a FILE",
+        "post DIR | 1 | is a folder",
+        "post --lat 1 --data= | 1 | --data must be JSON",
+        "post --lat 1 --data {\"a\":1,\"a\":2} | 1 | repeats no field",
+        "status --url http://localhost:99999 | 1 | needs a URL such as",
+        "keys DIR/keys --api-host https://localhost | 1 | no scheme or port",
+        "keys DIR/keys --api-host localhost:7700 | 1 | no scheme or port",
+        "up --dir DIR --origin localhost | 1 | must be a scheme and a host",
+      })
+  void aMistakeGetsAShortAnswer(String command, int status, String message) {
+    StringWriter err = new StringWriter();
+    String[] args = command.split(" ", -1);
+    for (int i = 0; i < args.length; i++) {
+      args[i] = args[i].replace("DIR", folder.toString());
+    }
+    assertThat(Main.commandLine().setErr(new PrintWriter(err)).execute(args)).isEqualTo(status);
+    assertThat(err.toString()).startsWith("nearwatch: ").contains(message);
+    assertThat(err.toString().lines()).hasSizeLessThan(4);
+    assertThat(folder).isEmptyDirectory();
+  }
+}

@@ -1,0 +1,137 @@
+package org.nearwatch.cli.user;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nearwatch.client.Json;
+import org.nearwatch.client.Nearwatch;
+
+/** Imports against a stand-in gateway that knows a repeat by its id. */
+class FileImportTest {
+  private static final String TWINS = "lat,lon,text\n1,2,bike\n1,2,bike\n";
+
+  private final Map<String, Integer> positions = new ConcurrentHashMap<>();
+  private final StringWriter out = new StringWriter();
+  private final StringWriter err = new StringWriter();
+  private final PrintWriter ids = new PrintWriter(out);
+  private UUID run = UUID.randomUUID();
+  private volatile int status = 200;
+  private HttpServer gateway;
+
+  @TempDir Path folder;
+
+  @BeforeEach
+  void start() throws IOException {
+    gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    gateway.createContext("/", this::answer);
+    gateway.start();
+  }
+
+  @AfterEach
+  void stop() {
+    gateway.stop(0);
+  }
+
+  @Test
+  void equalRowsAndASecondRunAreAllStored() throws Exception {
+    assertThat(post(TWINS, UTF_8)).isZero();
+    run = UUID.randomUUID();
+    assertThat(post(TWINS, UTF_8)).isZero();
+    assertThat(positions).hasSize(4);
+    assertThat(out.toString().lines().findFirst().orElseThrow())
+        .matches("\\{\"line\":2,\"id\":\"[-\\w]{36}\",\"position\":1}");
+  }
+
+  @Test
+  void aResumedRunStoresOnlyTheMendedRow() throws Exception {
+    assertThat(post("lat,lon,text\n1,2,a\nn/a,2,b\n1,2,c\n", UTF_8)).isOne();
+    assertThat(err.toString()).contains("--resume " + run);
+    assertThat(post("lat;lon;text\n\n1;2;a\n1;2;b\n1;2;c\n", UTF_8)).isZero();
+    assertThat(err.toString()).contains("1 stored, 2 there already, 0 rejected");
+  }
+
+  @Test
+  void aWrongEncodingFarDownCanBeResumed() throws Exception {
+    String file = TWINS + "1,2,bike\n".repeat(5000) + "1,2,Café\n";
+    assertThatThrownBy(() -> post(file, ISO_8859_1))
+        .hasMessageContaining("is not UTF-8 text somewhere after line");
+    assertThat(positions).isNotEmpty();
+    assertThat(post(file, UTF_8)).isZero();
+    assertThat(positions).hasSize(5003);
+  }
+
+  @Test
+  void anOutageOffersToResume() {
+    status = 503;
+    assertThatThrownBy(() -> post(TWINS, UTF_8)).hasMessage("HTTP status 503");
+    assertThat(err.toString()).contains("stopped at line 2", "--resume");
+  }
+
+  @Test
+  void aRunThatStoredNothingDoesNotOfferToResume() {
+    assertThatThrownBy(() -> post(TWINS, UTF_16)).hasMessageContaining("is not UTF-8 text;");
+    status = 401;
+    assertThatThrownBy(() -> post(TWINS, UTF_8)).hasMessage("HTTP status 401");
+    assertThat(err.toString()).doesNotContain("--resume");
+  }
+
+  @Test
+  void idsThatCannotBeWrittenFailTheRun() {
+    ids.close();
+    assertThatThrownBy(() -> post(TWINS, UTF_8)).hasMessageContaining("ids cannot be written");
+    assertThat(err.toString()).contains("--resume");
+  }
+
+  private int post(String content, Charset encoding) throws IOException, InterruptedException {
+    Path file = Files.writeString(folder.resolve("posts.csv"), content, encoding);
+    String url = "http://localhost:" + gateway.getAddress().getPort();
+    try (Nearwatch client = Nearwatch.at(url).patience(Duration.ZERO).connect()) {
+      var job = new FileImport(client, WriteKind.POST, run, ids, new PrintWriter(err));
+      try {
+        return job.run(file);
+      } finally {
+        job.explainResuming();
+      }
+    }
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String batch = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      exchange.sendResponseHeaders(status, 0);
+      for (String line : (status == 200 ? batch : "").lines().toList()) {
+        String id = Json.MAPPER.readTree(line).path("id").asText();
+        boolean known = positions.putIfAbsent(id, positions.size() + 1) != null;
+        JsonNode receipt =
+            Json.MAPPER
+                .createObjectNode()
+                .put("id", id)
+                .put("position", positions.get(id))
+                .put("duplicate", known);
+        exchange.getResponseBody().write((receipt + "\n").getBytes(UTF_8));
+      }
+    }
+  }
+}
