@@ -11,7 +11,7 @@ import org.nearwatch.core.wire.WireWriter;
  * @param ready it is caught up and can do its job
  * @param leader it leads the log, or is the acting planner
  * @param position how far it has followed the feed
- * @param durablePosition a matcher needs no feed at or before this position to restart
+ * @param durablePosition a matcher needs no feed at or before this position to restart any state that it has; the greatest long if it has none
  * @param liveGroups the groups of which a matcher has a caught-up copy
  * @param figures numbers for operators; the names of running totals end in {@code _total}
  */
@@ -22,22 +22,35 @@ public record NodeStatus(
     long position,
     long durablePosition,
     int[] liveGroups,
-    SortedMap<String, Double> figures) {
+    Figures figures) {
 
   public void write(WireWriter out) {
-    node.write(out);
-    out.bool(ready).bool(leader).varint(position).varint(durablePosition);
-    out.ints(liveGroups, liveGroups.length).varint(figures.size());
+    writeWithoutFigures(out);
+    out.varint(figures.size());
     figures.forEach((name, value) -> out.string(name).f64(value));
   }
 
   public static NodeStatus read(WireReader in) {
-    Builder status = new Builder(NodeSpec.read(in)).ready(in.bool()).leader(in.bool());
-    status.position(in.varlong()).durablePosition(in.varlong()).liveGroups(in.ints());
+    Builder status = readWithoutFigures(in);
     for (int left = in.count(9); left > 0; left--) {
       status.figure(in.string(), in.f64());
     }
     return status.build();
+  }
+
+  void writeWithoutFigures(WireWriter out) {
+    node.write(out);
+    out.bool(ready).bool(leader).varint(position).varint(durablePosition);
+    out.ints(liveGroups, liveGroups.length);
+  }
+
+  static Builder readWithoutFigures(WireReader in) {
+    Builder status = new Builder(NodeSpec.read(in)).ready(in.bool()).leader(in.bool());
+    return status.position(in.varlong()).durablePosition(in.varlong()).liveGroups(in.ints());
+  }
+
+  NodeStatus with(Figures others) {
+    return new NodeStatus(node, ready, leader, position, durablePosition, liveGroups, others);
   }
 
   /** Gathers a status from a node's parts. */
@@ -89,7 +102,8 @@ public record NodeStatus(
     }
 
     public NodeStatus build() {
-      return new NodeStatus(node, ready, leader, position, durablePosition, liveGroups, figures);
+      Figures fixed = figures.isEmpty() ? Figures.NONE : Figures.of(figures);
+      return new NodeStatus(node, ready, leader, position, durablePosition, liveGroups, fixed);
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.nearwatch.core.cluster;
 
+import org.nearwatch.core.wire.WireReader;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -9,10 +10,17 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireWriter;
 
-/** On each log node: keeps the last status of every node, and serves the roster. */
+/**
+ * On each log node: keeps the last status of every node, and serves the roster.
+ *
+ * <pre>
+ *   question   the asker's time, whether it wants the figures
+ *   answer     the same two, the roster
+ * </pre>
+ */
 public final class PresenceBoard {
   static final Format REPORTS = new Format("presence", 1);
-  static final Format ROSTER = new Format("roster", 1);
+  static final Format ROSTER = new Format("roster", 2);
 
   private static final long FORGET_AFTER_MILLIS = 3_600_000;
   private static final long REUSE_MILLIS = 50;
@@ -21,19 +29,31 @@ public final class PresenceBoard {
 
   private final Loop loop;
   private final SortedMap<String, Heard> heard = new TreeMap<>();
-  private final WireWriter encoded = new WireWriter();
-  private long encodedAtMillis;
+  private final Encoding brief = new Encoding(false);
+  private final Encoding full = new Encoding(true);
+  private long bytesSent;
 
   public PresenceBoard(Env env) {
     loop = env.loop();
     env.network().serve(REPORTS, _ -> (_, message) -> hear(NodeStatus.read(message)));
-    env.network().serve(ROSTER, _ -> (link, message) -> answer(link, message.varlong()));
+    env.network().serve(ROSTER, _ -> this::answer);
   }
 
   /** The node's last status, however old, if it has reported since this board started. */
   public @Nullable NodeStatus last(String name) {
     Heard last = heard.get(name);
     return last == null ? null : last.status();
+  }
+
+  /** The node's status, if it is up. */
+  public @Nullable NodeStatus current(String name) {
+    Heard last = heard.get(name);
+    boolean up = last != null && loop.nowMillis() - last.atMillis() < Roster.DOWN_AFTER_MILLIS;
+    return up ? last(name) : null;
+  }
+
+  public long bytesSent() {
+    return bytesSent;
   }
 
   public Roster roster() {
@@ -52,17 +72,32 @@ public final class PresenceBoard {
     heard.put(status.node().name(), new Heard(status, loop.nowMillis()));
   }
 
-  private void answer(Link link, long askedAtMillis) {
-    if (!link.isWritable()) {
-      return;
+  private void answer(Link link, WireReader question) {
+    long askedAtMillis = question.varlong();
+    boolean withFigures = question.bool();
+    if (link.isWritable()) {
+      WireWriter roster = (withFigures ? full : brief).recent();
+      WireWriter out = new WireWriter(roster.size() + 16).varint(askedAtMillis).bool(withFigures);
+      link.send(out.raw(roster.array(), 0, roster.size()));
+      bytesSent += out.size();
     }
-    if (encoded.size() == 0 || loop.nowMillis() - encodedAtMillis > REUSE_MILLIS) {
-      roster().write(encoded.clear());
-      encodedAtMillis = loop.nowMillis();
+  }
+
+  private final class Encoding {
+    private final boolean withFigures;
+    private final WireWriter bytes = new WireWriter();
+    private long madeAtMillis;
+
+    Encoding(boolean withFigures) {
+      this.withFigures = withFigures;
     }
-    link.send(
-        new WireWriter(encoded.size() + 16)
-            .varint(askedAtMillis)
-            .raw(encoded.array(), 0, encoded.size()));
+
+    WireWriter recent() {
+      if (bytes.size() == 0 || loop.nowMillis() - madeAtMillis > REUSE_MILLIS) {
+        roster().write(bytes.clear(), withFigures);
+        madeAtMillis = loop.nowMillis();
+      }
+      return bytes;
+    }
   }
 }

@@ -1,5 +1,10 @@
 package org.nearwatch.core.cluster;
 
+import org.nearwatch.core.wire.MalformedException;
+import java.util.Map;
+import java.util.List;
+import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -31,16 +36,37 @@ public record Roster(SortedMap<String, Sighting> sightings) {
     return sighting != null && sighting.up();
   }
 
-  void write(WireWriter out) {
-    out.list(sightings.values(), (each, to) -> each.status().write(to.varint(each.ageMillis())));
+  /** Each distinct list of figures' names is written once, where it is first needed. */
+  void write(WireWriter out, boolean withFigures) {
+    Map<List<String>, Integer> lists = new HashMap<>();
+    out.varint(sightings.size());
+    for (Sighting each : sightings.values()) {
+      each.status().writeWithoutFigures(out.varint(each.ageMillis()));
+      Figures figures = withFigures ? each.status().figures() : Figures.NONE;
+      int known = lists.size();
+      int list = lists.computeIfAbsent(figures.names(), _ -> known);
+      out.varint(list);
+      if (list == known) {
+        Figures.writeNames(figures.names(), out);
+      }
+      figures.writeValues(out);
+    }
   }
 
   static Roster read(WireReader in) {
     Roster roster = empty();
+    List<List<String>> lists = new ArrayList<>();
     for (int left = in.count(1); left > 0; left--) {
       long ageMillis = in.varlong();
-      NodeStatus status = NodeStatus.read(in);
-      roster.sightings.put(status.node().name(), new Sighting(status, ageMillis));
+      NodeStatus status = NodeStatus.readWithoutFigures(in).build();
+      int list = in.varint();
+      if (list > lists.size()) {
+        throw new MalformedException("a roster skips a list of figures");
+      } else if (list == lists.size()) {
+        lists.add(Figures.readNames(in));
+      }
+      Figures figures = Figures.readValues(lists.get(list), in);
+      roster.sightings.put(status.node().name(), new Sighting(status.with(figures), ageMillis));
     }
     return roster;
   }

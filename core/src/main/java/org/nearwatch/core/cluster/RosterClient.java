@@ -1,5 +1,6 @@
 package org.nearwatch.core.cluster;
 
+import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
 import org.nearwatch.core.io.Address;
@@ -12,32 +13,55 @@ import org.nearwatch.core.wire.WireWriter;
 /**
  * Asks every log node for its roster, and keeps the newest word of each node, so that one log node
  * that is cut off or newly started makes no one look dead.
+ *
+ * <p>The figures are most of a roster. In a large cluster they are asked of one log node at a time,
+ * and not of the leader, so they may be half a second older than the rest of a status.
  */
 public final class RosterClient {
   private static final long PERIOD_MILLIS = 500;
+  private static final int LARGE_NODES = 100;
 
   /** Its ages are as of the moment of asking, so a late answer cannot make old news look new. */
   private record Answer(Roster roster, long askedAtMillis) {}
 
   private final Loop loop;
-  private final List<Redial> boards = new ArrayList<>();
-  private final List<Answer> answers = new ArrayList<>();
+  private final List<Board> boards = new ArrayList<>();
+  private int turn;
 
   public RosterClient(Env env, ClusterSpec cluster) {
     loop = env.loop();
-    for (Address address : cluster.logAddresses()) {
-      int board = boards.size();
-      answers.add(new Answer(Roster.empty(), loop.nowMillis() - Roster.DOWN_AFTER_MILLIS));
-      boards.add(
-          new Redial(env, () -> address, PresenceBoard.ROSTER, (_, answer) -> take(board, answer)));
+    for (NodeSpec log : cluster.withRole(Role.LOG)) {
+      boards.add(new Board(env, log));
     }
     loop.every(PERIOD_MILLIS, this::ask);
   }
 
   /** The roster as of now. While this node hears no log node, every node in it ages. */
   public Roster roster() {
+    Roster merged = merge(board -> board.latest);
+    Roster figures = merge(board -> board.withFigures);
+    merged
+        .sightings()
+        .replaceAll(
+            (name, each) -> {
+              Roster.Sighting full = figures.get(name);
+              return full == null
+                  ? each
+                  : new Roster.Sighting(
+                      each.status().with(full.status().figures()), each.ageMillis());
+            });
+    return merged;
+  }
+
+  /** Whether a majority of log nodes answered lately. If not, a node's silence means little. */
+  public boolean isCurrent() {
+    return 2 * boards.stream().filter(Board::answeredLately).count() > boards.size();
+  }
+
+  private Roster merge(Function<Board, Answer> which) {
     Roster merged = Roster.empty();
-    for (Answer answer : answers) {
+    for (Board board : boards) {
+      Answer answer = which.apply(board);
       long sinceMillis = loop.nowMillis() - answer.askedAtMillis();
       for (Roster.Sighting each : answer.roster().sightings().values()) {
         merged
@@ -51,20 +75,44 @@ public final class RosterClient {
     return merged;
   }
 
-  /** Whether a majority of log nodes answered lately. If not, a node's silence means little. */
-  public boolean isCurrent() {
-    long since = loop.nowMillis() - 2 * PERIOD_MILLIS;
-    return 2 * answers.stream().filter(each -> each.askedAtMillis() >= since).count()
-        > answers.size();
-  }
-
   private void ask() {
-    WireWriter question = new WireWriter().varint(loop.nowMillis());
-    boards.stream().filter(Redial::isWritable).forEach(board -> board.send(question));
+    List<Board> followers = boards.stream().filter(Board::isLargeFollower).toList();
+    turn = followers.isEmpty() ? 0 : (turn + 1) % followers.size();
+    for (Board board : boards) {
+      if (board.link.isWritable()) {
+        boolean withFigures = followers.isEmpty() || board.equals(followers.get(turn));
+        board.link.send(new WireWriter().varint(loop.nowMillis()).bool(withFigures));
+      }
+    }
   }
 
-  private void take(int board, WireReader answer) {
-    long askedAtMillis = answer.varlong();
-    answers.set(board, new Answer(Roster.read(answer), askedAtMillis));
+  private final class Board {
+    final String name;
+    final Redial link;
+    Answer latest = new Answer(Roster.empty(), loop.nowMillis() - Roster.DOWN_AFTER_MILLIS);
+    Answer withFigures = latest;
+
+    Board(Env env, NodeSpec log) {
+      name = log.name();
+      link = new Redial(env, log::address, PresenceBoard.ROSTER, (_, answer) -> take(answer));
+    }
+
+    boolean answeredLately() {
+      return loop.nowMillis() - latest.askedAtMillis() <= 2 * PERIOD_MILLIS;
+    }
+
+    boolean isLargeFollower() {
+      Roster.Sighting own = latest.roster().get(name);
+      return answeredLately()
+          && latest.roster().sightings().size() > LARGE_NODES
+          && (own == null || !own.status().leader());
+    }
+
+    private void take(WireReader in) {
+      long askedAtMillis = in.varlong();
+      boolean full = in.bool();
+      latest = new Answer(Roster.read(in), askedAtMillis);
+      withFigures = full ? latest : withFigures;
+    }
   }
 }
