@@ -57,5 +57,8 @@ public interface Consensus {
   /** Whether another node is known to have applied a good deal more. */
   boolean isBehind();
 
+  /** Whether this node follows, and its own disk has kept an entry waiting for long. */
+  boolean isSlow();
+
   void report(NodeStatus.Builder status);
 }

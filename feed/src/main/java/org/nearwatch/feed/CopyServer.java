@@ -31,7 +31,7 @@ final class CopyServer {
   private final Supplier<@Nullable Ledger> ledger;
   private final BooleanSupplier leading;
 
-  /** {@code ledger} gives the node's ledger, flushed, or null if there is none just now. */
+  /** {@code ledger} gives the node's ledger, or null if there is none just now. */
   CopyServer(Env env, Supplier<@Nullable Ledger> ledger, BooleanSupplier leading) {
     this.env = env;
     this.ledger = ledger;
@@ -70,11 +70,7 @@ final class CopyServer {
     }
     env.loop()
         .offload(
-            () -> {
-              byte[] piece = new byte[length];
-              segment.file().read(offset, piece, 0, length);
-              return piece;
-            },
+            () -> segment.read(offset, length),
             piece -> link.send(piece, 0, length),
             _ -> link.close());
   }

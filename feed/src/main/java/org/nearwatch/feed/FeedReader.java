@@ -30,7 +30,7 @@ public final class FeedReader {
   /** In place of a position: begin with the next tick or heartbeat, wherever the feed stands. */
   public static final long NEWEST = -1;
 
-  private static final long SILENCE_MILLIS = 300;
+  static final long SILENCE_MILLIS = 300;
   private static final long PATIENCE_MILLIS = 3000;
   private static final long RETURN_MILLIS = 3000;
   private static final long WATCH_MILLIS = 25;

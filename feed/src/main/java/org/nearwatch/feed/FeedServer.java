@@ -5,6 +5,7 @@ import java.util.List;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -17,12 +18,18 @@ import org.nearwatch.feed.ReadProtocol.Reply;
 public final class FeedServer {
   private static final int READ_BYTES = 512 << 10;
 
+  /** Longer than a reader that has another source waits for an answer. */
+  private static final long RELUCTANCE_MILLIS = FeedReader.SILENCE_MILLIS + 100;
+
+  private final Loop loop;
   private final TickSource source;
   private final List<Cursor> cursors = new ArrayList<>();
   private final WireWriter message = new WireWriter();
   private long bytesSent;
+  private boolean reluctant;
 
   public FeedServer(Env env, TickSource source) {
+    this.loop = env.loop();
     this.source = source;
     env.network().serve(ReadProtocol.SERVICE, Cursor::new);
   }
@@ -54,6 +61,17 @@ public final class FeedServer {
     List.copyOf(cursors).forEach(cursor -> cursor.refuse(Reply.ELSEWHERE));
   }
 
+  /**
+   * A reluctant server is its readers' last resort. It dismisses those that it has, and keeps a new
+   * one waiting until that would have found any other source.
+   */
+  void setReluctant(boolean value) {
+    if (value && !reluctant) {
+      dismissReaders();
+    }
+    reluctant = value;
+  }
+
   public int readers() {
     return cursors.size();
   }
@@ -77,12 +95,23 @@ public final class FeedServer {
     public void onMessage(Link from, WireReader in) {
       if (started) {
         untakenBytes -= in.varint();
+        catchUp();
+        return;
+      }
+      after = in.varlong() - 1;
+      if (reluctant) {
+        loop.schedule(RELUCTANCE_MILLIS, this::start);
       } else {
-        after = in.varlong() - 1;
+        start();
+      }
+    }
+
+    private void start() {
+      if (!started && link.isOpen()) {
         started = true;
         cursors.add(this);
+        catchUp();
       }
-      catchUp();
     }
 
     @Override

@@ -16,18 +16,21 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a log node's {@link Ledger}: opens it, checkpoints it, and mends it from another node when
- * it is damaged or too old. It does one piece of disk work at a time, chosen by {@link #step}.
+ * it is damaged or too old. Beside appending, it does one piece of disk work at a time, chosen by
+ * {@link #step}.
  */
 final class Keeper {
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
   private static final long STEP_MILLIS = 100;
   private static final long CHECKPOINT_MILLIS = 1000;
   private static final long IDLE_CHECKPOINT_MILLIS = 10_000;
+  private static final long WRITE_BYTES = 1 << 20;
+  private static final long MOST_UNWRITTEN_BYTES = 16 << 20;
 
   /** The rest of the node. */
   interface Owner {
     /** The position at and before which no matcher needs the feed. */
-    long unneededPosition(FeedState state);
+    long unneededPosition(Ledger ledger);
 
     /** A ledger has been opened, perhaps past entries that were never applied here. */
     void opened();
@@ -50,7 +53,9 @@ final class Keeper {
   private boolean triedDisk;
   private boolean damaged;
   private boolean busy;
-  private boolean writeFailed;
+  private boolean writing;
+  private boolean refused;
+  private boolean complained;
   private int copyAttempts;
   private long checkpointAtMillis;
   private long copies;
@@ -73,22 +78,36 @@ final class Keeper {
         : null;
   }
 
-  /** The ledger with all its ticks in their files; null also while the disk refuses them. */
-  @Nullable Ledger flushed() {
+  /** The ledger, unless the disk refuses its ticks or has too many of them still to take. */
+  @Nullable Ledger writable() {
     Ledger open = ledger();
-    try {
-      if (open != null) {
-        open.flush();
-        writeFailed = false;
-      }
-      return open;
-    } catch (IOException e) {
-      if (!writeFailed) {
-        LOG.error("cannot write the feed, and will keep trying: {}", e.toString());
-      }
-      writeFailed = true;
-      return null;
+    long unwritten = open == null ? 0 : open.unwrittenBytes();
+    if (unwritten >= WRITE_BYTES) {
+      writeOut();
     }
+    return refused || unwritten >= MOST_UNWRITTEN_BYTES ? null : open;
+  }
+
+  private void writeOut() {
+    Ledger open = ledger();
+    if (open == null || writing || (!refused && open.unwrittenBytes() == 0)) {
+      return;
+    }
+    writing = true;
+    env.loop()
+        .offload(
+            open.writeOut(),
+            _ -> {
+              writing = false;
+              refused = false;
+            },
+            cause -> {
+              if (!refused) {
+                LOG.error("cannot write the feed, and will keep trying: {}", cause.toString());
+              }
+              writing = false;
+              refused = true;
+            });
   }
 
   void reach(long index, Consumer<LogPoint> done) {
@@ -107,7 +126,9 @@ final class Keeper {
 
   /** A read of an open ledger's segment has failed. */
   void readFailed(Ledger from, Segment segment, IOException cause) {
-    if (from.equals(ledger()) && segment.equals(from.segment(segment.name()))) {
+    if (!(cause instanceof Segment.RefusedException)
+        && from.equals(ledger())
+        && segment.equals(from.segment(segment.name()))) {
       LOG.warn("{}; mending it from another log node", cause.getMessage());
       neededIndex = from.state().applied().index();
       damaged = true;
@@ -124,6 +145,7 @@ final class Keeper {
   }
 
   private void step() {
+    writeOut();
     if (busy) {
       return;
     }
@@ -220,9 +242,9 @@ final class Keeper {
       LOG.warn("{}; it will be mended", cause.getMessage());
       triedDisk = true;
       damages++;
-    } else if (!writeFailed) {
+    } else if (!complained) {
       LOG.error("cannot keep the feed on disk, and will keep trying: {}", cause.toString());
-      writeFailed = true;
+      complained = true;
     }
   }
 
@@ -246,7 +268,7 @@ final class Keeper {
   }
 
   private void checkpointIfDue() {
-    Ledger open = flushed();
+    Ledger open = writable();
     if (open == null || open.state().applied().equals(durable)) {
       return;
     }
@@ -258,9 +280,10 @@ final class Keeper {
     checkpointAtMillis = env.loop().nowMillis();
     env.loop()
         .offload(
-            open.checkpoint(owner.unneededPosition(open.state())),
+            open.checkpoint(owner.unneededPosition(open)),
             synced -> {
               busy = false;
+              complained = false;
               open.synced(synced);
               durable = synced.point();
               if (resets.isEmpty()) {

@@ -16,8 +16,8 @@ import org.nearwatch.core.wire.WireWriter;
 
 /**
  * The state machine with its files: one series of ticks, by position, and one of retry keys, by
- * ordinal. Appends are not synced, since the consensus log can replay all that follows a
- * checkpoint.
+ * ordinal. Appends reach the files a little later, and are not synced, since the consensus log can
+ * replay all that follows a checkpoint.
  */
 final class Ledger {
   private static final long LARGEST_SEGMENT_BYTES = 32 << 20;
@@ -91,7 +91,7 @@ final class Ledger {
               : series.equals(keys) ? retryKeys::read : Ledger::checkTick;
       if (!series.load(listed, frames)) {
         Segment segment = series.segments().getLast();
-        segment.file().truncate(segment.length());
+        segment.cutFile();
         damage = new Segment.DamagedException(segment.name(), segment.length());
       }
     }
@@ -102,7 +102,7 @@ final class Ledger {
       throw new MalformedException("its files do not end where its state does");
     }
     for (Segment segment : segments()) {
-      segment.file().sync();
+      segment.sync();
     }
     disk.syncNames();
     framedPosition = state.position();
@@ -118,7 +118,7 @@ final class Ledger {
 
   private void discardUnlisted() throws IOException {
     for (Segment segment : segments()) {
-      segment.file().truncate(segment.length());
+      segment.cutFile();
     }
     for (String name : disk.list()) {
       if (Checkpoint.isSegment(name) && segment(name) == null) {
@@ -157,12 +157,22 @@ final class Ledger {
     keys.add(state.ordinal() - tick.count(), state.ordinal(), keyRows.array(), keyRows.size());
   }
 
-  void flush() throws IOException {
-    ticks.flush();
-    keys.flush();
+  long unwrittenBytes() {
+    return ticks.unwrittenBytes() + keys.unwrittenBytes();
   }
 
-  /** The present state. All must have been flushed. */
+  /** The blocking work that puts what is queued into the files, without syncing them. */
+  Loop.Work<Ledger> writeOut() {
+    List<Segment> behind = segments().stream().filter(each -> each.unwrittenBytes() > 0).toList();
+    return () -> {
+      for (Segment segment : behind) {
+        segment.writeOut();
+      }
+      return this;
+    };
+  }
+
+  /** The present state. */
   Checkpoint describe() {
     state.write(scratch.clear());
     return new Checkpoint(
@@ -172,7 +182,7 @@ final class Ledger {
 
   /**
    * Trims what nobody needs, and returns the blocking work that makes the present state durable.
-   * Call {@link #synced} with its result. All must have been flushed.
+   * Call {@link #synced} with its result.
    *
    * @param unneededPosition no matcher needs the feed at or before this
    */
@@ -190,10 +200,10 @@ final class Ledger {
     return () -> {
       byte[] encoded = checkpoint.encode();
       for (Segment segment : dropped) {
-        segment.file().close();
+        segment.close();
       }
       for (Segment segment : grown) {
-        segment.file().sync();
+        segment.sync();
       }
       disk.syncNames();
       disk.writeAtomically(Checkpoint.FILE, encoded, encoded.length);
@@ -233,7 +243,7 @@ final class Ledger {
 
   void close() throws IOException {
     for (Segment segment : segments()) {
-      segment.file().close();
+      segment.close();
     }
   }
 }

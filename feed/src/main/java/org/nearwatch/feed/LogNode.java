@@ -2,7 +2,6 @@ package org.nearwatch.feed;
 
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Node;
@@ -12,7 +11,6 @@ import org.nearwatch.core.cluster.PresenceBoard;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
-import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Tick;
@@ -25,18 +23,19 @@ import org.nearwatch.core.wire.WireWriter;
  */
 public final class LogNode implements Node {
   private static final long QUIET_MILLIS = 1000;
-  private static final long WATCH_MILLIS = 100;
 
   private final Env env;
   private final PresenceBoard board;
   private final DiskSpace space;
   private final Backlog backlog;
+  private final Trimming trimming;
   private final Keeper keeper;
   private final StoredTicks stored;
   private final FeedServer readers;
   private final PlanServer plans;
   private final Consensus consensus;
   private final Gatherer gatherer;
+  private final Shedding shedding;
   private long appliedAtMillis;
   private long entries;
   private long records;
@@ -49,6 +48,7 @@ public final class LogNode implements Node {
     board = new PresenceBoard(env);
     space = new DiskSpace(env, spec, board);
     backlog = new Backlog(spec.settings());
+    trimming = new Trimming(env.loop(), board);
     keeper = new Keeper(env, spec.settings(), peers, new Housekeeping());
     stored = new StoredTicks(env.loop(), keeper);
     readers = new FeedServer(env, stored);
@@ -56,10 +56,10 @@ public final class LogNode implements Node {
     consensus = factory.start(new State());
     long tickMillis = spec.settings().get(Setting.TICK_MILLIS);
     gatherer = new Gatherer(env, consensus, tickMillis, this::needsSealKey, space::isShort);
-    var _ = new CopyServer(env, keeper::flushed, () -> consensus.leadingTerm() > 0);
+    var _ = new CopyServer(env, keeper::ledger, () -> consensus.leadingTerm() > 0);
     DetourServer.start(env.network(), peers);
     appliedAtMillis = env.loop().nowMillis() - QUIET_MILLIS;
-    env.loop().every(WATCH_MILLIS, this::dismissReadersIfBehind);
+    shedding = new Shedding(env.loop(), spec, self, board, consensus, readers);
   }
 
   /** Whether it is a full member that hears a leader and keeps up. */
@@ -101,6 +101,10 @@ public final class LogNode implements Node {
     status.figure("feed_refused_disk_full_total", gatherer.refusedFull());
     status.figure("feed_copies_total", keeper.copies());
     status.figure("feed_damaged_files_total", keeper.damages());
+    status.figure("feed_lost_groups", trimming.lostGroups());
+    status.figure("feed_plan_sent_bytes_total", plans.bytesSent());
+    status.figure("roster_sent_bytes_total", board.bytesSent());
+    shedding.report(status);
     space.report(status);
     consensus.report(status);
   }
@@ -108,13 +112,6 @@ public final class LogNode implements Node {
   private boolean needsSealKey() {
     Ledger ledger = keeper.ledger();
     return ledger == null || ledger.state().sealKey().length == 0;
-  }
-
-  /** A node that lags is not silent, so its readers would not leave by themselves. */
-  private void dismissReadersIfBehind() {
-    if (consensus.isBehind()) {
-      readers.dismissReaders();
-    }
   }
 
   private void apply(Ledger ledger, LogPoint point, byte[] entry) {
@@ -127,6 +124,7 @@ public final class LogNode implements Node {
     }
     gatherer.applied(id, state.position());
     backlog.applied(entry.length);
+    shedding.applied(entry.length);
     appliedAtMillis = env.loop().nowMillis();
     entries++;
     duplicates += state.duplicates() - duplicatesBefore;
@@ -151,8 +149,6 @@ public final class LogNode implements Node {
     public void tick(Tick tick, WireWriter keyRows, Plan plan) {
       records += tick.count();
       ledger.add(tick, keyRows);
-      // If the disk refuses, the tick is committed all the same, and the next entry waits.
-      var _ = keeper.flushed();
       readers.publish(tick);
       if (tick.isPlan()) {
         plans.changed(plan, tick);
@@ -163,7 +159,7 @@ public final class LogNode implements Node {
   private final class State implements Consensus.Replica {
     @Override
     public boolean apply(LogPoint point, byte[] entry) {
-      Ledger ledger = keeper.flushed();
+      Ledger ledger = keeper.writable();
       if (ledger != null && point.index() > ledger.state().applied().index()) {
         LogNode.this.apply(ledger, point, entry);
       }
@@ -201,31 +197,10 @@ public final class LogNode implements Node {
   }
 
   private final class Housekeeping implements Keeper.Owner {
-    /** A matcher may not know of a copy yet, so one that is not live holds the feed by itself. */
     @Override
-    public long unneededPosition(FeedState state) {
-      long least = state.position();
-      for (Group group : state.plan().groups().values()) {
-        boolean held = false;
-        for (Group.Holder holder : group.holders()) {
-          NodeStatus status = board.last(holder.matcher());
-          if (status == null) {
-            return 0;
-          }
-          least = Math.min(least, status.durablePosition());
-          if (IntStream.of(status.liveGroups()).anyMatch(id -> id == group.id())) {
-            held = true;
-          } else {
-            least = Math.min(least, holder.since());
-            held = held || IntStream.of(status.liveGroups()).anyMatch(group.parents()::contains);
-          }
-        }
-        if (!held) {
-          // Its last state may be on a matcher that the plan has dropped, at any position.
-          return 0;
-        }
-      }
-      return least;
+    public long unneededPosition(Ledger ledger) {
+      FeedState state = ledger.state();
+      return trimming.unneededPosition(state.plan(), ledger.ticks().start(), state.position());
     }
 
     @Override

@@ -1,10 +1,13 @@
 package org.nearwatch.feed;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.LinkedHashSet;
+import java.util.NavigableMap;
+import java.util.SequencedSet;
+import java.util.TreeMap;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.Format;
@@ -18,12 +21,23 @@ import org.nearwatch.core.wire.WireWriter;
  *   to the server  the version that the follower has, plus 1 (0 if it has none)
  *   WHOLE          the seal key, the plan
  *   CHANGE         the plan record's tick
- *   SAME           nothing has changed, and this node still hears a leader
+ *   SAME           there is nothing to send yet, and this node still hears a leader
  * </pre>
  */
 final class PlanServer {
+  /*
+   * There may be a thousand followers, and a plan of half a megabyte, on the loop and the network
+   * that carry the feed. So followers are served a few at a turn, one that comes from another log
+   * node gets only the changes that it missed, and whole plans leave at a set pace.
+   */
+
   static final Format SERVICE = new Format("plan", 1);
+  static final int WHOLE_BYTES_A_MILLI = 20_000;
+  private static final long WHOLE_BURST_MILLIS = 100;
   private static final long SAME_MILLIS = 300;
+  private static final int FOLLOWERS_A_TURN = 32;
+  private static final int KEPT_CHANGES = 256;
+  private static final int KEPT_BYTES = 4 << 20;
 
   enum Reply {
     WHOLE,
@@ -31,29 +45,42 @@ final class PlanServer {
     SAME
   }
 
-  private final Env env;
-  private final Map<Link, Long> versions = new LinkedHashMap<>();
+  private final Loop loop;
+  private final SequencedSet<Follower> followers = new LinkedHashSet<>();
+  private final SequencedSet<Follower> due = new LinkedHashSet<>();
+  private final SequencedSet<Follower> awaitingWhole = new LinkedHashSet<>();
+
+  /** The latest changes, with no gap, by the version that each extends. */
+  private final NavigableMap<Long, WireWriter> changes = new TreeMap<>();
+
+  private final WireWriter same = new WireWriter().u8(Reply.SAME.ordinal());
   private final WireWriter whole = new WireWriter();
+  private long version;
+  private long changeBytes;
   private long wholeVersion = -1;
+  private long wholesSentByMillis;
   private long sameAtMillis;
-  private boolean newcomers;
+  private long bytesSent;
+  private boolean serving;
 
   PlanServer(Env env) {
-    this.env = env;
-    sameAtMillis = env.loop().nowMillis();
-    env.network().serve(SERVICE, _ -> new Follower());
+    loop = env.loop();
+    sameAtMillis = loop.nowMillis();
+    env.network().serve(SERVICE, Follower::new);
   }
 
   /** Passes on the plan record that made {@code plan}. */
   void changed(Plan plan, Tick tick) {
+    standAt(plan.version() - 1);
     WireWriter change = new WireWriter(tick.length() + 48).u8(Reply.CHANGE.ordinal());
     tick.write(change);
-    for (Map.Entry<Link, Long> each : versions.entrySet()) {
-      if (each.getValue() == plan.version() - 1 && each.getKey().isWritable()) {
-        each.getKey().send(change);
-        each.setValue(plan.version());
-      }
+    changes.put(version++, change);
+    changeBytes += change.size();
+    while (changes.size() > KEPT_CHANGES || changeBytes > KEPT_BYTES) {
+      changeBytes -= changes.pollFirstEntry().getValue().size();
     }
+    due.addAll(followers);
+    serveSoon();
   }
 
   /**
@@ -61,30 +88,55 @@ final class PlanServer {
    * old plan might throw away copies that it holds under the present one.
    */
   void confirm(Plan plan, byte[] sealKey) {
-    boolean due = env.loop().nowMillis() - sameAtMillis >= SAME_MILLIS;
-    if (!due && !newcomers) {
-      return;
-    }
-    newcomers = false;
-    WireWriter same = new WireWriter().u8(Reply.SAME.ordinal());
-    for (Map.Entry<Link, Long> each : versions.entrySet()) {
-      if (!each.getKey().isWritable()) {
-        continue;
-      }
-      if (each.getValue() < plan.version()) {
-        each.getKey().send(whole(plan, sealKey));
-        each.setValue(plan.version());
-      } else if (due) {
-        each.getKey().send(same);
+    standAt(plan.version());
+    long now = loop.nowMillis();
+    wholesSentByMillis = Math.max(wholesSentByMillis, now - WHOLE_BURST_MILLIS);
+    for (int left = FOLLOWERS_A_TURN; left > 0 && wholesSentByMillis <= now; left--) {
+      Follower next = awaitingWhole.isEmpty() ? null : awaitingWhole.removeFirst();
+      if (next != null && next.has < version && next.link.isWritable()) {
+        next.send(whole(plan, sealKey));
+        next.has = version;
+        wholesSentByMillis += whole.size() / WHOLE_BYTES_A_MILLI;
       }
     }
-    if (due) {
-      sameAtMillis = env.loop().nowMillis();
+    if (now - sameAtMillis >= SAME_MILLIS) {
+      sameAtMillis = now;
+      followers.forEach(follower -> follower.owedWord = true);
+      due.addAll(followers);
+      serveSoon();
     }
   }
 
   int followers() {
-    return versions.size();
+    return followers.size();
+  }
+
+  long bytesSent() {
+    return bytesSent;
+  }
+
+  /** A node that has copied another's state has not seen the changes that led to it. */
+  private void standAt(long present) {
+    if (version != present) {
+      version = present;
+      changes.clear();
+      changeBytes = 0;
+    }
+  }
+
+  private void serveSoon() {
+    if (!serving && !due.isEmpty()) {
+      serving = true;
+      loop.schedule(1, this::serveSome);
+    }
+  }
+
+  private void serveSome() {
+    serving = false;
+    for (int left = FOLLOWERS_A_TURN; left > 0 && !due.isEmpty(); left--) {
+      due.removeFirst().serve();
+    }
+    serveSoon();
   }
 
   private WireWriter whole(Plan plan, byte[] sealKey) {
@@ -96,15 +148,48 @@ final class PlanServer {
   }
 
   private final class Follower implements LinkHandler {
-    @Override
-    public void onMessage(Link link, WireReader message) {
-      versions.put(link, message.varlong() - 1);
-      newcomers = true;
+    final Link link;
+    long has;
+    boolean owedWord;
+
+    Follower(Link link) {
+      this.link = link;
     }
 
     @Override
-    public void onClosed(Link link) {
-      versions.remove(link);
+    public void onMessage(Link from, WireReader message) {
+      has = message.varlong() - 1;
+      followers.add(this);
+      serve();
+    }
+
+    @Override
+    public void onClosed(Link closed) {
+      followers.remove(this);
+      due.remove(this);
+      awaitingWhole.remove(this);
+    }
+
+    /** One whose link is congested is left until its next turn. */
+    void serve() {
+      for (var next = changes.get(has);
+          next != null && link.isWritable();
+          next = changes.get(has)) {
+        send(next);
+        has++;
+      }
+      if (has < version && !changes.containsKey(has)) {
+        awaitingWhole.add(this);
+      }
+      if (owedWord && link.isWritable()) {
+        send(same);
+      }
+    }
+
+    void send(WireWriter message) {
+      link.send(message);
+      bytesSent += message.size();
+      owedWord = false;
     }
   }
 }

@@ -3,6 +3,11 @@ package org.nearwatch.feed;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireReader;
@@ -17,6 +22,10 @@ import org.nearwatch.core.wire.WireReader;
  *
  * <p>The file has no header: the checkpoint that lists it gives its format's version. Its bytes
  * follow from the feed alone, so two nodes' files of one name differ only in length.
+ *
+ * <p>Even an unsynced append can wait for a slow disk's journal, so the loop only queues frames.
+ * Whoever needs them in the file writes them out first. The calls that throw {@link IOException}
+ * block, and any thread may make them; the others belong to the loop.
  */
 final class Segment {
   private static final int HEADER_BYTES = 24;
@@ -35,11 +44,17 @@ final class Segment {
     }
   }
 
+  /** The disk did not take what was queued. It stays queued, and nothing is damaged. */
+  static final class RefusedException extends IOException {
+    RefusedException(IOException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
   /** A run of whole frames, which any thread may read. */
   record Range(Segment segment, long from, long to) {
     void read(Frames frames) throws IOException {
-      byte[] data = new byte[(int) (to - from)];
-      segment.file.read(from, data, 0, data.length);
+      byte[] data = segment.read(from, (int) (to - from));
       int sound = parse(data, frames);
       if (sound < data.length) {
         throw new DamagedException(segment.name, from + sound);
@@ -48,37 +63,23 @@ final class Segment {
   }
 
   private final String name;
-  private final DiskFile file;
+  private final Disk disk;
+  private final Queue<byte[]> unwritten = new ConcurrentLinkedQueue<>();
+  private final AtomicLong unwrittenBytes = new AtomicLong();
   private final LongArrayList markedStarts = new LongArrayList();
   private final LongArrayList markedOffsets = new LongArrayList();
   private long length;
   private long end;
+  private @Nullable DiskFile file;
+  private boolean closed;
 
-  Segment(String name, DiskFile file) {
+  Segment(Disk disk, String name) {
+    this.disk = disk;
     this.name = name;
-    this.file = file;
-  }
-
-  static byte[] frame(long start, long end, byte[] payload, int payloadLength) {
-    byte[] frame = new byte[HEADER_BYTES + payloadLength];
-    Bytes.setInt(frame, 4, payloadLength);
-    Bytes.setLong(frame, 8, start);
-    Bytes.setLong(frame, 16, end);
-    System.arraycopy(payload, 0, frame, HEADER_BYTES, payloadLength);
-    Bytes.setInt(frame, 0, Bytes.checksum(frame, 4, frame.length - 4));
-    return frame;
-  }
-
-  static long startOf(byte[] frame) {
-    return Bytes.getLong(frame, 8);
   }
 
   String name() {
     return name;
-  }
-
-  DiskFile file() {
-    return file;
   }
 
   long length() {
@@ -93,18 +94,76 @@ final class Segment {
     return end;
   }
 
-  void append(byte[] frame) throws IOException {
-    file.append(frame, 0, frame.length);
-    note(startOf(frame), Bytes.getLong(frame, 16), frame.length);
+  long unwrittenBytes() {
+    return unwrittenBytes.get();
+  }
+
+  /** Queues a frame. */
+  void append(long start, long through, byte[] payload, int payloadLength) {
+    byte[] frame = new byte[HEADER_BYTES + payloadLength];
+    Bytes.setInt(frame, 4, payloadLength);
+    Bytes.setLong(frame, 8, start);
+    Bytes.setLong(frame, 16, through);
+    System.arraycopy(payload, 0, frame, HEADER_BYTES, payloadLength);
+    Bytes.setInt(frame, 0, Bytes.checksum(frame, 4, frame.length - 4));
+    unwrittenBytes.addAndGet(frame.length);
+    unwritten.add(frame);
+    note(start, through, frame.length);
+  }
+
+  /** Puts what is queued into the file. After a refusal it can be called again. */
+  synchronized void writeOut() throws RefusedException {
+    try {
+      for (byte[] frame = unwritten.peek(); frame != null && !closed; frame = unwritten.peek()) {
+        file().append(frame, 0, frame.length);
+        unwrittenBytes.addAndGet(-unwritten.remove().length);
+      }
+    } catch (IOException e) {
+      throw new RefusedException(e);
+    }
+  }
+
+  byte[] read(long offset, int count) throws IOException {
+    writeOut();
+    byte[] data = new byte[count];
+    file().read(offset, data, 0, count);
+    return data;
+  }
+
+  void sync() throws IOException {
+    writeOut();
+    file().sync();
+  }
+
+  /** Drops from the file whatever follows the frames that were loaded. */
+  void cutFile() throws IOException {
+    file().truncate(length);
+  }
+
+  /** Once this returns, nothing more reaches the file. */
+  synchronized void close() throws IOException {
+    closed = true;
+    if (file != null) {
+      file.close();
+    }
+  }
+
+  private synchronized DiskFile file() throws IOException {
+    if (closed) {
+      throw new IOException(name + " is closed");
+    }
+    if (file == null) {
+      file = disk.open(name);
+    }
+    return file;
   }
 
   /** Checks and indexes the first {@code wanted} bytes. It stops, short of them, at any damage. */
   void load(long wanted, Frames frames) throws IOException {
-    long limit = Math.min(wanted, file.size());
+    long limit = Math.min(wanted, file().size());
     long span = SCAN_BYTES;
     while (limit - length >= HEADER_BYTES) {
-      byte[] data = new byte[(int) Math.min(span, limit - length)];
-      file.read(length, data, 0, data.length);
+      byte[] data = read(length, (int) Math.min(span, limit - length));
       int sound =
           parse(
               data,

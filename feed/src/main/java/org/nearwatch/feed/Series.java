@@ -1,11 +1,9 @@
 package org.nearwatch.feed;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.nearwatch.core.io.Disk;
-import org.nearwatch.core.io.DiskFile;
 
 /** Segments that follow each other, growing at the end and trimmed at the start. */
 final class Series {
@@ -13,7 +11,6 @@ final class Series {
   private final String prefix;
   private final long segmentBytes;
   private final List<Segment> segments = new ArrayList<>();
-  private final ArrayDeque<byte[]> unwritten = new ArrayDeque<>();
 
   Series(Disk disk, String prefix, long segmentBytes) {
     this.disk = disk;
@@ -34,7 +31,7 @@ final class Series {
     return segments.isEmpty() ? 0 : segments.getFirst().start();
   }
 
-  /** Where the last written frame ends, or 0. */
+  /** Where the last frame ends, or 0. */
   long end() {
     return segments.isEmpty() ? 0 : segments.getLast().end();
   }
@@ -45,42 +42,23 @@ final class Series {
 
   /** Takes in the next of a checkpoint's files, and says whether all of it is there and sound. */
   boolean load(Checkpoint.Listed listed, Segment.Frames frames) throws IOException {
-    Segment segment = new Segment(listed.name(), disk.open(listed.name()));
+    Segment segment = new Segment(disk, listed.name());
     segments.add(segment);
     segment.load(listed.length(), frames);
     return segment.length() == listed.length();
   }
 
-  /** Queues a frame for {@link #flush}. */
+  long unwrittenBytes() {
+    return segments.stream().mapToLong(Segment::unwrittenBytes).sum();
+  }
+
+  /** Adds a frame, with no use of the disk. */
   void add(long start, long end, byte[] payload, int length) {
-    unwritten.addLast(Segment.frame(start, end, payload, length));
-  }
-
-  /** Writes what is queued, without syncing. After a failure it can be called again. */
-  void flush() throws IOException {
-    while (!unwritten.isEmpty()) {
-      byte[] frame = unwritten.getFirst();
-      if (segments.isEmpty() || segments.getLast().length() >= segmentBytes) {
-        begin(frame);
-      } else {
-        segments.getLast().append(frame);
-      }
-      unwritten.removeFirst();
+    if (segments.isEmpty() || segments.getLast().length() >= segmentBytes) {
+      String digits = Long.toString(start);
+      segments.add(new Segment(disk, prefix + "0".repeat(16 - digits.length()) + digits));
     }
-  }
-
-  private void begin(byte[] frame) throws IOException {
-    String digits = Long.toString(Segment.startOf(frame));
-    String name = prefix + "0".repeat(16 - digits.length()) + digits;
-    DiskFile file = disk.open(name);
-    Segment segment = new Segment(name, file);
-    try {
-      segment.append(frame);
-    } catch (IOException e) {
-      file.close();
-      throw e;
-    }
-    segments.add(segment);
+    segments.getLast().append(start, end, payload, length);
   }
 
   /** Frames that include the first to end past {@code after}, which must be less than the end. */

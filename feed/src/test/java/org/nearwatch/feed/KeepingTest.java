@@ -8,12 +8,19 @@ import static org.nearwatch.feed.Samples.posts;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.PresenceReporter;
+import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Branch;
+import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.PlanChange;
+import org.nearwatch.core.plan.Split;
+import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.Format;
@@ -60,17 +67,58 @@ class KeepingTest {
 
     liveGroups = new int[] {1};
     durablePosition = 3000;
-    PresenceReporter.start(
-        world.node(Samples.MATCHER.address()).boot(),
-        log.spec(),
-        Samples.MATCHER,
-        status -> status.durablePosition(durablePosition).liveGroups(liveGroups));
+    report(
+        Samples.MATCHER, status -> status.durablePosition(durablePosition).liveGroups(liveGroups));
     write(1000);
     assertThat(log.node(victim).oldestPosition()).as("a copy that is not live").isZero();
 
     liveGroups = new int[] {1, 2};
     write(1000);
     assertThat(log.node(victim).oldestPosition()).isBetween(2500L, 3000L);
+  }
+
+  @Test
+  void aLostGroupHoldsTheFeedOnlyWhileSomeMatcherMightHaveItsState() {
+    NodeSpec other = new NodeSpec("other", Role.MATCHER, "other", new Address("other", 1), 0);
+    Branch halves = new Branch.Fork(new Split.Hash(1), new Branch.Leaf(3), new Branch.Leaf(4));
+    log.propose(Samples.firstPlan());
+    log.propose(
+        new PlanChange(
+            1,
+            List.of(
+                new Step.SplitGroup(2, halves, "to give it parents"),
+                new Step.PutMember(new Member(other, "", false)))));
+    liveGroups = new int[] {1, 3};
+    report(Samples.MATCHER, status -> status.durablePosition(9000).liveGroups(liveGroups));
+    write(10_000);
+    world.runFor(2 * Trimming.ALL_HEARD_MILLIS);
+    assertThat(log.figure(victim, "feed_lost_groups")).isOne();
+    assertThat(log.node(victim).oldestPosition()).as("a matcher that is down").isZero();
+
+    durablePosition = 3000;
+    report(other, status -> status.durablePosition(durablePosition));
+    write(100);
+    assertThat(log.node(victim).oldestPosition()).as("a matcher that is just back").isZero();
+    world.runFor(Trimming.ALL_HEARD_MILLIS + 10_000);
+    assertThat(log.node(victim).oldestPosition()).as("a state on its disk").isBetween(2500L, 3000L);
+
+    durablePosition = Long.MAX_VALUE;
+    write(100);
+    assertThat(log.node(victim).oldestPosition()).as("a state in transit").isLessThan(3001L);
+    world.runFor(Trimming.ALL_HEARD_MILLIS + 20_000);
+    assertThat(log.node(victim).oldestPosition()).as("no state anywhere").isGreaterThan(6000L);
+  }
+
+  @Test
+  void aSlowDiskKeepsNeitherAnswersNorReadersWaiting() {
+    long end = write(100);
+    Tail tail = read(end - 1, end);
+    machine.disk().setSlowestMillis(5000);
+    long before = machine.disk().usedBytes();
+    long slowEnd = log.append(posts("slow", 100)).getLast().position();
+
+    world.await("the tick", 50, () -> tail.position == slowEnd);
+    assertThat(machine.disk().usedBytes()).as("bytes written by the loop").isEqualTo(before);
   }
 
   @Test
@@ -102,6 +150,8 @@ class KeepingTest {
       long oldest = log.node(victim).oldestPosition();
       assertThat(read(oldest, end).records).hasSize((int) (end - oldest));
       assertThat(log.node(victim).position()).isEqualTo(end);
+      // The next round must damage a file that a checkpoint lists.
+      world.runFor(1500);
     }
   }
 
@@ -141,6 +191,10 @@ class KeepingTest {
         .containsExactly(3L, after);
     assertThat(read(3, after).records.keySet()).containsExactly(after - 1, after);
     assertThat(read(4, after).trimmedTo).isZero();
+  }
+
+  private void report(NodeSpec matcher, Node node) {
+    PresenceReporter.start(world.node(matcher.address()).boot(), log.spec(), matcher, node);
   }
 
   /** Writes posts, leaves time for a checkpoint, and returns the end of the feed. */

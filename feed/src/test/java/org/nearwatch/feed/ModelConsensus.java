@@ -2,9 +2,11 @@ package org.nearwatch.feed;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.io.Address;
@@ -30,6 +32,7 @@ public final class ModelConsensus {
   private final Map<Address, Member> members = new LinkedHashMap<>();
   private final List<Committed> log = new ArrayList<>();
   private final List<byte[]> uncommitted = new ArrayList<>();
+  private final Set<Address> slow = new HashSet<>();
   private BiConsumer<LogPoint, byte[]> witness = (_, _) -> {};
   private long firstIndex;
   private long term;
@@ -65,6 +68,11 @@ public final class ModelConsensus {
   public void loseFrom(long index) {
     log.subList((int) (index - firstIndex), log.size()).clear();
     uncommitted.clear();
+  }
+
+  /** Has a node told that its disk is slow, or no longer so. It is not held back. */
+  void setSlow(Address address, boolean isSlow) {
+    var _ = isSlow ? slow.add(address) : slow.remove(address);
   }
 
   public long nextIndex() {
@@ -208,6 +216,11 @@ public final class ModelConsensus {
     public boolean isBehind() {
       return members.values().stream()
           .anyMatch(other -> reaches(other) && other.applied > applied + BEHIND_ENTRIES);
+    }
+
+    @Override
+    public boolean isSlow() {
+      return slow.contains(address);
     }
 
     @Override

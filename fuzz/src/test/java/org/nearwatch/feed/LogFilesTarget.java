@@ -159,13 +159,13 @@ public final class LogFilesTarget implements Target {
           }
         };
     ledger.state().apply(new LogPoint(1, ledger.state().applied().index() + 1), entry, effects);
-    ledger.flush();
+    ledger.writeOut().call();
   }
 
   private static final class Owner implements Keeper.Owner {
     @Override
-    public long unneededPosition(FeedState state) {
-      return state.position();
+    public long unneededPosition(Ledger ledger) {
+      return ledger.state().position();
     }
 
     @Override

@@ -1,6 +1,5 @@
 package org.nearwatch.matcher;
 
-import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -81,14 +80,10 @@ public final class MatcherNode implements Node {
       long planPosition = reconciler.plan().position();
       List<Group> lacking = reconciler.lacking();
       List<Copy> live = copies.all().stream().filter(Copy::isLive).toList();
-      long durable = copies.durablePosition();
-      for (Group group : lacking) {
-        durable = Math.min(durable, requireNonNull(group.holder(self)).since());
-      }
       status
           .ready(matching.keepsUp())
           .position(live.stream().mapToLong(copy -> copy.position).min().orElse(planPosition))
-          .durablePosition(durable == Long.MAX_VALUE ? planPosition : durable)
+          .durablePosition(copies.durablePosition())
           .liveGroups(live.stream().mapToInt(copy -> copy.group).toArray())
           .figure("copies_lacking", lacking.size())
           .figure("copies_fetched_total", reconciler.fetcher().fetched());

@@ -22,7 +22,7 @@ import org.nearwatch.feed.LogPoint;
  * so it works before Ratis has started and whichever peers the nodes are.
  *
  * <pre>
- *   question   round, the asker's standing, a floor to hold, whether it wants to be swapped in
+ *   question   round, the asker's standing, a floor to hold, whether it gets no entries
  *   answer     round, an {@link Answer}
  * </pre>
  */
@@ -30,7 +30,8 @@ final class Members {
   private static final Format SERVICE = new Format("log-members", 1);
   private static final long RECENT_MILLIS = 1000;
 
-  record Question(Standing asker, LogPoint floor, boolean wantsToJoin) {}
+  /** A leader swaps in a starved asker that is no member yet. */
+  record Question(Standing asker, LogPoint floor, boolean starved) {}
 
   interface Listener {
     /** It may answer later, or never. */
@@ -65,7 +66,7 @@ final class Members {
     WireWriter out = new WireWriter().varint(round);
     question.asker().write(out);
     question.floor().write(out);
-    out.bool(question.wantsToJoin());
+    out.bool(question.starved());
     links.stream().filter(Redial::isWritable).forEach(link -> link.send(out));
   }
 
@@ -81,6 +82,11 @@ final class Members {
         .filter(name -> wanted.test(name) && heardAtMillis.getOrDefault(name, since) > since)
         .map(answers::get)
         .toList();
+  }
+
+  /** Whether every other node is still answering. */
+  boolean allAnswer() {
+    return recentAnswers(_ -> true).size() == links.size();
   }
 
   private void hearQuestion(Link link, WireReader in) {

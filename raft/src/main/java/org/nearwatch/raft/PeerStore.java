@@ -61,11 +61,6 @@ final class PeerStore {
     return released;
   }
 
-  /** Whether the running server failed to store its term and vote. It takes no lock. */
-  boolean hasLostVote() {
-    return ratis.hasLostVote();
-  }
-
   /** Reads the disk, and cuts off whatever is torn or corrupt. */
   synchronized Standing inspect() throws IOException {
     readPeer();

@@ -58,6 +58,7 @@ final class RaftConsensus implements Consensus {
   private final PeerStore store;
   private final StartGate gate;
   private final Members members;
+  private final Watchdog watchdog = new Watchdog();
   private final ExecutorService control =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("raft").factory());
   private volatile LogPoint floor = LogPoint.NONE;
@@ -126,6 +127,11 @@ final class RaftConsensus implements Consensus {
     long applied = running == null ? -1 : running.appliedIndex();
     return members.answers().values().stream()
         .anyMatch(answer -> answer.appliedIndex() > applied + BEHIND_INDEXES);
+  }
+
+  @Override
+  public boolean isSlow() {
+    return running != null && leadingTerm == 0 && running.isSlow();
   }
 
   @Override
@@ -284,16 +290,34 @@ final class RaftConsensus implements Consensus {
     if (noteLeadership()) {
       replica.leadershipChanged();
     }
-    run.handOverIfStuck(members.answers().values());
-    run.handOverIfNeglectful(members.answers().values());
-    if (leadingTerm > 0 && replica.isDraining(self.name())) {
+    run.watchDisk();
+    if (leadingTerm > 0 && run.isStuck()) {
+      run.handOver("this node's disk is holding up the log", members.recentAnswers(_ -> true));
+    } else if (leadingTerm > 0 && replica.isDraining(self.name())) {
       run.handOver("this node is draining", members.recentAnswers(n -> !replica.isDraining(n)));
     }
-    Standing own =
-        loop.nowMillis() - askedAtMillis < ASK_RUNNING_MILLIS ? null : run.ratis().standing();
+    long now = loop.nowMillis();
+    boolean couldReturn = run.ratis().hasMember(run.ratis().peer()) && members.allAnswer();
+    if (watchdog.shouldRestart(run.appliedIndex(), run.isBusy(), couldReturn, now)) {
+      restart(run, "it commits nothing, though all log nodes answer");
+      return;
+    }
+    Standing own = now - askedAtMillis < ASK_RUNNING_MILLIS ? null : run.ratis().standing();
     if (own != null) {
-      askedAtMillis = loop.nowMillis();
-      members.ask(new Members.Question(own, LogPoint.NONE, !own.isMember()));
+      askedAtMillis = now;
+      boolean unfed = !own.isMember() && run.appliedIndex() < 0 && !run.isBusy();
+      members.ask(new Members.Question(own, LogPoint.NONE, unfed || watchdog.isStarved()));
+    }
+  }
+
+  private void handOverIfStarving(Running run, Members.Question question) {
+    Peer asker = question.asker().peer();
+    if (asker != null
+        && run.ratis().hasMember(asker)
+        && watchdog.shouldHandOver(
+            asker.name(), question.starved(), leadingTerm > 0, loop.nowMillis())) {
+      run.handOver(
+          asker.name() + " gets no entries from this node", members.recentAnswers(_ -> true));
     }
   }
 
@@ -360,6 +384,7 @@ final class RaftConsensus implements Consensus {
         reply.accept(Answer.resting(atGate, floor));
       } else if (running != null) {
         running.answer(question, floor, reply);
+        handOverIfStarving(running, question);
       }
     }
 

@@ -4,7 +4,6 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -80,12 +79,6 @@ final class RatisFiles {
       vote.store(out, "");
     }
     sync(current);
-  }
-
-  /** Ratis leaves an empty file when the disk refuses its term and vote. */
-  boolean hasLostVote() {
-    File vote = current.resolve("raft-meta").toFile();
-    return vote.length() == 0 && vote.exists();
   }
 
   private Properties readVote() throws IOException {

@@ -86,10 +86,6 @@ final class RatisRun {
 
   /** Why it must be restarted, if it must. Ratis closes itself after a long pause or a failure. */
   @Nullable String failure() {
-    if (store.hasLostVote()) {
-      // It may never stand for election again, and only the start gate can recover its promises.
-      return "the disk refused its term and vote";
-    }
     boolean alive = division.getInfo().isAlive() && division.getRaftLog().isOpened();
     return alive || relay.failure() != null ? relay.failure() : "it closed itself";
   }
@@ -104,6 +100,16 @@ final class RatisRun {
 
   /** Null if the server has closed. */
   @Nullable Standing standing() {
+    LogPoint end = end();
+    if (end == null) {
+      return null;
+    }
+    List<Peer> members = division.getRaftConf().getAllPeers().stream().map(Peer::of).toList();
+    return new Standing(peer, term(), end, members);
+  }
+
+  /** The last entry, synced or not. Null if the server has closed. */
+  @Nullable LogPoint end() {
     TermIndex last;
     try {
       last = division.getRaftLog().getLastEntryTermIndex();
@@ -111,12 +117,15 @@ final class RatisRun {
       return null;
     }
     LogPoint end = last == null ? LogPoint.NONE : new LogPoint(last.getTerm(), last.getIndex());
-    List<Peer> members = division.getRaftConf().getAllPeers().stream().map(Peer::of).toList();
-    return new Standing(peer, term(), end.max(store.released()), members);
+    return end.max(store.released());
   }
 
   boolean hasSynced(long index) {
     return Math.max(division.getRaftLog().getFlushIndex(), store.released().index()) >= index;
+  }
+
+  boolean hasMember(Peer member) {
+    return division.getRaftConf().getPeer(member.raftId()) != null;
   }
 
   /** Whether a committed configuration that is not changing has this peer in it. */
@@ -141,14 +150,6 @@ final class RatisRun {
   long acknowledgedByAll() {
     long[] indexes = division.getInfo().getFollowerMatchIndices();
     return indexes == null ? -1 : LongStream.of(indexes).min().orElse(-1);
-  }
-
-  /** Whether this leader has a member that it does not count among its followers. */
-  boolean neglectsAMember() {
-    List<String> followers = followers();
-    return division.getRaftConf().getCurrentPeers().stream()
-        .map(member -> member.getId().toString())
-        .anyMatch(id -> !id.equals(peer.id()) && !followers.contains(id));
   }
 
   private List<String> followers() {

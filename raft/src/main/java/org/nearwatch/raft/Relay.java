@@ -51,6 +51,7 @@ final class Relay extends BaseStateMachine {
   private volatile long copiesTakenUp;
   private LogPoint applied = LogPoint.NONE;
   private boolean retrying;
+  private boolean copying;
 
   /** {@code changed} runs on the loop when this peer's role or health may have changed. */
   Relay(Loop loop, Consensus.Replica replica, PeerStore store, Peer peer, Runnable changed) {
@@ -69,6 +70,11 @@ final class Relay extends BaseStateMachine {
   /** Whether the replica has refused the entry that is next. For the loop. */
   boolean isHeldUp() {
     return retrying;
+  }
+
+  /** Whether the replica is copying another node's state, as the leader asked. For the loop. */
+  boolean isCopying() {
+    return copying;
   }
 
   /** Why the server must be restarted, if it must. */
@@ -174,7 +180,11 @@ final class Relay extends BaseStateMachine {
       copied.complete(null);
       return copied;
     }
-    onLoop(() -> replica.reach(first - 1, point -> keep(point, copied)));
+    onLoop(
+        () -> {
+          copying = true;
+          replica.reach(first - 1, point -> keep(point, copied));
+        });
     return copied;
   }
 
@@ -188,6 +198,7 @@ final class Relay extends BaseStateMachine {
           return TermIndex.valueOf(point.term(), point.index());
         },
         reached -> {
+          copying = false;
           long number = copiesTakenUp + 1;
           copiesMade = number;
           copied.complete(reached);

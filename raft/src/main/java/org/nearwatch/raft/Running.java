@@ -3,6 +3,7 @@ package org.nearwatch.raft;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -17,8 +18,9 @@ import org.slf4j.LoggerFactory;
 /** What a log node does while its Ratis server runs. Confined to the loop. */
 final class Running {
   private static final Logger LOG = LoggerFactory.getLogger(Running.class);
-  private static final long STUCK_MILLIS = 300;
-  private static final long NEGLECT_MILLIS = 1000;
+  private static final long SLOW_MILLIS = 200;
+  private static final long STUCK_MILLIS = 250;
+  private static final long LONGEST_POLL_MILLIS = 100;
   private static final long HAND_OVER_EVERY_MILLIS = 5000;
   private static final long SYNC_POLL_MILLIS = 2;
   private static final long SYNC_PATIENCE_MILLIS = 2000;
@@ -33,10 +35,10 @@ final class Running {
   private final PeerStore store;
   private final LogPoint joinPoint;
   private final long id;
+  private final Spell unsynced = new Spell(LONGEST_POLL_MILLIS);
+  private final Spell heldUp = new Spell(LONGEST_POLL_MILLIS);
   private long doubts;
   private long awaitedIndex = -1;
-  private long keptUpAtMillis;
-  private long servedAllAtMillis;
   private long handedOverAtMillis;
   private boolean swapping;
   private boolean releasing;
@@ -49,9 +51,7 @@ final class Running {
     this.store = store;
     this.joinPoint = joinPoint;
     id = loop.random().nextLong() | 1;
-    keptUpAtMillis = loop.nowMillis();
-    servedAllAtMillis = keptUpAtMillis;
-    handedOverAtMillis = keptUpAtMillis - HAND_OVER_EVERY_MILLIS;
+    handedOverAtMillis = loop.nowMillis() - HAND_OVER_EVERY_MILLIS;
   }
 
   RatisRun ratis() {
@@ -101,7 +101,7 @@ final class Running {
     }
     Peer asker = question.asker().peer();
     boolean leading = ratis.isLeading();
-    if (leading && asker != null && question.wantsToJoin() && !standing.members().contains(asker)) {
+    if (leading && asker != null && question.starved() && !standing.members().contains(asker)) {
       swapIn(asker);
     }
     long acknowledged = leading && asker != null ? ratis.acknowledgedBy(asker) : -1;
@@ -143,32 +143,34 @@ final class Running {
   }
 
   /**
-   * A leader whose own disk is slow, full or being mended holds up every write, and its heartbeats
-   * keep anyone else from standing. So it gives the lead away.
+   * Times this node's disk, many times a second. A leader's counts as late only for an entry that
+   * all followers have synced: with one of them away, no other leader would do better.
    */
-  void handOverIfStuck(Collection<Answer> answers) {
+  void watchDisk() {
     long now = loop.nowMillis();
-    if (!ratis.isLeading() || (ratis.hasSynced(awaitedIndex) && !ratis.relay().isHeldUp())) {
-      awaitedIndex = ratis.acknowledgedByAll();
-      keptUpAtMillis = now;
-    }
-    if (now - keptUpAtMillis >= STUCK_MILLIS) {
-      handOver("this node's disk is holding up the log", answers);
-    }
+    LogPoint end = Objects.requireNonNullElse(ratis.end(), LogPoint.NONE);
+    long latest = ratis.isLeading() ? ratis.acknowledgedByAll() : end.index();
+    boolean late = !ratis.hasSynced(Math.min(awaitedIndex, latest));
+    awaitedIndex = late ? awaitedIndex : latest;
+    unsynced.note(late, now);
+    heldUp.note(ratis.relay().isHeldUp(), now);
+  }
+
+  boolean isSlow() {
+    return unsynced.millis() >= SLOW_MILLIS;
+  }
+
+  /** Whether it is this node's own disk, and not Ratis, that keeps entries from being applied. */
+  boolean isBusy() {
+    return isSlow() || ratis.relay().isHeldUp() || ratis.relay().isCopying();
   }
 
   /**
-   * If the sender to a joining peer fails, Ratis drops it, and then admits the peer with no sender
-   * at all. Only a new leader makes one.
+   * Ratis commits nothing that its leader has not synced. So a leader whose own disk is slow, full
+   * or being mended holds up every write, and its heartbeats keep anyone else from standing.
    */
-  void handOverIfNeglectful(Collection<Answer> answers) {
-    long now = loop.nowMillis();
-    if (!ratis.isLeading() || !ratis.neglectsAMember()) {
-      servedAllAtMillis = now;
-    }
-    if (now - servedAllAtMillis >= NEGLECT_MILLIS) {
-      handOver("a member gets no entries from this node", answers);
-    }
+  boolean isStuck() {
+    return Math.max(unsynced.millis(), heldUp.millis()) >= STUCK_MILLIS;
   }
 
   /** Offers the lead to the member that is furthest on, unless it was offered a moment ago. */

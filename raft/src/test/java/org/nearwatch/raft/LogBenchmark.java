@@ -10,13 +10,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.ratis.util.FileUtils;
+import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.PlanChange;
+import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.feed.Crowd;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Write;
+import org.nearwatch.runtime.NodeRuntime;
 
 /**
  * Times three log nodes, each a process pinned to one core, under open-loop posts of 120 bytes with
@@ -27,16 +32,23 @@ import org.nearwatch.feed.Write;
  * </pre>
  *
  * A step is a rate in posts a second, held for 10 s; or {@code kill}, {@code freeze} or {@code
- * wipe}, done to the leader at the last rate.
+ * wipe}, done to the leader at the last rate. The step {@code crowd} adds 1,000 matchers that
+ * report and follow a plan of 10,000 groups, which then changes twice a second, and 20 askers of
+ * the roster. After it, {@code refollow} moves 330 followers that have missed a change to other
+ * nodes.
  */
 final class LogBenchmark {
   private static final long STEP_MILLIS = 10_000;
   private static final long SEND_MILLIS = 2;
   private static final byte[] WORDS = "red bike for sale near the old harbour".getBytes(UTF_8);
 
+  private static final Crowd CROWD = new Crowd(1000, 10_000);
+
   private final RealLog log;
+  private final NodeRuntime crowdHost;
   private final int firstCore;
   private final List<Long> latencies = new ArrayList<>();
+  private volatile long planVersion;
   private long rate;
   private long sent;
   private long dueNanos;
@@ -45,7 +57,8 @@ final class LogBenchmark {
   private long answeredAtNanos;
   private long longestGapNanos;
 
-  private LogBenchmark(RealLog log, int firstCore) {
+  private LogBenchmark(RealLog log, NodeRuntime crowdHost, int firstCore) {
+    this.crowdHost = crowdHost;
     this.log = log;
     this.firstCore = firstCore;
   }
@@ -53,8 +66,10 @@ final class LogBenchmark {
   public static void main(String[] args) throws Exception {
     Path root = Files.createTempDirectory(Path.of(args[0]), "log");
     long retention = Setting.RETENTION_BYTES.defaultValue();
-    try (RealLog log = new RealLog(root, retention, Long.parseLong(args[2]), null)) {
-      new LogBenchmark(log, Integer.parseInt(args[1])).run(List.of(args).subList(3, args.length));
+    try (RealLog log = new RealLog(root, retention, Long.parseLong(args[2]), null);
+        var crowdHost = new NodeRuntime(root.resolve("crowd"), null, Throwable::printStackTrace)) {
+      new LogBenchmark(log, crowdHost, Integer.parseInt(args[1]))
+          .run(List.of(args).subList(3, args.length));
     }
     FileUtils.deleteFully(root);
   }
@@ -70,17 +85,58 @@ final class LogBenchmark {
       double[] cpuBefore = cpuSeconds();
       long began = log.onClient(_ -> begin(step.matches("\\d+") ? Long.parseLong(step) : rate));
       String note = "";
-      if (step.matches("\\d+")) {
+      if (!List.of("kill", "freeze", "wipe").contains(step)) {
+        if (step.equals("crowd")) {
+          addCrowd();
+        } else if (step.equals("refollow")) {
+          crowdHost.start(env -> CROWD.follow(env, log.spec.logAddresses(), 330, planVersion - 1));
+        }
+        long sentBefore = loopbackBytes();
+        double loopBefore = log.exactFigure(leader, "loop_cpu_seconds_total");
+        long stallsBefore = log.figure(leader, "loop_stalls_total");
         Thread.sleep(STEP_MILLIS);
+        double loopSeconds = log.exactFigure(leader, "loop_cpu_seconds_total") - loopBefore;
+        long stalls = log.figure(leader, "loop_stalls_total") - stallsBefore;
         double[] cpu = cpuSeconds();
         Arrays.setAll(cpu, node -> (cpu[node] - cpuBefore[node]) * 1000 / STEP_MILLIS);
         note = "cores: leader %.2f, follower %.2f".formatted(cpu[leader], cpu[(leader + 1) % 3]);
+        note += "  its loop %.2f, %d stalls".formatted(loopSeconds * 1000 / STEP_MILLIS, stalls);
+        note += "  loopback %d MB/s".formatted((loopbackBytes() - sentBefore) / 1000 / STEP_MILLIS);
       } else {
         note = "back in %.1f s".formatted(harm(step, leader));
       }
       String figures = log.onClient(_ -> figures(began));
       System.out.printf("%-7s %s  term %d  %s%n", step, figures, log.figure(0, "raft_term"), note);
     }
+  }
+
+  private void addCrowd() {
+    log.onClient(env -> env.loop().every(500, this::changePlan));
+    log.await("the plan", () -> planVersion > 0);
+    crowdHost.start(
+        env -> {
+          CROWD.startReporting(env, log.spec);
+          for (int i = 0; i < 20; i++) {
+            env.loop().schedule(25L * i, () -> new RosterClient(env, log.spec));
+          }
+          return CROWD.follow(env, log.spec.logAddresses(), CROWD.matchers(), -1);
+        });
+  }
+
+  private void changePlan() {
+    long base = planVersion;
+    log.writer.propose(
+        base == 0 ? CROWD.firstPlan() : new PlanChange(base, List.of(new Step.SetPaused(true))),
+        outcome -> planVersion = outcome.isInFeed() ? base + 1 : planVersion);
+  }
+
+  /** All that the machine has sent to itself, so run this in a network namespace of its own. */
+  private static long loopbackBytes() throws IOException {
+    return Files.readAllLines(Path.of("/proc/net/dev")).stream()
+        .map(line -> line.strip().split("\\s+", -1))
+        .filter(columns -> columns[0].equals("lo:"))
+        .mapToLong(columns -> Long.parseLong(columns[1]))
+        .sum();
   }
 
   private double harm(String how, int leader) throws IOException, InterruptedException {

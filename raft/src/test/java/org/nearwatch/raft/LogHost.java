@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Keys;
+import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
@@ -22,6 +23,7 @@ import org.nearwatch.core.io.Link;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.runtime.NodeRuntime;
+import org.nearwatch.runtime.ProcessFigures;
 import org.slf4j.LoggerFactory;
 
 /** One real log node, in the test's process or in one of its own. It tells its status on demand. */
@@ -46,7 +48,8 @@ final class LogHost implements Closeable {
             env -> {
               RaftLogNode started =
                   RaftLogNode.start(withFaults(env), spec, self, folder, keys, without);
-              env.network().serve(STATUS, _ -> (link, _) -> tell(link, self, started));
+              Node timed = new ProcessFigures(started, env.loop(), folder);
+              env.network().serve(STATUS, _ -> (link, _) -> tell(link, self, timed));
               return started;
             });
     runtime.listen(new InetSocketAddress(self.address().host(), self.address().port()));
@@ -61,7 +64,7 @@ final class LogHost implements Closeable {
     return new Env(env.loop(), env.network(), new RefusingDisk(env.disk(), refusesAppends::get));
   }
 
-  private static void tell(Link link, NodeSpec self, RaftLogNode node) {
+  private static void tell(Link link, NodeSpec self, Node node) {
     NodeStatus.Builder status = new NodeStatus.Builder(self);
     node.report(status);
     WireWriter out = new WireWriter();

@@ -102,6 +102,10 @@ final class RealLog implements Closeable {
     return root.resolve("log-" + node);
   }
 
+  Path ratisFolder(int node) {
+    return folder(node).resolve("raft/" + RatisSettings.GROUP.getUuid() + "/current");
+  }
+
   LogHost host(int node) {
     return hosts.get(node);
   }
@@ -129,7 +133,7 @@ final class RealLog implements Closeable {
     command.addAll(javaOptions);
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");
-    command.add("-Dorg.slf4j.simpleLogger.log.org.apache.ratis=error");
+    command.add("-Dorg.slf4j.simpleLogger.log.org.apache.ratis=warn");
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), LogHost.class.getName()));
     Stream.of(
             spec.logAddresses().getFirst().port(),
@@ -194,8 +198,12 @@ final class RealLog implements Closeable {
 
   /** A figure of a node's latest status, or -1. */
   long figure(int node, String name) {
+    return (long) exactFigure(node, name);
+  }
+
+  double exactFigure(int node, String name) {
     NodeStatus status = statuses.get(node);
-    return status == null ? -1 : status.figures().get(name).longValue();
+    return status == null ? -1 : status.figures().get(name);
   }
 
   /** Waits until these nodes are ready and just one of them leads, and returns that one. */

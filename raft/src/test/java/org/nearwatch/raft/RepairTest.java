@@ -112,7 +112,7 @@ class RepairTest {
   }
 
   private static boolean isPurged(RealLog log, int node) {
-    try (Stream<Path> files = Files.list(ratisFolder(log, node))) {
+    try (Stream<Path> files = Files.list(log.ratisFolder(node))) {
       return log.figure(node, "feed_oldest_position") > 1000
           && files
               .map(file -> file.getFileName().toString())
@@ -122,10 +122,6 @@ class RepairTest {
     } catch (IOException e) {
       throw new AssertionError(e);
     }
-  }
-
-  private static Path ratisFolder(RealLog log, int node) {
-    return log.folder(node).resolve("raft/" + RatisSettings.GROUP.getUuid() + "/current");
   }
 
   private static Path largest(Path folder, String prefix) throws IOException {

@@ -94,7 +94,8 @@ public final class ClusterJson {
     total(out, status, "cpu_seconds");
     if (node.role() == Role.MATCHER) {
       out.put("live_groups", status.liveGroups().length);
-      out.put("durable_position", status.durablePosition());
+      boolean hasState = status.durablePosition() != Long.MAX_VALUE;
+      out.put("durable_position", hasState ? status.durablePosition() : status.position());
       total(out, status, "posts_received");
       figure(out, "subscriptions", 0);
       figure(out, "expected_load", 0);
