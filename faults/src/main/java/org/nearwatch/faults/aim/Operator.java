@@ -3,13 +3,16 @@ package org.nearwatch.faults.aim;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.function.Predicate;
 import org.nearwatch.faults.record.Gateways;
 import org.nearwatch.faults.record.Json;
 
 /** The operator's calls. Each is repeated until it works, or the patience is spent. */
 record Operator(Gateways gateways, Duration patience) {
   private static final Duration PAUSE = Duration.ofMillis(100);
+
+  interface Condition {
+    boolean test(Scene scene) throws IOException;
+  }
 
   Scene look() throws IOException, InterruptedException {
     return new Scene(insist("GET", "/v1/cluster"), plan());
@@ -19,7 +22,7 @@ record Operator(Gateways gateways, Duration patience) {
     return insist("GET", "/v1/plan");
   }
 
-  Scene await(String what, Predicate<Scene> condition) throws IOException, InterruptedException {
+  Scene await(String what, Condition condition) throws IOException, InterruptedException {
     long start = System.nanoTime();
     Scene scene = look();
     while (!condition.test(scene)) {

@@ -31,6 +31,13 @@ record Scene(JsonNode status, JsonNode plan) {
     return groups().stream().filter(group -> group.holders().size() > copies).toList();
   }
 
+  List<Integer> heldBy(String matcher) {
+    return groups().stream()
+        .filter(group -> group.holders().contains(matcher))
+        .map(Group::id)
+        .toList();
+  }
+
   long planPosition() {
     return plan.required("position").longValue();
   }

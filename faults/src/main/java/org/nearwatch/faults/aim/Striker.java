@@ -55,10 +55,22 @@ public final class Striker {
     boolean hit;
     do {
       hit = attempt(aim);
-      operator.await("calm", Scene::isCalm);
+      operator.await("calm, with a checkpoint of every copy here", this::hasSettled);
     } while (!hit && System.nanoTime() - start < pace.window().toNanos());
     note(aim, hit ? "the cluster is calm again" : "the window has closed without a hit");
     return hit;
+  }
+
+  /**
+   * This also shows that the checkpoints whose lack is taken for proof are seen when they exist.
+   */
+  private boolean hasSettled(Scene scene) throws IOException {
+    for (String matcher : scene.withRole("matcher")) {
+      if (machine.has(matcher) && !machine.unsaved(matcher, scene.heldBy(matcher)).isEmpty()) {
+        return false;
+      }
+    }
+    return scene.isCalm();
   }
 
   private boolean attempt(Aim aim) throws IOException, InterruptedException {
@@ -104,9 +116,7 @@ public final class Striker {
     String matcher = matchers.get(attempts++ % matchers.size());
     operator.drain(matcher);
     try {
-      operator.await(
-          matcher + " to be empty",
-          now -> now.groups().stream().noneMatch(group -> group.holders().contains(matcher)));
+      operator.await(matcher + " to be empty", now -> now.heldBy(matcher).isEmpty());
     } finally {
       operator.undrain(matcher);
     }
