@@ -51,10 +51,13 @@ public final class RouteClient {
 
   private static final long REVIEW_MILLIS = 25;
 
-  /** Long steps suit a crowd of newcomers; short ones keep a catch-up from delaying live copies. */
+  /**
+   * Long steps suit a crowd of newcomers; short ones keep a catch-up from delaying live copies. So
+   * routes that are behind get a share of a long step, by their number.
+   */
   private static final int LIVE_STEP_PICKS = 200_000;
 
-  private static final int CATCH_UP_STEP_PICKS = 10_000;
+  private static final int LEAST_STEP_PICKS = 10_000;
 
   /** A route counts as caught up from the first of these lags, and no longer from the second. */
   private static final int CAUGHT_UP_TICKS = 8;
@@ -228,9 +231,7 @@ public final class RouteClient {
         moving.add(route);
       }
     }
-    boolean othersAreLive = routes.size() > moving.size() && !isAnyCaughtUp(moving);
-    List<Delivery> deliveries =
-        link.backlog.take(head, othersAreLive ? CATCH_UP_STEP_PICKS : LIVE_STEP_PICKS);
+    List<Delivery> deliveries = link.backlog.take(head, stepPicks(moving));
     deliveries.forEach(link::applied);
     if (moving.isEmpty()) {
       return;
@@ -254,8 +255,11 @@ public final class RouteClient {
     narrow(link, moving);
   }
 
-  private static boolean isAnyCaughtUp(List<ClientRoute> some) {
-    return some.stream().anyMatch(route -> route.caughtUp);
+  private int stepPicks(List<ClientRoute> moving) {
+    if (moving.isEmpty() || moving.stream().anyMatch(route -> route.caughtUp)) {
+      return LIVE_STEP_PICKS;
+    }
+    return Math.max(LEAST_STEP_PICKS, LIVE_STEP_PICKS / routes.size() * moving.size());
   }
 
   private void narrow(RouterLink link, List<ClientRoute> moved) {

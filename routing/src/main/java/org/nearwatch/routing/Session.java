@@ -23,8 +23,8 @@ import org.nearwatch.routing.RouteProtocol.Request;
  * what these routes need and no more, however many others the router has.
  */
 final class Session implements LinkHandler {
-  /** Routes that catch up may use this much of the window, so that live ones wait little. */
-  private static final int CATCH_UP_WINDOW_BYTES = 1 << 20;
+  /** Routes that are live, and those that are not, each have at least this much of the window. */
+  private static final int LEAST_SHARE_BYTES = 1 << 20;
 
   /** A change of shelf costs as much as several seconds on the wrong one, so it is not hurried. */
   private static final int LOOKS_BEFORE_SHELVING = 3;
@@ -143,9 +143,18 @@ final class Session implements LinkHandler {
     return unappliedBytes < RouteProtocol.WINDOW_BYTES;
   }
 
-  /** Whether it has room for routes that are behind the router's newest position. */
+  /**
+   * Whether it has room for routes that are behind the router's newest position. They get a share
+   * by their number, so that a few hardly delay the live ones, and many are not starved by a few.
+   */
   boolean hasRoomToCatchUp(long newest) {
-    return convoys.containsKey(newest) ? unappliedBytes < CATCH_UP_WINDOW_BYTES : hasRoom();
+    Convoy live = convoys.get(newest);
+    if (live == null) {
+      return hasRoom();
+    }
+    long shared = RouteProtocol.WINDOW_BYTES - 2L * LEAST_SHARE_BYTES;
+    int behind = routes.size() - live.routes.size();
+    return unappliedBytes < LEAST_SHARE_BYTES + shared * behind / routes.size();
   }
 
   /** Sends a delivery that takes a convoy to {@code end}, where it may join another. */
