@@ -1,11 +1,18 @@
 package org.nearwatch.delivery;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.nearwatch.core.cluster.NodeStatus;
 
 /** What a gateway's side of delivery holds, against its limits, and what it has done. */
 final class ClientTally {
   final Limits limits;
   final Places places = new Places();
+  final Frontier frontier = new Frontier();
+
+  /** The sources that have reads waiting. */
+  final Set<Source> reading = new LinkedHashSet<>();
+
   int watches;
   int reads;
   long unsentBytes;

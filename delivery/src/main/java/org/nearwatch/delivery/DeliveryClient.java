@@ -1,6 +1,7 @@
 package org.nearwatch.delivery;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -88,6 +89,13 @@ public final class DeliveryClient {
   /** How many of the plan's groups have no copy on offer, and so cannot be read. */
   public int groupsWithoutCopy() {
     return directory.groupsWithoutCopy();
+  }
+
+  /**
+   * The groups of which each matcher offers a live copy just now. The arrays must not be changed.
+   */
+  public Map<String, int[]> offers() {
+    return directory.offers();
   }
 
   /** False while some group of the plan has had no copy that speaks for a second. */

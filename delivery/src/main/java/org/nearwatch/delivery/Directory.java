@@ -25,6 +25,17 @@ final class Directory {
   /** Healthy copies lie a frame and a tick apart. One that is this far behind is late. */
   private static final int PATIENCE_PASSES = 50 / Pump.PASS_MILLIS;
 
+  /** Most pauses of a matcher are over by then, and are not worth a change of copy. */
+  private static final int HURRY_PASSES = 100 / Pump.PASS_MILLIS;
+
+  /**
+   * The requests that leaving late copies may cost, at once and in each pass. That covers a few
+   * matchers' watches, and keeps a cluster that is late everywhere from making itself later.
+   */
+  private static final int MOST_HURRIED = 20_000;
+
+  private static final int HURRIED_A_PASS = 100;
+
   private final Env env;
   private final int seat;
   private final ClientTally tally;
@@ -36,10 +47,11 @@ final class Directory {
   private Lag slowestCopy = Lag.NONE;
   private Lag slowestGroup = Lag.NONE;
 
-  /** What {@link #highest} was at each of the last passes, as a ring. */
-  private final long[] highestBefore = new long[PATIENCE_PASSES];
+  /** What {@link #highest} was at each pass. Its time stands still while the gateway does. */
+  private final FeedClock passes = new FeedClock(0);
 
-  private int oldestPass;
+  private long expected;
+  private int hurryAllowance = MOST_HURRIED;
 
   Directory(Env env, int seat, ClientTally tally) {
     this.env = env;
@@ -54,13 +66,18 @@ final class Directory {
 
   /** The position that a copy has reported unless it is late. */
   long expected() {
-    return highestBefore[oldestPass];
+    return expected;
   }
 
   /** To be called every {@link Pump#PASS_MILLIS}. */
   void pass() {
-    highestBefore[oldestPass] = highest;
-    oldestPass = (oldestPass + 1) % PATIENCE_PASSES;
+    passes.note(highest, passes.nowMillis() + Pump.PASS_MILLIS);
+    expected = passes.endBefore(PATIENCE_PASSES - 1);
+    hurryAllowance = Math.min(MOST_HURRIED, hurryAllowance + HURRIED_A_PASS);
+    tally.frontier.forEachBelow(
+        passes.endBefore(HURRY_PASSES - 1),
+        source -> hurryAllowance -= source.hurry(passes, hurryAllowance));
+    tally.reading.forEach(Source::steerReads);
   }
 
   void reached(long position) {
@@ -84,6 +101,13 @@ final class Directory {
   /** How many of the plan's groups cannot be read just now. */
   int groupsWithoutCopy() {
     return (int) plan.groups().keySet().stream().filter(id -> !source(id).hasCopies()).count();
+  }
+
+  /** The groups on offer from each matcher that speaks. */
+  Map<String, int[]> offers() {
+    Map<String, int[]> offers = new TreeMap<>();
+    links.forEach((name, link) -> offers.put(name, link.isSilent() ? new int[0] : link.groups()));
+    return offers;
   }
 
   boolean reachesEveryGroup() {

@@ -2,13 +2,13 @@ package org.nearwatch.delivery;
 
 import java.util.Arrays;
 
-/** Where the end of the feed stood at each of a gateway's last reviews. */
+/** Where the end of the feed stood each time that a gateway lately looked. */
 final class FeedClock {
-  /** About a minute. Anything older is given that age. */
-  private static final int REVIEWS = 512;
+  /** Anything older than these is given the age of the oldest. */
+  private static final int LOOKS = 512;
 
-  private final long[] ends = new long[REVIEWS];
-  private final long[] millis = new long[REVIEWS];
+  private final long[] ends = new long[LOOKS];
+  private final long[] millis = new long[LOOKS];
   private int newest;
 
   FeedClock(long nowMillis) {
@@ -17,13 +17,17 @@ final class FeedClock {
 
   void note(long end, long nowMillis) {
     long highest = Math.max(end, end());
-    newest = (newest + 1) % REVIEWS;
+    newest = (newest + 1) % LOOKS;
     ends[newest] = highest;
     millis[newest] = nowMillis;
   }
 
   long end() {
     return ends[newest];
+  }
+
+  long endBefore(int looks) {
+    return ends[slot(looks)];
   }
 
   long nowMillis() {
@@ -34,7 +38,7 @@ final class FeedClock {
   long ageMillis(long position) {
     int past = 0;
     for (int stride = 1; stride > 0; ) {
-      if (past + stride < REVIEWS && ends[slot(past + stride)] > position) {
+      if (past + stride < LOOKS && ends[slot(past + stride)] > position) {
         past += stride;
         stride *= 2;
       } else {
@@ -44,7 +48,7 @@ final class FeedClock {
     return nowMillis() - millis[slot(past)];
   }
 
-  private int slot(int reviewsAgo) {
-    return Math.floorMod(newest - reviewsAgo, REVIEWS);
+  private int slot(int looksAgo) {
+    return Math.floorMod(newest - looksAgo, LOOKS);
   }
 }

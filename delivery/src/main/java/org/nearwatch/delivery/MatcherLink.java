@@ -42,6 +42,7 @@ final class MatcherLink implements LinkHandler {
   /** Listed, but not offered to their sources until their positions are known. */
   private final List<RemoteCopy> newCopies = new ArrayList<>();
 
+  private int[] groups = {};
   private @Nullable Step step;
   private long ids;
   private int quietReviews;
@@ -61,6 +62,11 @@ final class MatcherLink implements LinkHandler {
 
   boolean isSilent() {
     return quietReviews >= SILENT_REVIEWS;
+  }
+
+  /** The groups on offer, in an array that never changes. */
+  int[] groups() {
+    return groups;
   }
 
   void review(boolean busy) {
@@ -159,6 +165,7 @@ final class MatcherLink implements LinkHandler {
               }
               return copy;
             });
+    groups = copies.stream().mapToInt(copy -> copy.source.group).toArray();
     for (RemoteCopy copy : before.values()) {
       newCopies.remove(copy);
       copy.source.withdraw(copy);
@@ -173,7 +180,9 @@ final class MatcherLink implements LinkHandler {
         throw new MalformedException("the position of group " + copy.source.group + " fell");
       }
       copy.position = position;
-      copy.source.steerReads();
+      if (copy.slot >= 0) {
+        tally.frontier.set(copy.slot, copy);
+      }
     }
     directory.reached(highest);
     newCopies.forEach(copy -> copy.source.offer(copy));
@@ -264,6 +273,7 @@ final class MatcherLink implements LinkHandler {
   private void reset() {
     List<RemoteCopy> lost = copies;
     copies = List.of();
+    groups = new int[0];
     newCopies.clear();
     frameBodies.clear();
     lost.forEach(copy -> copy.source.withdraw(copy));

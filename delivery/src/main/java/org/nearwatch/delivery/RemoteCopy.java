@@ -16,6 +16,9 @@ final class RemoteCopy {
   final Stride stride = new Stride();
   long position;
 
+  /** Where the {@link Frontier} has its position, or -1 if it is not in use. */
+  int slot = -1;
+
   private long mark;
   private int reviewsSinceMark;
   private boolean lagging;
@@ -44,11 +47,13 @@ final class RemoteCopy {
     soundReviews = isSound() ? Math.min(soundReviews + 1, Short.MAX_VALUE) : 0;
   }
 
-  /**
-   * Whether it is late, but has not been for long. Overtaking a lasting lag would only add to it.
-   */
-  boolean hasStumbled(long expected) {
-    return position < expected && lateReviews < LAGGING_REVIEWS;
+  boolean hasLongBeenLate() {
+    return lateReviews == LAGGING_REVIEWS;
+  }
+
+  /** It must keep up for some seconds from now to be preferred again. */
+  void distrust() {
+    soundReviews = 0;
   }
 
   /**

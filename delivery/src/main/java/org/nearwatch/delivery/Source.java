@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  * watches that depend on it.
  *
  * <p>Any copy gives right answers, so the choice is only about time. A copy is left when it is
- * silent or lags and another is sound. The preferred copy, which spreads the load, gets its watches
- * back only after some seconds of keeping up, so a shaky one causes no flapping. A read is cheap to
- * move, so it goes to whichever copy can answer it.
+ * silent or lags and another is sound, or sooner if another is well ahead and the gateway can spare
+ * the requests. The preferred copy, which spreads the load, gets its watches back only after some
+ * seconds of keeping up, so a shaky one causes no flapping. A read is cheap to move, so it goes to
+ * whichever copy can answer it.
  */
 final class Source {
   private static final int RETURN_REVIEWS = 50;
@@ -24,6 +25,9 @@ final class Source {
 
   /** Groups return at different reviews, so that a matcher does not get all its watches at once. */
   private static final int RETURN_SPREAD = 32;
+
+  /** A copy is given this long to answer before it may be left in a hurry. */
+  private static final int SETTLING_REVIEWS = 3;
 
   private static final Comparator<RemoteCopy> MERIT =
       Comparator.comparing(RemoteCopy::isSound).thenComparingLong(copy -> copy.position);
@@ -36,12 +40,16 @@ final class Source {
   /** The groups that it became, once it has retired. */
   final List<Source> heirs = new ArrayList<>(0);
 
+  /** Its place in the {@link Frontier}, while it has interests. */
+  int slot = -1;
+
   private final ClientTally tally;
   private final List<RemoteCopy> copies = new ArrayList<>(2);
   private final List<Interest> interests = new ArrayList<>();
   private final Set<Read> reads = new LinkedHashSet<>(0);
   private @Nullable RemoteCopy copy;
   private int unservedReviews;
+  private int reviewsOnCopy;
 
   Source(int group, ClientTally tally) {
     this.group = group;
@@ -74,12 +82,18 @@ final class Source {
   }
 
   void add(Interest interest) {
+    if (interests.isEmpty()) {
+      slot = tally.frontier.take(this);
+      reviewsOnCopy = 0;
+      publish();
+    }
     interest.source = this;
     interest.slot = interests.size();
     interests.add(interest);
     interest.joined(this);
     if (interest instanceof Read read) {
       reads.add(read);
+      tally.reading.add(this);
     }
     if (copy != null) {
       interest.ask(interest instanceof Read read ? copyFor(read, copy) : copy);
@@ -91,8 +105,8 @@ final class Source {
       interest.asked.link.forget(interest);
       interest.asked = null;
     }
-    if (interest instanceof Read read) {
-      reads.remove(read);
+    if (interest instanceof Read read && reads.remove(read) && reads.isEmpty()) {
+      tally.reading.remove(this);
     }
     Interest last = interests.removeLast();
     if (last != interest) {
@@ -101,6 +115,11 @@ final class Source {
     }
     interest.source = null;
     interest.left(this);
+    if (interests.isEmpty()) {
+      tally.frontier.give(slot);
+      slot = -1;
+      publish();
+    }
   }
 
   /** Removes and returns every interest, for a group that the plan no longer has. */
@@ -137,9 +156,28 @@ final class Source {
       each.stride.review(each.position, clock);
     }
     choose();
-    steerReads();
+    publish();
+    reviewsOnCopy = Math.min(reviewsOnCopy + 1, SETTLING_REVIEWS);
     boolean served = copy != null && !copy.link.isSilent();
     unservedReviews = served ? 0 : Math.min(unservedReviews + 1, OUT_OF_REACH_REVIEWS);
+  }
+
+  /**
+   * Leaves a late copy for one that is less than half as late, if that takes no more than {@code
+   * mostRequests}, and says how many it took.
+   */
+  int hurry(FeedClock clock, int mostRequests) {
+    RemoteCopy ahead = reviewsOnCopy < SETTLING_REVIEWS ? null : ahead();
+    if (copy == null
+        || ahead == null
+        || !ahead.isSound()
+        || interests.size() > mostRequests
+        || 2 * clock.ageMillis(ahead.position) >= clock.ageMillis(copy.position)) {
+      return 0;
+    }
+    copy.distrust();
+    use(ahead);
+    return interests.size();
   }
 
   boolean isOutOfReach() {
@@ -173,6 +211,15 @@ final class Source {
     return usual;
   }
 
+  private void publish() {
+    if (copy != null) {
+      copy.slot = slot;
+    }
+    if (slot >= 0) {
+      tally.frontier.set(slot, copy);
+    }
+  }
+
   private void choose() {
     int patience = interests.isEmpty() ? 0 : RETURN_REVIEWS + group % RETURN_SPREAD;
     RemoteCopy best = null;
@@ -193,7 +240,12 @@ final class Source {
     if (next == last) {
       return;
     }
+    if (last != null) {
+      last.slot = -1;
+    }
     copy = next;
+    reviewsOnCopy = 0;
+    publish();
     tally.switches += last != null && !interests.isEmpty() ? 1 : 0;
     for (Interest interest : interests) {
       interest.recall();

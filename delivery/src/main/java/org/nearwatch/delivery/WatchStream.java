@@ -1,6 +1,7 @@
 package org.nearwatch.delivery;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -63,8 +64,11 @@ public final class WatchStream {
   private final int progressMillis;
   private final @Nullable Watch[] watches;
   private final BitSet unstarted = new BitSet();
-  private final List<Source> sources = new ArrayList<>();
-  private final Int2IntOpenHashMap watchesByGroup = new Int2IntOpenHashMap(2);
+
+  /** The slots in the {@link Frontier} of the groups that it uses. */
+  private final IntArrayList slots = new IntArrayList(1);
+
+  private final Int2IntOpenHashMap watchesBySlot = new Int2IntOpenHashMap(2);
   private final List<Post> matches = new ArrayList<>();
 
   /** Watches start in turn from here, so that parking cannot starve the later ones. */
@@ -205,15 +209,15 @@ public final class WatchStream {
   }
 
   void joined(Source source) {
-    if (watchesByGroup.addTo(source.group, 1) == 0) {
-      sources.add(source);
+    if (watchesBySlot.addTo(source.slot, 1) == 0) {
+      slots.add(source.slot);
     }
   }
 
   void left(Source source) {
-    if (!closed && watchesByGroup.addTo(source.group, -1) == 1) {
-      watchesByGroup.remove(source.group);
-      sources.remove(source);
+    if (!closed && watchesBySlot.addTo(source.slot, -1) == 1) {
+      watchesBySlot.remove(source.slot);
+      slots.rem(source.slot);
     }
   }
 
@@ -248,14 +252,8 @@ public final class WatchStream {
 
   /** The position that the copies in use have reported: all, or those that have not stumbled. */
   private long limit(boolean overtaking) {
-    long limit = directory.highest();
-    for (int i = 0; i < sources.size(); i++) {
-      RemoteCopy copy = sources.get(i).copy();
-      if (copy != null && !(overtaking && copy.hasStumbled(directory.expected()))) {
-        limit = Math.min(limit, copy.position);
-      }
-    }
-    return limit;
+    long least = tally.frontier.least(slots, overtaking ? directory.expected() : 0);
+    return Math.min(least, directory.highest());
   }
 
   private void chooseBatch(long nowMillis) {

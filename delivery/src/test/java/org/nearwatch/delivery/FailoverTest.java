@@ -41,6 +41,23 @@ class FailoverTest {
   }
 
   @Test
+  void aCopyThatPausesOrTrailsALittleIsLeftWithinAFifthOfASecond() {
+    for (boolean pauses : List.of(true, false)) {
+      Rig rig = new Rig(2, 1);
+      CheckedSink sink = rig.watch(rig.subscribeMany(5, 1, 3));
+      rig.traffic = () -> rig.postNearer(1);
+      rig.world.runFor(1000);
+      TestMatcher serving = rig.serving();
+      serving.node.setPaused(pauses);
+      serving.lagTicks = 300 / Rig.TICK_MILLIS;
+      for (int n = 0; n < 20; n++) {
+        rig.awaitFresh(sink, 200);
+      }
+      assertThat(rig.figure("copy_switches_total")).isOne();
+    }
+  }
+
+  @Test
   void aReadLeavesAFrozenCopyEvenWhileTheFeedRests() {
     Rig rig = new Rig(2, 1);
     SubscriptionKey key = rig.subscribe(1, 1);

@@ -3,6 +3,7 @@ package org.nearwatch.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.plan.Admission;
 import org.nearwatch.core.plan.Branch;
@@ -76,7 +77,7 @@ final class PlanTarget implements Target {
   private void use(Plan plan) {
     byte[] bytes = bytesOf(plan);
     assertThat(bytesOf(Plan.read(new WireReader(bytes)))).isEqualTo(bytes);
-    assertThat(Health.problems(plan, Roster.empty())).doesNotContainNull();
+    assertThat(Health.problems(plan, Roster.empty(), Map.of())).doesNotContainNull();
     if (!plan.lanes().isEmpty()) {
       SubscriptionKey key = admission.admit(plan, 9, SUBSCRIBE, 0);
       assertThat(plan.locate(key)).isNotNull();

@@ -1,6 +1,7 @@
 package org.nearwatch.gateway;
 
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -12,8 +13,9 @@ import org.nearwatch.core.plan.Plan;
  * The cluster as one gateway saw it at one moment. It may be handed to another thread.
  *
  * @param heard the highest position that the log or a matcher has named to this gateway
+ * @param offers the groups that each matcher offers this gateway
  */
-public record ClusterView(Plan plan, Roster roster, long heard) {
+public record ClusterView(Plan plan, Roster roster, long heard, Map<String, int[]> offers) {
   /** The end of the feed, as far as anyone has said. */
   public long position() {
     long reported =
@@ -26,7 +28,7 @@ public record ClusterView(Plan plan, Roster roster, long heard) {
 
   /** What keeps the cluster from being healthy. */
   public List<String> problems() {
-    return Health.problems(plan, roster);
+    return Health.problems(plan, roster, offers);
   }
 
   /** The plan's members, and any live node that it has not taken in yet, by name. */

@@ -182,7 +182,7 @@ public final class GatewayNode implements Node {
   }
 
   public ClusterView view() {
-    return new ClusterView(plans.plan(), roster.roster(), position());
+    return new ClusterView(plans.plan(), roster.roster(), position(), delivery.offers());
   }
 
   /** Why a load balancer should send nothing here, or null if it may. */

@@ -10,11 +10,14 @@ import org.nearwatch.delivery.Lag;
  * gateways need not talk, the matchers never run dry, and a copy that is catching up faster than
  * the feed grows causes no refusal.
  *
- * <p>When the lag has gone, the rate rises by a quarter each second until nothing is refused.
- * Opening at once would let in many seconds of work before the lag showed again.
+ * <p>When the lag has gone, the rate rises, the faster the less lag there is, until nothing is
+ * refused. Opening at once would let in many seconds of work before the lag showed again.
  */
 final class Valve {
   private static final double MOST_GAIN = 1.25;
+
+  /** What is added to that with no lag at all. */
+  private static final double EXTRA_GAIN = 0.25;
 
   /** The memory of the rates from which the share is worked out. */
   private static final double SHARE_SECONDS = 1;
@@ -59,11 +62,15 @@ final class Valve {
     recentPositions *= kept;
     lagging = lag.ageMillis() >= fromAgeMillis;
     double perSecond = leastPerSecond;
-    if (lagging) {
+    if (!lagging) {
+      double headroom = 1 - (double) lag.ageMillis() / (double) fromAgeMillis;
+      perSecond += (MOST_GAIN + headroom * EXTRA_GAIN) * recentWrites / SHARE_SECONDS;
+    } else if (lag.perSecond() == 0) {
+      // A copy that is new or stands still has no speed to go by.
+      perSecond += leastGain * recentWrites / SHARE_SECONDS;
+    } else {
       double gain = Math.clamp(targetSeconds / lag.backlogSeconds(), leastGain, MOST_GAIN);
       perSecond += gain * share * (double) lag.perSecond();
-    } else {
-      perSecond += MOST_GAIN * recentWrites / SHARE_SECONDS;
     }
     double saved = perSecond * SAVED_SECONDS;
     boolean ranDry = !isOpen();

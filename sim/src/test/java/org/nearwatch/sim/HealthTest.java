@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 
@@ -33,6 +34,20 @@ class HealthTest {
 
     simulation.world.runFor(1800);
     assertThat(cluster.status(cluster.named("gateway-1")).ready()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void noGroupSeemsToLackACopyWhileCopiesMove(long seed) {
+    Simulation restless = new Simulation(seed);
+    restless.calm();
+    restless.operator.setRestless(true);
+    var gateway = restless.cluster.gateway(restless.cluster.named("gateway-1"));
+    for (int n = 0; n < 600; n++) {
+      restless.world.runFor(50);
+      assertThat(gateway.view().problems()).noneMatch(problem -> problem.contains("live copies"));
+    }
+    assertThat(gateway.view().plan().moves()).isPositive();
   }
 
   private void cut(Role from, Role to) {

@@ -3,6 +3,7 @@ package org.nearwatch.core.plan;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.nearwatch.core.cluster.Roster;
 
@@ -12,8 +13,13 @@ public final class Health {
 
   private Health() {}
 
-  /** What keeps the cluster from being healthy, in words. Empty if it is healthy. */
-  public static List<String> problems(Plan plan, Roster roster) {
+  /**
+   * What keeps the cluster from being healthy, in words. Empty if it is healthy.
+   *
+   * @param offers the live copies that the caller knows of at first hand, by matcher. A move can
+   *     end a second before the roster lists the new copy.
+   */
+  public static List<String> problems(Plan plan, Roster roster, Map<String, int[]> offers) {
     if (plan.lanes().isEmpty()) {
       return List.of("there is no plan yet");
     }
@@ -29,6 +35,9 @@ public final class Health {
         problems.add(name + " is catching up");
       }
       for (int group : sighting.status().liveGroups()) {
+        live.add(new Copy(name, group));
+      }
+      for (int group : offers.getOrDefault(name, new int[0])) {
         live.add(new Copy(name, group));
       }
     }
