@@ -71,7 +71,7 @@ public final class ModelConsensus {
   }
 
   /** Has a node told that its disk is slow, or no longer so. It is not held back. */
-  void setSlow(Address address, boolean isSlow) {
+  public void setSlow(Address address, boolean isSlow) {
     var _ = isSlow ? slow.add(address) : slow.remove(address);
   }
 

@@ -235,8 +235,15 @@ final class Faults {
   }
 
   private void slow(NodeSpec node, SimDisk disk) {
-    disk.setSlowestMillis(dice.of(30, 200, 1000));
-    undoLater("speed up the disk of " + node.name(), () -> disk.setSlowestMillis(1));
+    int millis = dice.of(30, 200, 1000);
+    disk.setSlowestMillis(millis);
+    cluster.log.consensus().setSlow(node.address(), millis >= 200);
+    undoLater(
+        "speed up the disk of " + node.name(),
+        () -> {
+          disk.setSlowestMillis(1);
+          cluster.log.consensus().setSlow(node.address(), false);
+        });
   }
 
   private void fill(NodeSpec node) {

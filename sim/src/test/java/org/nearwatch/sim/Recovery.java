@@ -30,6 +30,7 @@ final class Recovery {
   /** The time that it takes for all statuses, and the gateways' rosters, to be renewed. */
   private static final long NEWS_MILLIS = 1100;
 
+  private static final long LOST_MILLIS = 60_000;
   private static final long LOOK_MILLIS = 100;
 
   private final Cluster cluster;
@@ -106,13 +107,24 @@ final class Recovery {
     await(NOTHING_IS_KEPT_FOR_EVER, HEAL_MILLIS, () -> leftovers(plan, end));
   }
 
-  private List<String> leftovers(Plan plan, long end) {
+  /** Groups that are lost for good hold the feed for a minute, and no longer. */
+  void awaitTrimming() {
+    long end = feed.end();
+    await(NOTHING_IS_KEPT_FOR_EVER, LOST_MILLIS + 2 * HEAL_MILLIS, () -> untrimmed(end));
+  }
+
+  private List<String> untrimmed(long end) {
     List<String> found = new ArrayList<>();
     for (NodeSpec log : cluster.all(Role.LOG)) {
       if (cluster.log.node(log).oldestPosition() < end) {
         found.add(log.name() + " keeps the feed from before " + end);
       }
     }
+    return found;
+  }
+
+  private List<String> leftovers(Plan plan, long end) {
+    List<String> found = untrimmed(end);
     for (NodeSpec node : found.isEmpty() ? cluster.all(Role.MATCHER) : List.<NodeSpec>of()) {
       for (int id : cluster.status(node).liveGroups()) {
         if (id < plan.nextGroupId() && !holds(node, plan, id) && !holds(node, feed.plan(), id)) {

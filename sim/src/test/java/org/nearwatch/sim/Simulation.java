@@ -59,6 +59,8 @@ final class Simulation {
       faults.beginDisaster();
       storm("disaster");
       world.runFor(4000);
+      operator.setRestless(false);
+      recovery.awaitTrimming();
     }
   }
 
