@@ -29,7 +29,10 @@ public interface EventSink {
   /** Every subscription has had an event, and its latest is still exact as of this position. */
   void progress(long position);
 
-  /** Ends a run of events: send them now. */
+  /**
+   * Ends a run of events: send them now. It comes before any call to another sink, unless this one
+   * has closed its stream.
+   */
   void flush();
 
   /**

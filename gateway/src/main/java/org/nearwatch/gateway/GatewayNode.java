@@ -53,6 +53,7 @@ public final class GatewayNode implements Node {
   private final PlanChanger changer;
   private final WaitingReads defaultReads;
   private final Throttle throttle;
+  private final Gatherer singles;
   private final List<Node> parts = new ArrayList<>();
   private volatile @Nullable Seal seal;
 
@@ -78,6 +79,7 @@ public final class GatewayNode implements Node {
     pages = new FeedPages(env, cluster.logAddresses(), writer);
     defaultReads = new WaitingReads(loop);
     changer = new PlanChanger(loop, plans, writer);
+    singles = new Gatherer(loop, writer::append);
     throttle = new Throttle(loop.nowMillis());
     loop.every(THROTTLE_MILLIS, this::reviewLag);
   }
@@ -116,7 +118,9 @@ public final class GatewayNode implements Node {
         writer.isFull()
             ? Problem.busy("too many writes are waiting for the log; nothing was stored")
             : throttle.admit(count(writes, Records.SUBSCRIBE), posts);
-    if (refusal == null && !writer.append(writes, done)) {
+    if (refusal == null && writes.size() == 1) {
+      singles.add(writes.getFirst(), done);
+    } else if (refusal == null && !writer.append(writes, done)) {
       throw new IllegalStateException("the feed's writer had room, yet refused");
     }
     return refusal;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.InstantSource;
@@ -58,10 +59,8 @@ public final class Tokens {
     }
     Map<String, Set<Right>> loaded = new HashMap<>();
     for (Right right : List.of(Right.POST, Right.SUBSCRIBE, Right.OPERATE)) {
-      for (String line : lines(keys, right)) {
-        if (!line.isBlank() && !line.strip().startsWith("#")) {
-          loaded.computeIfAbsent(digest(line), _ -> EnumSet.noneOf(Right.class)).add(right);
-        }
+      for (String token : read(keys.tokens(right.label()))) {
+        loaded.computeIfAbsent(digest(token), _ -> EnumSet.noneOf(Right.class)).add(right);
       }
     }
     rightsByDigest = loaded;
@@ -118,9 +117,18 @@ public final class Tokens {
         && clock.instant().getEpochSecond() < caller.expiresAtSeconds();
   }
 
-  private static List<String> lines(Keys keys, Right right) throws IOException {
+  /**
+   * The tokens in a file, without comments, blank lines or a byte-order mark. None if it is
+   * missing.
+   */
+  public static List<String> read(Path file) throws IOException {
     try {
-      return Files.readAllLines(keys.tokens(right.label()));
+      return Files.readString(file)
+          .replaceFirst("^\uFEFF", "")
+          .lines()
+          .map(String::strip)
+          .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+          .toList();
     } catch (NoSuchFileException e) {
       return List.of();
     }

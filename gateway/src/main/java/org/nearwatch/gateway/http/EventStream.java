@@ -43,14 +43,16 @@ final class EventStream implements EventSink {
   private final Caller caller;
   private final Events events;
   private final Results results;
-  private final JsonOut scratch;
+
+  /** Lent to every stream, and so empty again at the end of each one's turn. */
+  private final JsonOut unflushed;
+
   private final Channel channel;
   private final boolean forEventSource;
   private final int windowBytes;
   private final AtomicLong unsentBytes = new AtomicLong();
   private @Nullable Exchange unanswered;
   private @Nullable WatchStream watch;
-  private @Nullable ByteBuf unflushed;
   private long firstPosition;
   private long newestPost;
   private volatile long movedAtNanos = System.nanoTime();
@@ -62,12 +64,12 @@ final class EventStream implements EventSink {
       Caller caller,
       Events events,
       Results results,
-      JsonOut scratch) {
+      JsonOut unflushed) {
     this.shared = shared;
     this.caller = caller;
     this.events = events;
     this.results = results;
-    this.scratch = scratch;
+    this.unflushed = unflushed;
     unanswered = exchange;
     channel = exchange.channel();
     forEventSource = exchange.isForEventSource();
@@ -87,8 +89,7 @@ final class EventStream implements EventSink {
 
   @Override
   public void result(int index, long position, long[] order, List<Post> matches) {
-    events.result(scratch.clear(), results, index, position, order, matches);
-    append(scratch);
+    events.result(unflushed, results, index, position, order, matches);
     if (firstPosition == 0) {
       firstPosition = position;
     }
@@ -101,24 +102,20 @@ final class EventStream implements EventSink {
 
   @Override
   public void end(int index, long position, Ending reason) {
-    events.end(scratch.clear(), index, position, reason);
-    append(scratch);
+    events.end(unflushed, index, position, reason);
   }
 
   @Override
   public void progress(long position) {
-    Events.progress(scratch.clear(), position);
-    append(scratch);
+    Events.progress(unflushed, position);
   }
 
   @Override
   public void flush() {
-    ByteBuf bytes = unflushed;
-    if (bytes == null) {
-      return;
-    }
-    unflushed = null;
-    shared.metrics().sent(bytes.readableBytes());
+    int length = unflushed.size();
+    ByteBuf bytes = channel.alloc().ioBuffer(length).writeBytes(unflushed.array(), 0, length);
+    unflushed.clear();
+    shared.metrics().sent(length);
     if (newestPost > firstPosition) {
       shared.metrics().shown(newestPost);
     }
@@ -129,7 +126,7 @@ final class EventStream implements EventSink {
   @Override
   public boolean isWritable() {
     long unsent = unsentBytes.get();
-    long waiting = unsent + (unflushed == null ? 0 : unflushed.readableBytes());
+    long waiting = unsent + unflushed.size();
     if (!shared.unsentBytes().isOverdrawn()) {
       return waiting < windowBytes;
     }
@@ -142,7 +139,7 @@ final class EventStream implements EventSink {
   @Override
   public void finished() {
     if (forEventSource) {
-      append(scratch.clear().raw(ENDED));
+      write(Unpooled.copiedBuffer(ENDED, UTF_8));
     }
     closeWhenSent();
   }
@@ -175,17 +172,6 @@ final class EventStream implements EventSink {
     if (watch != null) {
       watch.close();
     }
-    if (unflushed != null) {
-      unflushed.release();
-      unflushed = null;
-    }
-  }
-
-  private void append(JsonOut text) {
-    if (unflushed == null) {
-      unflushed = channel.alloc().ioBuffer(Math.max(text.size(), 256));
-    }
-    unflushed.writeBytes(text.array(), 0, text.size());
   }
 
   private void write(ByteBuf bytes) {
@@ -206,7 +192,6 @@ final class EventStream implements EventSink {
   }
 
   private void closeWhenSent() {
-    flush();
     channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
   }
 }

@@ -82,6 +82,13 @@ final class Exchange {
    * @param tooLong the problem with a longer one, given how long it is
    */
   void readBody(int limit, Function<String, Problem> tooLong, Body body) {
+    String encoding = request.headers().get("content-encoding", "identity");
+    if (!encoding.isBlank() && !encoding.equalsIgnoreCase("identity")) {
+      throw Problem.invalid(
+          "Content-Encoding",
+          "left out, since bodies are read as they are",
+          Problem.quote(encoding));
+    }
     this.tooLong = tooLong;
     bodyLimit = limit;
     reserve(HttpUtil.getContentLength(request, 0L), " bytes");

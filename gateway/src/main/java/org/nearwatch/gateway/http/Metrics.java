@@ -21,6 +21,11 @@ final class Metrics {
 
   private static final int REMEMBERED_REQUESTS = 16_384;
 
+  /** A look-up costs as much as an event, so of showings that come thick only some are timed. */
+  private static final int SHOWINGS_A_SAMPLE = 16;
+
+  private static final long SPARSE_NANOS = 10_000_000;
+
   /** The positions up to {@code last} that a request's writes took. */
   private record Stored(long last, long receivedNanos) {}
 
@@ -34,6 +39,8 @@ final class Metrics {
   private final TreeMap<Long, Stored> storedByFirst = new TreeMap<>();
   private long writes;
   private long eventBytes;
+  private long showings;
+  private long sampledNanos = System.nanoTime();
   private long freshnessSamples;
   private double freshnessSeconds;
 
@@ -77,6 +84,10 @@ final class Metrics {
 
   /** On the node's loop: a stream has just shown a new post. One clock times both ends. */
   void shown(long post) {
+    if (++showings % SHOWINGS_A_SAMPLE != 0 && System.nanoTime() - sampledNanos < SPARSE_NANOS) {
+      return;
+    }
+    sampledNanos = System.nanoTime();
     Map.Entry<Long, Stored> request = storedByFirst.floorEntry(post);
     if (request != null && post <= request.getValue().last()) {
       double seconds = (System.nanoTime() - request.getValue().receivedNanos()) / 1e9;

@@ -30,9 +30,10 @@ final class ReadCalls {
 
   private final Shared shared;
 
-  // Both belong to the node's loop, and are lent to every stream.
+  // These belong to the node's loop.
   private final Results results = new Results();
   private final JsonOut scratch = new JsonOut();
+  private final JsonOut unflushed = new JsonOut();
 
   ReadCalls(Shared shared) {
     this.shared = shared;
@@ -96,7 +97,7 @@ final class ReadCalls {
 
   private void start(
       Exchange exchange, Caller caller, Events events, long minPosition, int progressMillis) {
-    var stream = new EventStream(shared, exchange, caller, events, results, scratch);
+    var stream = new EventStream(shared, exchange, caller, events, results, unflushed);
     GatewayNode node = shared.node();
     exchange.onNode(
         () -> {

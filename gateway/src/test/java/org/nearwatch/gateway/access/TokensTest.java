@@ -35,6 +35,13 @@ class TokensTest {
   }
 
   @Test
+  void aByteOrderMarkIsNoPartOfTheFirstToken() throws IOException {
+    Files.writeString(keys.tokens("post"), "\uFEFFposter\r\n");
+    tokens.reload();
+    assertThat(tokens.bearer("Bearer poster").rights()).containsExactly(Right.POST);
+  }
+
+  @Test
   void aReadTokenIsGoodForOneSubscriptionUntilItExpires() {
     String token = tokens.issue(tokens.bearer("Bearer first"), "mine", 60).token();
     Caller reader = tokens.reader(token, "mine");

@@ -51,6 +51,12 @@ class ApiTest {
   }
 
   @Test
+  void aCompressedBodyIsRefusedByItsHeader() {
+    Client.Answer answer = client.post("/v1/batch", "x", "Content-Encoding", "gzip").expect(400);
+    assertThat(answer.body()).contains("Content-Encoding", "gzip");
+  }
+
+  @Test
   void aRetryGetsTheFirstAnswerAndOtherContentAConflict() {
     String body = "{\"key\":\"once\",\"lat\":1,\"lon\":2,\"keywords\":[\"lamp\"],\"k\":%d}";
     JsonNode first = client.post("/v1/subscriptions", body.formatted(1)).expect(201).json();
