@@ -113,7 +113,7 @@ public final class Main {
           case NoSuchFileException e -> e.getFile() + " does not exist";
           case AccessDeniedException e -> "no permission for " + e.getFile();
           case FileAlreadyExistsException e -> e.getFile() + " exists already";
-          case NearwatchException e -> Typed.printable(String.valueOf(e.getMessage()));
+          case NearwatchException e -> Typed.printable(e.getMessage() + remedy(e.status()));
           case IOException _, IllegalArgumentException _, Format.UnknownVersionException _ ->
               failure.getMessage();
           default -> null;
@@ -124,6 +124,14 @@ public final class Main {
       ("nearwatch: " + message).lines().map(Typed::printable).forEach(command.getErr()::println);
     }
     return 1;
+  }
+
+  private static String remedy(int status) {
+    return switch (status) {
+      case 401 -> "; give a token with NEARWATCH_TOKEN or --token";
+      case 495 -> "; give the cluster's ca.crt with NEARWATCH_CA or --ca";
+      default -> "";
+    };
   }
 
   static final class Version implements CommandLine.IVersionProvider {

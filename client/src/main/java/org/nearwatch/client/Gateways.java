@@ -109,14 +109,17 @@ final class Gateways {
     String why = "";
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof CertificateException) {
+        String reason =
+            cause.getCause() == null ? cause.getMessage() : cause.getCause().getMessage();
         return new NearwatchException(
-            495, "the certificate of " + url + " is not trusted: " + cause.getMessage());
+            495, "the certificate of " + url + " is not trusted: " + reason);
       }
       if (cause instanceof ConnectException) {
         return new NearwatchException(0, "cannot connect to " + url + "; is the cluster up?");
       }
       why = cause instanceof IOException ? ": " + cause.getMessage() : why;
     }
-    return new NearwatchException(0, "lost the connection to " + url + why);
+    String hint = url.startsWith("http:") ? " (a cluster with keys speaks only https)" : "";
+    return new NearwatchException(0, "lost the connection to " + url + why + hint);
   }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -112,9 +113,17 @@ public final class NodeCommand implements Callable<Integer> {
   static @Nullable Keys keys(@Nullable Path folder, NodeSpec node) throws IOException {
     if (folder != null) {
       Keys keys = new Keys(folder);
-      for (Path file : List.of(keys.authority(), keys.nodeCertificate(), keys.nodeKey())) {
+      var needed =
+          new ArrayList<>(List.of(keys.authority(), keys.nodeCertificate(), keys.nodeKey()));
+      if (node.role() == Role.GATEWAY) {
+        needed.addAll(List.of(keys.apiCertificate(), keys.apiKey()));
+      }
+      for (Path file : needed) {
         if (!Files.isReadable(file)) {
-          throw new IOException("cannot read " + file + "; `nearwatch keys` makes such a folder");
+          throw new IOException(
+              Files.notExists(file)
+                  ? file + " does not exist; `nearwatch keys` makes such a folder"
+                  : "no permission for " + file + "; the folder must belong to the node's user");
         }
       }
       return keys;

@@ -41,6 +41,7 @@ record Wiring(
 
   void start(Consumer<Throwable> fatal, @Nullable DemoControls demo) throws IOException {
     NodeRuntime runtime = new NodeRuntime(dir, keys, fatal);
+    FolderOwner.claim(dir, self.name());
     if (self.role() == Role.MATCHER) {
       WarmUp.run(System::nanoTime);
     } else if (self.role() == Role.ROUTER) {
