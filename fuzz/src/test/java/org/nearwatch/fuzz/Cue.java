@@ -26,7 +26,8 @@ record Cue(int waitMillis, String service, int peer, byte[] message) {
           "routes",
           "load",
           "nearwatch-delivery",
-          "nearwatch-copies");
+          "nearwatch-copies",
+          "feed-detour");
 
   static Cue read(byte[] part) {
     byte[] bytes = Arrays.copyOf(part, Math.max(3, part.length));

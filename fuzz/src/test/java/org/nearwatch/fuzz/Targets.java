@@ -3,6 +3,7 @@ package org.nearwatch.fuzz;
 import java.util.List;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.feed.LogFilesTarget;
+import org.nearwatch.raft.PeerFileTarget;
 import org.nearwatch.raft.StandingTarget;
 import org.nearwatch.runtime.FramesTarget;
 
@@ -16,7 +17,9 @@ final class Targets {
           "gateway",
           "planner",
           "frames",
+          "detour",
           "standing",
+          "peer-file",
           "plan",
           "bodies",
           "engine",
@@ -36,6 +39,8 @@ final class Targets {
       case "planner" -> new LinksTarget(Role.PLANNER);
       case "frames" -> new FramesTarget();
       case "standing" -> new StandingTarget();
+      case "detour" -> new DetourTarget();
+      case "peer-file" -> new PeerFileTarget();
       case "plan" -> new PlanTarget();
       case "bodies" -> new BodiesTarget();
       case "engine" -> new EngineTarget();

@@ -96,6 +96,22 @@ class RecoveryTest {
     cluster.assertExact();
   }
 
+  @Test
+  void theLogIsTrimmedPastALostGroupOnceItsHoldersAreBackEmpty() {
+    BackEnd cluster = new BackEnd(6, BackEnd.FORGETFUL);
+    cluster.split(2, 2);
+    cluster.awaitTrimmed(cluster.history.position() + 200);
+    cluster.restartOn("m1", new SimDisk());
+    cluster.restartOn("m2", new SimDisk());
+    cluster.world.runFor(3000);
+    long after = cluster.history.position();
+    cluster.setLoaded(false);
+    cluster.world.runFor(60_000);
+
+    cluster.setLoaded(true);
+    cluster.awaitTrimmed(after);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"checkpoint", "bodies"})
   void aTornFileIsRepairedFromAnotherHolder(String kind) throws IOException {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.LogPoint;
@@ -29,19 +30,30 @@ import org.slf4j.LoggerFactory;
 final class PeerStore {
   private static final Logger LOG = LoggerFactory.getLogger(PeerStore.class);
   private static final Format FORMAT = new Format("raft-peer", 1);
-  private static final String FILE = "raft.peer";
+  static final String FILE = "raft.peer";
   private static final String ORDER_SPENT = "raft.order-spent";
 
   /** More than the nodes that were left behind can have got through. */
   private static final long FORCED_TERMS = 1_000_000;
 
+  /** Emptying such a disk could lose the log, if two nodes' disks were merely swapped. */
+  static final class ForeignDiskException extends RuntimeException {
+    ForeignDiskException(String owner, String name) {
+      super(
+          "the folder is that of the log node %s: give %s its own, or an empty one"
+              .formatted(owner.replaceAll("\\p{Cntrl}", " "), name));
+    }
+  }
+
+  private final String name;
   private final Disk disk;
   private final RatisFiles ratis;
   private final List<Peer> founders;
   private @Nullable Peer peer;
   private volatile LogPoint released = LogPoint.NONE;
 
-  PeerStore(Disk disk, Path folder, List<Peer> founders) {
+  PeerStore(String name, Disk disk, Path folder, List<Peer> founders) {
+    this.name = name;
     this.disk = disk;
     this.founders = founders;
     ratis = new RatisFiles(folder.resolve("raft"));
@@ -66,6 +78,9 @@ final class PeerStore {
     readPeer();
     if (peer == null) {
       return Standing.EMPTY;
+    }
+    if (!peer.name().equals(name)) {
+      throw new ForeignDiskException(peer.name(), name);
     }
     RatisFiles.Log log;
     try {
@@ -150,14 +165,18 @@ final class PeerStore {
     }
     byte[] data = disk.readAll(FILE);
     int length = data.length - Integer.BYTES;
-    if (length < 0 || Bytes.checksum(data, 0, length) != Bytes.getInt(data, length)) {
-      LOG.warn("{} is damaged, so this disk counts as empty", FILE);
-      return;
+    try {
+      if (length < 0 || Bytes.checksum(data, 0, length) != Bytes.getInt(data, length)) {
+        throw new MalformedException("it fails its checksum");
+      }
+      WireReader in = new WireReader(data, 0, length);
+      FORMAT.expect(in);
+      Peer owner = Peer.read(in);
+      released = LogPoint.read(in);
+      peer = owner;
+    } catch (MalformedException e) {
+      LOG.warn("{} is damaged, so this disk counts as empty: {}", FILE, e.getMessage());
     }
-    WireReader in = new WireReader(data, 0, length);
-    FORMAT.expect(in);
-    peer = Peer.read(in);
-    released = LogPoint.read(in);
   }
 
   private void write(Peer owner, LogPoint point) throws IOException {

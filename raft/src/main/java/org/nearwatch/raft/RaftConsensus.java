@@ -91,7 +91,8 @@ final class RaftConsensus implements Consensus {
     this.replica = replica;
     List<NodeSpec> logs = spec.withRole(Role.LOG);
     List<NodeSpec> others = logs.stream().filter(log -> !log.name().equals(self.name())).toList();
-    store = new PeerStore(env.disk(), folder, logs.stream().map(Peer::founder).toList());
+    store =
+        new PeerStore(self.name(), env.disk(), folder, logs.stream().map(Peer::founder).toList());
     gate = new StartGate(self, others);
     members = new Members(env, others, new Conversation());
     loop.every(POLL_MILLIS, this::poll);

@@ -186,9 +186,10 @@ final class Running {
             .map(answer -> answer.standing().peer())
             .orElse(null);
     if (heir != null) {
-      LOG.warn("{}; handing the lead to {}", reason, heir.name());
       handedOverAtMillis = now;
       call(() -> ratis.handOver(heir), _ -> {});
+      // Only now, since the line may go to the very disk that is slow.
+      LOG.warn("{}; handing the lead to {}", reason, heir.name());
     }
   }
 
