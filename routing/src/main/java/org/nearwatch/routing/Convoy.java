@@ -28,6 +28,10 @@ final class Convoy {
     routes.sort(Comparator.comparingInt(route -> route.handle));
   }
 
+  boolean hasRoom() {
+    return session.hasRoomFor(this);
+  }
+
   /** Gives a record to one of the routes. Records must come in order. */
   void pick(Route route, int record) {
     if (records.isEmpty() || records.topInt() != record) {

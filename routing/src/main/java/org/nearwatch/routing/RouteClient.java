@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.nearwatch.core.cluster.ClusterSpec;
@@ -190,25 +191,39 @@ public final class RouteClient {
     }
   }
 
-  /** Takes one step for the copies that are furthest on, and one for those that waited longest. */
   private void work() {
     awake = false;
     for (RouterLink link : links) {
-      List<Delivery> heads = link.backlog.heads(delivery -> isNext(link, delivery));
-      if (!heads.isEmpty()) {
-        Delivery front = Collections.max(heads, Comparator.comparingLong(head -> head.tick));
-        takeStep(link, front);
-        lagMillis = loop.wallMillis() - step.wallMillis();
-        heads.stream()
-            .filter(head -> !head.equals(front))
-            .findFirst()
-            .ifPresent(head -> takeStep(link, head));
-      }
+      boolean stepped = takeSteps(link);
       link.sendSummaries();
-      if (!heads.isEmpty() && !link.backlog.isEmpty()) {
+      if (stepped && !link.backlog.isEmpty()) {
         wake();
       }
     }
+  }
+
+  /** Takes one step for the copies that are furthest on, and enough for the others to gain. */
+  private boolean takeSteps(RouterLink link) {
+    List<Delivery> heads = heads(link);
+    if (heads.isEmpty()) {
+      return false;
+    }
+    Delivery front = Collections.max(heads, Comparator.comparingLong(head -> head.tick));
+    int owedTicks = RouteProtocol.CATCH_UP_PACE * takeStep(link, front);
+    lagMillis = loop.wallMillis() - step.wallMillis();
+    while (owedTicks > 0) {
+      Optional<Delivery> behind =
+          heads(link).stream().filter(head -> head.tick <= front.tick).findFirst();
+      if (behind.isEmpty()) {
+        break;
+      }
+      owedTicks -= takeStep(link, behind.get());
+    }
+    return true;
+  }
+
+  private static List<Delivery> heads(RouterLink link) {
+    return link.backlog.heads(delivery -> isNext(link, delivery));
   }
 
   private static boolean isNext(RouterLink link, Delivery delivery) {
@@ -221,7 +236,8 @@ public final class RouteClient {
     return true;
   }
 
-  private void takeStep(RouterLink link, Delivery head) {
+  /** Returns the number of ticks taken. */
+  private int takeStep(RouterLink link, Delivery head) {
     IntArrayList slots = new IntArrayList();
     List<ClientRoute> moving = new ArrayList<>();
     for (int slot = 0; slot < head.handles.length; slot++) {
@@ -234,7 +250,7 @@ public final class RouteClient {
     List<Delivery> deliveries = link.backlog.take(head, stepPicks(moving));
     deliveries.forEach(link::applied);
     if (moving.isEmpty()) {
-      return;
+      return deliveries.size();
     }
     Delivery last = deliveries.getLast();
     long lagTicks = link.newestTick - last.tick;
@@ -253,6 +269,7 @@ public final class RouteClient {
       }
     }
     narrow(link, moving);
+    return deliveries.size();
   }
 
   private int stepPicks(List<ClientRoute> moving) {

@@ -13,6 +13,9 @@ final class RouteProtocol {
   /** The most that a router sends ahead of what the matcher has applied. */
   static final int WINDOW_BYTES = 8 << 20;
 
+  /** However busy a matcher is, routes that are behind take this many ticks to the others' one. */
+  static final int CATCH_UP_PACE = 3;
+
   /** Counted for each delivery on top of its length, so that the window bounds their number too. */
   static final int DELIVERY_OVERHEAD_BYTES = 256;
 

@@ -73,7 +73,7 @@ final class RouteServer {
       List<Convoy> waiting = new ArrayList<>();
       for (Session session : sessions) {
         Convoy convoy = session.convoys.get(previous);
-        if (convoy != null && session.hasRoom()) {
+        if (convoy != null && convoy.hasRoom()) {
           waiting.add(convoy);
           session.toldAtMillis = now;
         }
@@ -125,8 +125,8 @@ final class RouteServer {
     long newest = ring.position();
     return sessions.stream()
         .filter(session -> session.convoys.lowerKey(newest) != null)
-        .filter(session -> session.hasRoomToCatchUp(newest))
-        .flatMap(session -> session.convoys.subMap(oldest, newest).values().stream());
+        .flatMap(session -> session.convoys.subMap(oldest, newest).values().stream())
+        .filter(Convoy::hasRoom);
   }
 
   private boolean catchUpFromRing(Optional<Convoy> first) {
@@ -154,7 +154,7 @@ final class RouteServer {
     List<Convoy> convoys = new ArrayList<>();
     for (Session session : sessions) {
       Convoy convoy = session.convoys.get(position);
-      if (convoy != null && session.hasRoomToCatchUp(ring.position())) {
+      if (convoy != null && convoy.hasRoom()) {
         convoys.add(convoy);
       }
     }
@@ -171,7 +171,7 @@ final class RouteServer {
     for (Session session : sessions) {
       if (session.convoys.lowerKey(ring.oldestPosition()) != null) {
         waiting.add(session.convoys.firstKey());
-        if (session.hasRoomToCatchUp(ring.position())) {
+        if (session.convoys.firstEntry().getValue().hasRoom()) {
           ready.add(session.convoys.firstKey());
         }
       }

@@ -1,5 +1,8 @@
 package org.nearwatch.routing;
 
+import static org.nearwatch.routing.RouteProtocol.CATCH_UP_PACE;
+import static org.nearwatch.routing.RouteProtocol.WINDOW_BYTES;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +26,7 @@ import org.nearwatch.routing.RouteProtocol.Request;
  * what these routes need and no more, however many others the router has.
  */
 final class Session implements LinkHandler {
-  /** Routes that are live, and those that are not, each have at least this much of the window. */
+  /** The front convoy, and the others together, each have at least this much of the window. */
   private static final int LEAST_SHARE_BYTES = 1 << 20;
 
   /** A change of shelf costs as much as several seconds on the wrong one, so it is not hurried. */
@@ -42,6 +45,7 @@ final class Session implements LinkHandler {
   private final Int2ObjectLinkedOpenHashMap<Route> routes = new Int2ObjectLinkedOpenHashMap<>();
   private final Shelf ownShelf = new Shelf();
   private long unappliedBytes;
+  private int earnedTicks;
 
   Session(RouteServer server, Dispatcher dispatcher, Link link) {
     this.server = server;
@@ -138,29 +142,30 @@ final class Session implements LinkHandler {
     }
   }
 
-  /** Whether the window has room for a live delivery. */
-  boolean hasRoom() {
-    return unappliedBytes < RouteProtocol.WINDOW_BYTES;
-  }
-
   /**
-   * Whether it has room for routes that are behind the router's newest position. They get a share
-   * by their number, so that a few hardly delay the live ones, and many are not starved by a few.
+   * Whether the window has room for a convoy's next delivery.
+   *
+   * <p>Convoys behind the front one get a share by their number of routes, so that a few hardly
+   * delay it. A matcher that is never idle would starve them of that. So each tick for the front
+   * also earns them some, for which the end of the window is kept, and they always gain on it.
    */
-  boolean hasRoomToCatchUp(long newest) {
-    Convoy live = convoys.get(newest);
-    if (live == null) {
-      return hasRoom();
+  boolean hasRoomFor(Convoy convoy) {
+    Convoy front = convoys.lastEntry().getValue();
+    if (convoy.equals(front)) {
+      return unappliedBytes < WINDOW_BYTES - (convoys.size() == 1 ? 0 : LEAST_SHARE_BYTES);
     }
-    long shared = RouteProtocol.WINDOW_BYTES - 2L * LEAST_SHARE_BYTES;
-    int behind = routes.size() - live.routes.size();
-    return unappliedBytes < LEAST_SHARE_BYTES + shared * behind / routes.size();
+    long shared = WINDOW_BYTES - 2L * LEAST_SHARE_BYTES;
+    int behind = routes.size() - front.routes.size();
+    long share = LEAST_SHARE_BYTES + shared * behind / routes.size();
+    return unappliedBytes < (earnedTicks > 0 ? WINDOW_BYTES : share);
   }
 
   /** Sends a delivery that takes a convoy to {@code end}, where it may join another. */
   void send(Convoy convoy, WireWriter delivery, long end) {
     link.send(delivery);
     unappliedBytes += Delivery.windowBytes(delivery.size());
+    int earned = convoy.position == convoys.lastKey() ? CATCH_UP_PACE : -1;
+    earnedTicks = Math.clamp(earnedTicks + earned, 0, CATCH_UP_PACE * Backlog.MAX_STEP_TICKS);
     convoys.remove(convoy.position);
     convoy.position = end;
     Convoy ahead = convoys.putIfAbsent(end, convoy);
