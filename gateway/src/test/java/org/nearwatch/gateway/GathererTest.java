@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.io.Address;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.testkit.SimWorld;
@@ -39,13 +40,13 @@ class GathererTest {
     assertThat(answered).containsExactly(1, 2, 3);
   }
 
-  /** The stand-in for the log puts a write at the position that is its length. */
-  private void add(int length) {
+  /** The stand-in for the log puts a write at the position that its latitude names. */
+  private void add(int number) {
     gatherer.add(
-        new Write(new byte[length], null),
+        new Write(Records.post(number, 0, new byte[] {'w'}, new byte[1]), null),
         outcomes -> {
-          assertThat(outcomes).extracting(Outcome::position).containsExactly((long) length);
-          answered.add(length);
+          assertThat(outcomes).extracting(Outcome::position).containsExactly((long) number);
+          answered.add(number);
         });
   }
 
@@ -54,7 +55,9 @@ class GathererTest {
       requestSizes.add(writes.size());
       done.accept(
           writes.stream()
-              .map(write -> new Outcome(Outcome.Status.STORED, write.record().length, null))
+              .map(
+                  write ->
+                      new Outcome(Outcome.Status.STORED, Records.latE7(write.record(), 0), null))
               .toList());
     }
     return !full;
