@@ -84,3 +84,67 @@ finds nobody lagging, and admits the peer. Why the sender failed is not known, s
 logs each had an empty `raft-meta`, written while their disks refused, and never touched it again. The likely cause is that the failed
 write ended their election threads; there was no thread dump to confirm it. A node that finds this file empty now restarts its Raft
 server, and the start gate recovers its term. `LostVoteTest` empties the file under a running node. It does not reproduce the race.
+
+One watchdog has since replaced both of these cures, and `StuckRatisTest` both tests.
+
+## Aiming a kill at a move, a split or a surge
+
+Only the simulation did this. On real processes the hard part is to know that a kill came in time: a small group splits and is
+checkpointed in about a tenth of a second, and a node's figures reach `/v1/cluster` twice a second.
+
+| option | outcome |
+|---|---|
+| Drain a matcher, then kill something | What `CrashIT` does. It never shows that anything was in flight, and it leaves splits to chance |
+| Judge by `copies_durable` in `/v1/cluster` | Not built: the figure can be older than the whole split |
+| Hold the work open, with a frozen node or a refusing disk | Not built: it adds a second fault, and tests another case |
+| Poll `/v1/plan` every 5 ms, kill, and then look again at the plan and at the checkpoints on this machine's disks | Chosen. What is unfinished after the kill was unfinished at it. The checker now knows the first 30 bytes of a checkpoint, and waits afterwards until it sees every group's, so a misreading cannot pass for a hit |
+
+The first idea was a watcher on every machine, each with a time window, waiting for the load to cause something. That needs to
+know who leads and who will hold what, and the crowd's own results would go unchecked. So one process provokes, kills and judges.
+
+One guess was wrong. After a drain and an undrain the local matcher is the newer holder of everything, and `split:source` waited
+for a chance that could not come. The checker now drains another matcher when no group is placed as it needs.
+
+| run, on one shared 32-core machine | cores | hits | too late | acknowledgements | worst lag of a stream |
+|---|---|---|---|---|---|
+| `AimedKillsIT`, 107 s | 4 | 12 | 0 | 69,031 | 521 ms |
+| the same, 127 s | 2 | 12 | 0 | 61,320 | 921 ms, in the first seconds of load |
+| Six `up --host` shares on loopback with TLS, beside `bench` with 100,000 subscriptions: the splits and surges | 4 | 8 | 0 | 129,778 | 413 ms |
+
+No promise was broken and no write failed. The four moves of the last row were hit in an earlier run on the same cluster, which was
+stopped at the wrong guess above; `bench` checked through both, and its gate passed with a freshness of at most 988 ms.
+
+## What the checker did not check
+
+A reading of the API against the validators found these. Each validator's gap now has a planted violation in `PromisesTest`.
+
+| gap | what would have passed |
+|---|---|
+| A read's `id`, place, keywords and `k` were not compared | Another subscription's exact result |
+| An `end` had no lower bound, and a result none but the stream's | An end, or an empty result, at a position where neither was true |
+| Ids in acknowledgements, and the order of the feed | One id for two subscribes, once the feed was trimmed |
+| Refused reads were not recorded | 503 for every read of a cluster that was called healthy |
+| No stream lived over 6 s | A longer stall, and deltas that go wrong after many changes of copy. Two streams now last 2 minutes each |
+| Only posts were contradicted, and all words were ASCII | A `key` reused with other content; folding lost between the gateway and the engine |
+
+## Tests whose expectations had been changed
+
+| test | change | verdict |
+|---|---|---|
+| `CutFromLeaderTest` | A gateway cut from the leader alone now goes on | The old demands had moved to a cut from the whole log. The new case tried no write and no position, and now does |
+| its other case | | It passed by luck: a gateway cut from the whole log hears of no split, and a later commit split its one subscription's group. It now pauses the planner, and reads every subscription |
+| Delivery's `OverloadTest`, two cases | They use a gateway that is soon busy | The same assertions, on the only kind of gateway that still paces so. A third case covers the other kind |
+| `LimitsIT`, 32 full batches | 503 is allowed | Weaker, and it never asked that any be let in. It now does, and then that one more is stored |
+| `RollingRestartIT` | Log nodes are drained first | Weaker. The leader is now also restarted undrained, and still no write may fail |
+| `BadDiskIT` | "lacks entries" counts as noticing damage | As strict: it is how the start gate reports a Raft log that was cut short |
+| `StoredClusterIT` | A 503 is retried | The answers that it compares are the same |
+
+## What the seeds did not reach
+
+Line coverage of 200 seeds, over the lines that had changed since the release, and a reading of the operator, showed three blind spots: no router, planner or log
+node was ever drained, a slow disk never made a log node shed its readers, and no seed waited the minute after which the log trims
+past a lost group. All three are now reached.
+
+The last one brought a new demand, that trimming resumes after a disaster, and 4 of 3,000 seeds broke it. In each, one parent of a
+merge had survived alone, and its matcher kept the feed for the other. Ignoring such a half would lose a group whose two halves
+are only cut from each other, so it stays, as a stated limit.

@@ -106,13 +106,19 @@ final class CheckedStream implements EventSink {
 
   private void advance(String kind, long at) {
     RESULTS_ARE_EXACT.require(!over, () -> "an event came after the stream was over");
+    RESULTS_ARE_EXACT.require(
+        trace.unflushed == null || trace.unflushed.equals(this),
+        () -> "another stream's events were not flushed, and would go to this one's reader");
+    trace.unflushed = this;
     trace.count(kind);
     feed.show(at, position);
     position = at;
   }
 
   @Override
-  public void flush() {}
+  public void flush() {
+    trace.unflushed = null;
+  }
 
   @Override
   public boolean isWritable() {

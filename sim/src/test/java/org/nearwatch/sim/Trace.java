@@ -15,6 +15,10 @@ final class Trace {
 
   private final SimWorld world;
   private final SortedMap<String, Long> counts = new TreeMap<>();
+
+  /** The stream with events that wait for a flush. A gateway renders them all in one buffer. */
+  @Nullable CheckedStream unflushed;
+
   private long digest;
   private @Nullable Address lastNode;
 
