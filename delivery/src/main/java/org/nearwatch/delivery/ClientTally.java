@@ -23,8 +23,8 @@ final class ClientTally {
 
   long holds;
 
-  /** Whether matchers are being asked for long rounds. */
-  boolean busy;
+  /** The degree of {@link Pressure}. */
+  int pressure;
 
   long events;
   long switches;
@@ -51,6 +51,7 @@ final class ClientTally {
     status.figure("kept_result_bytes", keptBytes);
     status.figure("changes_received_total", changes);
     status.figure("events_sent_total", events);
+    status.figure("crowd_pressure", pressure);
     status.figure("copy_switches_total", switches);
     status.figure("streams_leapt_total", leaps);
     status.figure("streams_parked_total", parkings);

@@ -20,24 +20,15 @@ public final class DeliveryClient {
 
   private static final int REVIEW_MILLIS = 100;
 
-  /** One post can change a whole crowd, so the rate of results is a mean over a few reviews. */
-  private static final int SMOOTHED_REVIEWS = 4;
-
-  /** The client is busy when its streams wait this long for a turn, whatever the rate. */
-  private static final int BUSY_BACKLOG_MILLIS = 100;
-
-  private static final int BUSY_MEMORY_REVIEWS = 30;
-
   private final Loop loop;
   private final ClientTally tally;
   private final Directory directory;
   private final Pump pump;
   private final FeedClock clock;
+  private final Pressure pressure;
   private final Loop.Timer reviews;
   private long committed;
   private long resultsReviewed;
-  private long resultRate;
-  private int busyReviews;
 
   /**
    * A client with the default limits.
@@ -53,6 +44,7 @@ public final class DeliveryClient {
     loop = env.loop();
     tally = new ClientTally(limits);
     directory = new Directory(env, seat, tally);
+    pressure = new Pressure(limits.resultRate());
     clock = new FeedClock(loop.nowMillis());
     pump = new Pump(loop, directory::pass);
     reviews = loop.every(REVIEW_MILLIS, this::review);
@@ -176,13 +168,9 @@ public final class DeliveryClient {
   private void review() {
     long results = tally.changes - tally.holds;
     long latestRate = (results - resultsReviewed) * (1000 / REVIEW_MILLIS);
-    resultRate += (latestRate - resultRate) / SMOOTHED_REVIEWS;
     resultsReviewed = results;
-    boolean busy =
-        resultRate > tally.limits.resultRate() || pump.backloggedMillis() > BUSY_BACKLOG_MILLIS;
-    busyReviews = busy ? BUSY_MEMORY_REVIEWS : Math.max(0, busyReviews - 1);
-    tally.busy = busyReviews > 0;
+    tally.pressure = pressure.review(latestRate, pump.backloggedMillis());
     clock.note(Math.max(committed, directory.highest()), loop.nowMillis());
-    directory.review(tally.busy, clock);
+    directory.review(clock);
   }
 }

@@ -153,8 +153,8 @@ final class Directory {
     return slowestGroup;
   }
 
-  void review(boolean busy, FeedClock clock) {
-    links.values().forEach(link -> link.review(busy));
+  void review(FeedClock clock) {
+    links.values().forEach(MatcherLink::review);
     slowestCopy = Lag.NONE;
     slowestGroup = Lag.NONE;
     for (Source source : sources.values()) {

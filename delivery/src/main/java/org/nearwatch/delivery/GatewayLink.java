@@ -23,6 +23,10 @@ final class GatewayLink implements LinkHandler {
 
   private final DeliveryServer server;
   private final Link link;
+
+  /** False for {@link Protocol#FIRST_SERVICE}. */
+  private final boolean graded;
+
   private final ServerTally tally;
   private final Long2ObjectOpenHashMap<Request> requests = new Long2ObjectOpenHashMap<>();
 
@@ -41,13 +45,20 @@ final class GatewayLink implements LinkHandler {
   private final SequencedMap<ServedCopy, Queue<Request>> owed = new LinkedHashMap<>();
 
   private boolean owedNext;
-  private boolean busy;
+  private int pressure;
   private boolean answered;
   private int copiesVersion = -1;
   private long sentSteps;
   private long sentMillis;
 
-  GatewayLink(DeliveryServer server, int number, Link link, Bodies bodies, ServerTally tally) {
+  GatewayLink(
+      DeliveryServer server,
+      int number,
+      Link link,
+      boolean graded,
+      Bodies bodies,
+      ServerTally tally) {
+    this.graded = graded;
     this.server = server;
     this.number = number;
     this.link = link;
@@ -55,8 +66,8 @@ final class GatewayLink implements LinkHandler {
     frame = new FrameWriter(link, bodies, tally);
   }
 
-  boolean isBusy() {
-    return busy;
+  int pressure() {
+    return pressure;
   }
 
   boolean isCongested() {
@@ -80,7 +91,7 @@ final class GatewayLink implements LinkHandler {
             forget(request);
           }
         }
-        case Protocol.BUSY -> busy = in.bool();
+        case Protocol.PRESSURE -> pressure = readPressure(in);
         default -> throw new MalformedException(kind + " is no kind of delivery request");
       }
     }
@@ -100,6 +111,17 @@ final class GatewayLink implements LinkHandler {
   void close() {
     link.close();
     onClosed(link);
+  }
+
+  private int readPressure(WireReader in) {
+    if (!graded) {
+      return in.bool() ? Pressure.MOST : 0;
+    }
+    int degree = in.u8();
+    if (degree > Pressure.MOST) {
+      throw new MalformedException(degree + " is no degree of pressure");
+    }
+    return degree;
   }
 
   private void admit(int kind, WireReader in) {

@@ -12,11 +12,11 @@ package org.nearwatch.delivery;
  *     drops them
  * @param keptBytes bodies kept so that streams without deltas can repeat them; beyond it, a watch
  *     has the matcher send all its bodies each time
- * @param resultRate results a second from matchers, beyond which crowds get long rounds
+ * @param resultRate results a second from matchers, beyond which crowds get longer rounds
  */
 public record Limits(int watches, int reads, long unsentBytes, long keptBytes, int resultRate) {
   /** Rendering and writing so many a second takes about half a core. */
-  private static final int RESULTS_A_CORE = 35_000;
+  private static final int RESULTS_A_CORE = 45_000;
 
   /** With more cores than this, the one loop is the limit. */
   private static final int USEFUL_CORES = 3;

@@ -47,7 +47,7 @@ final class MatcherLink implements LinkHandler {
   private long ids;
   private int quietReviews;
   private int quietReviewsOnLink;
-  private boolean toldBusy;
+  private int toldPressure;
   private boolean sendScheduled;
 
   MatcherLink(Env env, NodeSpec node, Directory directory, PostCache posts, ClientTally tally) {
@@ -69,15 +69,15 @@ final class MatcherLink implements LinkHandler {
     return groups;
   }
 
-  void review(boolean busy) {
+  void review() {
     quietReviews = Math.min(quietReviews + 1, SILENT_REVIEWS);
     if (redial.isOpen() && ++quietReviewsOnLink >= REDIAL_REVIEWS) {
       redial.redial();
       reset();
     }
-    if (busy != toldBusy && redial.isOpen()) {
-      toldBusy = busy;
-      out.u8(Protocol.BUSY).bool(busy);
+    if (tally.pressure != toldPressure && redial.isOpen()) {
+      toldPressure = tally.pressure;
+      out.u8(Protocol.PRESSURE).u8(toldPressure);
       send();
     }
   }
@@ -279,7 +279,7 @@ final class MatcherLink implements LinkHandler {
     lost.forEach(copy -> copy.source.withdraw(copy));
     asked.clear();
     out.clear();
-    toldBusy = false;
+    toldPressure = 0;
     quietReviewsOnLink = 0;
   }
 }

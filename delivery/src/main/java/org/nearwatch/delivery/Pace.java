@@ -2,11 +2,12 @@ package org.nearwatch.delivery;
 
 /**
  * Tells which of a copy's watches are in a crowd, and cuts the feed into <em>rounds</em> of about
- * half a second for a busy gateway, and an eighth of that for any other. A watch in a crowd gets
- * one result a round.
+ * half a second for a gateway under the most {@link Pressure}, and half as long for each degree
+ * less. A watch in a crowd gets one result a round.
  *
- * <p>Watches packed at one place are a crowd as soon as their gateway is busy. The others are
- * judged by their own rate of change, so those who merely share a group with a crowd stay prompt.
+ * <p>Watches packed at one place are a crowd as soon as their gateway is busy, which is to say
+ * under any pressure. The others are judged by their own rate of change, so those who merely share
+ * a group with a crowd stay prompt.
  *
  * <p>A round ends on a multiple of a power of two in tick numbers. Copies that choose different
  * powers still end together on the larger, and there a gateway knows all their results.
@@ -15,9 +16,10 @@ final class Pace {
   private static final int WINDOW_MILLIS = 500;
   private static final int LONGEST_ROUND_MILLIS = 700;
   private static final int HIGHEST_LEVEL = 6;
-  private static final int SHORT_ROUND_HALVINGS = 3;
 
-  /** Changes a second that make a crowd for a gateway that is busy, and for one that is not. */
+  /**
+   * Changes a second that make a crowd for a gateway under the most pressure, and for any other.
+   */
   private static final int CROWD_WHEN_BUSY = 2000;
 
   private static final int CROWD_WHEN_IDLE = 10_000;
@@ -52,8 +54,8 @@ final class Pace {
   }
 
   /** A round for a gateway has two to the power of this many ticks. */
-  int level(boolean busy) {
-    return busy ? level : Math.max(0, level - SHORT_ROUND_HALVINGS);
+  int level(int pressure) {
+    return Math.max(0, level - Pressure.MOST + pressure);
   }
 
   void step(long fromTick, long toTick, long nowMillis) {
@@ -74,9 +76,9 @@ final class Pace {
   }
 
   boolean isInCrowd(Request watch) {
-    boolean busy = watch.gateway.isBusy();
+    int pressure = watch.gateway.pressure();
     return watch.packed
-        ? busy || packed.perSecond() + scattered.perSecond() > CROWD_WHEN_IDLE
-        : scattered.perSecond() > (busy ? CROWD_WHEN_BUSY : CROWD_WHEN_IDLE);
+        ? pressure > 0 || packed.perSecond() + scattered.perSecond() > CROWD_WHEN_IDLE
+        : scattered.perSecond() > (pressure == Pressure.MOST ? CROWD_WHEN_BUSY : CROWD_WHEN_IDLE);
   }
 }

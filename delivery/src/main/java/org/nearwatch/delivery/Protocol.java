@@ -13,7 +13,7 @@ import org.nearwatch.core.wire.Format;
  *   WATCH_ALL the same, then packed known          answer, and again on each change
  *   WATCH     the same as WATCH_ALL                likewise, with only the bodies after known
  *   FORGET    id
- *   BUSY      0 or 1                               whether to pace packed watches
+ *   PRESSURE  0 to 3                               how often to double a crowd's rounds
  *
  * to the gateway
  *   COPIES    count (serial group)*                all that the matcher now offers
@@ -33,13 +33,16 @@ import org.nearwatch.core.wire.Format;
  * HOLD.
  */
 final class Protocol {
-  static final Format SERVICE = new Format("nearwatch-delivery", 1);
+  static final Format SERVICE = new Format("nearwatch-delivery", 2);
+
+  /** Matchers serve it too. Its PRESSURE is 0 for none or 1 for the most. */
+  static final Format FIRST_SERVICE = new Format("nearwatch-delivery", 1);
 
   static final int WATCH = 1;
   static final int WATCH_ALL = 2;
   static final int READ = 3;
   static final int FORGET = 4;
-  static final int BUSY = 5;
+  static final int PRESSURE = 5;
 
   static final int COPIES = 16;
   static final int POSITIONS = 17;

@@ -43,7 +43,7 @@ final class ServedCopy {
   private long steppedMillis;
   private long heldSinceMillis;
 
-  /** The tick at which even a busy gateway's held changes were last sent. */
+  /** The tick at which even the busiest gateway's held changes were last sent. */
   private long releasedTick;
 
   private boolean damaged;
@@ -102,7 +102,7 @@ final class ServedCopy {
     }
     engine.drainChanged(noteChange);
     pace.step(tick, toTick, nowMillis);
-    boolean endsRound = !Pace.isOneRound(tick, toTick, pace.level(/* busy= */ false));
+    boolean endsRound = !Pace.isOneRound(tick, toTick, pace.level(/* pressure= */ 0));
     previousPosition = position;
     position = toPosition;
     tick = toTick;
@@ -150,7 +150,7 @@ final class ServedCopy {
   }
 
   private boolean hasHadItsTurn(Request watch) {
-    return Pace.isOneRound(watch.sentTick, tick, pace.level(watch.gateway.isBusy()));
+    return Pace.isOneRound(watch.sentTick, tick, pace.level(watch.gateway.pressure()));
   }
 
   private void hold(Request watch) {
@@ -178,7 +178,7 @@ final class ServedCopy {
       }
     }
     held.subList(kept, held.size()).clear();
-    if (overdue || !Pace.isOneRound(releasedTick, tick, pace.level(/* busy= */ true))) {
+    if (overdue || !Pace.isOneRound(releasedTick, tick, pace.level(Pressure.MOST))) {
       releasedTick = tick;
       heldSinceMillis = nowMillis;
     }

@@ -31,7 +31,9 @@ public final class WatchStream {
   private static final int WIDEST_WINDOW = 4096;
   private static final int WINDOW_WHEN_SHORT = 32;
 
-  /** The least time between batches of results: as a rule, and for a crowd on a busy gateway. */
+  /**
+   * The least time between batches of results: as a rule, and for a crowd in the longest rounds.
+   */
   private static final int BATCH_MILLIS = 15;
 
   private static final int CROWD_BATCH_MILLIS = 100;
@@ -278,7 +280,7 @@ public final class WatchStream {
     } else if (limit < directory.expected() && mayOvertake(nowMillis)) {
       backlog.choose(limit(true));
     }
-    boolean paced = tally.busy && nowMillis < crowdMillis;
+    boolean paced = tally.pressure == Pressure.MOST && nowMillis < crowdMillis;
     if (hasBatch() || paced) {
       lookMillis = nowMillis + (paced ? CROWD_BATCH_MILLIS : BATCH_MILLIS);
     }

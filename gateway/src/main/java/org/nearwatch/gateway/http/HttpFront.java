@@ -18,7 +18,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
@@ -88,11 +87,7 @@ public final class HttpFront implements AutoCloseable {
       throw new IllegalArgumentException(
           "without keys the API is served only on loopback, got " + self.address().host());
     }
-    tls =
-        keys == null
-            ? null
-            : SslContextBuilder.forServer(keys.apiCertificate().toFile(), keys.apiKey().toFile())
-                .build();
+    tls = keys == null ? null : ApiTls.load(keys);
     shared =
         new Shared(
             node,

@@ -53,6 +53,13 @@ class SecurityTest {
     cluster.close();
   }
 
+  @Test
+  void aKeyThatIsNotTheCertificatesIsRefusedAtTheStart(@TempDir Path folder) throws IOException {
+    Keys other = KeyMaker.make(folder.resolve("keys"), List.of("127.0.0.1"));
+    Files.write(other.apiKey(), Files.readAllBytes(keys.apiKey()));
+    assertThatThrownBy(() -> ApiTls.load(other)).hasMessageContaining("api.key must be the key of");
+  }
+
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
