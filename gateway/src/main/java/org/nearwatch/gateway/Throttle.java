@@ -9,7 +9,7 @@ import org.nearwatch.delivery.Lag;
  *
  * <p>A bulk load gives way first, to the slowest live copy, so that when it is acknowledged it is
  * also matched. Churn and surges are told from it by their size alone: they fit in a
- * <em>reserve</em>. They, and posts, give way only once some group has no copy that keeps up.
+ * <em>reserve</em>. They, and posts, give way only once some group is overloaded in every copy.
  * Unsubscribes always pass, since they take work away.
  */
 final class Throttle {
@@ -18,8 +18,21 @@ final class Throttle {
 
   private static final int RESERVE_A_SECOND = 3000;
 
-  private final Valve subscribes = new Valve(1000, 1.5, 0.5, 500);
-  private final Valve posts = new Valve(3000, 4, 0.75, 1000);
+  /**
+   * A hotspot that jumps can leave a few groups seconds behind until the planner has acted, and
+   * refusing posts would make every user wait for them. So a group is overloaded only when it is
+   * this far behind, or has for a while had this much work waiting.
+   */
+  private static final int OVERLOAD_MILLIS = 10_000;
+
+  private static final int OVERLOAD_PROOF_MILLIS = 2000;
+
+  /** An overload is over at this lag. */
+  private static final int RELIEF_MILLIS = 3000;
+
+  private final Valve subscribes = new Valve(2000, 2.5, 0.5, 500);
+  private final Valve posts = new Valve(RELIEF_MILLIS, 6, 0.75, 1000);
+  private long bearableMillis;
   private double reserve = RESERVE;
   private long reviewedMillis;
   private long reviewedEnd;
@@ -28,6 +41,7 @@ final class Throttle {
 
   Throttle(long nowMillis) {
     reviewedMillis = nowMillis;
+    bearableMillis = nowMillis;
   }
 
   /** To be called a few times a second, with the end of the feed. */
@@ -40,7 +54,7 @@ final class Throttle {
     reviewedEnd = end;
     reserve = Math.min(RESERVE, reserve + RESERVE_A_SECOND * seconds);
     subscribes.review(slowestCopy, seconds, growth);
-    posts.review(slowestGroup, seconds, growth);
+    posts.review(isOverloaded(slowestGroup, nowMillis) ? slowestGroup : Lag.NONE, seconds, growth);
   }
 
   /** Counts writes that go together, or gives the reason why none of them may. */
@@ -57,6 +71,15 @@ final class Throttle {
     subscribes.passed(subscribeCount);
     posts.passed(postCount);
     return null;
+  }
+
+  private boolean isOverloaded(Lag lag, long nowMillis) {
+    if (lag.ageMillis() < RELIEF_MILLIS || lag.backlogSeconds() * 1000 < OVERLOAD_MILLIS) {
+      bearableMillis = nowMillis;
+    }
+    return posts.isLagging()
+        || lag.ageMillis() >= OVERLOAD_MILLIS
+        || nowMillis - bearableMillis >= OVERLOAD_PROOF_MILLIS;
   }
 
   private static Problem refusal(String what, Lag lag) {

@@ -74,7 +74,7 @@ class ThrottleTest {
     long before = model.subscribes;
     model.run(100, 200_000, 6000);
     assertThat(model.subscribes - before).isGreaterThan(100 * 130_000);
-    assertThat(model.worstMillis).isLessThan(2500);
+    assertThat(model.worstMillis).isLessThan(3500);
     assertThat(model.refusedPosts).isZero();
   }
 
@@ -92,12 +92,23 @@ class ThrottleTest {
   void postsBeyondWhatAnyCopyCanMatchAreRefusedAndTheLagStaysBounded() {
     Model model = new Model(8, 250_000);
     model.run(10, 2500, 60_000);
-    model.run(10, 2500, 600_000);
+    model.run(200, 2500, 600_000);
     assertThat(model.refusedPosts).isPositive();
-    model.run(100, 2500, 600_000);
-    assertThat(model.worstMillis).isLessThan(8000);
-    model.run(10, 2500, 60_000);
+    assertThat(model.worstMillis).isLessThan(15_000);
+    model.run(30, 2500, 60_000);
     assertThat(model.lag().ageMillis()).isLessThan(300);
+  }
+
+  @Test
+  void aGroupThatIsSomeSecondsBehindAfterAHotspotJumpRefusesNothing() {
+    Model model = new Model(8, 100_000);
+    model.run(10, 2500, 60_000);
+    for (int capacity : new int[] {35_000, 35_000, 35_000, 62_500, 62_500, 62_500, 100_000}) {
+      model.capacity = capacity;
+      model.run(3, 2500, 60_000);
+    }
+    assertThat(model.worstMillis).isGreaterThan(4000);
+    assertThat(model.refusedSubscribes + model.refusedPosts).isZero();
   }
 
   @Test
