@@ -3,7 +3,7 @@ package org.nearwatch.engine;
 import java.util.function.IntConsumer;
 
 /**
- * A hash table from 32-bit hashes to {@link Arena} addresses, in which a key may repeat.
+ * A hash table from 32-bit hashes to {@link Blocks} addresses, in which a key may repeat.
  *
  * <p>Key and address share one long, so a look-up costs one cache line, which a caller can {@link
  * #warm} ahead of time. The table grows and shrinks with its content. Slots are valid until the
@@ -32,7 +32,7 @@ final class AddressTable {
     return slots.length;
   }
 
-  /** Does for the keys' slots what {@link Arena#warm} does for blocks. */
+  /** Does for the keys' slots what {@link Blocks#warm} does for blocks. */
   void warm(int[] keys, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
@@ -51,17 +51,17 @@ final class AddressTable {
     return findFrom(key, after(slot));
   }
 
-  /** The first address under this key, or {@link Arena#NONE}. */
+  /** The first address under this key, or {@link Blocks#NONE}. */
   int get(int key) {
     int slot = find(key);
-    return slot == ABSENT ? Arena.NONE : address(slot);
+    return slot == ABSENT ? Blocks.NONE : address(slot);
   }
 
   int key(int slot) {
     return (int) (slots[slot] >>> 32);
   }
 
-  /** The slot's address, or {@link Arena#NONE} if it is vacant. */
+  /** The slot's address, or {@link Blocks#NONE} if it is vacant. */
   int address(int slot) {
     return (int) slots[slot];
   }
@@ -93,16 +93,18 @@ final class AddressTable {
     }
   }
 
-  /** Visits {@code count} addresses from a slot onward, {@link Arena#warm warming} their blocks. */
-  void forEachWarmed(Arena arena, int lines, int firstSlot, int count, IntConsumer visitor) {
+  /**
+   * Visits {@code count} addresses from a slot onward, {@link Blocks#warm warming} their blocks.
+   */
+  void forEachWarmed(Blocks arena, int bytes, int firstSlot, int count, IntConsumer visitor) {
     int[] blocks = new int[Math.min(count, 64)];
     for (int slot = firstSlot, left = count; left > 0; left -= blocks.length) {
       int taken = 0;
       for (; taken < Math.min(left, blocks.length); slot = after(slot)) {
         blocks[taken] = address(slot);
-        taken += blocks[taken] == Arena.NONE ? 0 : 1;
+        taken += blocks[taken] == Blocks.NONE ? 0 : 1;
       }
-      arena.warm(blocks, taken, lines);
+      arena.warm(blocks, taken, bytes);
       for (int i = 0; i < taken; i++) {
         visitor.accept(blocks[i]);
       }

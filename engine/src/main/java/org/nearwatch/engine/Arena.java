@@ -5,27 +5,25 @@ import java.util.Arrays;
 import org.nearwatch.core.wire.Bytes;
 
 /**
- * Blocks of bytes on pages that never move, named by a positive 32-bit address.
+ * {@link Blocks} of bytes on pages that never move.
  *
  * <pre>address: | 0 | page: 15 bits | offset in 4-byte units: 16 bits |</pre>
  *
  * <p>Pages start small and grow with the arena, so an idle engine is tiny, and a large one neither
- * copies itself to grow nor hands the collector huge arrays. A freed block waits for the next
- * request of its size; the engine rebuilds itself once too many wait.
+ * copies itself to grow nor hands the collector huge arrays.
  */
-final class Arena {
-  /** No block. */
-  static final int NONE = 0;
-
-  /** Readable bytes past the end of any block, for whole-vector loads and cache warming. */
-  static final int OVERRUN = 448;
+final class Arena extends Blocks {
+  /** The most bytes that can be warmed, which are readable from the start of any block. */
+  static final int WARM_BYTES = 321;
 
   private static final int MAX_PAGES = 1 << 15;
   private static final int MIN_PAGE_BYTES = 512;
-  private static final int MAX_PAGE_BYTES = (1 << 18) - OVERRUN - 16;
+
+  /** Short of a power of two, or the pages' headers would all compete for one set of the cache. */
+  private static final int MAX_PAGE_BYTES = (1 << 18) - WARM_BYTES - 80;
 
   /** A larger block gets a page of its own, which is given back with it. */
-  private static final int MAX_SHARED_BYTES = 1 << 14;
+  private static final int MAX_SHARED_UNITS = 1 << 12;
 
   private static final byte[] UNUSED = {};
 
@@ -33,16 +31,9 @@ final class Arena {
   private int pageCount = 1;
   private final IntArrayList vacantPages = new IntArrayList(0);
 
-  /** For each size in units, the first free block. A free block starts with the next one. */
-  private int[] freeBlocks = {};
-
   private int next = NONE;
   private int bytesLeft;
-  private long reservedBytes;
-  private long usedBytes;
-
-  @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
-  private int warmed;
+  private long pageBytes;
 
   byte[] page(int address) {
     return pages[address >>> 16];
@@ -53,52 +44,39 @@ final class Arena {
     return (address & 0xffff) << 2;
   }
 
-  /** The address of byte {@code at} of a block's page, for a block that shares its page. */
-  static int within(int block, int at) {
-    return (block & ~0xffff) | at >> 2;
+  @Override
+  int get(int address) {
+    return Bytes.getInt(page(address), at(address));
   }
 
-  /**
-   * Pulls the first cache lines of the blocks in, two to seven of each. Java has no prefetch, but
-   * no branch here waits for a load, so many are under way at once: 10 ns a line instead of 200.
-   */
-  void warm(int[] blocks, int count, int lines) {
+  @Override
+  void set(int address, int value) {
+    Bytes.setInt(page(address), at(address), value);
+  }
+
+  @Override
+  void warm(int[] blocks, int count, int bytes) {
     int sum = 0;
     for (int i = 0; i < count; i++) {
       byte[] page = page(blocks[i]);
       int at = at(blocks[i]);
-      sum += page[at] + page[at + 64];
-      sum += lines > 2 ? page[at + 128] : 0;
-      sum += lines > 3 ? page[at + 192] : 0;
-      sum += lines > 4 ? page[at + 256] : 0;
-      sum += lines > 5 ? page[at + 320] : 0;
-      sum += lines > 6 ? page[at + 384] : 0;
+      sum += page[at] + page[at + bytes - 1];
+      sum += bytes > 65 ? page[at + 64] : 0;
+      sum += bytes > 129 ? page[at + 128] : 0;
+      sum += bytes > 193 ? page[at + 192] : 0;
+      sum += bytes > 257 ? page[at + 256] : 0;
     }
     warmed = sum;
   }
 
-  /** Replaces each address with the int that lies there, with the misses overlapped likewise. */
-  void gather(int[] addresses, int count) {
-    for (int i = 0; i < count; i++) {
-      addresses[i] = Bytes.getInt(page(addresses[i]), at(addresses[i]));
-    }
-  }
-
-  /** Returns a block whose content is undefined. */
-  int allocate(int bytes) {
-    int units = units(bytes);
-    int size = units << 2;
-    usedBytes += size;
-    if (size > MAX_SHARED_BYTES) {
+  @Override
+  int fresh(int units) {
+    int size = 4 * units;
+    if (units > MAX_SHARED_UNITS) {
       return addPage(size);
     }
-    if (units < freeBlocks.length && freeBlocks[units] != NONE) {
-      int block = freeBlocks[units];
-      freeBlocks[units] = Bytes.getInt(page(block), at(block));
-      return block;
-    }
     if (size > bytesLeft) {
-      bytesLeft = Math.max(size, Math.clamp(reservedBytes / 8, MIN_PAGE_BYTES, MAX_PAGE_BYTES));
+      bytesLeft = Math.max(size, Math.clamp(pageBytes / 8, MIN_PAGE_BYTES, MAX_PAGE_BYTES));
       next = addPage(bytesLeft);
     }
     int block = next;
@@ -107,46 +85,32 @@ final class Arena {
     return block;
   }
 
-  void free(int block, int bytes) {
-    int units = units(bytes);
-    usedBytes -= units << 2;
-    if (units << 2 > MAX_SHARED_BYTES) {
-      reservedBytes -= page(block).length;
-      pages[block >>> 16] = UNUSED;
-      vacantPages.push(block >>> 16);
-      return;
+  @Override
+  boolean release(int block, int units) {
+    if (units <= MAX_SHARED_UNITS) {
+      return false;
     }
-    if (units >= freeBlocks.length) {
-      freeBlocks = Arrays.copyOf(freeBlocks, units + 1);
-    }
-    Bytes.setInt(page(block), at(block), freeBlocks[units]);
-    freeBlocks[units] = block;
+    pageBytes -= page(block).length;
+    pages[block >>> 16] = UNUSED;
+    vacantPages.push(block >>> 16);
+    return true;
   }
 
-  /** Heap that the arena holds. */
-  long reservedBytes() {
-    return reservedBytes + 4L * (pages.length + freeBlocks.length);
-  }
-
-  /** The part of it that lies in live blocks. */
-  long usedBytes() {
-    return usedBytes;
-  }
-
-  private static int units(int bytes) {
-    return (bytes + 3) >> 2;
+  @Override
+  long roomBytes() {
+    return pageBytes + 4L * pages.length;
   }
 
   private int addPage(int bytes) {
     int page = vacantPages.isEmpty() ? pageCount++ : vacantPages.popInt();
     if (page >= MAX_PAGES) {
-      throw new IllegalStateException("an engine is full at " + reservedBytes + " bytes");
+      throw new IllegalStateException("an engine is full at " + pageBytes + " bytes");
     }
     if (page == pages.length) {
       pages = Arrays.copyOf(pages, 2 * page);
     }
-    pages[page] = new byte[bytes + OVERRUN];
-    reservedBytes += bytes + OVERRUN;
+    pages[page] = new byte[bytes + WARM_BYTES];
+    pageBytes += bytes + WARM_BYTES;
     return page << 16;
   }
 }

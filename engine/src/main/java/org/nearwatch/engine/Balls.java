@@ -1,7 +1,7 @@
 package org.nearwatch.engine;
 
 /**
- * The index's stand-in for a circle on the globe: a ball in space, in twelve bytes.
+ * A stand-in for a circle on the globe: a ball in space, in twelve bytes.
  *
  * <p>The centre is a unit vector scaled to three ints, 6 mm to the step. The low byte of z gives
  * way to a <em>code</em> for the radius: a tiny float with eight steps to each doubling. In space
@@ -34,6 +34,11 @@ final class Balls {
     return (int) Math.rint(part * SCALE);
   }
 
+  /** Brings a rounded coordinate back into range, which is also nearer to the true one. */
+  static int clamp(int coordinate) {
+    return Math.clamp(coordinate, (int) -SCALE, (int) SCALE);
+  }
+
   /** The code for the circle of all points whose rank is at most {@code bound}. */
   static int codeOfBound(double bound) {
     return codeOfRadius((float) (Math.sqrt(bound) * SCALE));
@@ -58,15 +63,12 @@ final class Balls {
     return (z & ~CODE_MASK) | code;
   }
 
-  /** The squared distance between two points whose coordinates differ by these amounts. */
-  static float squared(int dx, int dy, int dz) {
-    float x = (float) dx;
-    float y = (float) dy;
-    float z = (float) dz;
-    return x * x + y * y + z * z;
-  }
-
-  static float distance(int dx, int dy, int dz) {
-    return (float) Math.sqrt(squared(dx, dy, dz));
+  /** The index of the widest ball in a column of ints with codes. */
+  static int widest(int[] memory, int column, int count) {
+    long best = 0;
+    for (int i = 0; i < count; i++) {
+      best = Math.max(best, (long) code(memory[column + i]) << Integer.SIZE | i);
+    }
+    return (int) best;
   }
 }

@@ -24,7 +24,7 @@ final class Changes {
     for (int i = 0; i < positions.size(); i++) {
       long position = positions.getLong(i);
       int record = subscriptions.find(position);
-      if (record != Arena.NONE) {
+      if (record != Blocks.NONE) {
         byte[] page = subscriptions.arena.page(record);
         Subscriptions.set(page, Arena.at(record), Subscriptions.CHANGED, false);
         if (!Subscriptions.has(page, Arena.at(record), Subscriptions.WATCHED)) {

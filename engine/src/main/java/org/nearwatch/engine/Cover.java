@@ -1,10 +1,5 @@
 package org.nearwatch.engine;
 
-import static org.nearwatch.engine.Runs.TARGET;
-import static org.nearwatch.engine.Runs.X;
-import static org.nearwatch.engine.Runs.Y;
-import static org.nearwatch.engine.Runs.Z;
-
 import org.nearwatch.core.geo.Box;
 
 /**
@@ -22,7 +17,8 @@ final class Cover {
   private static final int FEW = 3;
 
   private final Store store;
-  private final Runs runs;
+  private final Leaves leaves;
+  private final Directories directories;
   private final int[] indexes = new int[TermIndex.LEAF];
   private final int[] records = new int[TermIndex.LEAF];
 
@@ -40,70 +36,71 @@ final class Cover {
 
   Cover(Store store) {
     this.store = store;
-    this.runs = store.index.runs;
+    this.leaves = store.index.leaves;
+    this.directories = store.index.directories;
   }
 
   long of(int list) {
     box = Box.EMPTY;
     inner = Box.EMPTY;
     widest = 0;
-    boolean directory = runs.isDirectory(list);
-    int run = directory ? runs.get(list, TARGET, runs.widestEntry(list)) : list;
-    int first = runs.widestEntry(run);
-    add(run, first);
-    addOutliers(run, first);
-    int leaves = directory ? runs.count(list) : 0;
-    for (int i = 0; i < leaves && box != Box.EVERYWHERE; i++) {
-      int leaf = (int) (i * LEAF_STEP % leaves);
+    boolean deep = store.index.labels.hasDirectory(list);
+    int root = store.index.labels.root(list);
+    int leaf = deep ? directories.leaf(root, directories.widest(root)) : root;
+    int first = leaves.widest(leaf);
+    add(leaf, first);
+    addOutliers(leaf, first);
+    int count = deep ? directories.count(root) : 0;
+    for (int i = 0; i < count && box != Box.EVERYWHERE; i++) {
+      int place = (int) (i * LEAF_STEP % count);
       followBox();
-      if (!isInside(list, leaf)) {
-        addOutliers(runs.get(list, TARGET, leaf), -1);
-        store.index.leafBalls.refit(list, leaf);
+      if (!isInside(directories.ball(root, place))) {
+        addOutliers(directories.leaf(root, place), -1);
+        directories.refit(root, directories.link(root, place));
       }
     }
-    runs.setWidest(list, widest);
+    store.index.labels.setWidest(list, widest);
     return box;
   }
 
-  private void addOutliers(int run, int done) {
+  private void addOutliers(int leaf, int done) {
     if (box == Box.EVERYWHERE) {
       return;
     }
-    if (runs.count(run) > FEW) {
+    if (leaves.count(leaf) > FEW) {
       followBox();
     }
     int count = 0;
-    for (int i = runs.count(run) - 1; i >= 0; i--) {
-      if (i != done && !isInside(run, i)) {
+    for (int i = leaves.count(leaf) - 1; i >= 0; i--) {
+      if (i != done && !isInside(leaves.ball(leaf, i))) {
         indexes[count] = i;
-        records[count++] = runs.get(run, TARGET, i);
+        records[count++] = leaves.record(leaf, i);
       }
     }
-    store.subscriptions.arena.warm(records, count, 6);
+    store.subscriptions.arena.warm(records, count, Arena.WARM_BYTES);
     for (int i = 0; i < count; i++) {
-      add(run, indexes[i]);
+      add(leaf, indexes[i]);
     }
   }
 
-  private void add(int run, int i) {
-    int record = runs.get(run, TARGET, i);
+  private void add(int leaf, int i) {
+    int record = leaves.record(leaf, i);
     byte[] page = store.subscriptions.arena.page(record);
     int at = Arena.at(record);
-    int code = Balls.codeOfBound(Subscriptions.bound(page, at));
-    runs.set(run, Z, i, Balls.withCode(runs.get(run, Z, i), code));
+    int code = Subscriptions.code(page, at);
+    leaves.swapCode(Leaves.cell(leaf, i), code);
     widest = Math.max(widest, code);
     box = Box.union(box, Subscriptions.box(page, at));
   }
 
   /** A ball's own slack covers the rounding here. */
-  private boolean isInside(int run, int i) {
-    int x = runs.get(run, X, i);
-    int y = runs.get(run, Y, i);
-    int z = runs.get(run, Z, i);
-    double radius = Balls.radius(z);
+  private boolean isInside(Ball ball) {
+    double x = ball.x();
+    double y = ball.y();
+    double radius = ball.radius();
     return inner != Box.EMPTY
-        && z - radius >= bottom
-        && z + radius <= top
+        && ball.z() - radius >= bottom
+        && ball.z() + radius <= top
         && (Box.goesRound(inner)
             || Math.min(x * westX + y * westY, x * eastX + y * eastY) >= radius);
   }

@@ -32,7 +32,7 @@ final class Dictionary {
       int from = in.skip(length);
       int term = Terms.ofWord(data, from, from + length);
       int known = words.get(term);
-      if (known == Arena.NONE) {
+      if (known == Blocks.NONE) {
         words.add(term, from);
       } else if (!Arrays.equals(data, known, known + length(known), data, from, from + length)) {
         disputed.add(term);
@@ -41,34 +41,32 @@ final class Dictionary {
   }
 
   static Dictionary of(TermIndex... indexes) {
-    WireWriter out = new WireWriter();
+    // Labels reads a few bytes before a word.
+    WireWriter out = new WireWriter().i64(0);
     write(out, indexes);
-    return new Dictionary(new WireReader(out.array(), 0, out.size()));
+    return new Dictionary(new WireReader(out.array(), Long.BYTES, out.size() - Long.BYTES));
   }
 
   static void write(WireWriter out, TermIndex... indexes) {
     out.varint(Arrays.stream(indexes).mapToInt(index -> index.lists.size()).sum());
     for (TermIndex index : indexes) {
-      Arena arena = index.runs.arena;
+      Labels labels = index.labels;
       index.lists.forEachWarmed(
-          arena,
-          2,
+          index.slab,
+          Leaves.SCANNED_BYTES,
           0,
           index.lists.size(),
-          list -> {
-            int length = Runs.wordLength(arena.page(list), Arena.at(list));
-            out.u16(length).raw(arena.page(list), Arena.at(list) + Runs.WORD, length);
-          });
+          list -> labels.writeWord(list, out.u16(labels.wordLength(list))));
     }
   }
 
-  /** Makes the first run of a term's list, which keeps its word. */
-  int createRun(Runs runs, int term, int count, boolean directory) {
+  /** Starts a term's list, with its word. */
+  void open(TermIndex index, int term, Entries entries) {
     int word = words.get(term);
-    if (word == Arena.NONE) {
+    if (word == Blocks.NONE) {
       throw new MalformedException("an engine snapshot has no word for term " + term);
     }
-    return runs.create(count, directory, data, word, length(word));
+    index.open(term, data, word, length(word), entries);
   }
 
   private int length(int word) {

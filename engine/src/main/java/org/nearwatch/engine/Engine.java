@@ -107,7 +107,7 @@ public final class Engine {
 
   private boolean unsubscribe(long position) {
     int record = store.subscriptions.find(position);
-    if (record == Arena.NONE) {
+    if (record == Blocks.NONE) {
       return false;
     }
     judge.changes.note(page(record), Arena.at(record));
@@ -131,13 +131,13 @@ public final class Engine {
    */
   public int result(long subscription, long[] out) {
     int record = store.subscriptions.find(subscription);
-    return record == Arena.NONE
+    return record == Blocks.NONE
         ? UNKNOWN
         : Subscriptions.copyResult(page(record), Arena.at(record), out, 0);
   }
 
   public boolean contains(long subscription) {
-    return store.subscriptions.find(subscription) != Arena.NONE;
+    return store.subscriptions.find(subscription) != Blocks.NONE;
   }
 
   /**
@@ -146,10 +146,10 @@ public final class Engine {
    */
   public boolean setWatched(long subscription, boolean on) {
     int record = store.subscriptions.find(subscription);
-    if (record != Arena.NONE) {
+    if (record != Blocks.NONE) {
       Subscriptions.set(page(record), Arena.at(record), Subscriptions.WATCHED, on);
     }
-    return record != Arena.NONE;
+    return record != Blocks.NONE;
   }
 
   /**

@@ -25,8 +25,23 @@ final class Entries {
     size = 0;
   }
 
+  int coordinate(int i, int axis) {
+    return cells[4 * i + axis];
+  }
+
+  int record(int i) {
+    return cells[4 * i + 3];
+  }
+
   void add(int x, int y, int z, int record) {
-    add(Curve.key(x, y, z, record), x, y, z, record);
+    add(0, x, y, z, record);
+  }
+
+  /** Adds a subscription's ball, with the given code for its radius. */
+  void add(byte[] page, int record, int code) {
+    int at = Arena.at(record);
+    int z = Balls.withCode(Subscriptions.coordinate(page, at, 2), code);
+    add(Subscriptions.coordinate(page, at, 0), Subscriptions.coordinate(page, at, 1), z, record);
   }
 
   void addFrom(Entries source, int i) {
@@ -46,12 +61,24 @@ final class Entries {
     keys[size++] = key;
   }
 
-  /** The entries' indexes, in curve order. */
+  /** Works out the entries' keys, and returns their indexes in curve order. */
   int[] order() {
     int[] order = new int[size];
-    Arrays.setAll(order, i -> i);
+    for (int i = 0; i < size; i++) {
+      keys[i] = Curve.key(coordinate(i, 0), coordinate(i, 1), coordinate(i, 2), record(i));
+      order[i] = i;
+    }
     LongArrays.radixSortIndirect(order, keys, 0, size, false);
     return order;
+  }
+
+  /** A copy in curve order. */
+  Entries sorted() {
+    Entries sorted = new Entries(size);
+    for (int i : order()) {
+      sorted.addFrom(this, i);
+    }
+    return sorted;
   }
 
   /**
@@ -73,13 +100,5 @@ final class Entries {
   long fence(int i) {
     long border = keys[i] & -Long.highestOneBit(keys[i] ^ keys[i - 1]);
     return border > keys[i - 1] ? border : keys[i];
-  }
-
-  /** Appends a range to a run that has room for it, and returns the run. */
-  int fill(Runs runs, int run, int from, int to) {
-    for (int at = 4 * from; at < 4 * to; at += 4) {
-      runs.append(run, cells[at], cells[at + 1], cells[at + 2], cells[at + 3]);
-    }
-    return run;
   }
 }

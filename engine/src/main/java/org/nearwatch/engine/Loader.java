@@ -31,7 +31,7 @@ final class Loader {
   void file(int record) {
     byte[] page = subscriptions.arena.page(record);
     int at = Arena.at(record);
-    balls.add(Store.ballX(page, at), Store.ballY(page, at), Store.ballZ(page, at), record);
+    balls.add(page, record, Subscriptions.code(page, at));
     for (int i = 0; i < Subscriptions.termCount(page, at); i++) {
       terms.add(Subscriptions.term(page, at, i));
     }
@@ -72,14 +72,14 @@ final class Loader {
     for (int i = 0; i < count; i++) {
       lists += (i == 0 || entries[i] >>> 32 != entries[i - 1] >>> 32) ? 1 : 0;
     }
-    TermIndex index = new TermIndex(scan, lists);
+    TermIndex index = new TermIndex(subscriptions.arena, scan, lists, count);
     Entries list = new Entries(TermIndex.LEAF);
     for (int i = 0; i < count; ) {
       int term = (int) (entries[i] >>> 32);
       for (list.clear(); i < count && (int) (entries[i] >>> 32) == term; i++) {
         list.addFrom(balls, (int) entries[i]);
       }
-      index.build(term, list, dictionary);
+      dictionary.open(index, term, list);
     }
     return new Store(subscriptions, index);
   }

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.wire.Bytes;
 
 /**
  * One word's posts in a batch, sorted by distance from a pivot, for a crowd to {@link Pull} from.
@@ -29,7 +28,7 @@ final class Nearest {
   private final int count;
 
   /** The posts as the smallest of {@link Balls}, in columns. */
-  private final byte[] balls;
+  private final int[] balls;
 
   private final double[] pivot = new double[3];
   private long futile = Long.MAX_VALUE;
@@ -51,22 +50,22 @@ final class Nearest {
     hasListWord = new boolean[count];
     leastDistance = new float[count];
     nextPlace = new int[count];
-    balls = new byte[12 * count + Arena.OVERRUN];
+    balls = new int[3 * count + Slab.OVERRUN];
     for (int i = 0; i < count; i++) {
       int post = probes.get(i).post();
       for (int axis = 0; axis < 3; axis++) {
         int value = Balls.coordinate(batch.vector(post)[3 * post + axis]);
-        Bytes.setInt(balls, 4 * (axis * count + i), axis == 2 ? Balls.withCode(value, 0) : value);
+        balls[axis * count + i] = axis == 2 ? Balls.withCode(value, 0) : value;
       }
     }
   }
 
   /** Whether some post may lie inside this ball. */
-  boolean anyInside(int x, int y, int z) {
-    float reach = Balls.radius(z);
+  boolean anyInside(Ball ball) {
     for (int first = 0; first < count; first += Scan.WIDTH) {
       int width = Math.min(Scan.WIDTH, count - first);
-      if (scan.touching(balls, 4 * first, 4 * count, width, x, y, z, reach) != 0) {
+      if (scan.touching(balls, first, count, width, ball.x(), ball.y(), ball.z(), ball.radius())
+          != 0) {
         return true;
       }
     }

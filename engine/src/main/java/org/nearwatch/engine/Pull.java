@@ -1,13 +1,8 @@
 package org.nearwatch.engine;
 
-import static org.nearwatch.engine.Runs.TARGET;
-import static org.nearwatch.engine.Runs.X;
-import static org.nearwatch.engine.Runs.Y;
-import static org.nearwatch.engine.Runs.Z;
-
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.nearwatch.core.record.RecordBatch;
 
@@ -20,7 +15,7 @@ import org.nearwatch.core.record.RecordBatch;
  * probes go back to be pushed. An instance lasts for one batch.
  */
 final class Pull {
-  /** A word of a post, set aside. */
+  /** A word of a post, set aside, which touches so many leaves. */
   record Probe(int post, int word, boolean hasListWord, int leaves) {}
 
   private final RecordBatch batch;
@@ -29,10 +24,10 @@ final class Pull {
   private final Summaries summaries;
   private final int atVisits;
 
-  private final List<Probe> probes = new ArrayList<>();
+  private record Crowd(int term, List<Probe> probes) {}
 
-  /** For each probe its list, then its index, so that sorting groups them by word. */
-  private final LongArrayList order = new LongArrayList();
+  /** By list, in the order of their first probes. */
+  private final Int2ObjectMap<Crowd> crowds = new Int2ObjectLinkedOpenHashMap<>(0);
 
   Pull(RecordBatch batch, Store store, Judge judge, Summaries summaries, int atVisits) {
     this.batch = batch;
@@ -42,63 +37,54 @@ final class Pull {
     this.atVisits = atVisits;
   }
 
-  /** Sets aside a probe that touches this many leaves of a directory. */
-  void add(int directory, int post, int word, boolean hasListWord, int leaves) {
-    order.add((long) directory << 32 | probes.size());
-    probes.add(new Probe(post, word, hasListWord, leaves));
+  /** Sets aside a probe of a list that has a directory. */
+  void add(int list, int term, Probe probe) {
+    crowds.computeIfAbsent(list, (int _) -> new Crowd(term, new ArrayList<>())).probes.add(probe);
   }
 
   void finish(Push push) {
-    long[] sorted = order.elements();
-    Arrays.sort(sorted, 0, order.size());
-    for (int next = 0; next < order.size(); ) {
-      int directory = (int) (sorted[next] >>> 32);
-      List<Probe> ofWord = new ArrayList<>();
-      long visits = 0;
-      for (; next < order.size() && sorted[next] >>> 32 == directory; next++) {
-        ofWord.add(probes.get((int) sorted[next]));
-        visits += ofWord.getLast().leaves();
-      }
-      if (visits >= (long) atVisits * store.index.runs.count(directory)) {
-        walk(directory, batch.term(ofWord.getFirst().word()), ofWord);
+    for (var entry : crowds.int2ObjectEntrySet()) {
+      int list = entry.getIntKey();
+      Crowd crowd = entry.getValue();
+      long visits = crowd.probes.stream().mapToLong(Probe::leaves).sum();
+      if (visits
+          >= (long) atVisits * store.index.directories.count(store.index.labels.root(list))) {
+        walk(list, crowd.term, crowd.probes);
       } else {
-        ofWord.forEach(probe -> push.addProbe(probe.post(), probe.word()));
+        crowd.probes.forEach(probe -> push.addProbe(probe.word()));
       }
     }
   }
 
-  private void walk(int directory, int term, List<Probe> ofWord) {
-    Runs runs = store.index.runs;
+  private void walk(int list, int term, List<Probe> ofWord) {
+    int directory = store.index.labels.root(list);
+    Directories directories = store.index.directories;
+    Leaves leaves = store.index.leaves;
     Arena arena = store.subscriptions.arena;
     Nearest nearest = new Nearest(batch, ofWord, store.index.scan, judge);
-    int[] indexes = new int[TermIndex.LEAF];
-    int[] records = new int[TermIndex.LEAF];
-    for (int leaf = 0; leaf < runs.count(directory); leaf++) {
-      if (!isTouched(nearest, directory, leaf)) {
+    int[] cells = new int[Leaves.MOST];
+    int[] records = new int[Leaves.MOST];
+    for (int place = 0; place < directories.count(directory); place++) {
+      if (!nearest.anyInside(directories.ball(directory, place))) {
         continue;
       }
-      int run = runs.get(directory, TARGET, leaf);
+      int leaf = directories.leaf(directory, place);
       int count = 0;
-      for (int i = 0; i < runs.count(run); i++) {
-        if (isTouched(nearest, run, i)) {
-          indexes[count] = i;
-          records[count++] = runs.get(run, TARGET, i);
+      for (int i = 0; i < leaves.count(leaf); i++) {
+        if (nearest.anyInside(leaves.ball(leaf, i))) {
+          cells[count] = Leaves.cell(leaf, i);
+          records[count++] = leaves.record(leaf, i);
         }
       }
-      arena.warm(records, count, 5);
+      arena.warm(records, count, Arena.WARM_BYTES);
       for (int i = 0; i < count; i++) {
         byte[] page = arena.page(records[i]);
         int at = Arena.at(records[i]);
         nearest.offerTo(page, at);
-        int cell = runs.cell(run, Z, indexes[i]);
-        summaries.tighten(store.index, term, directory, cell, Subscriptions.bound(page, at));
+        int code = Subscriptions.code(page, at);
+        summaries.noteShrunk(store.index, term, list, leaves.swapCode(cells[i], code), code);
       }
-      store.index.leafBalls.refit(directory, leaf);
+      directories.refit(directory, directories.link(directory, place));
     }
-  }
-
-  private boolean isTouched(Nearest nearest, int run, int i) {
-    Runs runs = store.index.runs;
-    return nearest.anyInside(runs.get(run, X, i), runs.get(run, Y, i), runs.get(run, Z, i));
   }
 }

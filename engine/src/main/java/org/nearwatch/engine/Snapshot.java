@@ -66,7 +66,7 @@ record Snapshot(Store store, long lastPosition) {
     SubscriptionKey key = SubscriptionKey.read(in);
     long position = key.position();
     require(position > 0 && position <= lastPosition, position, "a subscription out of range");
-    require(into.find(position) == Arena.NONE, position, "two subscriptions");
+    require(into.find(position) == Blocks.NONE, position, "two subscriptions");
     require(Sphere.isPlace(key.latE7(), key.lonE7()), position, "a place off the globe");
     int k = in.u8();
     require(k >= 1 && k <= Records.MAX_K, position, "a k out of range");

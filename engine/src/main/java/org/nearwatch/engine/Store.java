@@ -17,7 +17,8 @@ final class Store {
   private final int[] terms = new int[Records.MAX_KEYWORDS];
 
   Store(Scan scan) {
-    this(new Subscriptions(0), new TermIndex(scan, 0));
+    this.subscriptions = new Subscriptions(0);
+    this.index = new TermIndex(subscriptions.arena, scan, 0, 0);
   }
 
   Store(Subscriptions subscriptions, TermIndex index) {
@@ -31,7 +32,7 @@ final class Store {
 
   long bytes() {
     return subscriptions.arena.reservedBytes()
-        + index.runs.arena.reservedBytes()
+        + index.slab.reservedBytes()
         + subscriptions.byPosition.bytes()
         + index.lists.bytes();
   }
@@ -41,8 +42,8 @@ final class Store {
    * there, which pays for the copy.
    */
   boolean isWasteful() {
-    long used = subscriptions.arena.usedBytes() + index.runs.arena.usedBytes();
-    long reserved = subscriptions.arena.reservedBytes() + index.runs.arena.reservedBytes();
+    long used = subscriptions.arena.usedBytes() + index.slab.usedBytes();
+    long reserved = subscriptions.arena.reservedBytes() + index.slab.reservedBytes();
     return used == 0 || reserved - used > used * 3 / 4 + SPARE_BYTES;
   }
 
@@ -56,11 +57,11 @@ final class Store {
       int to = batch.termTo(keyword);
       int term = batch.term(keyword);
       int list = index.lists.get(term);
-      if (list == Arena.NONE) {
+      if (list == Blocks.NONE) {
         int word = Terms.longestWord(data, from, to);
-        list = index.open(term, data, word, Terms.wordEnd(data, word, to) - word);
+        list = index.open(term, data, word, Terms.wordEnd(data, word, to) - word, new Entries(0));
       }
-      spelled |= !index.keeps(list, data, from, to - from);
+      spelled |= !index.labels.keeps(list, data, from, to - from);
       terms[termCount] = term;
       termCount += isRepeat(terms, termCount) ? 0 : 1;
     }
@@ -74,9 +75,9 @@ final class Store {
     byte[] page = subscriptions.arena.page(record);
     int at = Arena.at(record);
     Subscriptions.spell(page, at, data, words, spelledBytes);
-    int x = ballX(page, at);
-    int y = ballY(page, at);
-    int z = ballZ(page, at);
+    int x = Subscriptions.coordinate(page, at, 0);
+    int y = Subscriptions.coordinate(page, at, 1);
+    int z = Balls.withCode(Subscriptions.coordinate(page, at, 2), Balls.EVERYWHERE);
     long place = Curve.key(x, y, z, record);
     for (int t = 0; t < termCount; t++) {
       Subscriptions.setTerm(page, at, t, terms[t]);
@@ -97,7 +98,12 @@ final class Store {
   void remove(int record) {
     byte[] page = subscriptions.arena.page(record);
     int at = Arena.at(record);
-    long place = Curve.key(ballX(page, at), ballY(page, at), ballZ(page, at), record);
+    long place =
+        Curve.key(
+            Subscriptions.coordinate(page, at, 0),
+            Subscriptions.coordinate(page, at, 1),
+            Subscriptions.coordinate(page, at, 2),
+            record);
     for (int i = 0; i < Subscriptions.termCount(page, at); i++) {
       index.remove(Subscriptions.term(page, at, i), place, record);
     }
@@ -108,24 +114,9 @@ final class Store {
   byte[] listWords(byte[] page, int at) {
     WireWriter out = new WireWriter();
     for (int i = 0; i < Subscriptions.termCount(page, at); i++) {
-      int list = index.lists.get(Subscriptions.term(page, at, i));
-      byte[] listPage = index.runs.arena.page(list);
-      out.raw(listPage, Arena.at(list) + Runs.WORD, Runs.wordLength(listPage, Arena.at(list)));
+      index.labels.writeWord(index.lists.get(Subscriptions.term(page, at, i)), out);
       out.u8(Terms.FIELD_GAP);
     }
     return out.truncate(out.size() - 1).toBytes();
-  }
-
-  static int ballX(byte[] page, int at) {
-    return Balls.coordinate(Subscriptions.part(page, at, 0));
-  }
-
-  static int ballY(byte[] page, int at) {
-    return Balls.coordinate(Subscriptions.part(page, at, 1));
-  }
-
-  static int ballZ(byte[] page, int at) {
-    int z = Balls.coordinate(Subscriptions.part(page, at, 2));
-    return Balls.withCode(z, Balls.codeOfBound(Subscriptions.bound(page, at)));
   }
 }

@@ -30,7 +30,9 @@ final class Subscriptions {
   /** It is waiting in the queue of changes. */
   static final int CHANGED = 4;
 
-  private static final int POSITION = 24;
+  static final int VECTOR_BYTES = 24;
+
+  private static final int POSITION = VECTOR_BYTES;
   private static final int K = 32;
   private static final int FILLED = 33;
   private static final int FLAGS = 34;
@@ -55,7 +57,7 @@ final class Subscriptions {
   /** The record, or {@link Arena#NONE}. */
   int find(long position) {
     int slot = slotOf(position);
-    return slot == AddressTable.ABSENT ? Arena.NONE : byPosition.address(slot);
+    return slot == AddressTable.ABSENT ? Blocks.NONE : byPosition.address(slot);
   }
 
   /**
@@ -106,7 +108,7 @@ final class Subscriptions {
   }
 
   private int allocate(long position, int k, int termCount, int spelledBytes) {
-    int record = arena.allocate(bytes(k, termCount, spelledBytes));
+    int record = arena.allocate(Blocks.units(bytes(k, termCount, spelledBytes)));
     byPosition.add(hash(position), record);
     referenceLimit += 1 + k;
     return record;
@@ -126,7 +128,8 @@ final class Subscriptions {
     int at = Arena.at(record);
     byPosition.remove(slotOf(position(page, at)));
     referenceLimit -= 1 + k(page, at);
-    arena.free(record, bytes(k(page, at), termCount(page, at), keywordsLength(page, at)));
+    arena.free(
+        record, Blocks.units(bytes(k(page, at), termCount(page, at), keywordsLength(page, at))));
   }
 
   /** The number of subscriptions and of the posts that their results would hold when full. */
@@ -141,7 +144,7 @@ final class Subscriptions {
 
   /** Visits {@code count} records in that order, from a slot of {@link #byPosition} onward. */
   void forEach(int firstSlot, int count, IntConsumer visitor) {
-    byPosition.forEachWarmed(arena, 6, firstSlot, count, visitor);
+    byPosition.forEachWarmed(arena, Arena.WARM_BYTES, firstSlot, count, visitor);
   }
 
   private static int hash(long position) {
@@ -171,6 +174,11 @@ final class Subscriptions {
     return Double.longBitsToDouble(Bytes.getLong(page, at + 8 * axis));
   }
 
+  /** The same, as one of the {@link Balls} has it. */
+  static int coordinate(byte[] page, int at, int axis) {
+    return Balls.coordinate(part(page, at, axis));
+  }
+
   static long position(byte[] page, int at) {
     return Bytes.getLong(page, at + POSITION);
   }
@@ -198,6 +206,11 @@ final class Subscriptions {
   /** The rank of the worst entry, which is infinite while one is vacant. */
   static double bound(byte[] page, int at) {
     return Results.rank(page, at + RESULTS);
+  }
+
+  /** The code of a ball round its circle. */
+  static int code(byte[] page, int at) {
+    return Balls.codeOfBound(bound(page, at));
   }
 
   static int resultsEnd(byte[] page, int at) {

@@ -34,30 +34,21 @@ final class Summaries {
     }
   }
 
-  /**
-   * Shrinks a ball in a term's list to its subscription's bound, and returns whether it changed.
-   *
-   * @param cell the address of the ball's z, whose first byte is the code
-   */
-  boolean tighten(TermIndex index, int term, int list, int cell, double bound) {
-    byte[] page = index.runs.arena.page(cell);
-    int old = page[Arena.at(cell)] & Balls.CODE_MASK;
-    int code = Balls.codeOfBound(bound);
-    page[Arena.at(cell)] = (byte) code;
+  /** Notes that a ball in a term's list has gone from one code to another. */
+  void noteShrunk(TermIndex index, int term, int list, int old, int code) {
     if (published) {
-      int half = index.runs.widest(list) - HALF_AREA;
+      int half = index.labels.widest(list) - HALF_AREA;
       if (code <= half && old > half) {
         due.add(term);
       }
     }
-    return code != old;
   }
 
   /** Notes every term of a store that has just been rebuilt, and so forgot its widest balls. */
   void noteAll(Store store) {
     AddressTable lists = store.index.lists;
     for (int slot = 0; published && slot < lists.slots(); slot++) {
-      if (lists.address(slot) != Arena.NONE) {
+      if (lists.address(slot) != Blocks.NONE) {
         due.add(lists.key(slot));
       }
     }
@@ -75,7 +66,7 @@ final class Summaries {
           byte[] page = store.subscriptions.arena.page(record);
           int at = Arena.at(record);
           long box = Subscriptions.box(page, at);
-          int code = Balls.codeOfBound(Subscriptions.bound(page, at));
+          int code = Subscriptions.code(page, at);
           for (int i = 0; i < Subscriptions.termCount(page, at); i++) {
             int slot = lists.find(Subscriptions.term(page, at, i));
             boxes[slot] = Box.union(boxes[slot], box);
@@ -83,8 +74,8 @@ final class Summaries {
           }
         });
     for (int slot = 0; slot < boxes.length; slot++) {
-      if (lists.address(slot) != Arena.NONE) {
-        store.index.runs.setWidest(lists.address(slot), widest[slot]);
+      if (lists.address(slot) != Blocks.NONE) {
+        store.index.labels.setWidest(lists.address(slot), widest[slot]);
         sink.accept(lists.key(slot), boxes[slot]);
       }
     }
@@ -99,7 +90,7 @@ final class Summaries {
         int term = owed.isEmpty() ? due.firstInt() : owed.removeFirstInt();
         due.remove(term);
         int list = store.index.lists.get(term);
-        sink.accept(term, list == Arena.NONE ? Box.EMPTY : cover.of(list));
+        sink.accept(term, list == Blocks.NONE ? Box.EMPTY : cover.of(list));
       }
     }
   }

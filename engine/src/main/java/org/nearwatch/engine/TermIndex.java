@@ -1,94 +1,69 @@
 package org.nearwatch.engine;
 
-import static org.nearwatch.engine.Runs.TARGET;
-import static org.nearwatch.engine.Runs.X;
-import static org.nearwatch.engine.Runs.Y;
-import static org.nearwatch.engine.Runs.Z;
-
-import java.util.Arrays;
-
 /**
  * For each term, a list of balls round its subscriptions' circles.
  *
- * <p>A short list is one of the {@link Runs}. A long one is cut along the {@link Curve} into leaves
- * under a single directory, whose balls hold the leaves' balls. Two levels suffice: the directory
- * of even 30,000 entries is scanned in under a hundred vector steps.
+ * <p>A short list is one of the {@link Leaves}. A long one is cut along the {@link Curve} into
+ * leaves under one of the {@link Directories}. Two levels suffice: the directory of even 30,000
+ * entries is scanned in under a hundred vector steps.
  *
- * <p>A ball may be wider than its circle has since become; {@link Push} tightens the ones that it
- * meets. Nothing points back from a subscription to its entries, so entries move freely.
+ * <p>A ball may be wider than its circle has since become; {@link Candidates} tightens the ones
+ * that a post meets. Nothing points back from a subscription to its entries, so entries move
+ * freely.
  *
- * <p>A list also keeps one word with that term, the first that it was given, and goes when its last
- * entry does. That is the whole dictionary.
+ * <p>A list also keeps one word with that term in its {@link Labels label}, the first that it was
+ * given, and goes when its last entry does. That is the whole dictionary. A method that returns a
+ * list may have moved it there.
  */
 final class TermIndex {
   /** The most entries in a list without a directory, and in a leaf. */
-  static final int LEAF = 32;
+  static final int LEAF = Leaves.MOST;
 
-  final Runs runs = new Runs();
+  final Slab slab;
+  final Labels labels;
+  final Leaves leaves;
+  final Directories directories;
   final AddressTable lists;
   final Scan scan;
-  final LeafBalls leafBalls;
 
-  TermIndex(Scan scan, int expectedTerms) {
-    this.lists = new AddressTable(expectedTerms);
+  /** Makes an index of the subscriptions in an arena, with room for so many lists and entries. */
+  TermIndex(Arena records, Scan scan, int terms, int entries) {
+    this.slab = new Slab(10 * terms + entries / 4 * 11);
+    this.labels = new Labels(slab);
+    this.leaves = new Leaves(slab, records, scan);
+    this.directories = new Directories(slab, leaves, scan);
+    this.lists = new AddressTable(terms);
     this.scan = scan;
-    this.leafBalls = new LeafBalls(runs, scan);
   }
 
-  /** Whether the list keeps exactly this word. */
-  boolean keeps(int list, byte[] word, int from, int length) {
-    byte[] page = runs.arena.page(list);
-    int at = Arena.at(list);
-    int kept = at + Runs.WORD;
-    return Arrays.equals(page, kept, kept + Runs.wordLength(page, at), word, from, from + length);
-  }
-
-  /** Starts a list that keeps the given word. It must be given an entry next. */
-  int open(int term, byte[] word, int from, int length) {
-    int list = runs.create(1, false, word, from, length);
+  /**
+   * Starts a list that keeps the given word, with entries in curve order. One with none must be
+   * given an entry next.
+   */
+  int open(int term, byte[] word, int from, int length, Entries entries) {
+    int capacity = rootCapacity(entries);
+    boolean deep = entries.size() > LEAF;
+    int list = labels.create(word, from, length, deep, rootUnits(deep, capacity));
+    list = fill(list, capacity, entries);
     lists.add(term, list);
     return list;
-  }
-
-  /** Makes a whole list from entries in curve order. */
-  void build(int term, Entries entries, Dictionary dictionary) {
-    int count = entries.size();
-    lists.add(
-        term,
-        count <= LEAF
-            ? entries.fill(runs, dictionary.createRun(runs, term, count, false), 0, count)
-            : addLeaves(
-                dictionary.createRun(runs, term, count / LEAF + 1, true), entries, 0, count));
-  }
-
-  private int addLeaves(int directory, Entries entries, int from, int to) {
-    if (to - from > LEAF) {
-      int cut = entries.cut(from, to);
-      return addLeaves(addLeaves(directory, entries, from, cut), entries, cut, to);
-    }
-    int index = runs.count(directory);
-    directory = runs.append(directory, 0, 0, 0, Arena.NONE);
-    runs.setFence(directory, index, from == 0 ? Long.MIN_VALUE : entries.fence(from));
-    place(directory, index, entries.fill(runs, runs.createLeaf(to - from), from, to));
-    return directory;
   }
 
   /** Adds a subscription's ball, with its {@link Curve#key}, to a list that is open. */
   void add(int term, long key, int x, int y, int z, int record) {
     int slot = lists.find(term);
     int list = lists.address(slot);
-    if (!runs.isDirectory(list)) {
-      list = runs.append(list, x, y, z, record);
-      lists.setAddress(slot, runs.count(list) > LEAF ? split(deepen(list), 0) : list);
-      return;
-    }
-    int index = runs.search(list, key);
-    int leaf = runs.append(runs.get(list, TARGET, index), x, y, z, record);
-    runs.set(list, TARGET, index, leaf);
-    if (runs.count(leaf) > LEAF) {
-      lists.setAddress(slot, split(list, index));
-    } else {
-      leafBalls.extend(list, index, x, y, z);
+    int root = labels.root(list);
+    boolean deep = labels.hasDirectory(list);
+    int index = deep ? directories.search(root, key) : 0;
+    int leaf = deep ? directories.leaf(root, index) : root;
+    if (!leaves.add(leaf, x, y, z, record)) {
+      Entries entries = read(leaf);
+      entries.add(x, y, z, record);
+      entries = entries.size() > LEAF ? entries.sorted() : entries;
+      lists.setAddress(slot, deep ? replaceLeaf(list, index, entries) : replace(list, entries));
+    } else if (deep) {
+      directories.refit(root, directories.link(root, index));
     }
   }
 
@@ -96,93 +71,147 @@ final class TermIndex {
   void remove(int term, long key, int record) {
     int slot = lists.find(term);
     int list = lists.address(slot);
-    if (runs.isDirectory(list)) {
-      int index = runs.search(list, key);
-      int leaf = runs.get(list, TARGET, index);
-      runs.set(list, TARGET, index, runs.remove(leaf, indexOf(leaf, record)));
+    int root = labels.root(list);
+    if (labels.hasDirectory(list)) {
+      int index = directories.search(root, key);
+      leaves.remove(directories.leaf(root, index), record);
       lists.setAddress(slot, mend(list, index));
       return;
     }
-    list = runs.remove(list, indexOf(list, record));
-    if (runs.count(list) > 0) {
-      lists.setAddress(slot, list);
-    } else {
-      runs.free(list);
+    leaves.remove(root, record);
+    if (leaves.count(root) == 0) {
+      free(list);
       lists.remove(slot);
+    } else if (isRoomy(leaves.count(root), leaves.capacity(root))) {
+      lists.setAddress(slot, replace(list, read(root)));
     }
-  }
-
-  private int indexOf(int run, int record) {
-    for (int i = runs.count(run) - 1; i >= 0; i--) {
-      if (runs.get(run, TARGET, i) == record) {
-        return i;
-      }
-    }
-    throw new IllegalStateException("the index has lost the subscription at address " + record);
-  }
-
-  /** Puts a directory over a list that has none. The caller must place the leaf's ball. */
-  private int deepen(int list) {
-    int directory = runs.append(runs.createLike(list, 2, true), 0, 0, 0, list);
-    runs.setFence(directory, 0, Long.MIN_VALUE);
-    return directory;
-  }
-
-  private int split(int directory, int index) {
-    int leaf = runs.get(directory, TARGET, index);
-    int count = runs.count(leaf);
-    Entries unsorted = new Entries(count);
-    for (int i = 0; i < count; i++) {
-      unsorted.add(
-          runs.get(leaf, X, i),
-          runs.get(leaf, Y, i),
-          runs.get(leaf, Z, i),
-          runs.get(leaf, TARGET, i));
-    }
-    runs.free(leaf);
-    Entries entries = new Entries(count);
-    for (int i : unsorted.order()) {
-      entries.addFrom(unsorted, i);
-    }
-    int cut = entries.cut(0, count);
-    directory = runs.insert(directory, index + 1);
-    runs.setFence(directory, index + 1, entries.fence(cut));
-    place(directory, index, entries.fill(runs, runs.createLeaf(cut), 0, cut));
-    place(directory, index + 1, entries.fill(runs, runs.createLeaf(count - cut), cut, count));
-    return directory;
   }
 
   /** After a removal: joins a thin leaf to a neighbour, and drops a directory with one leaf. */
-  private int mend(int directory, int index) {
+  private int mend(int list, int index) {
+    int directory = labels.root(list);
+    int leaf = directories.leaf(directory, index);
+    int own = leaves.count(leaf);
     int left = Math.max(0, index - 1);
-    int low = runs.get(directory, TARGET, left);
-    int high = runs.get(directory, TARGET, left + 1);
-    int leaf = left == index ? low : high;
-    if (runs.count(leaf) > 0
-        && (runs.count(leaf) >= LEAF / 4 || runs.count(low) + runs.count(high) > LEAF * 3 / 4)) {
-      leafBalls.refit(directory, index);
-      return directory;
-    }
-    int count = runs.count(low) + runs.count(high);
-    boolean last = runs.count(directory) == 2;
-    int joined = last ? runs.createLike(directory, count, false) : runs.createLeaf(count);
-    for (int part : new int[] {low, high}) {
-      for (int i = 0; i < runs.count(part); i++) {
-        runs.appendFrom(joined, part, i);
+    int low = directories.leaf(directory, left);
+    int high = directories.leaf(directory, left + 1);
+    if (own >= LEAF / 4 || (own > 0 && leaves.count(low) + leaves.count(high) > LEAF * 3 / 4)) {
+      if (isRoomy(own, leaves.capacity(leaf))) {
+        return replaceLeaf(list, index, read(leaf));
       }
-      runs.free(part);
+      directories.refit(directory, directories.link(directory, index));
+      return list;
     }
-    if (last) {
-      runs.free(directory);
-      return joined;
+    Entries entries = read(low);
+    leaves.read(high, entries);
+    freeLeaf(high);
+    directories.remove(directory, left + 1);
+    int count = directories.count(directory);
+    if (count == 1) {
+      freeLeaf(low);
+      return replace(list, entries);
     }
-    directory = runs.remove(directory, left + 1);
-    place(directory, left, joined);
-    return directory;
+    list = replaceLeaf(list, left, entries);
+    return isRoomy(count, directories.capacity(directory)) ? resize(list, count) : list;
   }
 
-  private void place(int directory, int index, int leaf) {
-    runs.set(directory, TARGET, index, leaf);
-    leafBalls.centre(directory, index);
+  /** Moves a list to a new root with these entries, which are in curve order if they are many. */
+  private int replace(int list, Entries entries) {
+    int capacity = rootCapacity(entries);
+    boolean deep = entries.size() > LEAF;
+    int moved = labels.createLike(list, deep, rootUnits(deep, capacity));
+    free(list);
+    return fill(moved, capacity, entries);
+  }
+
+  /** Puts a leaf with these entries in the place of one, or two if they are many. */
+  private int replaceLeaf(int list, int index, Entries entries) {
+    int directory = labels.root(list);
+    int count = entries.size();
+    int cut = count > LEAF ? entries.cut(0, count) : count;
+    freeLeaf(directories.leaf(directory, index));
+    directories.place(directory, index, newLeaf(entries, 0, cut));
+    return cut < count ? addLeaf(list, index + 1, entries, cut, count) : list;
+  }
+
+  /** Writes the root of a new list. */
+  private int fill(int list, int capacity, Entries entries) {
+    if (!labels.hasDirectory(list)) {
+      leaves.write(labels.root(list), capacity, entries, 0, entries.size());
+      return list;
+    }
+    directories.format(labels.root(list), capacity);
+    return addLeaves(list, entries, 0, entries.size());
+  }
+
+  private int addLeaves(int list, Entries entries, int from, int to) {
+    if (to - from <= LEAF) {
+      return addLeaf(list, directories.count(labels.root(list)), entries, from, to);
+    }
+    int cut = entries.cut(from, to);
+    return addLeaves(addLeaves(list, entries, from, cut), entries, cut, to);
+  }
+
+  private int addLeaf(int list, int index, Entries entries, int from, int to) {
+    int count = directories.count(labels.root(list));
+    if (count == directories.capacity(labels.root(list))) {
+      list = resize(list, count + 1);
+    }
+    long fence = from == 0 ? Long.MIN_VALUE : entries.fence(from);
+    directories.insert(labels.root(list), index, fence, newLeaf(entries, from, to));
+    return list;
+  }
+
+  /** Moves a list to a directory with room for so many leaves. */
+  private int resize(int list, int room) {
+    int moved = labels.createLike(list, true, Directories.units(capacityFor(room)));
+    directories.format(labels.root(moved), capacityFor(room));
+    directories.copy(labels.root(list), labels.root(moved));
+    free(list);
+    return moved;
+  }
+
+  private Entries read(int leaf) {
+    Entries entries = new Entries(leaves.count(leaf) + 1);
+    leaves.read(leaf, entries);
+    return entries;
+  }
+
+  private int newLeaf(Entries entries, int from, int to) {
+    int capacity = capacityFor(to - from);
+    int leaf = slab.allocate(Leaves.units(capacity));
+    leaves.write(leaf, capacity, entries, from, to);
+    return leaf;
+  }
+
+  private void freeLeaf(int leaf) {
+    slab.free(leaf, Leaves.units(leaves.capacity(leaf)));
+  }
+
+  private void free(int list) {
+    int root = labels.root(list);
+    boolean deep = labels.hasDirectory(list);
+    labels.free(list, rootUnits(deep, deep ? directories.capacity(root) : leaves.capacity(root)));
+  }
+
+  private static int rootUnits(boolean deep, int capacity) {
+    return deep ? Directories.units(capacity) : Leaves.units(capacity);
+  }
+
+  /** Leaves start about two thirds full. */
+  private static int rootCapacity(Entries entries) {
+    int count = entries.size();
+    return capacityFor(count > LEAF ? count / (LEAF * 2 / 3) + 1 : Math.max(1, count));
+  }
+
+  /** One, two, multiples of four up to 32, and from there four sizes to each doubling. */
+  private static int capacityFor(int count) {
+    int step = count <= 2 ? 1 : Math.max(4, Integer.highestOneBit(count) / 4);
+    return Math.ceilDiv(count, step) * step;
+  }
+
+  /** Whether a block should shrink. The margin keeps churn from resizing it to and fro. */
+  private static boolean isRoomy(int count, int capacity) {
+    return capacityFor(count + 4) < capacity;
   }
 }

@@ -12,7 +12,7 @@ public final class WarmUp {
   private static final int CALLS_A_ROUND = 500;
   private static final long GIVE_UP_NANOS = 5_000_000_000L;
 
-  /** Compiled, a pair of calls takes tens of nanoseconds; before that, several microseconds. */
+  /** Compiled, a few scans take tens of nanoseconds; before that, several microseconds. */
   private static final long HOT_NANOS_A_CALL = 500;
 
   private WarmUp() {}
@@ -20,21 +20,22 @@ public final class WarmUp {
   /** Blocks until the engine's scans are compiled. */
   public static long run(LongSupplier nanos) {
     SplittableRandom random = new SplittableRandom(1);
-    int stride = Scan.WIDTH * Integer.BYTES;
-    byte[] memory = new byte[4 * stride];
-    random.nextBytes(memory);
+    int stride = Scan.WIDTH;
+    int[] memory = random.ints(4 * stride).toArray();
     Scan scan = VectorScan.INSTANCE;
     return run(
         nanos,
         i -> {
           int count = 1 + random.nextInt(Scan.WIDTH);
+          int cells = 1 + random.nextInt(Leaves.MOST);
           return scan.touching(memory, 0, stride, count, i, -i, i, i)
-              + Float.floatToRawIntBits(scan.farthest(memory, 0, stride, count, i, -i, i));
+              + scan.holding(memory, 0, cells, i, i, -i, i)
+              + Float.floatToRawIntBits(scan.farthest(memory, 0, cells, i));
         });
   }
 
   /**
-   * Repeats a call that makes two short scans until it is compiled, and returns a value that
+   * Repeats a call that makes a few short scans until it is compiled, and returns a value that
    * depends on all its work.
    */
   public static long run(LongSupplier nanos, IntToLongFunction call) {

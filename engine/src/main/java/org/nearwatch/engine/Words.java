@@ -7,59 +7,90 @@ import org.nearwatch.core.record.Records;
 /**
  * The words of a batch's posts, roughly by term and then by position, so that a busy word's list is
  * fetched from memory once for all its posts. It keeps the room of the largest batch.
+ *
+ * <p>Each word comes with all that a probe needs, since going back to the batch in this order would
+ * miss the cache.
  */
 final class Words {
-  /** A word's index among the batch's terms, then its post's index. */
-  private long[] sorted = {};
+  // For each word: its term and length, its index in the batch and its post's, and its first chunk.
+  private static final int TERM = 0;
+  private static final int SOURCE = 1;
+  private static final int CHUNK = 2;
+  private static final int STRIDE = 3;
 
-  private int[] ends = {};
+  private long[] sorted = {};
+  private int[] starts = {};
+  private int[] posts = {};
   private int size;
 
   /** One pass of a counting sort, with about as many buckets as there are words. */
   void sort(RecordBatch batch, int[] picks, int count) {
     int buckets = Integer.highestOneBit(8 * count);
     int shift = Integer.numberOfLeadingZeros(buckets - 1);
-    if (buckets > ends.length) {
-      ends = new int[buckets];
+    if (buckets > starts.length) {
+      starts = new int[buckets];
+      posts = new int[buckets / 4];
     }
-    Arrays.fill(ends, 0, buckets, 0);
+    Arrays.fill(starts, 0, buckets, 0);
+    int postCount = 0;
     for (int i = 0; i < count; i++) {
-      int first = firstWord(batch, picks[i]);
-      for (int word = batch.firstTerm(picks[i] + 1) - 1; word >= first; word--) {
-        ends[batch.term(word) >>> shift]++;
+      if (batch.kind(picks[i]) == Records.POST) {
+        posts[postCount++] = picks[i];
+        countWords(batch, picks[i], shift);
       }
     }
     size = 0;
     for (int bucket = 0; bucket < buckets; bucket++) {
-      size += ends[bucket];
-      ends[bucket] = size;
+      int inBucket = starts[bucket];
+      starts[bucket] = size;
+      size += inBucket;
     }
-    if (size > sorted.length) {
-      sorted = new long[size + size / 2];
+    if (STRIDE * size > sorted.length) {
+      sorted = new long[STRIDE * (size + size / 2)];
     }
-    for (int i = count - 1; i >= 0; i--) {
-      int first = firstWord(batch, picks[i]);
-      for (int word = batch.firstTerm(picks[i] + 1) - 1; word >= first; word--) {
-        sorted[--ends[batch.term(word) >>> shift]] = (long) word << 32 | picks[i];
-      }
+    for (int i = 0; i < postCount; i++) {
+      placeWords(batch, posts[i], shift);
     }
   }
 
-  /** Where the record's words start, or past their end if it is no post. */
-  private static int firstWord(RecordBatch batch, int i) {
-    return batch.firstTerm(batch.kind(i) == Records.POST ? i : i + 1);
+  private void countWords(RecordBatch batch, int post, int shift) {
+    int end = batch.firstTerm(post + 1);
+    for (int word = batch.firstTerm(post); word != end; word++) {
+      starts[batch.term(word) >>> shift]++;
+    }
+  }
+
+  private void placeWords(RecordBatch batch, int post, int shift) {
+    byte[] data = batch.array(post);
+    int end = batch.firstTerm(post + 1);
+    for (int word = batch.firstTerm(post); word != end; word++) {
+      int term = batch.term(word);
+      int from = batch.termFrom(word);
+      int length = batch.termTo(word) - from;
+      int at = STRIDE * starts[term >>> shift]++;
+      sorted[at + TERM] = (long) term << 32 | length;
+      sorted[at + SOURCE] = (long) word << 32 | post;
+      sorted[at + CHUNK] = Labels.chunk(data, from, length);
+    }
   }
 
   int size() {
     return size;
   }
 
-  int post(int i) {
-    return (int) sorted[i];
+  int term(int i) {
+    return (int) (sorted[STRIDE * i + TERM] >>> 32);
   }
 
-  int word(int i) {
-    return (int) (sorted[i] >>> 32);
+  int post(int i) {
+    return (int) sorted[STRIDE * i + SOURCE];
+  }
+
+  /** Whether a list keeps this very word. */
+  boolean isKeptBy(Labels labels, int list, RecordBatch batch, int i) {
+    return length(i) <= Long.BYTES
+        ? labels.startsWith(list, length(i), sorted[STRIDE * i + CHUNK])
+        : labels.keeps(list, batch.array(post(i)), from(batch, i), length(i));
   }
 
   /**
@@ -70,14 +101,16 @@ final class Words {
       return false;
     }
     byte[] data = batch.array(post(i));
-    int one = word(i - 1);
-    int other = word(i);
-    return Arrays.equals(
-        data,
-        batch.termFrom(one),
-        batch.termTo(one),
-        data,
-        batch.termFrom(other),
-        batch.termTo(other));
+    int one = from(batch, i - 1);
+    int other = from(batch, i);
+    return Arrays.equals(data, one, one + length(i - 1), data, other, other + length(i));
+  }
+
+  private int length(int i) {
+    return (int) sorted[STRIDE * i + TERM];
+  }
+
+  private int from(RecordBatch batch, int i) {
+    return batch.termFrom((int) (sorted[STRIDE * i + SOURCE] >>> 32));
   }
 }

@@ -1,0 +1,85 @@
+package org.nearwatch.engine;
+
+import org.nearwatch.core.record.RecordBatch;
+
+/**
+ * The last stage of a {@link Push}: offers each post to the subscriptions whose balls hold it.
+ *
+ * <p>A candidate's ball is tightened as it is met, whether or not the post got in. The same
+ * subscription's other balls stay too wide until a post falls into them, which costs at most the
+ * one miss that updating them at once would have.
+ */
+final class Candidates {
+  /** Holds most results. Reading the exact size first costs more than it saves. */
+  private static final int RECORD_BYTES = 257;
+
+  /**
+   * A leaf's own ball is fitted again only when a code changes above so many low bits. That skips
+   * three in four, and a ball left too wide for so short a time draws few more visits.
+   */
+  private static final int REFIT_BITS = 2;
+
+  private final Queues q;
+  private final RecordBatch batch;
+  private final TermIndex index;
+  private final Arena records;
+  private final Judge judge;
+  private final Summaries summaries;
+
+  Candidates(Queues queues, RecordBatch batch, Store store, Judge judge, Summaries summaries) {
+    this.q = queues;
+    this.batch = batch;
+    this.index = store.index;
+    this.records = store.subscriptions.arena;
+    this.judge = judge;
+    this.summaries = summaries;
+  }
+
+  /** Works through the queue of candidates. */
+  void run() {
+    int count = q.candidates.take(q.visit, q.cell);
+    findRecords(count);
+    records.warm(q.record, count, RECORD_BYTES);
+    offer(count);
+    refit(tighten(count));
+  }
+
+  private void findRecords(int count) {
+    for (int i = 0; i < count; i++) {
+      q.record[i] = index.slab.ints[q.cell[i] + index.leaves.capacity(q.leaf[q.visit[i]])];
+    }
+  }
+
+  private void offer(int count) {
+    for (int i = 0; i < count; i++) {
+      int probe = q.visitor[q.visit[i]];
+      int record = q.record[i];
+      judge.offer(
+          records.page(record), Arena.at(record), batch, q.post[probe], q.hasListWord[probe]);
+    }
+  }
+
+  /** Leaves the visits whose leaves have shrunk at the front of the queue, and counts them. */
+  private int tighten(int count) {
+    int shrunk = 0;
+    for (int i = 0; i < count; i++) {
+      int visit = q.visit[i];
+      int probe = q.visitor[visit];
+      int code = Subscriptions.code(records.page(q.record[i]), Arena.at(q.record[i]));
+      int old = index.leaves.swapCode(q.cell[i], code);
+      summaries.noteShrunk(index, q.term[probe], q.list[probe], old, code);
+      q.visit[shrunk] = visit;
+      shrunk += -((old ^ code) >> REFIT_BITS) >>> 31;
+    }
+    return shrunk;
+  }
+
+  private void refit(int count) {
+    for (int i = 0; i < count; i++) {
+      int visit = q.visit[i];
+      if (q.link[visit] != Blocks.NONE) {
+        index.directories.refit(index.labels.root(q.list[q.visitor[visit]]), q.link[visit]);
+      }
+    }
+  }
+}
