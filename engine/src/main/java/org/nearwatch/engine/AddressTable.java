@@ -5,14 +5,17 @@ import java.util.function.IntConsumer;
 /**
  * A hash table from 32-bit hashes to {@link Blocks} addresses, in which a key may repeat.
  *
- * <p>Key and address share one long, so a look-up costs one cache line, which a caller can {@link
- * #warm} ahead of time. The table grows and shrinks with its content. Slots are valid until the
- * next {@link #add} or {@link #remove}.
+ * <p>Key and address share one long, so a look-up costs a cache line or two, which a caller can
+ * {@link #warm} ahead of time. The table grows and shrinks with its content. Slots are valid until
+ * the next {@link #add} or {@link #remove}.
  */
 final class AddressTable {
   static final int ABSENT = -1;
 
   private static final int MIN_SLOTS = 4;
+
+  /** A search, above all for a key that is absent, often runs on into the next cache line. */
+  private static final int WARMED_SLOTS = 7;
 
   private long[] slots;
   private int size;
@@ -36,7 +39,8 @@ final class AddressTable {
   void warm(int[] keys, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += slots[home(keys[i])];
+      int home = home(keys[i]);
+      sum += slots[home] + slots[Math.min(home + WARMED_SLOTS, slots.length - 1)];
     }
     warmed = sum;
   }
@@ -55,6 +59,17 @@ final class AddressTable {
   int get(int key) {
     int slot = find(key);
     return slot == ABSENT ? Blocks.NONE : address(slot);
+  }
+
+  /** Writes the first address of each key that has one, and returns how many. */
+  int getAll(int[] keys, int count, int[] addresses) {
+    warm(keys, count);
+    int found = 0;
+    for (int i = 0; i < count; i++) {
+      addresses[found] = get(keys[i]);
+      found += addresses[found] == Blocks.NONE ? 0 : 1;
+    }
+    return found;
   }
 
   int key(int slot) {

@@ -1,5 +1,6 @@
 package org.nearwatch.engine;
 
+import it.unimi.dsi.fastutil.ints.IntIterator;
 import org.nearwatch.core.geo.Box;
 
 /**
@@ -40,15 +41,42 @@ final class Cover {
     this.directories = store.index.directories;
   }
 
+  /** Warms the way to the widest circles of the next few terms, and returns how many it took. */
+  int warm(IntIterator terms) {
+    int count = 0;
+    while (count < indexes.length && terms.hasNext()) {
+      indexes[count++] = terms.nextInt();
+    }
+    int found = store.index.lists.getAll(indexes, count, records);
+    store.index.slab.warm(records, found, Slab.WARM_BYTES);
+    for (int i = 0; i < found; i++) {
+      records[i] = widestLeaf(records[i]);
+    }
+    store.index.slab.warm(records, found, Slab.WARM_BYTES);
+    for (int i = 0; i < found; i++) {
+      records[i] = leaves.record(records[i], leaves.widest(records[i]));
+    }
+    store.subscriptions.arena.warm(records, found, Subscriptions.HEAD_BYTES);
+    return count;
+  }
+
+  private int widestLeaf(int list) {
+    int root = store.index.labels.root(list);
+    return store.index.labels.hasDirectory(list)
+        ? directories.leaf(root, directories.widest(root))
+        : root;
+  }
+
   long of(int list) {
     box = Box.EMPTY;
     inner = Box.EMPTY;
     widest = 0;
     boolean deep = store.index.labels.hasDirectory(list);
     int root = store.index.labels.root(list);
-    int leaf = deep ? directories.leaf(root, directories.widest(root)) : root;
+    int leaf = widestLeaf(list);
     int first = leaves.widest(leaf);
-    add(leaf, first);
+    tighten(leaf, first);
+    add(leaves.record(leaf, first));
     addOutliers(leaf, first);
     int count = deep ? directories.count(root) : 0;
     for (int i = 0; i < count && box != Box.EVERYWHERE; i++) {
@@ -77,20 +105,26 @@ final class Cover {
         records[count++] = leaves.record(leaf, i);
       }
     }
-    store.subscriptions.arena.warm(records, count, Arena.WARM_BYTES);
+    store.subscriptions.arena.warm(records, count, Subscriptions.HEAD_BYTES);
     for (int i = 0; i < count; i++) {
-      add(leaf, indexes[i]);
+      // Most are outliers only because their balls are stale, and need no box of their own.
+      tighten(leaf, indexes[i]);
+      if (!isInside(leaves.ball(leaf, indexes[i]))) {
+        add(records[i]);
+      }
     }
   }
 
-  private void add(int leaf, int i) {
+  private void tighten(int leaf, int i) {
     int record = leaves.record(leaf, i);
-    byte[] page = store.subscriptions.arena.page(record);
-    int at = Arena.at(record);
-    int code = Subscriptions.code(page, at);
+    int code = Subscriptions.code(store.subscriptions.arena.page(record), Arena.at(record));
     leaves.swapCode(Leaves.cell(leaf, i), code);
     widest = Math.max(widest, code);
-    box = Box.union(box, Subscriptions.box(page, at));
+  }
+
+  private void add(int record) {
+    box =
+        Box.union(box, Subscriptions.box(store.subscriptions.arena.page(record), Arena.at(record)));
   }
 
   /** A ball's own slack covers the rounding here. */

@@ -66,8 +66,11 @@ public final class Engine {
     // Subscribes and unsubscribes go first. That changes no result: the judge keeps earlier posts
     // from a newcomer, and nobody can read the result of one that has left.
     boolean departures = false;
-    for (int i = 0; i < count; i++) {
+    for (int i = 0, warmed = 0; i < count; i++) {
       int pick = picks[i];
+      if (i >= warmed && batch.kind(pick) != Records.POST) {
+        warmed = Queues.ofThisThread().lookahead.warm(store, batch, picks, i, count);
+      }
       advanceTo(batch.position(pick));
       switch (batch.kind(pick)) {
         case Records.POST -> postsProbed++;

@@ -38,7 +38,7 @@ final class Labels {
 
   /** The ints that a label takes. */
   static int units(int wordLength) {
-    return 1 + (wordLength + Long.BYTES - 1 >> 3 << 1);
+    return 1 + ((wordLength + Long.BYTES - 1) >> 3 << 1);
   }
 
   int wordLength(int list) {

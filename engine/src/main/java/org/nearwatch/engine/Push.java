@@ -12,9 +12,6 @@ import org.nearwatch.core.record.RecordBatch;
  * <p>An instance lasts for one batch.
  */
 final class Push {
-  /** Holds most short lists. Reading the exact size first costs more than it saves. */
-  private static final int LIST_BYTES = 193;
-
   /** A probe that touches less than one in so many of its list's leaves meets no crowd. */
   private static final int CROWD_SHARE = 16;
 
@@ -63,7 +60,7 @@ final class Push {
 
   private void runProbes() {
     int found = findLists();
-    index.slab.warm(q.list, found, LIST_BYTES);
+    index.slab.warm(q.list, found, Slab.WARM_BYTES);
     describe(found);
     for (int probe = 0; probe < found; probe++) {
       if (index.labels.hasDirectory(q.list[probe])) {

@@ -10,6 +10,7 @@ final class Queues {
   private static final ThreadLocal<Queues> OWN = ThreadLocal.withInitial(Queues::new);
 
   final Words words = new Words();
+  final Lookahead lookahead = new Lookahead();
 
   // For each probe. Its word is an index of the sorted words.
   final int[] word = new int[PROBES];

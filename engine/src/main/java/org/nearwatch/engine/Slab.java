@@ -12,6 +12,10 @@ final class Slab extends Blocks {
   /** Readable ints past the end of any block, for whole-vector loads and cache warming. */
   static final int OVERRUN = 64;
 
+  /** The most bytes that can be warmed. */
+  static final int WARM_BYTES = 193;
+
+  private static final int LINE = 16;
   private static final int[] EMPTY = {};
 
   /** Valid until the next {@link #allocate}. */
@@ -45,7 +49,7 @@ final class Slab extends Blocks {
     ints[address + 1] = (int) (value >>> 32);
   }
 
-  /** Takes from 129 to 193 bytes, so that the loop has no branch. */
+  /** Always takes at least 129 bytes, so that the loop has no branch. */
   @Override
   void warm(int[] blocks, int count, int bytes) {
     int[] memory = ints;
@@ -53,7 +57,7 @@ final class Slab extends Blocks {
     int sum = 0;
     for (int i = 0; i < count; i++) {
       int at = blocks[i];
-      sum += memory[at] + memory[at + 32] + memory[at + 16] + memory[at + last];
+      sum += memory[at] + memory[at + 2 * LINE] + memory[at + LINE] + memory[at + last];
     }
     warmed = sum;
   }

@@ -98,12 +98,7 @@ final class Store {
   void remove(int record) {
     byte[] page = subscriptions.arena.page(record);
     int at = Arena.at(record);
-    long place =
-        Curve.key(
-            Subscriptions.coordinate(page, at, 0),
-            Subscriptions.coordinate(page, at, 1),
-            Subscriptions.coordinate(page, at, 2),
-            record);
+    long place = Subscriptions.curveKey(page, record);
     for (int i = 0; i < Subscriptions.termCount(page, at); i++) {
       index.remove(Subscriptions.term(page, at, i), place, record);
     }

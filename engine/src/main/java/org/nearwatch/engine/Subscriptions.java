@@ -11,12 +11,13 @@ import org.nearwatch.core.wire.Bytes;
  *
  * <pre>
  *  0 x, y, z: doubles    24 position    32 k    33 filled    34 flags    35 term count
- * 36 the k {@link Results}
- *    latitude, longitude, anchor: ints    lane: u16    terms: ints
+ * 36 latitude, longitude: ints
+ * 44 the k {@link Results}
+ *    anchor: int    lane: u16    terms: ints
  *    keywords, after their length as a u16                             only if SPELLED
  * </pre>
  *
- * <p>All that it takes to turn a post away lies in the first 50 bytes.
+ * <p>All that it takes to turn a post away, or to box its circle, lies in the {@link #HEAD_BYTES}.
  */
 final class Subscriptions {
   /**
@@ -37,14 +38,15 @@ final class Subscriptions {
   private static final int FILLED = 33;
   private static final int FLAGS = 34;
   private static final int TERM_COUNT = 35;
-  static final int RESULTS = 36;
+  private static final int LAT = 36;
+  private static final int LON = 40;
+  static final int RESULTS = 44;
+  static final int HEAD_BYTES = RESULTS + Long.BYTES;
 
   // From the end of the results.
-  private static final int LAT = 0;
-  private static final int LON = 4;
-  private static final int ANCHOR = 8;
-  private static final int LANE = 12;
-  private static final int TERMS = 14;
+  private static final int ANCHOR = 0;
+  private static final int LANE = 4;
+  private static final int TERMS = 6;
 
   final Arena arena = new Arena();
   final AddressTable byPosition;
@@ -81,8 +83,8 @@ final class Subscriptions {
     page[at + TERM_COUNT] = (byte) termCount;
     Results.clear(page, at + RESULTS, k);
     int tail = resultsEnd(page, at);
-    Bytes.setInt(page, tail + LAT, key.latE7());
-    Bytes.setInt(page, tail + LON, key.lonE7());
+    Bytes.setInt(page, at + LAT, key.latE7());
+    Bytes.setInt(page, at + LON, key.lonE7());
     Bytes.setInt(page, tail + ANCHOR, key.anchor());
     Bytes.setU16(page, tail + LANE, key.lane());
     return record;
@@ -147,7 +149,8 @@ final class Subscriptions {
     byPosition.forEachWarmed(arena, Arena.WARM_BYTES, firstSlot, count, visitor);
   }
 
-  private static int hash(long position) {
+  /** A position's key in {@link #byPosition}. */
+  static int hash(long position) {
     return (int) Terms.mix(position);
   }
 
@@ -177,6 +180,13 @@ final class Subscriptions {
   /** The same, as one of the {@link Balls} has it. */
   static int coordinate(byte[] page, int at, int axis) {
     return Balls.coordinate(part(page, at, axis));
+  }
+
+  /** Its {@link Curve#key}. */
+  static long curveKey(byte[] page, int record) {
+    int at = Arena.at(record);
+    return Curve.key(
+        coordinate(page, at, 0), coordinate(page, at, 1), coordinate(page, at, 2), record);
   }
 
   static long position(byte[] page, int at) {
@@ -229,11 +239,11 @@ final class Subscriptions {
   }
 
   static int latE7(byte[] page, int at) {
-    return Bytes.getInt(page, resultsEnd(page, at) + LAT);
+    return Bytes.getInt(page, at + LAT);
   }
 
   static int lonE7(byte[] page, int at) {
-    return Bytes.getInt(page, resultsEnd(page, at) + LON);
+    return Bytes.getInt(page, at + LON);
   }
 
   /** The box round its circle. */

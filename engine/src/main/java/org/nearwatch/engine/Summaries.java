@@ -10,8 +10,10 @@ import org.nearwatch.core.geo.Box;
  *
  * <p>A box is a term's places widened by its circles, so it shrinks much only when the widest
  * circles do. Each list remembers its widest ball, and is due again when a ball falls from above
- * half that area to below it. Balls are tightened by the posts that fall in them: a box that is too
- * wide for a word that nobody posts stays so, and costs nothing.
+ * half that area to below it. A short list's box is cheap to work out, and such boxes let most
+ * posts through, so it is due as soon as its widest ball shrinks. Balls are tightened by the posts
+ * that fall in them: a box that is too wide for a word that nobody posts stays so, and costs
+ * nothing.
  *
  * <p>Nothing is noted before the first summary, so an engine with no route has no queue to bound.
  */
@@ -37,8 +39,8 @@ final class Summaries {
   /** Notes that a ball in a term's list has gone from one code to another. */
   void noteShrunk(TermIndex index, int term, int list, int old, int code) {
     if (published) {
-      int half = index.labels.widest(list) - HALF_AREA;
-      if (code <= half && old > half) {
+      int mark = index.labels.widest(list) - (index.labels.hasDirectory(list) ? HALF_AREA : 1);
+      if (code <= mark && old > mark) {
         due.add(term);
       }
     }
@@ -86,7 +88,12 @@ final class Summaries {
       summarize(store, sink);
     } else if (!owed.isEmpty() || !due.isEmpty()) {
       Cover cover = new Cover(store);
-      while (!owed.isEmpty() || (!due.isEmpty() && hasTime.getAsBoolean())) {
+      for (int warmed = 0;
+          !owed.isEmpty() || (!due.isEmpty() && hasTime.getAsBoolean());
+          warmed--) {
+        if (warmed == 0) {
+          warmed = cover.warm((owed.isEmpty() ? due : owed).iterator());
+        }
         int term = owed.isEmpty() ? due.firstInt() : owed.removeFirstInt();
         due.remove(term);
         int list = store.index.lists.get(term);
