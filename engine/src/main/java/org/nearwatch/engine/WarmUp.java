@@ -21,7 +21,7 @@ public final class WarmUp {
   public static long run(LongSupplier nanos) {
     SplittableRandom random = new SplittableRandom(1);
     int stride = Scan.WIDTH;
-    int[] memory = random.ints(4 * stride).toArray();
+    int[] memory = random.ints(4L * stride).toArray();
     Scan scan = VectorScan.INSTANCE;
     return run(
         nanos,

@@ -17,7 +17,7 @@ class BallsTest {
       @ForAll @IntRange(min = 1, max = 22) int shift) {
     Random random = new Random(seed);
     int stride = count + random.nextInt(3);
-    int[] memory = random.ints(3 * stride + Slab.OVERRUN).map(value -> value >> shift).toArray();
+    int[] memory = random.ints(3L * stride + Slab.OVERRUN).map(value -> value >> shift).toArray();
     int x = random.nextInt() >> shift;
     float reach = random.nextInt(1 << (31 - shift));
     assertThat(VectorScan.INSTANCE.touching(memory, 1, stride, count, x, -x, 7, reach))
