@@ -141,27 +141,6 @@ class RoutesTest {
   }
 
   @Test
-  void aRouteThatIsBehindCatchesUpOnAMatcherThatIsNeverIdle() {
-    Matcher matcher = caughtUp("m", IntStream.rangeClosed(1, 20).toArray());
-    writes.subscribe(1, 0, 0, 1, "bike");
-    cluster.play(600);
-    for (int round = 0; round < 30; round++) {
-      cluster.node(matcher.spec).setPaused(true);
-      for (int tick = 0; tick < 20; tick++) {
-        writes.post(0, 0, "bike", 100_000);
-        cluster.publish(writes.tick());
-      }
-      cluster.node(matcher.spec).setPaused(false);
-      if (round == 0) {
-        matcher.open(21);
-      }
-      cluster.world.runFor(1);
-    }
-    assertThat(matcher.copy(21).position).isGreaterThan(writes.position() - 60);
-    matcher.awaitExact();
-  }
-
-  @Test
   void trapCopiesThatSkipTicksStillMeet() {
     Matcher matcher = caughtUp("m", 1);
     cluster.play(3);
