@@ -35,6 +35,7 @@ final class Backlog {
   private long position;
   private long earliest = Long.MAX_VALUE;
   private long bytes;
+  private long ceiling = Long.MAX_VALUE;
 
   Backlog(long position, ClientTally tally) {
     this.position = position;
@@ -49,6 +50,11 @@ final class Backlog {
   /** The position of the earliest waiting version, or {@code Long.MAX_VALUE} with none. */
   long earliest() {
     return earliest;
+  }
+
+  /** No meeting is past this. It is an open gap that the last one found, if that is open still. */
+  long ceiling() {
+    return ceiling;
   }
 
   long bytes() {
@@ -66,6 +72,7 @@ final class Backlog {
   void closeGap(long from) {
     if (openGaps.addTo(from, -1) == 1) {
       openGaps.remove(from);
+      ceiling = from == ceiling ? Long.MAX_VALUE : ceiling;
     }
   }
 
@@ -90,12 +97,12 @@ final class Backlog {
    * below {@code least}, it may be any position below {@code least}.
    */
   long meeting(long least, long limit) {
-    long meeting = limit;
     if (!openGaps.isEmpty()) {
       for (var gaps = openGaps.keySet().iterator(); gaps.hasNext(); ) {
-        meeting = Math.min(meeting, gaps.nextLong());
+        ceiling = Math.min(ceiling, gaps.nextLong());
       }
     }
+    long meeting = Math.min(limit, ceiling);
     for (long before = -1; meeting != before && meeting >= least; ) {
       before = meeting;
       for (int i = 0; i < dirty.size(); i++) {

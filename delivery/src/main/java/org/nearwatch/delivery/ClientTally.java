@@ -39,7 +39,11 @@ final class ClientTally {
     return unsentBytes > limits.unsentBytes();
   }
 
-  /** Whether even streams that are only waiting for a group must give up what they hold. */
+  boolean isVeryShortOfMemory() {
+    return unsentBytes / 3 > limits.unsentBytes() / 2;
+  }
+
+  /** Whether even a lagging group's own results must be given up. */
   boolean isOutOfMemory() {
     return unsentBytes / 2 > limits.unsentBytes();
   }

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * the least of some fifty of these many times a second, so they lie in one array, by <em>slot</em>.
  */
 final class Frontier {
+  static final int NO_SLOT = -1;
+
   private static final long NO_COPY = Long.MAX_VALUE;
 
   private final List<@Nullable Source> owners = new ArrayList<>();
@@ -46,17 +48,28 @@ final class Frontier {
     lasting[slot] = copy != null && copy.hasLongBeenLate();
   }
 
-  /** The least position of these slots, leaving out those that have just fallen below a mark. */
-  long least(IntArrayList slots, long mark) {
+  /** The position in a slot, or the greatest long for {@link #NO_SLOT} or a group with no copy. */
+  long position(int slot) {
+    return slot == NO_SLOT ? NO_COPY : positions[slot];
+  }
+
+  /** Whether a slot's copy has just fallen below a mark. */
+  boolean hasStumbled(int slot, long mark) {
+    return position(slot) < mark && !lasting[slot];
+  }
+
+  /** Which of these slots is furthest behind, of those that have not stumbled. */
+  int last(IntArrayList slots, long mark) {
     long least = NO_COPY;
+    int last = NO_SLOT;
     int[] each = slots.elements();
     for (int i = 0, count = slots.size(); i < count; i++) {
-      long position = positions[each[i]];
-      if (position >= mark || lasting[each[i]]) {
-        least = Math.min(least, position);
+      if (positions[each[i]] < least && !hasStumbled(each[i], mark)) {
+        last = each[i];
+        least = positions[last];
       }
     }
-    return least;
+    return last;
   }
 
   void forEachBelow(long mark, Consumer<Source> action) {

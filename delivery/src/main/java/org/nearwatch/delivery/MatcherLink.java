@@ -180,7 +180,7 @@ final class MatcherLink implements LinkHandler {
         throw new MalformedException("the position of group " + copy.source.group + " fell");
       }
       copy.position = position;
-      if (copy.slot >= 0) {
+      if (copy.slot != Frontier.NO_SLOT) {
         tally.frontier.set(copy.slot, copy);
       }
     }

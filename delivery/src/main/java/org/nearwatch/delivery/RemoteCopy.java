@@ -16,8 +16,8 @@ final class RemoteCopy {
   final Stride stride = new Stride();
   long position;
 
-  /** Where the {@link Frontier} has its position, or -1 if it is not in use. */
-  int slot = -1;
+  /** Where the {@link Frontier} has its position, while it is in use. */
+  int slot = Frontier.NO_SLOT;
 
   private long mark;
   private int reviewsSinceMark;
@@ -45,6 +45,10 @@ final class RemoteCopy {
       lagging |= ++reviewsSinceMark == LAGGING_REVIEWS;
     }
     soundReviews = isSound() ? Math.min(soundReviews + 1, Short.MAX_VALUE) : 0;
+  }
+
+  boolean isLate() {
+    return lateReviews > 0;
   }
 
   boolean hasLongBeenLate() {

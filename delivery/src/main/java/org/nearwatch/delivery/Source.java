@@ -41,7 +41,7 @@ final class Source {
   final List<Source> heirs = new ArrayList<>(0);
 
   /** Its place in the {@link Frontier}, while it has interests. */
-  int slot = -1;
+  int slot = Frontier.NO_SLOT;
 
   private final ClientTally tally;
   private final List<RemoteCopy> copies = new ArrayList<>(2);
@@ -117,7 +117,7 @@ final class Source {
     interest.left(this);
     if (interests.isEmpty()) {
       tally.frontier.give(slot);
-      slot = -1;
+      slot = Frontier.NO_SLOT;
       publish();
     }
   }
@@ -215,7 +215,7 @@ final class Source {
     if (copy != null) {
       copy.slot = slot;
     }
-    if (slot >= 0) {
+    if (slot != Frontier.NO_SLOT) {
       tally.frontier.set(slot, copy);
     }
   }
@@ -224,7 +224,8 @@ final class Source {
     int patience = interests.isEmpty() ? 0 : RETURN_REVIEWS + group % RETURN_SPREAD;
     RemoteCopy best = null;
     for (RemoteCopy each : copies) {
-      if (each.hasBeenSoundFor(patience) && each.link.name.equals(preferred)) {
+      boolean steady = each.hasBeenSoundFor(patience) && (interests.isEmpty() || !each.isLate());
+      if (steady && each.link.name.equals(preferred)) {
         use(each);
         return;
       }
@@ -241,7 +242,7 @@ final class Source {
       return;
     }
     if (last != null) {
-      last.slot = -1;
+      last.slot = Frontier.NO_SLOT;
     }
     copy = next;
     reviewsOnCopy = 0;

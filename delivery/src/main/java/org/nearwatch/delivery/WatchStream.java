@@ -20,8 +20,8 @@ import org.nearwatch.core.record.SubscriptionKey;
  *
  * <p>Behind a lasting lag the other groups' results pile up. When the gateway is short of memory
  * the stream <em>leaps</em>: it sends them all, which frees them and asks no matcher for anything.
- * It does not leap again until the lagging copy has come that far, so that copy's results are still
- * shown.
+ * While memory allows, it does not leap again until the lagging copy has come that far, so that
+ * copy's results are still shown.
  *
  * <p>Watches are started a window at a time, and the window moves as their events are sent. So a
  * wide stream or a slow reader never has more than a window of first results in memory.
@@ -47,6 +47,7 @@ public final class WatchStream {
 
   private static final int RESTING_PROGRESS_MILLIS = 4000;
   private static final int STALLED_MILLIS = 1000;
+  private static final int LEAP_MILLIS = 250;
   private static final int BULK_EVENTS = 256;
   private static final long NONE = -1;
 
@@ -76,6 +77,9 @@ public final class WatchStream {
   /** Watches start in turn from here, so that parking cannot starve the later ones. */
   private int cursor;
 
+  /** The slot that was furthest behind at the last look. */
+  private int laggard = Frontier.NO_SLOT;
+
   private int live;
   private int starting;
   private int window = FIRST_WINDOW;
@@ -90,13 +94,13 @@ public final class WatchStream {
   private long movedMillis;
   private long crowdMillis;
   private long leaptTo;
+  private long leapMillis;
   private boolean wantsToLeap;
 
   /** It dropped its results while it waited for a group, and asks again only when there is room. */
   private boolean awaitsRoom;
 
   private boolean inCrowd;
-  private boolean stuck;
   private boolean closed;
 
   WatchStream(
@@ -123,6 +127,7 @@ public final class WatchStream {
     lookMillis = nowMillis;
     movedMillis = nowMillis;
     crowdMillis = nowMillis;
+    leapMillis = nowMillis;
   }
 
   /** Ends the stream and frees all that it holds. The sink hears nothing more. */
@@ -157,15 +162,12 @@ public final class WatchStream {
     }
     if (backlog.bytes() == 0) {
       movedMillis = nowMillis;
-    } else if (tally.isShortOfMemory() && nowMillis - movedMillis > STALLED_MILLIS) {
+    } else if (tally.isShortOfMemory()) {
       makeRoom(nowMillis);
     }
     awaitsRoom &= tally.isShortOfMemory();
-    boolean mayHaveNews =
-        nowMillis >= lookMillis
-            && (backlog.earliest() <= directory.highest()
-                || isProgressDue(directory.highest(), nowMillis, Pump.PASS_MILLIS / 2));
-    return (mayHaveNews || hasUrgentWork()) && sink.isWritable();
+    return ((nowMillis >= lookMillis && mayHaveNews(nowMillis)) || hasUrgentWork())
+        && sink.isWritable();
   }
 
   /** Whether another turn at once would get more done. */
@@ -220,6 +222,7 @@ public final class WatchStream {
     if (!closed && watchesBySlot.addTo(source.slot, -1) == 1) {
       watchesBySlot.remove(source.slot);
       slots.rem(source.slot);
+      laggard = laggard == source.slot ? Frontier.NO_SLOT : laggard;
     }
   }
 
@@ -230,6 +233,20 @@ public final class WatchStream {
       starting--;
       window = Math.min(WIDEST_WINDOW, window + 2);
     }
+  }
+
+  /** Judged by the last laggard alone, so a stream that waits for one copy looks at no other. */
+  private boolean mayHaveNews(long nowMillis) {
+    long limit = Math.min(tally.frontier.position(laggard), directory.highest());
+    long meeting = Math.min(limit, backlog.ceiling());
+    if (meeting >= backlog.position() && isProgressDue(meeting, nowMillis, Pump.PASS_MILLIS / 2)) {
+      return true;
+    }
+    return backlog.earliest() <= directory.highest()
+        && (backlog.earliest() <= Math.max(limit, backlog.position())
+            || wantsToLeap
+            || (tally.frontier.hasStumbled(laggard, directory.expected())
+                && mayOvertake(nowMillis)));
   }
 
   private boolean hasBatch() {
@@ -254,14 +271,14 @@ public final class WatchStream {
 
   /** The position that the copies in use have reported: all, or those that have not stumbled. */
   private long limit(boolean overtaking) {
-    long least = tally.frontier.least(slots, overtaking ? directory.expected() : 0);
-    return Math.min(least, directory.highest());
+    int last = tally.frontier.last(slots, overtaking ? directory.expected() : 0);
+    laggard = overtaking ? laggard : last;
+    return Math.min(tally.frontier.position(last), directory.highest());
   }
 
   private void chooseBatch(long nowMillis) {
     long limit = limit(false);
-    stuck = backlog.earliest() > limit;
-    int early = stuck ? Pump.PASS_MILLIS / 2 : EARLY_MILLIS;
+    int early = backlog.earliest() > limit ? Pump.PASS_MILLIS / 2 : EARLY_MILLIS;
     if (unstarted.isEmpty() && isProgressDue(limit, nowMillis, early)) {
       long meeting = backlog.meeting(backlog.position(), limit);
       if (meeting >= backlog.position() && isProgressDue(meeting, nowMillis, early)) {
@@ -276,7 +293,7 @@ public final class WatchStream {
       wantsToLeap = false;
       tally.leaps++;
       backlog.choose(directory.highest());
-      leaptTo = Math.max(backlog.position(), limit + 1);
+      leaptTo = backlog.position();
     } else if (limit < directory.expected() && mayOvertake(nowMillis)) {
       backlog.choose(limit(true));
     }
@@ -369,16 +386,22 @@ public final class WatchStream {
 
   private void makeRoom(long nowMillis) {
     if (!sink.isWritable()) {
-      park();
-    } else if (!stuck) {
-      return;
-    } else if (limit(false) >= leaptTo) {
-      wantsToLeap = true;
-    } else if (tally.isOutOfMemory()) {
-      park();
-      awaitsRoom = true;
+      if (nowMillis - movedMillis > STALLED_MILLIS) {
+        park();
+        movedMillis = nowMillis;
+      }
+    } else if (nowMillis >= leapMillis) {
+      leapMillis = nowMillis + LEAP_MILLIS;
+      long limit = limit(false);
+      boolean lags = limit < directory.expected();
+      boolean overtaken = limit < leaptTo;
+      if (lags && overtaken && tally.isOutOfMemory() && backlog.earliest() < leaptTo) {
+        park();
+        awaitsRoom = true;
+      } else {
+        wantsToLeap = lags && (!overtaken || tally.isVeryShortOfMemory());
+      }
     }
-    movedMillis = nowMillis;
   }
 
   /** Drops all that is unsent. Those watches start again when the reader has room. */

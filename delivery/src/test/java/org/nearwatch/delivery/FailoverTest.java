@@ -53,6 +53,7 @@ class FailoverTest {
       for (int n = 0; n < 20; n++) {
         rig.awaitFresh(sink, 200);
       }
+      rig.world.runFor(12_000);
       assertThat(rig.figure("copy_switches_total")).isOne();
     }
   }

@@ -73,7 +73,7 @@ class LagTest {
     }
     assertThat(rig.figure("streams_parked_total")).isZero();
     assertThat(rig.figure("streams_leapt_total")).isPositive();
-    assertThat(most).as("twice the limit, and a second's growth").isLessThan(3 * limit);
+    assertThat(most).isLessThan(2 * limit);
     rig.matchers.forEach(matcher -> matcher.lagTicks = 0);
     sinks.forEach(sink -> rig.awaitFresh(sink, 500));
   }
