@@ -56,20 +56,21 @@ public final class Engine {
   }
 
   /**
-   * Applies the records {@code picks[0]} to {@code picks[count - 1]} of a batch, which may span any
-   * number of ticks. Calls {@link RecordBatch#keep} for each post that a result now holds, and for
-   * some that one held on the way. An unsubscribe of an unknown subscription does nothing.
+   * Applies some records of a batch, which may span any number of ticks. Calls {@link
+   * RecordBatch#keep} for each post that a result now holds, and for some that one held on the way.
+   * An unsubscribe of an unknown subscription does nothing.
    *
    * @throws IllegalStateException unless positions rise, within the call and from the last one
    */
-  public void apply(RecordBatch batch, int[] picks, int count) {
+  public void apply(RecordBatch batch, Picks picks) {
+    int count = picks.size();
     // Subscribes and unsubscribes go first. That changes no result: the judge keeps earlier posts
     // from a newcomer, and nobody can read the result of one that has left.
     boolean departures = false;
     for (int i = 0, warmed = 0; i < count; i++) {
-      int pick = picks[i];
+      int pick = picks.record(i);
       if (i >= warmed && batch.kind(pick) != Records.POST) {
-        warmed = Queues.ofThisThread().lookahead.warm(store, batch, picks, i, count);
+        warmed = Queues.ofThisThread().lookahead.warm(store, batch, picks, i);
       }
       advanceTo(batch.position(pick));
       switch (batch.kind(pick)) {
@@ -86,7 +87,12 @@ public final class Engine {
     if (count == 0 || store.size() == 0) {
       return;
     }
-    new Push(batch, store, judge, summaries, tuning).run(picks, count);
+    new Push(batch, store, judge, summaries, tuning).run(picks);
+  }
+
+  /** Applies the records {@code picks[0]} to {@code picks[count - 1]}, with all their words. */
+  public void apply(RecordBatch batch, int[] picks, int count) {
+    apply(batch, Picks.of(picks, count));
   }
 
   /** Applies every record of a batch. */

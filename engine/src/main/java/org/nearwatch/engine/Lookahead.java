@@ -23,13 +23,13 @@ final class Lookahead {
   private int entries;
 
   /** Warms for the picks from {@code from} onward, and returns where it stopped. */
-  int warm(Store store, RecordBatch batch, int[] picks, int from, int count) {
+  int warm(Store store, RecordBatch batch, Picks picks, int from) {
     int arrivals = 0;
     int departures = 0;
     entries = 0;
     int next = from;
-    for (; next < count && arrivals + departures < CHANGES; next++) {
-      int pick = picks[next];
+    for (; next < picks.size() && arrivals + departures < CHANGES; next++) {
+      int pick = picks.record(next);
       if (batch.kind(pick) == Records.SUBSCRIBE) {
         arriving[arrivals++] = Subscriptions.hash(batch.position(pick));
         addArrival(batch, pick);

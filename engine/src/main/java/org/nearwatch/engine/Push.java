@@ -33,12 +33,12 @@ final class Push {
   }
 
   /** Matches the posts among the picks. */
-  void run(int[] picks, int count) {
+  void run(Picks picks) {
     // A batch that threw may have left hits behind.
     q.visits.clear();
     q.candidates.clear();
     Words words = q.words;
-    words.sort(batch, picks, count);
+    words.sort(batch, picks);
     for (int word = 0; word < words.size(); word++) {
       if (!words.isRepeat(batch, word)) {
         addProbe(word);

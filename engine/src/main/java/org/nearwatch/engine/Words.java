@@ -5,8 +5,8 @@ import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 
 /**
- * The words of a batch's posts, roughly by term and then by position, so that a busy word's list is
- * fetched from memory once for all its posts. It keeps the room of the largest batch.
+ * The picked words of a batch's posts, roughly by term and then by position, so that a busy word's
+ * list is fetched from memory once for all its posts. It keeps the room of the largest batch.
  *
  * <p>Each word comes with all that a probe needs, since going back to the batch in this order would
  * miss the cache.
@@ -20,57 +20,58 @@ final class Words {
 
   private long[] sorted = {};
   private int[] starts = {};
-  private int[] posts = {};
+  private long[] sources = {};
   private int size;
 
   /** One pass of a counting sort, with about as many buckets as there are words. */
-  void sort(RecordBatch batch, int[] picks, int count) {
-    int buckets = Integer.highestOneBit(8 * count);
+  void sort(RecordBatch batch, Picks picks) {
+    collect(batch, picks);
+    int buckets = Integer.highestOneBit(2 * size | 2);
     int shift = Integer.numberOfLeadingZeros(buckets - 1);
     if (buckets > starts.length) {
       starts = new int[buckets];
-      posts = new int[buckets / 4];
+      sorted = new long[STRIDE * buckets];
     }
     Arrays.fill(starts, 0, buckets, 0);
-    int postCount = 0;
-    for (int i = 0; i < count; i++) {
-      if (batch.kind(picks[i]) == Records.POST) {
-        posts[postCount++] = picks[i];
-        countWords(batch, picks[i], shift);
+    for (int i = 0; i < size; i++) {
+      starts[batch.term((int) (sources[i] >>> 32)) >>> shift]++;
+    }
+    for (int bucket = 0, start = 0; bucket < buckets; bucket++) {
+      int inBucket = starts[bucket];
+      starts[bucket] = start;
+      start += inBucket;
+    }
+    place(batch, shift);
+  }
+
+  private void collect(RecordBatch batch, Picks picks) {
+    int count = 0;
+    for (int i = 0; i < picks.size(); i++) {
+      int post = picks.record(i);
+      int first = batch.firstTerm(post);
+      int words = batch.kind(post) == Records.POST ? batch.firstTerm(post + 1) - first : 0;
+      if (count + words > sources.length) {
+        sources = Arrays.copyOf(sources, 2 * (count + words));
+      }
+      int mask = picks.words(i);
+      for (int word = 0; word != words; word++) {
+        sources[count] = (long) (first + word) << 32 | post;
+        count += Integer.bitCount(mask & Picks.word(word));
       }
     }
-    size = 0;
-    for (int bucket = 0; bucket < buckets; bucket++) {
-      int inBucket = starts[bucket];
-      starts[bucket] = size;
-      size += inBucket;
-    }
-    if (STRIDE * size > sorted.length) {
-      sorted = new long[STRIDE * (size + size / 2)];
-    }
-    for (int i = 0; i < postCount; i++) {
-      placeWords(batch, posts[i], shift);
-    }
+    size = count;
   }
 
-  private void countWords(RecordBatch batch, int post, int shift) {
-    int end = batch.firstTerm(post + 1);
-    for (int word = batch.firstTerm(post); word != end; word++) {
-      starts[batch.term(word) >>> shift]++;
-    }
-  }
-
-  private void placeWords(RecordBatch batch, int post, int shift) {
-    byte[] data = batch.array(post);
-    int end = batch.firstTerm(post + 1);
-    for (int word = batch.firstTerm(post); word != end; word++) {
+  private void place(RecordBatch batch, int shift) {
+    for (int i = 0; i < size; i++) {
+      int word = (int) (sources[i] >>> 32);
       int term = batch.term(word);
       int from = batch.termFrom(word);
       int length = batch.termTo(word) - from;
       int at = STRIDE * starts[term >>> shift]++;
       sorted[at + TERM] = (long) term << 32 | length;
-      sorted[at + SOURCE] = (long) word << 32 | post;
-      sorted[at + CHUNK] = Labels.chunk(data, from, length);
+      sorted[at + SOURCE] = sources[i];
+      sorted[at + CHUNK] = Labels.chunk(batch.array((int) sources[i]), from, length);
     }
   }
 

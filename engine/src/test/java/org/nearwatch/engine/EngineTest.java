@@ -66,6 +66,27 @@ class EngineTest {
   }
 
   @Test
+  void aPostIsMatchedThroughItsPickedWordsAlone() {
+    apply(subscribe(1, 5, "bike"), subscribe(2, 5, "red"), subscribe(3, 5, "sofa"));
+    Picks picks = new Picks();
+    picks.add(0, Picks.word(1));
+    picks.add(1, Picks.word(9));
+    engine.apply(
+        Event.batch(List.of(post(4, HOME, "red bike"), post(5, HOME, "red a b c d e f g h sofa"))),
+        picks);
+    assertThat(resultOf(engine, 1)).containsExactly(4L);
+    assertThat(resultOf(engine, 2)).isEmpty();
+    assertThat(resultOf(engine, 3)).containsExactly(5L);
+  }
+
+  @Test
+  void longWordsWithOneTermAreToldApartByAllTheirBytes() {
+    List<String> twins = World.twins("a-long-common-start-");
+    apply(subscribe(1, 5, twins.get(0)), post(2, HOME, twins.get(1)), post(3, HOME, twins.get(0)));
+    assertThat(resultOf(engine, 1)).containsExactly(3L);
+  }
+
+  @Test
   void aPhraseNeedsItsWordsTogetherInOneField() {
     apply(
         subscribe(1, 5, "coffee table"),

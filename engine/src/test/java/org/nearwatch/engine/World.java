@@ -23,7 +23,7 @@ import org.nearwatch.engine.Event.Place;
  */
 record World(long seed, int events, int spots, int spread, int maxBatch, long firstPosition) {
   /** Two words of one length with the same term. */
-  static final List<String> TWINS = findTwins();
+  static final List<String> TWINS = twins("w");
 
   private static final List<String> WORDS =
       List.of("bike", TWINS.get(0), TWINS.get(1), "red", "bikes", "自転車", "a", "sofa");
@@ -110,10 +110,10 @@ record World(long seed, int events, int spots, int spread, int maxBatch, long fi
     return new Place(Math.clamp(lat, -POLE, POLE), (int) lon);
   }
 
-  private static List<String> findTwins() {
+  static List<String> twins(String prefix) {
     Map<Integer, String> seen = new HashMap<>();
     for (int i = 1_000_000; ; i++) {
-      String word = "w" + i;
+      String word = prefix + i;
       String twin = seen.put(Terms.ofKeyword(word), word);
       if (twin != null) {
         return List.of(twin, word);
