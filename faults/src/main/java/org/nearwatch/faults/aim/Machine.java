@@ -72,7 +72,7 @@ public final class Machine {
   List<Integer> unsaved(String matcher, Collection<Integer> groups) throws IOException {
     Set<Integer> saved = new HashSet<>();
     try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(node(matcher).dir, "checkpoint-*")) {
+        Files.newDirectoryStream(node(matcher).dir.resolve("files"), "checkpoint-*")) {
       for (Path file : files) {
         if (file.getFileName().toString().matches("checkpoint-[0-9a-f]+")) {
           try {
