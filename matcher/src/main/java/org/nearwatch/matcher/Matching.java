@@ -16,6 +16,7 @@ import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.delivery.DeliveryServer;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.Picks;
 import org.nearwatch.matcher.store.BodyStore;
 import org.nearwatch.placement.LoadMeter;
 import org.nearwatch.routing.RouteClient;
@@ -141,20 +142,26 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
           "group %d got position %d after %d"
               .formatted(copy.group, step.position(), copy.position));
     }
-    int[] picks = step.picks(index);
-    int count = step.pickCount(index);
+    Picks picks = step.picks(index);
+    int count = picks.size();
     long cpuNanos = 0;
     if (count > 0) {
       Engine engine = copy.engine();
       countWork(engine, -1);
       long before = loop.cpuNanos();
-      engine.apply(step.batch(), picks, count);
+      engine.apply(step.batch(), picks);
       cpuNanos = loop.cpuNanos() - before;
       countWork(engine, 1);
     }
     copy.position = step.position();
     meter.observe(
-        copy.group, step.batch(), picks, count, step.position(), step.wallMillis(), cpuNanos);
+        copy.group,
+        step.batch(),
+        picks.records(),
+        count,
+        step.position(),
+        step.wallMillis(),
+        cpuNanos);
   }
 
   private void countWork(Engine engine, int sign) {

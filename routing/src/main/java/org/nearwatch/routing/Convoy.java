@@ -33,10 +33,10 @@ final class Convoy {
   }
 
   /** Gives a record to one of the routes. Records must come in order. */
-  void pick(Route route, int record) {
+  void pick(Route route, int record, int words) {
     if (records.isEmpty() || records.topInt() != record) {
       records.add(record);
     }
-    route.picks.add(records.size() - 1);
+    route.picks.add(records.size() - 1, words);
   }
 }

@@ -1,6 +1,5 @@
 package org.nearwatch.routing;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import org.nearwatch.core.plan.Step;
@@ -10,6 +9,7 @@ import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.engine.Picks;
 
 /**
  * One tick for those routes of a matcher that stand together. Each record is in it once.
@@ -17,7 +17,7 @@ import org.nearwatch.core.wire.WireWriter;
  * <pre>
  *   tick  from  end  wallMillis  newestTick
  *   records:      count, then each: position - previous position, bytes
- *   routes:       count, then each: handle, count, each pick - previous pick - 1
+ *   routes:       count, then each: handle, count, each pick - previous pick - 1, its words: u8
  *   retirements:  count, then each: handle, step
  * </pre>
  */
@@ -38,7 +38,7 @@ final class Delivery {
   private final long[] positions;
   private final int[] offsets;
   private final int[] lengths;
-  private final IntArrayList picks = new IntArrayList();
+  private final Picks picks = new Picks();
   private final int[] firstPicks;
 
   /** Reads what follows the kind of message. */
@@ -79,10 +79,10 @@ final class Delivery {
       handles[route] = in.varint();
       require(route == 0 || handles[route] > handles[route - 1], "has its routes out of order");
       long pick = -1;
-      for (int left = in.count(1); left > 0; left--) {
+      for (int left = in.count(2); left > 0; left--) {
         pick += 1L + in.varint();
         require(pick < positions.length, "picks a record that it lacks");
-        picks.add((int) pick);
+        picks.add((int) pick, in.u8());
       }
       firstPicks[route + 1] = picks.size();
     }
@@ -110,9 +110,9 @@ final class Delivery {
   }
 
   /** Appends the picks of {@code handles[route]}, for a batch that has the records at base. */
-  void addPicksTo(IntList out, int route, int base) {
+  void addPicksTo(Picks out, int route, int base) {
     for (int i = firstPicks[route]; i < firstPicks[route + 1]; i++) {
-      out.add(base + picks.getInt(i));
+      out.add(base + picks.record(i), picks.words(i));
     }
   }
 
@@ -131,12 +131,12 @@ final class Delivery {
     }
   }
 
-  static void writeRoute(WireWriter out, int handle, IntList picks) {
+  static void writeRoute(WireWriter out, int handle, Picks picks) {
     out.varint(handle).varint(picks.size());
     int previous = -1;
     for (int i = 0; i < picks.size(); i++) {
-      out.varint(picks.getInt(i) - previous - 1L);
-      previous = picks.getInt(i);
+      out.varint(picks.record(i) - previous - 1L).u8(picks.words(i));
+      previous = picks.record(i);
     }
   }
 

@@ -21,7 +21,7 @@ final class Dispatcher {
   private final RecordBatch batch = new RecordBatch();
   private final IntArrayList moving = new IntArrayList();
   private final WireWriter message = new WireWriter();
-  private final SummaryTable.Picks picks = this::pick;
+  private final SummaryTable.Sink picks = this::pick;
   private @Nullable Route[] routes = new Route[16];
   private long postsRouted;
   private long deliveries;
@@ -74,9 +74,9 @@ final class Dispatcher {
     }
   }
 
-  private void pick(int id, int record) {
+  private void pick(int id, int record, int words) {
     Route route = Objects.requireNonNull(routes[id]);
-    Objects.requireNonNull(route.convoy).pick(route, record);
+    Objects.requireNonNull(route.convoy).pick(route, record, words);
   }
 
   private void countLive(List<Convoy> convoys) {

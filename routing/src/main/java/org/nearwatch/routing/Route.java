@@ -1,8 +1,8 @@
 package org.nearwatch.routing;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.engine.Picks;
 
 /** The router's end of one route. */
 final class Route {
@@ -14,7 +14,7 @@ final class Route {
   final long openedAt;
 
   /** Indexes into its convoy's records, for the tick in hand. */
-  final IntArrayList picks = new IntArrayList();
+  final Picks picks = new Picks();
 
   /** The terms of its summary so far. Emptied when it starts. */
   final IntOpenHashSet openingTerms = new IntOpenHashSet();

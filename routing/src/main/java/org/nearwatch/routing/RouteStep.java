@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.engine.Picks;
 
 /**
  * One or more ticks for copies that stand together: a batch of records that they share, and each
@@ -12,7 +13,7 @@ import org.nearwatch.core.record.RecordBatch;
 public final class RouteStep {
   private final RecordBatch batch = new RecordBatch();
   private final IntArrayList groups = new IntArrayList();
-  private final List<IntArrayList> picks = new ArrayList<>();
+  private final List<Picks> picks = new ArrayList<>();
   private long tick;
   private long position;
   private long wallMillis;
@@ -25,7 +26,7 @@ public final class RouteStep {
     groups.clear();
     for (ClientRoute route : routes) {
       if (groups.size() == picks.size()) {
-        picks.add(new IntArrayList());
+        picks.add(new Picks());
       }
       picks.get(groups.size()).clear();
       groups.add(route.group);
@@ -54,13 +55,8 @@ public final class RouteStep {
     return groups.getInt(copy);
   }
 
-  /** Rising indexes into the batch. Only the first {@link #pickCount} count. */
-  public int[] picks(int copy) {
-    return picks.get(copy).elements();
-  }
-
-  public int pickCount(int copy) {
-    return picks.get(copy).size();
+  public Picks picks(int copy) {
+    return picks.get(copy);
   }
 
   /** The number of the last tick. */

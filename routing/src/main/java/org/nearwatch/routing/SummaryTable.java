@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.engine.Picks;
 
 /**
  * Decides which routes get which records. It has no I/O, and is confined to one thread.
@@ -25,8 +26,9 @@ import org.nearwatch.core.record.Records;
  */
 public final class SummaryTable {
   /** Hears each (route, record) once, in the order of the records. */
-  public interface Picks {
-    void pick(int route, int record);
+  public interface Sink {
+    /** The mask has each word through which a post could enter one of the route's results. */
+    void pick(int route, int record, int words);
   }
 
   private static final int PREFETCH_RECORDS = 16;
@@ -43,6 +45,12 @@ public final class SummaryTable {
 
   /** For each route of the current pass, the last record that it was given. Otherwise IDLE. */
   private int[] lastPick = new int[0];
+
+  /** The routes that have picked the record in hand, and for each route the words that it wants. */
+  private int[] pickers = new int[0];
+
+  private int pickerCount;
+  private int[] wanted = new int[0];
 
   private int[] masks = new int[0];
   private int[] hits = new int[0];
@@ -67,6 +75,8 @@ public final class SummaryTable {
     if (route.id >= routes.length) {
       int before = routes.length;
       routes = Arrays.copyOf(routes, 2 * route.id + 16);
+      pickers = new int[routes.length];
+      wanted = new int[routes.length];
       masks = new int[routes.length];
       hits = new int[routes.length];
       lastPick = Arrays.copyOf(lastPick, routes.length);
@@ -138,7 +148,7 @@ public final class SummaryTable {
   }
 
   /** Moves every open route over the batch. */
-  public void route(RecordBatch batch, Picks picks) {
+  public void route(RecordBatch batch, Sink picks) {
     IntList all = new IntArrayList();
     for (RouteSummary route : routes) {
       if (route != null) {
@@ -155,7 +165,7 @@ public final class SummaryTable {
    *
    * @param batch all the posts, subscribes and unsubscribes between the routes and the end
    */
-  public void route(RecordBatch batch, long endPosition, IntList moving, Picks picks) {
+  public void route(RecordBatch batch, long endPosition, IntList moving, Sink picks) {
     long first = batch.size() == 0 ? endPosition : batch.position(0);
     for (int i = 0; i < moving.size(); i++) {
       RouteSummary route = get(moving.getInt(i));
@@ -174,60 +184,77 @@ public final class SummaryTable {
         scanned.get(i).prefetch(batch, record, Math.min(record + PREFETCH_RECORDS, batch.size()));
       }
       if (batch.kind(record) == Records.POST) {
-        routePost(batch, record, picks);
+        routePost(batch, record);
       } else {
-        routeChange(batch, record, picks);
+        routeChange(batch, record);
       }
+      for (int i = 0; i < pickerCount; i++) {
+        picks.pick(pickers[i], record, wanted[pickers[i]]);
+      }
+      pickerCount = 0;
     }
     for (int i = 0; i < moving.size(); i++) {
       lastPick[moving.getInt(i)] = IDLE;
     }
   }
 
-  private void routePost(RecordBatch batch, int post, Picks picks) {
+  private void routePost(RecordBatch batch, int post) {
     int row = Box.row(batch.latE7(post));
     int column = Box.column(batch.lonE7(post));
     for (int t = batch.firstTerm(post); t < batch.firstTerm(post + 1); t++) {
       int term = batch.term(t);
+      int word = Picks.word(t - batch.firstTerm(post));
       for (int shelf = 0; shelf < scanned.size(); shelf++) {
         int found = BoxList.scan(scanned.get(shelf).list(term), row, column, masks, hits);
         for (int i = 0; i < found; i++) {
-          pick(hits[i], post, picks);
+          pick(hits[i], post, word);
         }
       }
-      offer(newcomers.of(term), batch, post, picks);
+      offer(newcomers.of(term), batch, post);
     }
   }
 
-  private void offer(Followed followed, RecordBatch batch, int post, Picks picks) {
+  private void offer(Followed followed, RecordBatch batch, int post) {
     for (int i = 0; i < followed.size(); i++) {
       int route = followed.route(i);
       if (lastPick[route] != IDLE && followed.mayReach(i, batch.vector(post), 3 * post)) {
         Newcomers.Keyword keyword = followed.get(i);
         if (keyword.newcomer.offer(batch, post, keyword.words)) {
-          pick(route, post, picks);
+          pick(route, post, wordsOf(batch, post, keyword.term));
         }
         followed.refresh(i);
       }
     }
   }
 
-  private void routeChange(RecordBatch batch, int record, Picks picks) {
+  private void routeChange(RecordBatch batch, int record) {
     int group = Records.group(batch.array(record), batch.offset(record));
     for (RouteSummary route : byGroup.get(group)) {
       if (lastPick[route.id] != IDLE) {
         if (batch.kind(record) == Records.SUBSCRIBE) {
           newcomers.admit(route, batch, record);
         }
-        pick(route.id, record, picks);
+        pick(route.id, record, 0);
       }
     }
   }
 
-  private void pick(int route, int record, Picks picks) {
+  /** A newcomer takes a post only once, perhaps at a word that merely shares its keyword's term. */
+  private static int wordsOf(RecordBatch batch, int post, int term) {
+    int words = 0;
+    for (int t = batch.firstTerm(post); t < batch.firstTerm(post + 1); t++) {
+      words |= batch.term(t) == term ? Picks.word(t - batch.firstTerm(post)) : 0;
+    }
+    return words;
+  }
+
+  private void pick(int route, int record, int words) {
     if (lastPick[route] < record) {
       lastPick[route] = record;
-      picks.pick(route, record);
+      pickers[pickerCount++] = route;
+      wanted[route] = words;
+    } else {
+      wanted[route] |= words;
     }
   }
 

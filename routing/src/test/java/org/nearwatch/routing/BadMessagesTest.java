@@ -23,6 +23,7 @@ import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.engine.Picks;
 import org.nearwatch.routing.RouteProtocol.Request;
 
 /** Damaged messages may close their link, and do nothing worse. */
@@ -45,8 +46,8 @@ class BadMessagesTest {
     Tick tick = feed.tick();
     WireWriter message = new WireWriter();
     Delivery.writeRecords(message, tick, 0, 1, FeedBuilder.batchOf(tick), IntList.of(0, 1, 2));
-    Delivery.writeRoute(message.varint(2), 0, IntList.of(0, 2));
-    Delivery.writeRoute(message, 1, IntList.of(1));
+    Delivery.writeRoute(message.varint(2), 0, Picks.of(new int[] {0, 2}, 2));
+    Delivery.writeRoute(message, 1, Picks.of(new int[] {1}, 1));
     Delivery.writeRetirements(
         message, List.of(new Delivery.Retirement(1, new Step.MergeGroups(1, 2, 3, "cold"))));
     int refused = 0;

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,9 +22,11 @@ import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.Picks;
 
 /**
  * Drives a table with real engines whose routes lag, reopen, change shelves and narrow late, and
@@ -64,6 +67,10 @@ class NeverMissesTest {
   private static final class Copy {
     final int group;
     final Engine engine = new Engine();
+
+    /** Gets the same posts with all their words. */
+    final Engine twin = new Engine();
+
     final ArrayDeque<Note> inFlight = new ArrayDeque<>();
     final Set<Long> given = new HashSet<>();
     int route;
@@ -114,7 +121,16 @@ class NeverMissesTest {
       }
       for (Copy copy : copies) {
         assertThat(feed.truth.needed(copy.group)).allMatch(copy.given::contains);
+        copy.twin.forEachSubscription(
+            each ->
+                assertThat(resultOf(copy.engine, each.position()))
+                    .isEqualTo(resultOf(copy.twin, each.position())));
       }
+    }
+
+    private static long[] resultOf(Engine engine, long subscription) {
+      long[] posts = new long[Records.MAX_K];
+      return Arrays.copyOf(posts, engine.result(subscription, posts));
     }
 
     private Shelf anyShelf() {
@@ -127,27 +143,34 @@ class NeverMissesTest {
     }
 
     private void move(int index, double share) {
-      Map<Integer, IntArrayList> picks = new HashMap<>();
+      Map<Integer, Picks> picks = new HashMap<>();
       List<Copy> moving =
           copies.stream().filter(c -> c.nextTick == index && random.nextDouble() < share).toList();
       if (index == ticks.size()) {
         return;
       }
-      moving.forEach(copy -> picks.put(copy.route, new IntArrayList()));
+      moving.forEach(copy -> picks.put(copy.route, new Picks()));
       Tick tick = ticks.get(index);
       RecordBatch batch = FeedBuilder.batchOf(tick);
       IntList routes = new IntArrayList(picks.keySet());
-      table.route(batch, tick.endPosition(), routes, (route, i) -> listOf(picks, route).add(i));
+      table.route(
+          batch,
+          tick.endPosition(),
+          routes,
+          (route, i, words) -> listOf(picks, route).add(i, words));
       for (Copy copy : moving) {
-        IntArrayList own = listOf(picks, copy.route);
-        own.forEach((int i) -> copy.given.add(batch.position(i)));
-        copy.engine.apply(batch, own.elements(), own.size());
+        Picks own = listOf(picks, copy.route);
+        for (int i = 0; i < own.size(); i++) {
+          copy.given.add(batch.position(own.record(i)));
+        }
+        copy.engine.apply(batch, own);
+        copy.twin.apply(batch, own.records(), own.size());
         copy.nextTick++;
         copy.position = tick.endPosition();
       }
     }
 
-    private static IntArrayList listOf(Map<Integer, IntArrayList> picks, int route) {
+    private static Picks listOf(Map<Integer, Picks> picks, int route) {
       return Objects.requireNonNull(picks.get(route), "a route that stood still");
     }
 

@@ -201,9 +201,9 @@ final class RoutingCluster {
       for (int i = 0; i < step.copies(); i++) {
         Copy copy = copy(step.group(i));
         assertThat(step.position()).isGreaterThan(copy.position);
-        copy.engine.apply(step.batch(), step.picks(i), step.pickCount(i));
-        for (int pick = 0; pick < step.pickCount(i); pick++) {
-          copy.given.add(step.batch().position(step.picks(i)[pick]));
+        copy.engine.apply(step.batch(), step.picks(i));
+        for (int pick = 0; pick < step.picks(i).size(); pick++) {
+          copy.given.add(step.batch().position(step.picks(i).record(pick)));
         }
         copy.position = step.position();
         copy.stepEnds.add(step.tick());

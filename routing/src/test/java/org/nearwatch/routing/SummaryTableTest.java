@@ -13,6 +13,7 @@ import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.Picks;
 
 class SummaryTableTest {
   private static final int DEGREE = 10_000_000;
@@ -28,12 +29,25 @@ class SummaryTableTest {
     List<Long> positions = new ArrayList<>();
     table.route(
         batch,
-        (to, record) -> {
+        (to, record, _) -> {
           if (to == route) {
             positions.add(batch.position(record));
           }
         });
     return positions;
+  }
+
+  @Test
+  void aPickNamesTheWordsThatPassedABoxAndAllThatShareAFollowedTerm() {
+    int route = table.open(1, 0);
+    table.summarize(route, Terms.ofKeyword("bike"), Box.EVERYWHERE);
+    table.summarize(route, Terms.ofKeyword("red"), Box.EMPTY);
+    feed.subscribe(1, 0, 0, 3, "sofa");
+    feed.post(0, 0, "red bike");
+    feed.post(0, 0, "sofa red sofa");
+    List<Integer> masks = new ArrayList<>();
+    table.route(FeedBuilder.batchOf(feed.tick()), (_, _, words) -> masks.add(words));
+    assertThat(masks).containsExactly(0, Picks.word(1), Picks.word(0) | Picks.word(2));
   }
 
   @Test
@@ -197,7 +211,7 @@ class SummaryTableTest {
         subscribes.add(feed.subscribe(1, 0, 0, 1, "word" + tick + "x" + i));
       }
       RecordBatch batch = FeedBuilder.batchOf(feed.tick());
-      table.route(batch, (_, _) -> {});
+      table.route(batch, (_, _, _) -> {});
       engine.apply(batch);
       engine.drainNarrowings((term, box) -> table.narrow(route, feed.position(), term, box));
       table.settle(route, feed.position());
@@ -254,7 +268,7 @@ class SummaryTableTest {
     int route = table.open(1, 5);
     feed.post(0, 0, "bike");
     RecordBatch batch = FeedBuilder.batchOf(feed.tick());
-    assertThatThrownBy(() -> table.route(batch, 1, IntList.of(route), (_, _) -> {}))
+    assertThatThrownBy(() -> table.route(batch, 1, IntList.of(route), (_, _, _) -> {}))
         .isInstanceOf(IllegalStateException.class);
   }
 }

@@ -108,17 +108,18 @@ final class PlantedBugs {
       for (; routes > 0; routes--) {
         int handle = in.varint();
         boolean loses = end <= lostThroughByHandle.getOrDefault(handle, 0L);
-        List<Integer> gaps = new ArrayList<>();
+        List<int[]> picks = new ArrayList<>();
         int pick = -1;
         int kept = -1;
-        for (int gap : in.list(WireReader::varint)) {
-          pick += gap + 1;
+        for (int left = in.varint(); left > 0; left--) {
+          pick += in.varint() + 1;
+          int words = in.u8();
           if (!(loses && arePosts.get(pick))) {
-            gaps.add(pick - kept - 1);
+            picks.add(new int[] {pick - kept - 1, words});
             kept = pick;
           }
         }
-        out.varint(handle).list(gaps, (gap, _) -> out.varint(gap));
+        out.varint(handle).list(picks, (each, _) -> out.varint(each[0]).u8(each[1]));
       }
       return out.raw(in.array(), in.offset(), in.remaining()).toBytes();
     }

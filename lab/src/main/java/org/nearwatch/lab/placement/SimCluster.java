@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.Picks;
 import org.nearwatch.routing.Narrowing;
 import org.nearwatch.routing.RouteClient;
 
@@ -101,7 +102,7 @@ final class SimCluster {
     group.picks.clear();
     for (int i = 0; i < batch.size(); i++) {
       if (batch.kind(i) == Records.POST || Records.group(batch.array(i), 0) == group.id) {
-        group.picks.add(i);
+        group.picks.add(i, Picks.ALL_WORDS);
       }
     }
   }

@@ -1,16 +1,16 @@
 package org.nearwatch.lab.placement;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.Picks;
 import org.nearwatch.routing.SummaryTable;
 
 /** A group's one engine and its route. */
 final class SimGroup {
   final int id;
   final Engine engine;
-  final IntArrayList picks = new IntArrayList();
+  final Picks picks = new Picks();
 
   /** The engine's time for the last tick, and that for working out narrowings. */
   long applyNanos;
@@ -39,13 +39,13 @@ final class SimGroup {
   void match(RecordBatch batch, long endPosition, boolean narrow) {
     applyNanos = 0;
     narrowNanos = 0;
-    if (picks.isEmpty() && !narrow) {
+    if (picks.size() == 0 && !narrow) {
       return;
     }
     long start = CpuClock.nanos();
-    engine.apply(batch, picks.elements(), picks.size());
+    engine.apply(batch, picks);
     long applied = CpuClock.nanos();
-    applyNanos = picks.isEmpty() ? 0 : applied - start;
+    applyNanos = picks.size() == 0 ? 0 : applied - start;
     if (narrow) {
       engine.drainNarrowings(
           (term, box) -> {

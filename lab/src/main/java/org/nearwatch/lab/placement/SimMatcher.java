@@ -85,7 +85,7 @@ final class SimMatcher implements CopyStates {
     for (Copy copy : copies.values()) {
       SimGroup group = copy.group;
       if (copy.running) {
-        int[] picks = group.picks.elements();
+        int[] picks = group.picks.records();
         int count = group.picks.size();
         meter.observe(group.id, batch, picks, count, endPosition, endMillis, group.applyNanos);
         spent += group.applyNanos + group.narrowNanos;

@@ -39,6 +39,6 @@ final class SimRouter {
       group.deliverNarrowings(table);
       group.picks.clear();
     }
-    table.route(batch, (route, record) -> byRoute.get(route).picks.add(record));
+    table.route(batch, (route, record, words) -> byRoute.get(route).picks.add(record, words));
   }
 }

@@ -1,6 +1,5 @@
 package org.nearwatch.lab.routing;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -10,6 +9,7 @@ import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.Picks;
 import org.nearwatch.routing.Narrowing;
 import org.nearwatch.routing.SummaryTable;
 import org.nearwatch.workload.WorkloadOptions;
@@ -45,8 +45,8 @@ final class AgedGroups {
     // Vectors are worked out here, since the engines then share the batch between threads.
     tick.forEach(
         (position, data, at, length) -> batch.vector(batch.add(position, data, at, length)));
-    List<IntArrayList> picks = Stream.generate(IntArrayList::new).limit(engines.size()).toList();
-    table.route(batch, (route, record) -> picks.get(route).add(record));
+    List<Picks> picks = Stream.generate(Picks::new).limit(engines.size()).toList();
+    table.route(batch, (route, record, words) -> picks.get(route).add(record, words));
     List<LongArrayList> narrowings =
         IntStream.range(0, engines.size())
             .parallel()
@@ -61,8 +61,8 @@ final class AgedGroups {
   }
 
   private static LongArrayList apply(
-      Engine engine, RecordBatch batch, IntArrayList picks, boolean narrow) {
-    engine.apply(batch, picks.elements(), picks.size());
+      Engine engine, RecordBatch batch, Picks picks, boolean narrow) {
+    engine.apply(batch, picks);
     LongArrayList pairs = new LongArrayList();
     if (narrow) {
       engine.drainNarrowings(

@@ -145,7 +145,7 @@ final class RoutedFleet implements Fleet {
     public void onStep(RouteStep step) {
       for (int copy = 0; copy < step.copies(); copy++) {
         int index = step.group(copy) - 1;
-        engines.get(index).apply(step.batch(), step.picks(copy), step.pickCount(copy));
+        engines.get(index).apply(step.batch(), step.picks(copy));
         positions[index] = step.position();
       }
     }
