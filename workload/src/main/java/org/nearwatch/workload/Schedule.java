@@ -93,7 +93,9 @@ public final class Schedule {
 
   /** Counts the subscriptions offered in the first {@code seconds} of loading. */
   public long loadedBefore(double seconds) {
-    return Math.min(options.subscriptions, count(seconds * options.loadRate));
+    double ramp = options.loadRamp;
+    double atFullRate = seconds >= ramp ? seconds - ramp / 2 : seconds * seconds / (2 * ramp);
+    return Math.min(options.subscriptions, count(atFullRate * options.loadRate));
   }
 
   private static long count(double items) {

@@ -123,6 +123,11 @@ public final class WorkloadOptions {
   public int loadRate = 200_000;
 
   @Option(
+      names = "--load-ramp",
+      description = "Seconds over which that rate rises from nothing (${DEFAULT-VALUE}).")
+  public int loadRamp = 0;
+
+  @Option(
       names = "--load-post-rate",
       description = "Posts a second while loading (${DEFAULT-VALUE}).")
   public int loadPostRate = 6_000;
@@ -240,6 +245,7 @@ public final class WorkloadOptions {
     require("--max-keywords", maxKeywords, 1, 5);
     require("--max-k", maxK, 1, 20);
     require("--load-rate", loadRate, 1, 1e9);
+    require("--load-ramp", loadRamp, 0, 1e6);
     require("--load-post-rate", loadPostRate, 0, 1e8);
     require("--churn", churn, 0, 1e7);
     require("--hotspot-share", hotspotShare, 0, 1);
