@@ -6,6 +6,9 @@ import org.nearwatch.core.wire.MalformedException;
 
 /** Gathers frames, each a little-endian length and that many bytes, straight into their arrays. */
 final class FrameAssembler {
+  /** The first two bytes of a TLS hello, read as a length. */
+  private static final int TLS_HANDSHAKE = 0x0316;
+
   private int length;
   private int lengthBytes;
   private byte @Nullable [] frame;
@@ -22,7 +25,9 @@ final class FrameAssembler {
       }
       if (length < 0 || length > limit) {
         throw new MalformedException(
-            "a frame of " + length + " bytes is past the limit of " + limit);
+            (length & 0xffff) == TLS_HANDSHAKE
+                ? "the peer uses keys, and this node has none"
+                : "a frame of " + length + " bytes is past the limit of " + limit);
       }
       frame = new byte[length];
     }

@@ -32,6 +32,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   private static final LinkHandler DEAF = (_, _) -> {};
 
   private final EventLoopAdapter loop;
+  private final Warnings warnings;
   private final FrameAssembler frames = new FrameAssembler();
   private final Map<Format, Function<Link, LinkHandler>> services;
   private final @Nullable Format wanted;
@@ -46,22 +47,24 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
 
   private TcpLink(
       EventLoopAdapter loop,
+      Warnings warnings,
       Map<Format, Function<Link, LinkHandler>> services,
       @Nullable Format wanted,
       LinkHandler handler) {
     this.loop = loop;
+    this.warnings = warnings;
     this.services = services;
     this.wanted = wanted;
     this.handler = handler;
   }
 
-  static TcpLink dialled(EventLoopAdapter loop, Format service, LinkHandler handler) {
-    return new TcpLink(loop, Map.of(), service, handler);
+  static TcpLink dialled(EventLoopAdapter loop, Warnings warnings, Format service, LinkHandler handler) {
+    return new TcpLink(loop, warnings, Map.of(), service, handler);
   }
 
   static TcpLink accepted(
-      EventLoopAdapter loop, Map<Format, Function<Link, LinkHandler>> services) {
-    return new TcpLink(loop, services, null, DEAF);
+      EventLoopAdapter loop, Warnings warnings, Map<Format, Function<Link, LinkHandler>> services) {
+    return new TcpLink(loop, warnings, services, null, DEAF);
   }
 
   @Override
@@ -201,8 +204,14 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
       open = true;
       handler.onOpen(this);
     } else {
-      LOG.warn("{} refused {}: {}", channel, wanted, refusal.replaceAll("\\p{Cntrl}", " "));
+      warn("it refused " + wanted + ": " + refusal.replaceAll("\\p{Cntrl}", " "));
       fail();
+    }
+  }
+
+  private void warn(String cause) {
+    if (warnings.isNews(cause)) {
+      LOG.warn("closing the link {}: {}", channel, cause);
     }
   }
 
@@ -227,8 +236,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     switch (cause) {
       case IOException _ -> LOG.debug("the link {} broke", channel, cause);
-      case MalformedException _, DecoderException _ ->
-          LOG.warn("closing the link {}: {}", channel, cause.getMessage());
+      case MalformedException _, DecoderException _ -> warn(String.valueOf(cause.getMessage()));
       default -> loop.fail(cause);
     }
     fail();

@@ -32,11 +32,13 @@ final class TcpNetwork implements Network {
   private final EventLoopAdapter loop;
   private final @Nullable LinkSecurity security;
   private final Map<Format, Function<Link, LinkHandler>> services = new HashMap<>();
+  private final Warnings warnings;
   private final Set<TcpLink> links = new HashSet<>();
 
   TcpNetwork(EventLoopAdapter loop, @Nullable LinkSecurity security) {
     this.loop = loop;
     this.security = security;
+    warnings = new Warnings(loop);
     loop.every(TcpLink.PULSE_MILLIS, () -> List.copyOf(links).forEach(TcpLink::pulse));
   }
 
@@ -50,7 +52,7 @@ final class TcpNetwork implements Network {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    attach(channel, TcpLink.accepted(loop, services));
+                    attach(channel, TcpLink.accepted(loop, warnings, services));
                     if (security != null) {
                       security.secureAccepted(channel);
                     }
@@ -68,7 +70,7 @@ final class TcpNetwork implements Network {
 
   @Override
   public Link connect(Address address, Format service, LinkHandler handler) {
-    TcpLink link = TcpLink.dialled(loop, service, handler);
+    TcpLink link = TcpLink.dialled(loop, warnings, service, handler);
     // A name server can be slow, so the name is looked up off the loop.
     loop.offload(
         () -> new InetSocketAddress(address.host(), address.port()),
