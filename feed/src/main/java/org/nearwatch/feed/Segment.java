@@ -124,7 +124,9 @@ final class Segment {
   }
 
   byte[] read(long offset, int count) throws IOException {
-    writeOut();
+    if (writtenBytes() < offset + count) {
+      writeOut();
+    }
     byte[] data = new byte[count];
     file().read(offset, data, 0, count);
     return data;
@@ -146,6 +148,10 @@ final class Segment {
     if (file != null) {
       file.close();
     }
+  }
+
+  private synchronized long writtenBytes() {
+    return file == null ? 0 : file.size();
   }
 
   private synchronized DiskFile file() throws IOException {

@@ -306,6 +306,7 @@ final class RaftConsensus implements Consensus {
     Standing own = now - askedAtMillis < ASK_RUNNING_MILLIS ? null : run.ratis().standing();
     if (own != null) {
       askedAtMillis = now;
+      run.keepChannels(members.recentAnswers(_ -> true));
       boolean unfed = !own.isMember() && run.appliedIndex() < 0 && !run.isBusy();
       members.ask(new Members.Question(own, LogPoint.NONE, unfed || watchdog.isStarved()));
     }

@@ -1,6 +1,7 @@
 package org.nearwatch.raft;
 
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +9,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -20,9 +22,11 @@ import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpcWithProxy;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.Settings;
@@ -212,6 +216,35 @@ final class RatisRun {
         .daemon()
         .name("raft-reconnect")
         .start(() -> server.getServerRpc().handleException(other.raftId(), why, true));
+  }
+
+  /**
+   * Opens both channels to a peer, the first with a call that its {@link PortGuard} turns away.
+   * Ratis would wait for an election and spend it on loading classes and shaking hands, and a new
+   * leader that is not answered within 300 ms steps down. It may block.
+   */
+  void knock(Peer other) {
+    var request = ReadIndexRequestProto.newBuilder();
+    request.getServerRequestBuilder().setReplyId(other.raftId().toByteString());
+    try {
+      var _ = server.getServerRpc().async().readIndexAsync(request.build());
+      var _ = heartbeatChannel(other).getState(/* requestConnection= */ true);
+    } catch (IOException closed) {
+      // The channels are being replaced or the server is stopping. The next knock will do.
+    }
+  }
+
+  /** Ratis gives no other way to it. */
+  ManagedChannel heartbeatChannel(Peer other) throws IOException {
+    var transport = (RaftServerRpcWithProxy<?, ?>) server.getServerRpc();
+    Object client = transport.getProxies().getProxy(other.raftId());
+    try {
+      Field field = client.getClass().getDeclaredField("hbChannel");
+      field.setAccessible(true);
+      return (ManagedChannel) field.get(client);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this is not the Ratis that the log was built for", e);
+    }
   }
 
   void close() throws IOException {

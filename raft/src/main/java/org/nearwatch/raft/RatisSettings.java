@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -27,6 +28,7 @@ final class RatisSettings {
   static RaftProperties of(Peer peer, Path folder, Settings settings) {
     RaftProperties properties = new RaftProperties();
     RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
+    RaftConfigKeys.Rpc.setType(properties, new Sender.Transport());
     GrpcConfigKeys.Server.setHost(properties, peer.address().host());
     GrpcConfigKeys.Server.setPort(properties, peer.address().port());
     GrpcConfigKeys.Server.setBossGroupSize(properties, 1);

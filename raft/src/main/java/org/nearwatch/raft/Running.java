@@ -22,6 +22,7 @@ final class Running {
   private static final long STUCK_MILLIS = 250;
   private static final long LONGEST_POLL_MILLIS = 100;
   private static final long HAND_OVER_EVERY_MILLIS = 5000;
+  private static final long KNOCK_MILLIS = 3000;
   private static final long SYNC_POLL_MILLIS = 2;
   private static final long SYNC_PATIENCE_MILLIS = 2000;
 
@@ -40,6 +41,7 @@ final class Running {
   private long doubts;
   private long awaitedIndex = -1;
   private long handedOverAtMillis;
+  private long knockedAtMillis;
   private boolean swapping;
   private boolean releasing;
 
@@ -51,6 +53,7 @@ final class Running {
     this.store = store;
     this.joinPoint = joinPoint;
     id = loop.random().nextLong() | 1;
+    knockedAtMillis = loop.nowMillis();
     handedOverAtMillis = loop.nowMillis() - HAND_OVER_EVERY_MILLIS;
   }
 
@@ -127,6 +130,20 @@ final class Running {
     boolean restarted = answer.run() != before.run();
     if (restarted ? !ratis.isLeading() : silenceMillis > Link.SILENCE_MILLIS) {
       ratis.reconnect(other);
+    }
+  }
+
+  /** Keeps a follower's channels open, so that an election finds them ready. */
+  void keepChannels(Collection<Answer> answers) {
+    if (loop.nowMillis() - knockedAtMillis < KNOCK_MILLIS || ratis.isLeading()) {
+      return;
+    }
+    knockedAtMillis = loop.nowMillis();
+    for (Answer answer : answers) {
+      Peer other = answer.standing().peer();
+      if (answer.run() != 0 && other != null && ratis.hasMember(other)) {
+        control.execute(() -> ratis.knock(other));
+      }
     }
   }
 

@@ -17,18 +17,19 @@ final class Watchdog {
    *   a member that stays starved restarts its server            a dead election thread returns
    *
    * A member restarts only while all the others answer, since it could not pass the gate otherwise,
-   * and it may still be voting. If the cause is the network neither cure helps, so each waits twice
-   * as long as the time before.
+   * and it may still be voting. If the cause is the network neither cure helps, and both do harm:
+   * an election under packet loss is slow, and a restart throws away a catch-up. So they wait for
+   * longer than TCP's back-off after a short cut, and twice as long after each try.
    */
 
   static final long STARVED_MILLIS = 1000;
-  static final long HAND_OVER_MILLIS = 1000;
-  static final long RESTART_MILLIS = 4000;
+  static final long HAND_OVER_MILLIS = 11_000;
+  static final long RESTART_MILLIS = 19_000;
 
   /** Longer than a member that restarts in vain looks well. */
   private static final long CURED_MILLIS = 30_000;
 
-  private static final int MOST_DOUBLINGS = 6;
+  private static final int MOST_DOUBLINGS = 4;
   private static final long LONGEST_POLL_MILLIS = 100;
   private static final long LONGEST_QUESTION_MILLIS = 400;
 

@@ -1,5 +1,6 @@
 package org.nearwatch.raft;
 
+import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.time.Duration;
@@ -10,13 +11,20 @@ import java.util.function.Predicate;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 
 /** Reaches into a running Ratis server, for faults that cannot be caused from outside at will. */
 final class Innards {
+  private final RatisRun run;
   private final RaftServer.Division division;
 
   Innards(LogHost host) throws ReflectiveOperationException {
-    division = (RaftServer.Division) follow(host, "node consensus running ratis division");
+    run = (RatisRun) follow(host, "node consensus running ratis");
+    division = (RaftServer.Division) follow(run, "division");
+  }
+
+  ManagedChannel heartbeatChannel(Peer to) throws IOException {
+    return run.heartbeatChannel(to);
   }
 
   /** Whether it is a candidate whose election thread has ended. */
@@ -42,12 +50,17 @@ final class Innards {
 
   /** Does what Ratis does when its sender to a member has thrown. */
   void restartSender(int node) throws ReflectiveOperationException {
+    LogAppender sender = sender(node);
+    sender.getLeaderState().restart(sender);
+  }
+
+  LogAppender sender(int node) throws ReflectiveOperationException {
     for (Object each : (Iterable<?>) follow(leaderState(), "senders")) {
-      LogAppender sender = (LogAppender) each;
-      if (isTo(sender, node)) {
-        sender.getLeaderState().restart(sender);
+      if (isTo((LogAppender) each, node)) {
+        return (LogAppender) each;
       }
     }
+    throw new AssertionError("there is no sender to node " + node);
   }
 
   /** Makes each sync of the Raft log take this much longer. */

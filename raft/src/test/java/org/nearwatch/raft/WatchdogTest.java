@@ -13,9 +13,9 @@ class WatchdogTest {
 
   @Test
   void aStarvedMemberRestartsEverMoreRarelyUntilItHasBeenWell() {
-    assertThat(secondsAt(40, 50, () -> look(7, false, true))).containsExactly(5L, 13L, 29L);
+    assertThat(secondsAt(140, 50, () -> look(7, false, true))).containsExactly(20L, 58L, 134L);
     assertThat(secondsAt(31, 50, () -> look(now, false, true))).isEmpty();
-    assertThat(secondsAt(6, 50, () -> look(7, false, true))).containsExactly(5L);
+    assertThat(secondsAt(21, 50, () -> look(7, false, true))).containsExactly(20L);
   }
 
   @Test
@@ -38,9 +38,9 @@ class WatchdogTest {
 
   @Test
   void onlyALeaderHandsOverAndOnlyForAMemberThatStaysStarved() {
-    assertThat(secondsAt(9, 250, () -> hear(true, false))).isEmpty();
-    assertThat(secondsAt(9, 250, () -> hear(now % 1000 != 250, true))).isEmpty();
-    assertThat(secondsAt(9, 250, () -> hear(true, true))).containsExactly(0L, 2L, 6L);
+    assertThat(secondsAt(60, 250, () -> hear(true, false))).isEmpty();
+    assertThat(secondsAt(60, 250, () -> hear(now % 10_000 != 0, true))).isEmpty();
+    assertThat(secondsAt(80, 250, () -> hear(true, true))).containsExactly(11L, 33L, 77L);
   }
 
   private boolean look(long applied, boolean busy, boolean couldReturn) {
