@@ -90,9 +90,23 @@ public final class PlacementBench implements Callable<Integer> {
   double affinity = DEFAULTS.affinity();
 
   @Option(
+      names = "--longest-run",
+      description =
+          "The largest share of all subscriptions that it keeps together (${DEFAULT-VALUE}).")
+  double longestRun = DEFAULTS.longestRun();
+
+  @Option(
       names = "--balance-floor",
       description = "The load in cores below which it balances loosely (${DEFAULT-VALUE}).")
   double balanceFloor = DEFAULTS.leastUnit();
+
+  @Option(
+      names = "--largest-group",
+      description = "The size at which it splits any group (${DEFAULT-VALUE}).")
+  int largestGroup = DEFAULTS.largestGroup();
+
+  @Option(names = "--sorted-load", description = "Load the subscriptions in order of place.")
+  boolean sortedLoad;
 
   @Option(
       names = "--matcher-narrowing",
@@ -165,7 +179,9 @@ public final class PlacementBench implements Callable<Integer> {
       WorkloadOptions.require("--threads", threads, 1, 1024);
       WorkloadOptions.require("--dead-band", deadBand, 0, 10);
       WorkloadOptions.require("--affinity", affinity, 1, 1e3);
+      WorkloadOptions.require("--longest-run", longestRun, 0, 1);
       WorkloadOptions.require("--balance-floor", balanceFloor, 0, 1);
+      WorkloadOptions.require("--largest-group", largestGroup, 2, 1e7);
       WorkloadOptions.require("--subscriptions", (double) workload.subscriptions, 1_000, 1e9);
       if (!List.of(10, 20, 25, 50, 100).contains(tickMillis)) {
         throw new IllegalArgumentException(
@@ -179,19 +195,20 @@ public final class PlacementBench implements Callable<Integer> {
 
   private Recording run(Strategy strategy, Tidewell tidewell, ForkJoinPool pool, Findings findings)
       throws IOException {
+    Traffic traffic = new Traffic(tidewell, sortedLoad);
     SimCluster cluster =
         new SimCluster(
             StaticPlacement.matchersRun(strategy, matchers),
             strategy == Strategy.HASH_BROADCAST,
             matcherNarrowing ? Narrowing.MATCHER_ALONE : Narrowing.ROUTER_TOO,
             pool,
-            -1000L * new Traffic(tidewell).loadSeconds());
+            -1000L * traffic.loadSeconds());
     Placement placement =
         strategy.isPlanned()
             ? planned(strategy, cluster)
             : new StaticPlacement(strategy, matchers, cluster, tidewell);
     Recording recording = new Recording(strategy, matchers);
-    new Simulation(tidewell, cluster, placement, tickMillis, seconds)
+    new Simulation(traffic, cluster, placement, tickMillis, seconds)
         .run(
             moment -> {
               recording.add(moment);
@@ -225,11 +242,12 @@ public final class PlacementBench implements Callable<Integer> {
     Rules rules =
         new Rules(
             SimCluster.COPIES,
-            DEFAULTS.largestGroup(),
+            largestGroup,
             DEFAULTS.coldMillis(),
             balanceFloor,
             deadBand,
             affinity,
+            longestRun,
             strategy != Strategy.AREA_COST);
     if (strategy == Strategy.HYBRID_STATIC) {
       return new PlannedPlacement(cluster, rules, false, 1000L * warmUp, Long.MAX_VALUE);

@@ -12,7 +12,6 @@ import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.lab.placement.Traffic.Write;
 import org.nearwatch.placement.meter.LoadReport;
 import org.nearwatch.workload.Schedule;
-import org.nearwatch.workload.Tidewell;
 
 /** Plays the log's part: loads the workload into a cluster from nothing, and then runs it. */
 final class Simulation {
@@ -32,13 +31,13 @@ final class Simulation {
   private long dealt;
 
   Simulation(
-      Tidewell tidewell, SimCluster cluster, Placement placement, int tickMillis, int seconds) {
+      Traffic traffic, SimCluster cluster, Placement placement, int tickMillis, int seconds) {
     this.cluster = cluster;
     this.placement = placement;
     this.tickMillis = tickMillis;
     this.seconds = seconds;
-    traffic = new Traffic(tidewell);
-    churned = tidewell.schedule().newcomersBefore(seconds);
+    this.traffic = traffic;
+    churned = traffic.newcomersBefore(seconds);
   }
 
   /** Runs to the end. Time 0 is the end of loading. */

@@ -2,6 +2,7 @@ package org.nearwatch.lab.placement;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Terms;
@@ -22,14 +23,38 @@ final class Traffic {
   private final Tidewell tidewell;
   private final Schedule schedule;
 
-  Traffic(Tidewell tidewell) {
+  /** The number of the subscription that is loaded at each turn. */
+  private final LongUnaryOperator loadOrder;
+
+  Traffic(Tidewell tidewell, boolean sortedLoad) {
     this.tidewell = tidewell;
     schedule = tidewell.schedule();
+    loadOrder = sortedLoad ? byPlace(tidewell) : LongUnaryOperator.identity();
+  }
+
+  /** By cells of about 90 km, row after row, as a file that is sorted by postal district. */
+  private static LongUnaryOperator byPlace(Tidewell tidewell) {
+    long[] sorted =
+        LongStream.range(0, tidewell.options().subscriptions)
+            .parallel()
+            .map(
+                number -> {
+                  Subscription each = tidewell.subscription(number);
+                  long cell = ((long) (each.latE7() >> 23) << 10) + (each.lonE7() >> 23);
+                  return cell << Integer.SIZE | number;
+                })
+            .sorted()
+            .toArray();
+    return turn -> (int) sorted[(int) turn];
   }
 
   /** How many whole seconds the loading takes. */
   int loadSeconds() {
     return (int) Math.ceilDiv(tidewell.options().subscriptions, tidewell.options().loadRate);
+  }
+
+  long newcomersBefore(int second) {
+    return schedule.newcomersBefore(second);
   }
 
   /** The writes between two times, counted from the end of loading. */
@@ -64,6 +89,7 @@ final class Traffic {
   private List<Write> loading(double from, double to) {
     List<Write> writes = new ArrayList<>();
     LongStream.range(schedule.loadedBefore(from), schedule.loadedBefore(to))
+        .map(loadOrder)
         .forEach(number -> writes.add(write(tidewell.subscription(number))));
     LongStream.range(schedule.loadPostsBefore(from), schedule.loadPostsBefore(to))
         .forEach(number -> writes.add(write(tidewell.post(Schedule.FIRST_LOAD_POST + number))));

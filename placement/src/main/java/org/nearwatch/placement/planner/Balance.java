@@ -16,18 +16,18 @@ import org.jspecify.annotations.Nullable;
  * <p>A matcher starts to shed once it has been above the dead band, beyond its forecast's noise,
  * for a moment, and goes on until it is close to the mean. Each move is the one that lowers the sum
  * of squared loads the most for its price, weighted by the neighbours that it joins or parts. So a
- * matcher with far too much gives whole runs of neighbours to one empty matcher after another,
- * which keeps fan-out low; and one under a hotspot gives away the hot groups, not cold ones in
- * their stead, so that nothing needs to move back when the hotspot leaves.
+ * matcher with far too much hands out short runs of neighbours, which keeps fan-out low; and one
+ * under a hotspot gives away the hot groups, not cold ones in their stead, so that nothing needs to
+ * move back when the hotspot leaves.
  *
  * <p>Every move is one more route to catch up, so none goes to a matcher that is behind or whose
  * router is. Only a sender in distress is let past that, a few copies at a time.
  */
 final class Balance {
   /** Shares of the unit above the mean: where shedding stops, and how far a receiver is filled. */
-  private static final double SETTLED = 0.04;
+  private static final double SETTLED = 0.06;
 
-  private static final double FILLED = 0.06;
+  private static final double FILLED = 0.08;
 
   /** This far above the mean, a matcher waits for nothing. */
   private static final double URGENT = 0.5;
@@ -49,7 +49,11 @@ final class Balance {
   /** A move must shift at least this load, in cores, for each subscription of its price. */
   private static final double LEAST_LOAD_A_BULK = 10e-9;
 
+  /** How long an overload must last: longer up to this share of the unit, as a pause can cause. */
+  private static final double MILD = 0.25;
+
   private static final long CONFIRM_MILLIS = 2_000;
+  private static final long CONFIRM_MILD_MILLIS = 8_000;
   private static final long REST_MILLIS = 30_000;
 
   /**
@@ -74,22 +78,21 @@ final class Balance {
 
   /** Moves groups. An overloaded matcher first waits for its {@code tooHeavy} ones to be split. */
   void run(Layout layout, Predicate<Piece> tooHeavy, long now) {
-    // After a restart the first matchers to report would seem to have all the load.
-    boolean informed =
-        layout.pieces.stream().allMatch(piece -> piece.estimate.isKnown() || piece.sites.isEmpty());
-    List<Site> busiestFirst =
-        informed ? List.copyOf(layout.lightestFirst.descendingSet()) : List.of();
+    List<Site> busiestFirst = layout.busiestFirst();
     judge(layout, busiestFirst, now);
-    for (Site site : busiestFirst) {
-      Memory.free(layout, site);
-    }
+    busiestFirst.stream()
+        .filter(site -> site.drowning && isShedding(site))
+        .forEach(site -> shed(layout, site, tooHeavy));
+    // A move costs both ends time. While anyone is drowning, all that there is to spare is theirs.
+    boolean rescuing = busiestFirst.stream().anyMatch(site -> site.drowning);
     for (Site site : busiestFirst) {
       // A matcher that lags while the others of its router do not is itself the cause.
-      if (isShedding(site) && (!site.feed.congested || isInDistress(layout, site))) {
+      boolean waits = site.feed.congested || (rescuing && !site.behind);
+      if (isShedding(site) && !site.drowning && (!waits || isInDistress(layout, site))) {
         shed(layout, site, tooHeavy);
       }
     }
-    if (!hungry.isEmpty() && !isUrgent(layout, layout.lightestFirst.last())) {
+    if (!hungry.isEmpty() && !rescuing && !isUrgent(layout, layout.lightestFirst.last())) {
       busiestFirst.stream().filter(Site::isCalm).forEach(site -> feedTheHungry(layout, site));
     }
   }
@@ -109,9 +112,13 @@ final class Balance {
       if (surely > layout.rules.deadBand() * layout.unit) {
         long since = wasOver.getOrDefault(site.name, now);
         overSince.put(site.name, since);
-        if (now - since >= CONFIRM_MILLIS || surely > URGENT * layout.unit) {
+        long patience = surely > MILD * layout.unit ? CONFIRM_MILLIS : CONFIRM_MILD_MILLIS;
+        if (now - since >= patience || surely > URGENT * layout.unit) {
           shedding.add(site.name);
         }
+      }
+      if (site.drowning && excess > SETTLED * layout.unit) {
+        shedding.add(site.name);
       }
       // Without moves under way, a matcher that is back inside the band has shed all that it can.
       if (wasShedding.contains(site.name) && excess > SETTLED * layout.unit && site.outgoing > 0) {
@@ -232,7 +239,7 @@ final class Balance {
     if (!from.canSend() || !layout.hasRoomForSteps()) {
       return null;
     }
-    boolean urgent = isUrgent(layout, from);
+    boolean urgent = from.drowning || isUrgent(layout, from);
     Move best = null;
     for (Piece piece : from.pieces) {
       if (piece.size() == 0
@@ -243,7 +250,7 @@ final class Balance {
       }
       for (Site to : receivers(layout, piece, from)) {
         double gain = piece.load * (from.load - to.loadWith(piece));
-        int joined = piece.neighboursOn(to) - piece.neighboursOn(from);
+        int joined = layout.liking(piece, to) - layout.liking(piece, from);
         double merit = gain / piece.bulk() * StrictMath.pow(layout.rules.affinity(), joined);
         if (gain > 0 && (best == null || merit > best.merit()) && fit.test(piece, to)) {
           best = new Move(piece, to, merit);

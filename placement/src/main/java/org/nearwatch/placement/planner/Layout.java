@@ -39,6 +39,9 @@ final class Layout {
   /** A new copy that has not caught up after this long shows that its matcher is behind. */
   private static final long CATCH_UP_MILLIS = 10_000;
 
+  /** How far a place reaches to either side in the tree, in longest runs. */
+  private static final double REACH = 2.5;
+
   final Plan plan;
   final Rules rules;
   final Moves moves;
@@ -59,6 +62,8 @@ final class Layout {
   final long working;
 
   final double meanLoad;
+
+  final long population;
 
   final double meanSize;
 
@@ -89,7 +94,8 @@ final class Layout {
     lightestFirst.stream().filter(Site::tolerates).forEach(receiving::add);
     working = Math.max(1, sites.stream().filter(site -> !site.dead && !site.draining).count());
     meanLoad = sites.stream().mapToDouble(site -> site.load).sum() / working;
-    meanSize = (double) copies * pieces.stream().mapToLong(Piece::size).sum() / working;
+    population = pieces.stream().mapToLong(Piece::size).sum();
+    meanSize = (double) copies * population / working;
     meanBytes = (double) copies * pieces.stream().mapToLong(Piece::bytes).sum() / working;
     unit = Math.max(meanLoad, rules.leastUnit());
   }
@@ -118,6 +124,7 @@ final class Layout {
       LoadReport report = book.report(site.name);
       site.dead = liveness.isDead(site.name);
       site.behind = lag.isBehind(site.name);
+      site.drowning = lag.isFarBehind(site.name) && !site.feed.congested;
       if (report != null && liveness.isUp(site.name)) {
         site.reporting = true;
         site.sharing = report.sharing();
@@ -222,6 +229,23 @@ final class Layout {
 
   private double receiptLoad(Piece piece) {
     return piece.estimate.forecast().get(Cause.RECEIPT) * book.model().seconds(Cause.RECEIPT);
+  }
+
+  /**
+   * How many neighbours the group has on the site, or -1 if the site has too much of that place.
+   * Neighbours share their posts, but a hotspot also falls on all of them at once.
+   */
+  int liking(Piece piece, Site site) {
+    double most = rules.longestRun() * population;
+    long local = piece.localSize(site, REACH * most);
+    return local > Math.max(most, piece.size()) ? -1 : piece.neighboursOn(site);
+  }
+
+  /** None, until every group has an estimate: the first to report would seem to have it all. */
+  List<Site> busiestFirst() {
+    return pieces.stream().allMatch(piece -> piece.estimate.isKnown() || piece.sites.isEmpty())
+        ? List.copyOf(lightestFirst.descendingSet())
+        : List.of();
   }
 
   boolean hasRoomForSteps() {

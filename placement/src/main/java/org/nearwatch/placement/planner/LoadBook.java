@@ -45,6 +45,7 @@ final class LoadBook {
   private final Map<String, Filed> reports = new HashMap<>();
   private final Int2ObjectOpenHashMap<Estimate> estimates = new Int2ObjectOpenHashMap<>();
   private final Map<String, Double> slowness = new HashMap<>();
+  final Strain strain = new Strain();
   private final CostFit fit = new CostFit();
   private CostModel model = CostModel.USUAL;
   private long now = Long.MIN_VALUE / 2;
@@ -98,9 +99,11 @@ final class LoadBook {
     estimates.put(group, estimate);
   }
 
-  /** The factor on the load of a matcher whose machine is slower than the rest. */
+  /**
+   * The factor on the load of a matcher whose machine is slower than the rest, or cannot keep up.
+   */
   double handicap(String matcher) {
-    return Math.max(1, slowness.getOrDefault(matcher, 1.0) / PLAINLY_SLOW);
+    return Math.max(1, slowness.getOrDefault(matcher, 1.0) / PLAINLY_SLOW) * strain.of(matcher);
   }
 
   CostModel model() {

@@ -36,8 +36,12 @@ final class Memory {
     return Math.max(layout.meanBytes, SLIGHT * site.roomBytes);
   }
 
+  static void run(Layout layout) {
+    layout.busiestFirst().forEach(site -> free(layout, site));
+  }
+
   /** Gives away the groups with the most bytes for their load. */
-  static void free(Layout layout, Site from) {
+  private static void free(Layout layout, Site from) {
     if (!shouldShed(layout, from)) {
       return;
     }

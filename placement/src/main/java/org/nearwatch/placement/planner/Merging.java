@@ -19,7 +19,7 @@ final class Merging {
   private static final double COLD = 0.7;
 
   /** How many copies a matcher may have beyond those that it began with or that size calls for. */
-  private static final int SPARE_COPIES = 20;
+  private static final int SPARE_COPIES = 10;
 
   private final LoadBook book;
   private Map<Long, Long> coldSince = new HashMap<>();
@@ -29,8 +29,8 @@ final class Merging {
   }
 
   void run(Layout layout, long now) {
-    double neededCopies = SPARE_COPIES + 2 * layout.meanSize / layout.rules.largestGroup();
-
+    double neededCopies =
+        SPARE_COPIES + Math.max(SPARE_COPIES, layout.meanSize / Splitting.pieceSize(layout));
     int mergeable =
         layout.pieces.size()
             - layout.plan.lanes().size()

@@ -2,6 +2,7 @@ package org.nearwatch.placement.planner;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.placement.meter.CopyReport;
@@ -10,6 +11,9 @@ import org.nearwatch.placement.meter.CopyReport;
 final class Piece {
   /** What a move costs however small the group, in subscriptions moved. */
   private static final int FIXED_BULK = 2_000;
+
+  /** How many leaves away a group still counts as near. */
+  private static final int FARTHEST = 24;
 
   /** A holder, and what it has lately said of its copy: nothing, if it is silent or loading. */
   record Copy(Site site, Group.Holder holder, @Nullable CopyReport report) {
@@ -131,6 +135,28 @@ final class Piece {
   /** Whether a copy could go there and be no likelier to fail with the others. */
   boolean mayMove(Site from, Site to) {
     return !involves(to) && conflictAt(to, from) <= conflictAt(from, from);
+  }
+
+  /**
+   * The subscriptions that the site has, or would have, in this group and those near it in the
+   * tree: within {@code reach} subscriptions on either side.
+   */
+  long localSize(Site site, double reach) {
+    return size()
+        + along(each -> each.before, site, reach)
+        + along(each -> each.after, site, reach);
+  }
+
+  private long along(Function<Piece, @Nullable Piece> next, Site site, double reach) {
+    long passed = 0;
+    long held = 0;
+    Piece each = next.apply(this);
+    for (int steps = 0; each != null && passed < reach && steps < FARTHEST; steps++) {
+      passed += each.size();
+      held += each.sites.contains(site) ? each.size() : 0;
+      each = next.apply(each);
+    }
+    return held;
   }
 
   int neighboursOn(Site site) {

@@ -151,16 +151,24 @@ public final class Planner {
     if (layout.copies != plan.copies()) {
       layout.steps.add(new Step.SetCopies(layout.copies));
     }
+    book.strain.review(layout, lag, now);
     Repair repair = new Repair(layout);
     repair.run();
     List<Ask> asks = List.of();
-    if (!isRidingOutSurge(layout, now) && !plan.paused()) {
+    boolean surge = isRidingOutSurge(layout, now);
+    if (surge && !plan.paused()) {
+      // An import that is sorted by place looks like a surge, and goes on filling its home groups.
+      Memory.run(layout);
+      asks = splitting.run(layout, piece -> piece.lane == 0, _ -> false, now);
+    } else if (!plan.paused()) {
       // Which copies share a router is not known until the matchers have found their places.
       if (!rewirings.isUnderWay()) {
         repair.separate();
       }
+      Memory.run(layout);
       balance.run(layout, piece -> splitting.isTooHeavy(layout, piece), now);
-      asks = splitting.run(layout, balance::isShedding, now);
+      Scattering.run(layout);
+      asks = splitting.run(layout, _ -> true, balance::isShedding, now);
       merging.run(layout, now);
       EmptyGroups.addMissing(layout);
     }

@@ -135,7 +135,7 @@ final class Repair {
               + (piece.lane > 0 ? site.laneCopies : 0)
               + site.load / (layout.unit + 1e-9)
               + 1e-3 * site.pieces.size()
-              - 0.05 * piece.neighboursOn(site);
+              - (piece.neighboursOn(site) > 0 ? 0.05 * layout.liking(piece, site) : 0);
       if (penalty < bestPenalty) {
         bestPenalty = penalty;
         best = site;

@@ -12,6 +12,7 @@ import org.nearwatch.core.cluster.Settings;
  *     it is more, so that a nearly idle cluster is left alone
  * @param deadBand how far above the mean a matcher may be, as a share of the unit
  * @param affinity the factor by which each neighbour gained makes a move more attractive
+ * @param longestRun the share of all subscriptions up to which neighbours are kept together
  * @param keywordSplits whether a group may be split by keyword
  */
 public record Rules(
@@ -21,6 +22,7 @@ public record Rules(
     double leastUnit,
     double deadBand,
     double affinity,
+    double longestRun,
     boolean keywordSplits) {
 
   public static Rules of(Settings settings) {
@@ -29,8 +31,9 @@ public record Rules(
         settings.getInt(Setting.GROUP_SUBSCRIPTIONS),
         settings.get(Setting.MERGE_AFTER_MILLIS),
         settings.getInt(Setting.BALANCE_FLOOR_MILLICORES) / 1e3,
-        0.12,
+        0.15,
         4,
+        0.0022,
         true);
   }
 }

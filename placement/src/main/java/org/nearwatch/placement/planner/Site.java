@@ -51,6 +51,9 @@ final class Site {
   /** Some copy here is behind the feed. */
   boolean behind;
 
+  /** It is seconds behind, and its router is not the cause. */
+  boolean drowning;
+
   double sharing = 1;
 
   /** How much longer work takes here than on the others: 1, unless that is plain. */

@@ -35,6 +35,14 @@ final class Splitting {
 
   static final double PIECE = 0.1;
 
+  /** From this many matchers on, a piece has at most this share of all subscriptions. */
+  static final int FEW_MATCHERS = 20;
+
+  private static final double FINE = 1 / 700.0;
+
+  /** Every piece is probed on its own, so none is cut below this size for that reason. */
+  private static final int FINEST = 4_000;
+
   /** The pieces into which a matcher cuts a group when none of its groups fits anywhere. */
   private static final double CHIP = 0.045;
 
@@ -45,7 +53,7 @@ final class Splitting {
   private static final int MOST_FOR_LOAD = 8;
 
   /** Groups are not split for their relative size below this many subscriptions. */
-  private static final int SMALL = 1_000;
+  static final int SMALL = 1_000;
 
   /** A split for load is refused if a piece would keep more than this share of it. */
   private static final double WORTHWHILE = 0.85;
@@ -76,7 +84,18 @@ final class Splitting {
   /** The size that a split aims for. */
   static double pieceSize(Layout layout) {
     return Math.min(
-        layout.rules.largestGroup() / 2.0, Math.max(SMALL / 2.0, PIECE * layout.meanSize));
+        layout.rules.largestGroup() / 2.0, Math.max(SMALL / 2.0, PIECE * sizeUnit(layout)));
+  }
+
+  /**
+   * The size that pieces are shares of. In a middling cluster a tenth of a matcher is a whole town,
+   * which would stay there as it grew, and take all of a hotspot. Small clusters keep large groups:
+   * each matcher would probe many pieces of the same town anyway.
+   */
+  private static double sizeUnit(Layout layout) {
+    return layout.working < FEW_MATCHERS
+        ? layout.meanSize
+        : Math.min(layout.meanSize, Math.max(FINEST, layout.population * FINE) / PIECE);
   }
 
   /** Whether the group should be split for its load, if its holder is overloaded, and can be. */
@@ -89,11 +108,12 @@ final class Splitting {
 
   private static boolean isTooLarge(Layout layout, Piece piece) {
     return piece.size() > layout.rules.largestGroup()
-        || (piece.lane == 0 && piece.size() > Math.max(SMALL, TOO_MUCH * layout.meanSize));
+        || (piece.lane == 0 && piece.size() > Math.max(SMALL, TOO_MUCH * sizeUnit(layout)));
   }
 
   /** Records the splits that are ready, and returns the prices to ask for. */
-  List<Planner.Ask> run(Layout layout, Predicate<Site> overloaded, long now) {
+  List<Planner.Ask> run(
+      Layout layout, Predicate<Piece> eligible, Predicate<Site> overloaded, long now) {
     refusedAt.values().removeIf(at -> now - at > REFUSAL_MILLIS);
     asked.values().removeIf(each -> now - each.atMillis() > ANSWER_MILLIS);
     offers.keySet().retainAll(asked.keySet());
@@ -105,7 +125,8 @@ final class Splitting {
     for (Piece piece : heaviestFirst) {
       Asked earlier = asked.get(piece.id());
       SplitOffer offer = offers.get(piece.id());
-      SplitAsk ask = earlier == null ? wanted(layout, piece, overloaded) : null;
+      SplitAsk ask =
+          earlier == null && eligible.test(piece) ? wanted(layout, piece, overloaded) : null;
       if (earlier != null && offer != null && piece.isSettled() && layout.hasRoomForSteps()) {
         asked.remove(piece.id());
         decide(layout, piece, earlier.ask(), offer, now);

@@ -18,10 +18,35 @@ class BalanceTest {
   }
 
   @Test
-  void aLoadThatLandsInOneGroupIsSpreadInRunsOfNeighbours() {
-    Rig rig = Rig.settled(60);
+  void aLoadThatLandsInOneGroupIsSpreadInRunsOfNeighboursIfRunsMayBeLong() {
+    Rig rig = new Rig(18, 18, 6);
+    Rules usual = rig.rules;
+    rig.rules = new Rules(2, 60_000, 120_000, 0.05, usual.deadBand(), usual.affinity(), 1, true);
+    rig.restartPlanners();
+    rig.loadOfBlock = _ -> EVEN;
+
+    rig.run(60);
 
     assertThat(rig.imbalance()).isLessThan(1.15);
+    assertThat(shareBesideANeighbour(rig)).isGreaterThan(2 / 3.0);
+  }
+
+  @Test
+  void aTownIsDealtOverManyMatchersBeforeAnyHotspotComes() {
+    Rig rig = new Rig(30, 30, 6);
+    rig.loadOfBlock = _ -> EVEN;
+    rig.blockSize = 500;
+    rig.run(90);
+    assertThat(rig.imbalance()).isLessThan(1.15);
+    assertThat(shareBesideANeighbour(rig)).isLessThan(1 / 3.0);
+
+    heat(rig, 500);
+
+    // With the forty blocks on one pair of matchers it would be 9.7.
+    assertThat(rig.imbalance()).isLessThan(5);
+  }
+
+  private static double shareBesideANeighbour(Rig rig) {
     List<Integer> order = rig.plan.lanes().getFirst().groups();
     int together = 0;
     int copies = 0;
@@ -33,7 +58,7 @@ class BalanceTest {
         }
       }
     }
-    assertThat(together).isGreaterThan(copies * 2 / 3);
+    return together / (double) copies;
   }
 
   @Test
@@ -65,7 +90,7 @@ class BalanceTest {
 
     heat(rig, 500);
 
-    assertThat(rig.imbalance()).isGreaterThan(2);
+    assertThat(rig.imbalance()).isGreaterThan(1.5);
     rig.await(30, "balance", () -> rig.isAtRest() && rig.imbalance() < 1.25);
     assertThat(rig.steps(Step.AddCopy.class)).allMatch(step -> step.reason().contains("the mean"));
   }
@@ -108,6 +133,19 @@ class BalanceTest {
     assertThat(rig.plan.groups().values()).allMatch(group -> rig.size(group) <= 60_000);
     long mean = (long) rig.matchers().stream().mapToLong(rig::bytes).average().orElseThrow();
     assertThat(rig.matchers()).allMatch(name -> rig.bytes(name) < 1.2 * mean);
+  }
+
+  @Test
+  void aSurgeHoldsMovesButNotTheSplitsOfHomeGroupsThatGrowTooLarge() {
+    Rig rig = Rig.settled(6);
+
+    rig.crowding = true;
+    rig.blockSize = 5_000;
+    heat(rig, 500);
+    rig.run(25);
+
+    assertThat(rig.steps(Step.SplitGroup.class)).isNotEmpty();
+    assertThat(rig.steps(Step.AddCopy.class)).isEmpty();
   }
 
   @Test

@@ -65,6 +65,19 @@ class LagTest {
   }
 
   @Test
+  void aMatcherThatStaysBehindShedsWhateverItsFiguresSayAndKeepsItsLighterShare() {
+    Rig rig = Rig.settled(12);
+
+    rig.behind.add("m3");
+    rig.await(30, "relief", () -> rig.load("m3") < 0.8 * rig.meanLoad());
+    rig.behind.clear();
+    rig.run(120);
+
+    assertThat(rig.load("m3") / rig.meanLoad()).isBetween(0.6, 0.8);
+    assertThat(rig.steps(Step.AddCopy.class)).allMatch(move -> move.reason().startsWith("m3 "));
+  }
+
+  @Test
   void aBulkLoadIsSplitAndSpreadThoughEveryoneIsBehind() {
     Rig rig = new Rig(6, 6, 3);
     rig.behind.addAll(List.of("r0", "r1", "r2", "m0", "m1", "m2", "m3", "m4", "m5"));
@@ -88,7 +101,10 @@ class LagTest {
 
   @Test
   void coldSiblingsAreNotMergedOnMatchersThatAreBehind() {
-    Rig rig = lagging(6);
+    Rig rig = Rig.settled(6);
+    rig.blockSize = 5_000;
+    rig.run(60);
+    rig.behind.addAll(rig.matchers());
     rig.blockSize = 1;
     rig.loadOfBlock = _ -> 0;
     rig.run(300);
@@ -109,7 +125,8 @@ class LagTest {
     rig.behind.addAll(matchersOf(rig, "new"));
     rig.run(60);
     assertThat(matchersOf(rig, "new")).hasSize(1);
-    assertThat(rig.steps(Step.AddCopy.class)).isEmpty();
+    assertThat(rig.steps(Step.AddCopy.class))
+        .noneMatch(move -> move.reason().contains("fail with"));
 
     rig.behind.clear();
     rig.await(30, "its share", () -> matchersOf(rig, "new").size() == 3);

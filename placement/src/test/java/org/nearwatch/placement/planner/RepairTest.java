@@ -89,6 +89,7 @@ class RepairTest {
     assertThat(rig.steps(Step.AddCopy.class).stream().map(Step.AddCopy::matcher).distinct())
         .hasSizeGreaterThan(4);
     assertThat(rig.steps(Step.AddCopy.class).getFirst().reason()).isEqualTo("m5 is down");
+    rig.await(30, "rest", rig::isAtRest);
     assertIndependent(rig);
   }
 

@@ -54,6 +54,8 @@ final class Rig {
   final List<Step> steps = new ArrayList<>();
   final int blocks;
   IntToDoubleFunction loadOfBlock = _ -> 0;
+  boolean crowding;
+  Rules rules = Rules.of(Settings.DEFAULTS);
   int blockSize = 100;
   long roomBytes = Long.MAX_VALUE / 2;
   Plan plan = Plan.EMPTY;
@@ -90,7 +92,7 @@ final class Rig {
   void restartPlanners() {
     ClusterSpec cluster = new ClusterSpec(List.copyOf(nodes), Settings.DEFAULTS);
     for (String name : List.of("p0", "p1")) {
-      planners.put(name, new Planner(cluster, name, Rules.of(Settings.DEFAULTS)));
+      planners.put(name, new Planner(cluster, name, rules));
     }
   }
 
@@ -122,7 +124,7 @@ final class Rig {
       NodeStatus status =
           new NodeStatus.Builder(node)
               .leader(node.name().equals("log0"))
-              .position(behind.contains(node.name()) ? 0 : now)
+              .position(Math.max(0, now - (behind.contains(node.name()) ? 5_000 : 0)))
               .liveGroups(node.role() == Role.MATCHER ? new int[] {1} : new int[0])
               .build();
       long age = down.contains(node.name()) ? Roster.DOWN_AFTER_MILLIS : 0;
@@ -156,7 +158,7 @@ final class Rig {
           boolean durable = isDurable(name, group.id());
           copies
               .get(name)
-              .add(new CopyReport(group.id(), true, durable, 1, size, bytes, 9, work, 0, false));
+              .add(new CopyReport(group.id(), true, durable, 1, size, bytes, 9, work, 0, crowding));
         }
       }
     }
