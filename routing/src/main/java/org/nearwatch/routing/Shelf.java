@@ -3,6 +3,7 @@ package org.nearwatch.routing;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
 
 /**
  * The boxes of some routes, by term. A term that none of them has takes no memory.
@@ -24,17 +25,17 @@ final class Shelf {
     return lists.get(term);
   }
 
-  /** Reads the start of each list that some records will need, so that the cache misses overlap. */
+  /** Reads the start of each list that some posts will need, so that the cache misses overlap. */
   void prefetch(RecordBatch batch, int fromRecord, int toRecord) {
-    int end = batch.firstTerm(toRecord);
-    for (int first = batch.firstTerm(fromRecord); first < end; first += prefetched.length) {
-      int count = Math.min(prefetched.length, end - first);
-      for (int i = 0; i < count; i++) {
-        prefetched[i] = lists.get(batch.term(first + i));
+    int count = 0;
+    for (int record = fromRecord; record < toRecord; record++) {
+      int end = batch.kind(record) == Records.POST ? batch.firstTerm(record + 1) : 0;
+      for (int t = batch.firstTerm(record); t < end && count < prefetched.length; t++) {
+        prefetched[count++] = lists.get(batch.term(t));
       }
-      for (int i = 0; i < count; i++) {
-        prefetchedSizes[i] = BoxList.size(prefetched[i]);
-      }
+    }
+    for (int i = 0; i < count; i++) {
+      prefetchedSizes[i] = BoxList.size(prefetched[i]);
     }
   }
 
