@@ -1,7 +1,7 @@
 package org.nearwatch.matcher;
 
-
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Node;
@@ -10,6 +10,7 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.Plan;
 import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.matcher.store.Checkpoint;
 import org.nearwatch.matcher.store.Storage;
@@ -39,6 +40,7 @@ public final class MatcherNode implements Node {
     private final Copies copies;
     private final Matching matching;
     private final Reconciler reconciler;
+    private final PlanFollower plans;
 
     Parts(Env env, ClusterSpec cluster, NodeSpec spec, Storage storage) {
       this.self = spec.name();
@@ -55,8 +57,14 @@ public final class MatcherNode implements Node {
           this::onIncomplete);
       new TransferServer(
           env, storage.bodies(), new Peers(self, copies, storage.bodies(), matching, reconciler));
-      new PlanFollower(env, cluster.logAddresses(), reconciler::onPlan);
+      plans = new PlanFollower(env, cluster.logAddresses(), this::onPlan);
       storage.incompleteAtStart().forEach(this::onIncomplete);
+    }
+
+    /** No checkpoint is loaded before the first plan. */
+    private void onPlan(Plan plan) {
+      storage.mark().require(Objects.requireNonNull(plans.sealKey()));
+      reconciler.onPlan(plan);
     }
 
     private void onChange() {

@@ -1,6 +1,7 @@
 package org.nearwatch.matcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
@@ -50,6 +51,33 @@ class RecoveryTest {
 
     cluster.assertExact();
     assertThat(cluster.figure("m1", "copies_fetched_total")).isZero();
+  }
+
+  @Test
+  void anotherClustersDiskIsRefused() {
+    SimDisk foreign = new BackEnd(30, BackEnd.PATIENT).node("m1").disk().copy();
+    BackEnd cluster = new BackEnd(31, BackEnd.PATIENT);
+
+    assertThatThrownBy(
+            () -> {
+              cluster.restartOn("m1", foreign);
+              cluster.assertExact();
+            })
+        .hasStackTraceContaining("holds the data of another cluster");
+  }
+
+  @Test
+  void aDiskThatNamesNoClusterIsAdopted() throws IOException {
+    BackEnd cluster = new BackEnd(32, BackEnd.PATIENT);
+    SimDisk old = cluster.node("m1").disk().copy();
+    old.delete("cluster");
+    old.syncNames();
+
+    cluster.restartOn("m1", old);
+
+    cluster.assertExact();
+    assertThat(cluster.figure("m1", "copies_fetched_total")).isZero();
+    assertThat(cluster.files("m1", "cluster")).hasSize(1);
   }
 
   @Test

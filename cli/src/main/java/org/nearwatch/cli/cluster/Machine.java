@@ -15,6 +15,7 @@ import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.gateway.access.Tokens;
 
 /** Starts the nodes of one machine, which stop when this process does. */
 final class Machine {
@@ -102,8 +103,7 @@ final class Machine {
     if (keysDir != null) {
       Keys keys = new Keys(keysDir);
       String token =
-          Files.readAllLines(keys.tokens("operate")).stream()
-              .filter(line -> !line.isBlank() && !line.startsWith("#"))
+          Tokens.read(keys.tokens("operate")).stream()
               .findFirst()
               .orElseThrow(() -> new IOException(keys.tokens("operate") + " holds no token"));
       settings.trust(keys.authority()).token(token);

@@ -85,12 +85,13 @@ final class NodeProcesses {
     return children.stream().map(Child::listing).toList();
   }
 
-  /** Throws, with the end of its log, if a node has ended. */
+  /** Throws, with the end of its log less any stack frames, if a node has ended. */
   void requireAlive() throws IOException {
     Optional<Child> dead = children.stream().filter(each -> !each.process().isAlive()).findFirst();
     if (dead.isPresent()) {
       String name = dead.get().listing().name();
-      List<String> lines = Files.readAllLines(log(name));
+      List<String> lines =
+          Files.readAllLines(log(name)).stream().filter(line -> !line.startsWith("\t")).toList();
       throw new IOException(
           name
               + " could not start:\n  "

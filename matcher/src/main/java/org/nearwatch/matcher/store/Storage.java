@@ -21,6 +21,7 @@ public final class Storage {
   private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
 
   private final Env env;
+  private final ClusterMark mark;
   private final FileNames names;
   private final BodyStore bodies;
   private final Compactor compactor;
@@ -33,6 +34,7 @@ public final class Storage {
   private Storage(Env env) throws IOException {
     this.env = env;
     Disk disk = env.disk();
+    mark = new ClusterMark(env);
     names = new FileNames("checkpoint");
     FileNames segmentNames = new FileNames("bodies");
     List<Segment> segments = new ArrayList<>();
@@ -76,6 +78,10 @@ public final class Storage {
             e -> {
               throw new UncheckedIOException("cannot read the matcher's folder", e);
             });
+  }
+
+  public ClusterMark mark() {
+    return mark;
   }
 
   public BodyStore bodies() {
