@@ -3,6 +3,7 @@ package org.nearwatch.lab.placement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Terms;
@@ -50,7 +51,10 @@ final class Traffic {
 
   /** How many whole seconds the loading takes. */
   int loadSeconds() {
-    return (int) Math.ceilDiv(tidewell.options().subscriptions, tidewell.options().loadRate);
+    return IntStream.iterate(0, second -> second + 1)
+        .filter(second -> schedule.loadedBefore(second) >= tidewell.options().subscriptions)
+        .findFirst()
+        .orElseThrow();
   }
 
   long newcomersBefore(int second) {

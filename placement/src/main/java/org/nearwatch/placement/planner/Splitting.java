@@ -52,6 +52,9 @@ final class Splitting {
    */
   private static final int MOST_FOR_LOAD = 8;
 
+  /** A matcher with this many times the mean bytes is swamped. */
+  private static final double SWAMPED = 3;
+
   /** Groups are not split for their relative size below this many subscriptions. */
   static final int SMALL = 1_000;
 
@@ -158,6 +161,10 @@ final class Splitting {
     if (!(heavy || large || chip) || !piece.isSettled()) {
       return null;
     }
+    List<Site> swamped = piece.sites.stream().filter(site -> isSwamped(layout, site)).toList();
+    if (swamped.stream().anyMatch(site -> shouldLeaveWhole(layout, piece, site))) {
+      return null;
+    }
     piece.sites.forEach(site -> site.stuck = false);
     double aim = (chip ? CHIP : PIECE) * layout.unit;
     double forLoad = heavy || chip ? Math.min(piece.size(), piece.load / aim) : 0;
@@ -166,12 +173,27 @@ final class Splitting {
         Math.clamp(
             Math.round(Math.max(Math.min(forLoad, MOST_FOR_LOAD), forSize)),
             2,
-            SplitAsk.MAX_PIECES);
+            swamped.isEmpty() ? SplitAsk.MAX_PIECES : MOST_FOR_LOAD);
     return new SplitAsk(
         piece.id(),
         pieces,
         forSize >= Math.min(forLoad, MOST_FOR_LOAD),
         layout.rules.keywordSplits());
+  }
+
+  /** As the first matchers of an empty cluster are, when a load begins. */
+  private static boolean isSwamped(Layout layout, Site site) {
+    return site.behind || site.bytes > SWAMPED * layout.meanBytes;
+  }
+
+  /**
+   * A swamped matcher that is giving groups away lets their next holders split them, unless one is
+   * most of its load, and would swamp those too, or is far past the largest size.
+   */
+  private static boolean shouldLeaveWhole(Layout layout, Piece piece, Site site) {
+    return site.outgoing > 0
+        && 2 * piece.load * site.slowness < site.load
+        && piece.size() < 2L * layout.rules.largestGroup();
   }
 
   private boolean shouldChip(Layout layout, Piece piece) {

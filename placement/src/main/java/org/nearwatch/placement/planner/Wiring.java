@@ -20,11 +20,15 @@ import org.nearwatch.core.plan.Step;
  * Keeps the plan's members, and who reads the feed from whom.
  *
  * <p>The routers form a tree under each log node. A node feeds at most two routers, and the log's
- * leader, which already sends everything twice, feeds one. An upstream that is merely down is left
- * in place: readers fail over by themselves, and rewiring would set copies moving.
+ * leader, which already sends everything twice, feeds one, as all log nodes do in a large cluster.
+ * An upstream that is merely down is left in place: readers fail over by themselves, and rewiring
+ * would set copies moving.
  */
 final class Wiring {
   private static final int READERS = 2;
+
+  /** More routers mean a fast feed, whose leader sends its readers on to the other log nodes. */
+  private static final int MANY_ROUTERS = 12;
 
   private final Plan plan;
   private final Roster roster;
@@ -109,7 +113,10 @@ final class Wiring {
   }
 
   private boolean isFull(Member source) {
-    return routersFed.getOrDefault(source.name(), 0) >= (leadsTheLog(source) ? 1 : READERS);
+    boolean spared =
+        leadsTheLog(source)
+            || (source.node().role() == Role.LOG && withRole(Role.ROUTER).size() > MANY_ROUTERS);
+    return routersFed.getOrDefault(source.name(), 0) >= (spared ? 1 : READERS);
   }
 
   private boolean leadsTheLog(Member source) {

@@ -91,6 +91,23 @@ class LagTest {
   }
 
   @Test
+  void matchersThatALoadHasSwampedAreNotFilledWithPiecesThatCannotLeave() {
+    Rig rig = new Rig(60, 60, 6);
+    rig.blockSize = 0;
+    rig.run(3);
+    rig.blockSize = 8;
+    List<String> idle = rig.matchers().stream().filter(name -> rig.bytes(name) == 0).toList();
+    rig.neverDurable.addAll(idle);
+    rig.behind.addAll(rig.matchers().stream().filter(name -> !idle.contains(name)).toList());
+    rig.loadOfBlock = _ -> EVEN;
+
+    rig.run(30);
+
+    assertThat(rig.steps(Step.AddCopy.class)).isNotEmpty();
+    assertThat(rig.matchers()).allMatch(name -> rig.groupsOn(name).size() < 25);
+  }
+
+  @Test
   void repairDoesNotWait() {
     Rig rig = lagging(24);
 
