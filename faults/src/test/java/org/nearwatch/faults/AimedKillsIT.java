@@ -13,7 +13,7 @@ import org.nearwatch.faults.history.History;
 class AimedKillsIT {
   @Test
   void promisesHoldWhenSourceTargetRouterOrPlannerDiesInAMoveASplitOrASurge() throws Exception {
-    try (var cluster = Cluster.start("aimed", "--matchers 3 --gateways 1" + Cluster.FORGETFUL);
+    try (var cluster = Cluster.start("aimed", "--matchers 4 --gateways 1" + Cluster.FORGETFUL);
         var load = new Load(cluster)) {
       load.awaitService();
       var striker =

@@ -58,6 +58,10 @@ record Scene(JsonNode status, JsonNode plan) {
     return figure(matcher, "subscriptions").asLong();
   }
 
+  int liveGroups(String matcher) {
+    return figure(matcher, "live_groups").asInt();
+  }
+
   List<String> withRole(String role) {
     return status
         .required("nodes")

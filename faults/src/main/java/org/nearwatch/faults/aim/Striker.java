@@ -77,7 +77,7 @@ public final class Striker {
     if (aim.victim() == Aim.Victim.PLANNER) {
       bringTheLeadHere();
     }
-    Occasion occasion = provoke(aim, operator.await("calm", Scene::isCalm)).orElse(null);
+    Occasion occasion = provoke(aim, awaitSteadyFigures()).orElse(null);
     if (occasion == null) {
       note(aim, "no node of this machine would have that part, so some groups are dealt anew");
       dealAnew();
@@ -98,6 +98,16 @@ public final class Striker {
     } finally {
       occasion.end();
     }
+  }
+
+  /** The figures of a calm cluster may still be those from before its last move. */
+  private Scene awaitSteadyFigures() throws IOException, InterruptedException {
+    return operator.await(
+        "calm",
+        now ->
+            now.isCalm()
+                && now.withRole("matcher").stream()
+                    .allMatch(matcher -> now.liveGroups(matcher) == now.heldBy(matcher).size()));
   }
 
   private Optional<Occasion> provoke(Aim aim, Scene calm) throws IOException, InterruptedException {
