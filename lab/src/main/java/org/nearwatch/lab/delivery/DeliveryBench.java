@@ -19,9 +19,7 @@ import picocli.CommandLine.Spec;
 public final class DeliveryBench implements Runnable {
   private static final int ARRIVAL_SECONDS = 10;
   private static final int RUN_SECONDS = 15;
-  private static final int STANDING_MATCHERS = 300;
-  private static final int STANDING_GROUPS = 8192;
-  private static final int STANDING_WATCHES = 100_000;
+  private static final int STANDING_WATCHES = 130_000;
   private static final int STANDING_SECONDS = 6;
 
   @Spec private CommandSpec spec;
@@ -62,7 +60,9 @@ public final class DeliveryBench implements Runnable {
         "worst lag ms");
     print(out, "trickle", play(workload, workload::subscription, 2500));
     print(out, "surge", play(workload, workload::surgeSubscription, crowd));
-    printStandingCost(out, workload);
+    printStandingCost(out, workload, 30, 2048);
+    printStandingCost(out, workload, 300, 8192);
+    printStandingCost(out, workload, 1000, 16_384);
     out.flush();
   }
 
@@ -79,8 +79,8 @@ public final class DeliveryBench implements Runnable {
   }
 
   /** What a gateway of a large cluster spends while the feed moves and hardly a result changes. */
-  private void printStandingCost(PrintWriter out, Tidewell workload) {
-    DeliveryRun run = new DeliveryRun(workload, STANDING_MATCHERS, STANDING_GROUPS);
+  private void printStandingCost(PrintWriter out, Tidewell workload, int matchers, int groups) {
+    DeliveryRun run = new DeliveryRun(workload, matchers, groups);
     for (int tick = 0; tick < 100; tick++) {
       run.tick(0, STANDING_WATCHES / 100, workload::subscription, streamSize);
     }
@@ -93,11 +93,12 @@ public final class DeliveryBench implements Runnable {
     DeliveryRun.Totals after = run.totals();
     out.printf(
         "standing cost of %,d watches over %d matchers and %,d groups: %.1f%% of the gateway's"
-            + " core, %,d progress events and %,d link bytes a second%n",
+            + " core, %.2f%% of a matcher's, %,d progress events and %,d link bytes a second%n",
         STANDING_WATCHES,
-        STANDING_MATCHERS,
-        STANDING_GROUPS,
+        matchers,
+        groups,
         100 * (after.gatewaySeconds() - before.gatewaySeconds()) / STANDING_SECONDS,
+        100 * (after.matcherSeconds() - before.matcherSeconds()) / STANDING_SECONDS / matchers,
         (after.progresses() - before.progresses()) / STANDING_SECONDS,
         (after.linkBytes() - before.linkBytes()) / STANDING_SECONDS);
   }
