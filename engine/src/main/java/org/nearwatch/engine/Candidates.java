@@ -40,8 +40,7 @@ final class Candidates {
     int count = q.candidates.take(q.visit, q.cell);
     findRecords(count);
     records.warm(q.record, count, RECORD_BYTES);
-    offer(count);
-    refit(tighten(count));
+    refit(offer(count));
   }
 
   private void findRecords(int count) {
@@ -50,22 +49,16 @@ final class Candidates {
     }
   }
 
-  private void offer(int count) {
-    for (int i = 0; i < count; i++) {
-      int probe = q.visitor[q.visit[i]];
-      int record = q.record[i];
-      judge.offer(
-          records.page(record), Arena.at(record), batch, q.post[probe], q.hasListWord[probe]);
-    }
-  }
-
   /** Leaves the visits whose leaves have shrunk at the front of the queue, and counts them. */
-  private int tighten(int count) {
+  private int offer(int count) {
     int shrunk = 0;
     for (int i = 0; i < count; i++) {
       int visit = q.visit[i];
       int probe = q.visitor[visit];
-      int code = Subscriptions.code(records.page(q.record[i]), Arena.at(q.record[i]));
+      byte[] page = records.page(q.record[i]);
+      int at = Arena.at(q.record[i]);
+      judge.offer(page, at, batch, q.post[probe], q.hasListWord[probe]);
+      int code = Subscriptions.code(page, at);
       int old = index.leaves.swapCode(q.cell[i], code);
       summaries.noteShrunk(index, q.term[probe], q.list[probe], old, code);
       q.visit[shrunk] = visit;
