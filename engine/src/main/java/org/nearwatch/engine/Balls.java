@@ -6,7 +6,8 @@ package org.nearwatch.engine;
  * <p>The centre is a unit vector scaled to three ints, 6 mm to the step. The low byte of z gives
  * way to a <em>code</em> for the radius: a tiny float with eight steps to each doubling. In space
  * the poles and the date line need no cases. Every rounding here goes outward, so a ball holds all
- * that its circle does, and at least 1.5 m more.
+ * that its circle does, and at least 1.5 m more. {@link Leaves} keep the code with a coarser
+ * centre.
  */
 final class Balls {
   /** Just short of 2^30, so that the difference of two coordinates fits an int. */

@@ -15,7 +15,7 @@ final class Candidates {
 
   /**
    * A leaf's own ball is fitted again only when a code changes above so many low bits. That skips
-   * three in four, and a ball left too wide for so short a time draws few more visits.
+   * three in four, and draws only 2% more visits.
    */
   private static final int REFIT_BITS = 2;
 

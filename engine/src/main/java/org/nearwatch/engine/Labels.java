@@ -28,7 +28,7 @@ final class Labels {
 
   /**
    * Eight bytes of a word, or all that are left, as a number. It may read seven bytes before the
-   * word, where a record has its header and a snapshot its format.
+   * word, where a record has its header and a {@link Dictionary} what came before it.
    */
   static long chunk(byte[] data, int from, int left) {
     int length = Math.min(left, Long.BYTES);

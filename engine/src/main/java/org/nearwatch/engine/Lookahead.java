@@ -4,9 +4,9 @@ import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 
 /**
- * Warms what the next subscribes and unsubscribes will touch. Each is a chain of some twenty cache
- * misses, and they must be applied one by one. This walks their chains side by side first, and
- * changes nothing, so it need not be exact.
+ * Warms what the next subscribes and unsubscribes will touch. Each is a chain of a dozen or more
+ * cache misses, and they must be applied one by one. This walks their chains side by side first,
+ * and changes nothing, so it need not be exact.
  */
 final class Lookahead {
   private static final int CHANGES = 48;

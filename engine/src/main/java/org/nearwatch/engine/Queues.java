@@ -1,8 +1,9 @@
 package org.nearwatch.engine;
 
 /**
- * What waits between the stages of a {@link Push}. The queues are empty between batches. A thread's
- * engines share them, so they take no room in an engine and stay in the cache.
+ * What waits between the stages of a {@link Push} or a {@link Lookahead}. The queues are empty
+ * between batches. A thread's engines share them, so they take no room in an engine and stay in the
+ * cache.
  */
 final class Queues {
   static final int PROBES = 256;

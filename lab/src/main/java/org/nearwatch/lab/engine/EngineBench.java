@@ -48,7 +48,7 @@ public final class EngineBench implements Callable<Integer> {
         "small, million: all contenders at 100,000 and 1 million subscriptions.",
         "surge: 300,000 at once and a second of posts, alone and beside a million.",
         "large: the engine at 10 million.",
-        "groups: 2.7 million in 100 engines, as on a matcher.",
+        "groups: one matcher's share of 40 million, as they load and once the peak begins.",
         "upkeep: snapshot, split, merge and summary of 60,000.",
         "pull: a surge with each rule for switching from push to pull.",
         "The default is the first four."
@@ -105,7 +105,7 @@ public final class EngineBench implements Callable<Integer> {
       race(trials, trials.warm(scaled(10_000_000), tuning), "10m", false);
     }
     if (chosen.contains(Trial.groups)) {
-      double micros = new Groups(trials, 10).run(scaled(2_700_000), rounds * scaled(POST_RATE));
+      double micros = new Groups(trials).run(scaled(40_000_000), scaled(POST_RATE));
       note("micros_per_delivery", micros);
     }
     if (chosen.contains(Trial.upkeep)) {

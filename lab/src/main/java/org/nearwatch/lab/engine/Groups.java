@@ -1,156 +1,146 @@
 package org.nearwatch.lab.engine;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.Picks;
+import org.nearwatch.engine.SummarySink;
 import org.nearwatch.workload.Tidewell;
 
 /**
- * The shape of a matcher: many small engines, split by area, each given only the posts that its
- * summary lets through. Applying and draining the narrowings are timed; the routing is not.
+ * One of 30 matchers, each with a fifteenth of the areas as its groups. A group is given only the
+ * words that its summary lets through. Applying and narrowing are timed; the routing is not.
+ *
+ * <p>Subscriptions are loaded while posts flow at a tenth of the peak, which then begins at once.
+ * Every box that is due is worked out, where a matcher would ration its time.
  */
 final class Groups {
+  private static final int SIDE = 32;
+  private static final int SHARE = 15;
+  private static final int COUNT = Math.ceilDiv(SIDE * SIDE, SHARE);
   private static final int SAMPLE = 100_000;
 
+  /** 200,000 subscribes a second beside 6,000 posts. */
+  private static final int POSTS_PER_LOAD_BATCH = Traffic.LOAD_BATCH * 6 / 200;
+
+  private static final int TICKS_PER_SECOND = 100;
+
+  // A group narrows every 200 ms.
+  private static final int NARROWING_LOAD_BATCHES = 4;
+  private static final int NARROWING_TICKS = 20;
+
+  /** The seconds of the peak at which a line is printed. */
+  private static final int[] MARKS = {0, 2, 10, 30};
+
   private final Trials trials;
+  private final Areas areas;
   private final Traffic traffic;
-  private final int side;
-
-  /** Equal counts: strips of longitude, and in each strip bands of latitude. */
-  private final int[] stripEnds;
-
-  private final int[][] bandEnds;
-  private final List<Engine> engines;
-  private final List<IntArrayList> picks;
+  private final List<Engine> engines = Stream.generate(Engine::new).limit(COUNT).toList();
+  private final List<Picks> picks = Stream.generate(Picks::new).limit(COUNT).toList();
+  private final int[] words = new int[COUNT];
   private final Int2ObjectOpenHashMap<long[]> boxesByTerm = new Int2ObjectOpenHashMap<>();
 
+  private int steps;
   private double applying;
-  private double draining;
-  private long narrowings;
+  private double narrowing;
 
-  /** Makes {@code side} times {@code side} groups. */
-  Groups(Trials trials, int side) {
+  Groups(Trials trials) {
     this.trials = trials;
-    this.side = side;
-    traffic = trials.traffic();
     var tidewell = new Tidewell(trials.workload());
-    var sample = IntStream.range(0, SAMPLE).mapToObj(tidewell::subscription).toList();
-    stripEnds = ends(sample.stream().mapToInt(s -> s.lonE7()));
-    bandEnds = new int[side][];
-    Arrays.setAll(
-        bandEnds,
-        strip ->
-            ends(
-                sample.stream()
-                    .filter(s -> partOf(stripEnds, s.lonE7()) == strip)
-                    .mapToInt(s -> s.latE7())));
-    engines = Stream.generate(Engine::new).limit((long) side * side).toList();
-    picks = Stream.generate(IntArrayList::new).limit(engines.size()).toList();
+    areas = new Areas(IntStream.range(0, SAMPLE).mapToObj(tidewell::subscription).toList(), SIDE);
+    traffic = new Traffic(tidewell, s -> areas.of(s.latE7(), s.lonE7()) % SHARE == 0);
   }
 
-  private int[] ends(IntStream values) {
-    int[] sorted = values.sorted().toArray();
-    return IntStream.range(1, side).map(i -> sorted[i * sorted.length / side]).toArray();
-  }
-
-  private static int partOf(int[] ends, int value) {
-    int found = Arrays.binarySearch(ends, value);
-    return found < 0 ? -found - 1 : found;
-  }
-
-  private int groupOf(int latE7, int lonE7) {
-    int strip = partOf(stripEnds, lonE7);
-    return strip * side + partOf(bandEnds[strip], latE7);
-  }
-
-  /** Returns the processor microseconds for each post that reaches a group. */
-  double run(int subscriptions, int posts) {
-    traffic.load(subscriptions, this::step);
-    play(trials.warmPosts());
-    applying = 0;
-    draining = 0;
-    narrowings = 0;
-    long before = engines.stream().mapToLong(Engine::postsProbed).sum();
-    long insertions = engines.stream().mapToLong(Engine::insertions).sum();
-    long played = play(posts);
-    double deliveries = (double) (engines.stream().mapToLong(Engine::postsProbed).sum() - before);
-    insertions = engines.stream().mapToLong(Engine::insertions).sum() - insertions;
-    int checked =
-        traffic.audit.check(
-            "a group",
-            (position, out) ->
-                engines
-                    .get(groupOf(traffic.latE7(position), traffic.lonE7(position)))
-                    .result(position, out));
-    double micros = 1e6 * (applying + draining) / deliveries;
+  /** Returns the processor microseconds for each post that reaches a group, at the end. */
+  double run(int subscriptions, int postsPerSecond) {
+    traffic.load(subscriptions, POSTS_PER_LOAD_BATCH, batch -> step(batch, NARROWING_LOAD_BATCHES));
+    long held = total(Engine::size);
     trials.print(
-        """
-        %,d subscriptions in %d groups: %.0f bytes each; a post reaches %.1f groups
-          %,.0f posts/s, %,d results exact
-          for each post and group: %.2f us, %.2f of them on %.2f narrowings; %.1f insertions\
-        """
-            .formatted(
-                subscriptions,
-                engines.size(),
-                (double) engines.stream().mapToLong(Engine::bytes).sum() / subscriptions,
-                deliveries / (double) played,
-                (double) played / (applying + draining),
-                checked,
-                micros,
-                1e6 * draining / deliveries,
-                (double) narrowings / deliveries,
-                (double) insertions / deliveries));
+        "%,d subscriptions in %d groups: %d bytes each; loaded in %.1f s, and %.1f of narrowing"
+            .formatted(held, COUNT, total(Engine::bytes) / held, applying, narrowing));
+    double micros = 0;
+    for (int i = 1; i < MARKS.length; i++) {
+      micros = play(MARKS[i - 1], MARKS[i], Math.ceilDiv(postsPerSecond, TICKS_PER_SECOND));
+    }
+    Audit.Reader reader =
+        (position, out) ->
+            engines
+                .get(groupOf(traffic.latE7(position), traffic.lonE7(position)))
+                .result(position, out);
+    trials.print("  %,d results exact".formatted(traffic.audit.check("a group", reader)));
     return micros;
   }
 
-  private long play(int posts) {
-    long played = 0;
-    for (; played < posts; played += trials.tickPosts()) {
-      step(traffic.tick(trials.tickPosts()));
+  private double play(int fromSecond, int toSecond, int tickPosts) {
+    applying = 0;
+    narrowing = 0;
+    long deliveries = -total(Engine::postsProbed);
+    long insertions = -total(Engine::insertions);
+    int seconds = toSecond - fromSecond;
+    for (int tick = 0; tick < seconds * TICKS_PER_SECOND; tick++) {
+      step(traffic.tick(tickPosts), NARROWING_TICKS);
     }
-    return played;
+    deliveries += total(Engine::postsProbed);
+    insertions += total(Engine::insertions);
+    trials.print(
+        "  %2d to %2d s: %.2f cores and %.2f to narrow, for %,d deliveries and %,d insertions a second"
+            .formatted(
+                fromSecond,
+                toSecond,
+                applying / seconds,
+                narrowing / seconds,
+                deliveries / seconds,
+                insertions / seconds));
+    return 1e6 * (applying + narrowing) / (double) deliveries;
   }
 
-  private void step(RecordBatch batch) {
-    picks.forEach(IntArrayList::clear);
+  private long total(ToLongFunction<Engine> figure) {
+    return engines.stream().mapToLong(figure).sum();
+  }
+
+  private int groupOf(int latE7, int lonE7) {
+    return areas.of(latE7, lonE7) / SHARE;
+  }
+
+  private void step(RecordBatch batch, int narrowingSteps) {
+    picks.forEach(Picks::clear);
     for (int i = 0; i < batch.size(); i++) {
       route(batch, i);
     }
+    applying +=
+        Trials.cpuSeconds(
+            () ->
+                IntStream.range(0, COUNT).forEach(i -> engines.get(i).apply(batch, picks.get(i))));
+    for (int group = steps++ % narrowingSteps; group < COUNT; group += narrowingSteps) {
+      narrow(group);
+    }
+  }
+
+  private void narrow(int group) {
     LongArrayList narrowed = new LongArrayList();
-    for (int group = 0; group < engines.size(); group++) {
-      Engine engine = engines.get(group);
-      IntArrayList own = picks.get(group);
-      narrowed.clear();
-      // The thread's own clock is too slow to read for spans this short.
-      long start = System.nanoTime();
-      engine.apply(batch, own.elements(), own.size());
-      long applied = System.nanoTime();
-      engine.drainNarrowings(
-          (term, box) -> {
-            narrowed.add(term);
-            narrowed.add(box);
-          });
-      draining += (System.nanoTime() - applied) / 1e9;
-      applying += (applied - start) / 1e9;
-      narrowings += narrowed.size() / 2;
-      for (int i = 0; i < narrowed.size(); i += 2) {
-        boxes((int) narrowed.getLong(i))[group] = narrowed.getLong(i + 1);
-      }
+    SummarySink sink =
+        (term, box) -> {
+          narrowed.add(term);
+          narrowed.add(box);
+        };
+    narrowing += Trials.cpuSeconds(() -> engines.get(group).drainNarrowings(sink));
+    for (int i = 0; i < narrowed.size(); i += 2) {
+      boxes((int) narrowed.getLong(i))[group] = narrowed.getLong(i + 1);
     }
   }
 
   private void route(RecordBatch batch, int i) {
     if (batch.kind(i) != Records.POST) {
       int group = groupOf(batch.latE7(i), batch.lonE7(i));
-      picks.get(group).add(i);
+      picks.get(group).add(i, 0);
       for (int t = batch.firstTerm(i); t < batch.firstTerm(i + 1); t++) {
         boxes(batch.term(t))[group] = Box.EVERYWHERE;
       }
@@ -158,15 +148,17 @@ final class Groups {
     }
     int row = Box.row(batch.latE7(i));
     int column = Box.column(batch.lonE7(i));
+    Arrays.fill(words, 0);
     for (int t = batch.firstTerm(i); t < batch.firstTerm(i + 1); t++) {
       long[] boxes = boxes(batch.term(t));
-      for (int group = 0; group < boxes.length; group++) {
-        if (Box.containsCell(boxes[group], row, column)) {
-          IntArrayList own = picks.get(group);
-          if (own.isEmpty() || own.topInt() != i) {
-            own.add(i);
-          }
-        }
+      int word = Picks.word(t - batch.firstTerm(i));
+      for (int group = 0; group < COUNT; group++) {
+        words[group] |= Box.containsCell(boxes[group], row, column) ? word : 0;
+      }
+    }
+    for (int group = 0; group < COUNT; group++) {
+      if (words[group] != 0) {
+        picks.get(group).add(i, words[group]);
       }
     }
   }

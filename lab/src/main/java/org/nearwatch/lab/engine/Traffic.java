@@ -3,6 +3,7 @@ package org.nearwatch.lab.engine;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -19,12 +20,15 @@ final class Traffic {
 
   private static final int AUDITED = 1500;
   private static final int NEWCOMERS_PER_AUDITED = 50;
-  private static final int LOAD_BATCH = 10_000;
+  static final int LOAD_BATCH = 10_000;
   private static final byte[] NO_BODY = {};
 
   final Audit audit = new Audit();
 
   private final Tidewell tidewell;
+  private final Predicate<Subscription> wanted;
+
+  /** 0 for a subscription that is not wanted. */
   private final IntArrayList positionByNumber = new IntArrayList();
 
   /** For each position from 0, latitude and longitude. */
@@ -33,16 +37,21 @@ final class Traffic {
   private int oldest;
   private long posts;
 
-  Traffic(Tidewell tidewell) {
+  /** Leaves out the subscriptions that are not wanted, and none of the posts. */
+  Traffic(Tidewell tidewell, Predicate<Subscription> wanted) {
     this.tidewell = tidewell;
+    this.wanted = wanted;
   }
 
-  /** Makes the first subscriptions, in batches. */
-  void load(int count, Consumer<RecordBatch> sink) {
+  /** Makes the first subscriptions, in batches that each end with so many posts. */
+  void load(int count, int postsPerBatch, Consumer<RecordBatch> sink) {
     for (int first = 0; first < count; first += LOAD_BATCH) {
       RecordBatch batch = new RecordBatch();
       for (int i = first; i < Math.min(count, first + LOAD_BATCH); i++) {
         subscribeNext(batch, Math.ceilDiv(count, AUDITED));
+      }
+      for (int i = 0; i < postsPerBatch; i++) {
+        postNext(batch);
       }
       sink.accept(batch);
     }
@@ -52,13 +61,12 @@ final class Traffic {
   RecordBatch tick(int count) {
     RecordBatch batch = new RecordBatch();
     for (int i = 0; i < count; i++) {
-      Post post = tidewell.post(posts++);
-      byte[] words = Spelling.join(post.words(), Terms.WORD_GAP);
-      audit.post(add(batch, Records.post(post.latE7(), post.lonE7(), words, NO_BODY)), post);
+      postNext(batch);
       if (posts % POSTS_PER_CHURN == 0) {
         subscribeNext(batch, NEWCOMERS_PER_AUDITED);
-        if (positionByNumber.size() > oldest + 1) {
-          unsubscribe(batch, positionByNumber.getInt(oldest++));
+        int leaving = positionByNumber.size() > oldest + 1 ? positionByNumber.getInt(oldest++) : 0;
+        if (leaving != 0) {
+          unsubscribe(batch, leaving);
         }
       }
     }
@@ -83,7 +91,10 @@ final class Traffic {
     return batch;
   }
 
-  /** Gives the subscribe record and position of each live subscription, crowds aside. */
+  /**
+   * Gives the subscribe record and position of each live subscription, crowds aside. All must be
+   * wanted.
+   */
   void forEachLive(ObjLongConsumer<byte[]> sink) {
     for (int number = oldest; number < positionByNumber.size(); number++) {
       sink.accept(encode(tidewell.subscription(number)), positionByNumber.getInt(number));
@@ -98,9 +109,16 @@ final class Traffic {
     return places.getInt(2 * (int) position + 1);
   }
 
+  private void postNext(RecordBatch batch) {
+    Post post = tidewell.post(posts++);
+    byte[] words = Spelling.join(post.words(), Terms.WORD_GAP);
+    audit.post(add(batch, Records.post(post.latE7(), post.lonE7(), words, NO_BODY)), post);
+  }
+
   private void subscribeNext(RecordBatch batch, int auditOneIn) {
     int number = positionByNumber.size();
-    positionByNumber.add(subscribe(batch, tidewell.subscription(number), number % auditOneIn == 0));
+    Subscription next = tidewell.subscription(number);
+    positionByNumber.add(wanted.test(next) ? subscribe(batch, next, number % auditOneIn == 0) : 0);
   }
 
   private int subscribe(RecordBatch batch, Subscription subscription, boolean audited) {

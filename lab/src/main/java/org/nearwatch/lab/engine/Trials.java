@@ -19,13 +19,13 @@ record Trials(WorkloadOptions workload, int warmPosts, int tickPosts, PrintWrite
   record Warm(Engine engine, Traffic traffic) {}
 
   Traffic traffic() {
-    return new Traffic(new Tidewell(workload));
+    return new Traffic(new Tidewell(workload), _ -> true);
   }
 
   Warm warm(int subscriptions, Tuning tuning) {
     Traffic traffic = traffic();
     Engine engine = new Engine(tuning);
-    traffic.load(subscriptions, engine::apply);
+    traffic.load(subscriptions, 0, engine::apply);
     for (int posts = 0; posts < warmPosts; posts += tickPosts) {
       engine.apply(traffic.tick(tickPosts));
     }
