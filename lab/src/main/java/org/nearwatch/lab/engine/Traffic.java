@@ -19,6 +19,7 @@ final class Traffic {
   private static final int POSTS_PER_CHURN = 24;
 
   private static final int AUDITED = 1500;
+  private static final int MOST_PER_AUDITED = 2000;
   private static final int NEWCOMERS_PER_AUDITED = 50;
   static final int LOAD_BATCH = 10_000;
   private static final byte[] NO_BODY = {};
@@ -48,7 +49,7 @@ final class Traffic {
     for (int first = 0; first < count; first += LOAD_BATCH) {
       RecordBatch batch = new RecordBatch();
       for (int i = first; i < Math.min(count, first + LOAD_BATCH); i++) {
-        subscribeNext(batch, Math.ceilDiv(count, AUDITED));
+        subscribeNext(batch, Math.min(Math.ceilDiv(count, AUDITED), MOST_PER_AUDITED));
       }
       for (int i = 0; i < postsPerBatch; i++) {
         postNext(batch);
