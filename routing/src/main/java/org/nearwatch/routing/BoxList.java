@@ -29,6 +29,8 @@ final class BoxList {
 
   private static final int BLOCK = 32;
   private static final int COLUMNS = 5;
+  private static final int SHORTS_IN_A_LINE = 32;
+  private static final int TOUCHED_SHORTS = 40 * SHORTS_IN_A_LINE;
   private static final VectorSpecies<Short> SPECIES =
       ShortVector.SPECIES_PREFERRED.length() <= BLOCK
           ? ShortVector.SPECIES_PREFERRED
@@ -41,6 +43,15 @@ final class BoxList {
 
   static int size(short[] list) {
     return list[0] & 0xffff;
+  }
+
+  /** Loads each cache line of a list's start. The processor finds the rest of a long one itself. */
+  static int touch(short[] list) {
+    int sum = 0;
+    for (int at = Math.min(list.length - 1, TOUCHED_SHORTS); at > 0; at -= SHORTS_IN_A_LINE) {
+      sum += list[at];
+    }
+    return sum;
   }
 
   private static int capacity(short[] list) {

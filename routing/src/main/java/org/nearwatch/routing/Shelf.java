@@ -1,5 +1,6 @@
 package org.nearwatch.routing;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.record.RecordBatch;
@@ -12,9 +13,12 @@ import org.nearwatch.core.record.Records;
  * list. So routes that move together are cheapest on one shelf, and routes that do not on several.
  */
 final class Shelf {
-  private final Int2ObjectOpenHashMap<short[]> lists = new Int2ObjectOpenHashMap<>(16, 0.6f);
-  private final short[][] prefetched = new short[128][];
-  private final int[] prefetchedSizes = new int[prefetched.length];
+  /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
+  int touched;
+
+  private final Lists lists = new Lists();
+  private final int[] terms = new int[128];
+  private final short[][] prefetched = new short[terms.length][];
   private long boxes;
 
   Shelf() {
@@ -25,18 +29,32 @@ final class Shelf {
     return lists.get(term);
   }
 
-  /** Reads the start of each list that some posts will need, so that the cache misses overlap. */
+  /**
+   * Reads what some posts will need, in stages whose loads do not depend on one another, so that
+   * the cache misses overlap: the slots of the map, the heads of the lists, and then their boxes.
+   */
   void prefetch(RecordBatch batch, int fromRecord, int toRecord) {
     int count = 0;
     for (int record = fromRecord; record < toRecord; record++) {
       int end = batch.kind(record) == Records.POST ? batch.firstTerm(record + 1) : 0;
-      for (int t = batch.firstTerm(record); t < end && count < prefetched.length; t++) {
-        prefetched[count++] = lists.get(batch.term(t));
+      for (int t = batch.firstTerm(record); t < end && count < terms.length; t++) {
+        terms[count++] = batch.term(t);
       }
     }
+    int sum = 0;
     for (int i = 0; i < count; i++) {
-      prefetchedSizes[i] = BoxList.size(prefetched[i]);
+      sum += lists.touch(terms[i]);
     }
+    for (int i = 0; i < count; i++) {
+      prefetched[i] = lists.get(terms[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      sum += BoxList.size(prefetched[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      sum += BoxList.touch(prefetched[i]);
+    }
+    touched = sum;
   }
 
   long get(int route, int term) {
@@ -95,5 +113,19 @@ final class Shelf {
 
   long boxes() {
     return boxes;
+  }
+
+  @SuppressWarnings("serial")
+  private static final class Lists extends Int2ObjectOpenHashMap<short[]> {
+    Lists() {
+      super(16, 0.6f);
+    }
+
+    /** Loads the slot at which a look-up of the term starts. */
+    int touch(int term) {
+      int slot = HashCommon.mix(term) & mask;
+      Object[] values = value;
+      return key[slot] + (values[slot] == null ? 0 : 1);
+    }
   }
 }
