@@ -102,17 +102,24 @@ checkpointed in about a tenth of a second, and a node's figures reach `/v1/clust
 The first idea was a watcher on every machine, each with a time window, waiting for the load to cause something. That needs to
 know who leads and who will hold what, and the crowd's own results would go unchecked. So one process provokes, kills and judges.
 
-One guess was wrong. After a drain and an undrain the local matcher is the newer holder of everything, and `split:source` waited
-for a chance that could not come. The checker now drains another matcher when no group is placed as it needs.
+Three things went wrong.
 
-| run, on one shared 32-core machine | cores | hits | too late | acknowledgements | worst lag of a stream |
+- **The proof proved nothing.** The first version looked for checkpoints one folder too high, found none, and called every kill a
+  hit. Three runs scored full marks. The wait for the checkpoints was added as a precaution, and never ended. A check that can only
+  say yes needs a case in which it says no; the runs below are from after the fix, and one of their kills did come too late.
+- After a drain and an undrain the local matcher is the newer holder of everything, and `split:source` waited for a chance that
+  could not come. The checker now drains another matcher when no group is placed as it needs.
+- With three matchers that leaves every group and the only lane on the same two, and `surge:target` took 128 such drains. The test has four.
+
+| run, on a 32-core machine shared with heavy work | cores | hits | too late | acknowledgements | worst lag of a stream; the next |
 |---|---|---|---|---|---|
-| `AimedKillsIT`, 107 s | 4 | 12 | 0 | 69,031 | 521 ms |
-| the same, 127 s | 2 | 12 | 0 | 61,320 | 921 ms, in the first seconds of load |
-| Six `up --host` shares on loopback with TLS, beside `bench` with 100,000 subscriptions: the splits and surges | 4 | 8 | 0 | 129,778 | 413 ms |
+| `AimedKillsIT`, 191 s | 2 | 12 | 0 | 80,007 | 3,188 ms; 534 ms |
+| the same, 183 s | 2 | 12 | 0 | 89,052 | 2,323 ms; 521 ms |
+| Six `up --host` shares on loopback with TLS, beside `bench` with 100,000 subscriptions | 4 | 12 | 1 | 181,265 | 2,154 ms; 758 ms |
 
-No promise was broken and no write failed. The four moves of the last row were hit in an earlier run on the same cluster, which was
-stopped at the wrong guess above; `bench` checked through both, and its gate passed with a freshness of at most 988 ms.
+No promise was broken and none of the checker's writes failed. In the last run the worst lag began 10 s before the first kill.
+There `bench` passed its gate, but for about 20 s its own acknowledgements took up to 15 s while the checker's stayed under 0.4 s.
+It reported that it was short of CPU, and the cause was not looked into further.
 
 ## What the checker did not check
 

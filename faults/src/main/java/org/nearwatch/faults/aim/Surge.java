@@ -54,6 +54,7 @@ record Surge(Aim.Victim victim, Scene calm, Group home, Machine machine, Influx 
     return targets(victim, scene, home, machine)
         .filter(target -> gain(scene, target) >= GAINED && crowd.acknowledged() >= 2 * GAINED)
         // A move would bring subscriptions too.
+        .filter(target -> gain(scene, target) <= crowd.sent())
         .filter(target -> calm.heldBy(target).equals(scene.heldBy(target)))
         .findFirst()
         .map(
