@@ -46,7 +46,7 @@ export class ClusterPanel {
       }
       badge("health", cluster.healthy ? "healthy" : "repairing", cluster.healthy ? "good" : "bad");
       say("cluster-problem", cluster.problems.slice(0, 2).join("; "));
-      this.#showFigures(cluster.nodes, cluster.copies);
+      this.#showFigures(cluster.nodes, cluster.groups);
       this.#showLoads(cluster.nodes);
     } catch (failure) {
       forbidden = failure instanceof NearwatchError && failure.status === 403;
@@ -59,20 +59,23 @@ export class ClusterPanel {
 
   /**
    * @param {NodeFigures[]} nodes
-   * @param {number} copies
+   * @param {number} groups
    */
-  #showFigures(nodes, copies) {
+  #showFigures(nodes, groups) {
     /** @type {(role: string, total: string) => number[]} */
     const rates = (role, total) =>
       nodes.filter((node) => node.role === role).map(({ name }) => this.#rates.of(name, total));
     const posts = Math.max(...rates("router", "posts_routed_total"));
     const matchers = nodes.filter((node) => node.role === "matcher");
-    const held = sum(matchers.map((node) => (node.up ? node.subscriptions : 0)));
+    const live = matchers.filter(({ up }) => up);
+    const perCopy = sum(live.map((node) => node.subscriptions)) / sum(live.map((node) => node.copies));
+    // Nodes report at different moments, and a new copy hears old posts, so the ratio can overshoot.
+    const fanOut = posts > 0 ? Math.min(sum(rates("matcher", "posts_received")) / posts, matchers.length) : NaN;
     const freshness =
       sum(rates("gateway", "freshness_seconds_total")) / sum(rates("gateway", "freshness_samples_total"));
     say("post-rate", figure(posts));
-    say("subscriptions", `≈ ${figure(held / Math.min(copies, matchers.length))}`);
-    say("fan-out", figure(sum(rates("matcher", "posts_received")) / posts, 1, ` of ${matchers.length}`));
+    say("subscriptions", `≈ ${figure(perCopy * groups)}`);
+    say("fan-out", figure(fanOut, 1, ` of ${matchers.length}`));
     say("freshness", figure(1000 * freshness, 0, " ms"));
   }
 
