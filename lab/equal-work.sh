@@ -3,7 +3,8 @@
 # are the bottleneck. Needs Linux and jq.
 # Usage: lab/equal-work.sh DIR MATCHERS MATCHER_CPUS OTHER_CPUS [bench options], with lists of
 # processors as taskset takes them. With HOLD=N the planners are frozen while the workload is loaded,
-# and wake N seconds after the traffic begins.
+# and wake N seconds after the traffic begins. With WARM=N a small workload first runs for N
+# seconds on another continent, so that the compilers are not what is measured.
 set -euo pipefail
 
 nearwatch=${NEARWATCH:-$(dirname "$0")/../bin/nearwatch}
@@ -33,12 +34,19 @@ trap 'kill -CONT "$up" "${planners[@]}"; kill "$up"; wait' EXIT
 await "$up" '^ready' "$dir/up.txt"
 pids matcher | xargs -n 1 taskset -a -c -p "$matcher_cpus" >/dev/null
 
+url=$(jq -r '.gateways | join(",")' "$dir/data/cluster.json")
+
+if [[ ${WARM:-} ]]; then
+  taskset -c "$other_cpus" "$nearwatch" bench --url "$url" --faults --seed 99 \
+    --south -40 --north -20 --west 120 --east 150 --subscriptions 30000 --watched 5000 \
+    --post-rate 10000 --settle 0 --measure "$WARM" >"$dir/warm.txt" 2>&1
+fi
 if [[ ${HOLD:-} ]]; then
   mapfile -t planners < <(pids planner)
   kill -STOP "${planners[@]}"
 fi
 taskset -c "$other_cpus" "$nearwatch" bench --out "$dir/out" \
-  --url "$(jq -r '.gateways | join(",")' "$dir/data/cluster.json")" "$@" >"$dir/bench.txt" 2>&1 &
+  --url "$url" "$@" >"$dir/bench.txt" 2>&1 &
 bench=$!
 if [[ ${HOLD:-} ]]; then
   await "$bench" '^traffic begins' "$dir/bench.txt"
