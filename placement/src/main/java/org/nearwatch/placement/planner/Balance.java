@@ -46,6 +46,11 @@ final class Balance {
   /** A matcher that expects this many cores has no time to catch up, whatever the mean is. */
   private static final double SATURATED = 0.8;
 
+  /** With fewer cores than this, a matcher can afford to wait so long before it splits. */
+  private static final double AT_EASE = 0.35;
+
+  private static final long BURST_MILLIS = 8_000;
+
   /** A move must shift at least this load, in cores, for each subscription of its price. */
   private static final double LEAST_LOAD_A_BULK = 10e-9;
 
@@ -72,14 +77,23 @@ final class Balance {
   private double peakBefore;
 
   /** Whether the last round found the site overloaded. */
-  boolean isShedding(Site site) {
+  private boolean isShedding(Site site) {
     return shedding.contains(site.name);
   }
 
+  /**
+   * Whether the site's groups may be split for their load. A move pauses nobody and a split does,
+   * so a matcher with time to spare first sits out the refilling that follows a hotspot's jump.
+   */
+  boolean needsSplits(Site site, long now) {
+    boolean lasting = now - overSince.getOrDefault(site.name, now) >= BURST_MILLIS;
+    return isShedding(site) && (lasting || site.behind || site.load > AT_EASE);
+  }
+
   /** Moves groups. An overloaded matcher first waits for its {@code tooHeavy} ones to be split. */
-  void run(Layout layout, Predicate<Piece> tooHeavy, long now) {
+  void run(Layout layout, Predicate<Piece> tooHeavy, boolean growing, long now) {
     List<Site> busiestFirst = layout.busiestFirst();
-    judge(layout, busiestFirst, now);
+    judge(layout, busiestFirst, growing, now);
     busiestFirst.stream()
         .filter(site -> site.drowning && isShedding(site))
         .forEach(site -> shed(layout, site, tooHeavy));
@@ -97,7 +111,7 @@ final class Balance {
     }
   }
 
-  private void judge(Layout layout, List<Site> sites, long now) {
+  private void judge(Layout layout, List<Site> sites, boolean growing, long now) {
     Set<String> wasShedding = Set.copyOf(shedding);
     Set<String> wasHungry = Set.copyOf(hungry);
     Map<String, Long> wasOver = Map.copyOf(overSince);
@@ -106,10 +120,12 @@ final class Balance {
     overSince.clear();
     double recentMean = recentMean(layout, now);
     boolean ebbing = recentMean > (1 + FILLED) * layout.meanLoad;
+    // With no traffic the loads are only guesses from the sizes, which are not worth chasing.
+    double band = layout.idle && !growing ? URGENT : layout.rules.deadBand();
     for (Site site : sites) {
       double excess = site.load - layout.meanLoad;
       double surely = site.load - recentMean - 2 * Math.sqrt(site.variance);
-      if (surely > layout.rules.deadBand() * layout.unit) {
+      if (surely > band * layout.unit) {
         long since = wasOver.getOrDefault(site.name, now);
         overSince.put(site.name, since);
         long patience = surely > MILD * layout.unit ? CONFIRM_MILLIS : CONFIRM_MILD_MILLIS;

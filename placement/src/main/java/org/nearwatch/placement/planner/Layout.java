@@ -65,6 +65,9 @@ final class Layout {
 
   final long population;
 
+  /** Whether next to no posts are arriving. */
+  final boolean idle;
+
   final double meanSize;
 
   final double meanBytes;
@@ -95,6 +98,9 @@ final class Layout {
     working = Math.max(1, sites.stream().filter(site -> !site.dead && !site.draining).count());
     meanLoad = sites.stream().mapToDouble(site -> site.load).sum() / working;
     population = pieces.stream().mapToLong(Piece::size).sum();
+    idle =
+        pieces.stream().mapToDouble(piece -> piece.estimate.forecast().get(Cause.PROBE)).sum()
+            < working;
     meanSize = (double) copies * population / working;
     meanBytes = (double) copies * pieces.stream().mapToLong(Piece::bytes).sum() / working;
     unit = Math.max(meanLoad, rules.leastUnit());

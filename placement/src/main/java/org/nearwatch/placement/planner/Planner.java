@@ -29,6 +29,9 @@ public final class Planner {
   /** Tuning waits while a surge is dealt out, and a little after, but no longer than this. */
   private static final long LONGEST_SURGE_MILLIS = 30_000;
 
+  private static final double GROWTH = 1.1;
+  private static final long GROWING_MILLIS = 45_000;
+
   /** A request to one matcher. */
   public record Ask(String matcher, SplitAsk split) {}
 
@@ -50,6 +53,8 @@ public final class Planner {
   private final Merging merging = new Merging(book);
   private long firstRound = Long.MAX_VALUE;
   private long lastCalm;
+  private long grownTo;
+  private long grownAt = Long.MIN_VALUE / 2;
   private double imbalance = 1;
 
   public Planner(ClusterSpec cluster, String self, Rules rules) {
@@ -155,6 +160,7 @@ public final class Planner {
     Repair repair = new Repair(layout);
     repair.run();
     List<Ask> asks = List.of();
+    boolean growing = isGrowing(layout, now);
     boolean surge = isRidingOutSurge(layout, now);
     if (surge && !plan.paused()) {
       // An import that is sorted by place looks like a surge, and goes on filling its home groups.
@@ -166,15 +172,30 @@ public final class Planner {
         repair.separate();
       }
       Memory.run(layout);
-      balance.run(layout, piece -> splitting.isTooHeavy(layout, piece), now);
-      Scattering.run(layout);
-      asks = splitting.run(layout, _ -> true, balance::isShedding, now);
+      balance.run(layout, piece -> splitting.isTooHeavy(layout, piece), growing, now);
+      if (growing) {
+        Scattering.run(layout);
+      }
+      asks = splitting.run(layout, _ -> true, site -> balance.needsSplits(site, now), now);
       merging.run(layout, now);
       EmptyGroups.addMissing(layout);
     }
     boolean loaded = layout.meanLoad > 0 && !layout.lightestFirst.isEmpty();
     imbalance = loaded ? layout.lightestFirst.last().load / layout.meanLoad : 1;
     return new Decision(propose(plan, layout.steps).change(), asks);
+  }
+
+  /** Whether the subscriptions have lately grown by a tenth, as they do in a bulk load. */
+  private boolean isGrowing(Layout layout, long now) {
+    long atHome =
+        layout.pieces.stream().filter(piece -> piece.lane == 0).mapToLong(Piece::size).sum();
+    if (atHome > GROWTH * grownTo) {
+      grownAt = now;
+      grownTo = atHome;
+    } else if (atHome < grownTo / 2) {
+      grownTo = atHome;
+    }
+    return now - grownAt < GROWING_MILLIS;
   }
 
   /** A surge's load is gone before a move could finish, and moving would only add to it. */

@@ -50,7 +50,9 @@ final class Splitting {
    * Until its pieces have moved, a split multiplies the probes on a matcher that is overloaded
    * already. So a very heavy group is cut into a few, which their next holders cut again.
    */
-  private static final int MOST_FOR_LOAD = 8;
+  private static final int MOST_FOR_LOAD = 4;
+
+  private static final int MOST_IF_SWAMPED = 8;
 
   /** A matcher with this many times the mean bytes is swamped. */
   private static final double SWAMPED = 3;
@@ -134,13 +136,22 @@ final class Splitting {
         asked.remove(piece.id());
         decide(layout, piece, earlier.ask(), offer, now);
       } else if (ask != null
-          && piece.sites.stream().allMatch(s -> busy[s.index] < SPLITTING_BULK)) {
+          && piece.sites.stream().allMatch(s -> hasTimeFor(layout, piece, s, busy[s.index]))) {
         piece.sites.forEach(site -> busy[site.index] += piece.bulk());
         asked.put(piece.id(), new Asked(ask, now));
         asks.add(new Planner.Ask(longestHolder(piece), ask));
       }
     }
     return asks;
+  }
+
+  /**
+   * A split pauses every copy of its group until the pieces are built, so a matcher does one at a
+   * time. Only a bulk load, whose freshness nobody awaits, may be ahead of that.
+   */
+  private static boolean hasTimeFor(Layout layout, Piece piece, Site site, int busy) {
+    boolean loading = isSwollen(layout, site) || piece.size() > 1.5 * layout.rules.largestGroup();
+    return busy == 0 || (loading && busy < SPLITTING_BULK);
   }
 
   private int[] splitsUnderWay(Layout layout) {
@@ -155,9 +166,10 @@ final class Splitting {
   }
 
   private @Nullable SplitAsk wanted(Layout layout, Piece piece, Predicate<Site> overloaded) {
-    boolean heavy = isTooHeavy(layout, piece) && piece.sites.stream().anyMatch(overloaded);
+    boolean needed = piece.sites.stream().anyMatch(overloaded);
+    boolean heavy = needed && isTooHeavy(layout, piece);
     boolean large = isTooLarge(layout, piece) && !refusedAt.containsKey(piece.id());
-    boolean chip = !heavy && !large && shouldChip(layout, piece);
+    boolean chip = needed && !heavy && !large && shouldChip(layout, piece);
     if (!(heavy || large || chip) || !piece.isSettled()) {
       return null;
     }
@@ -167,23 +179,24 @@ final class Splitting {
     }
     piece.sites.forEach(site -> site.stuck = false);
     double aim = (chip ? CHIP : PIECE) * layout.unit;
-    double forLoad = heavy || chip ? Math.min(piece.size(), piece.load / aim) : 0;
+    int most = Math.min(piece.size(), swamped.isEmpty() ? MOST_FOR_LOAD : MOST_IF_SWAMPED);
+    double forLoad = heavy || chip ? Math.min(most, piece.load / aim) : 0;
     double forSize = large ? piece.size() / pieceSize(layout) : 0;
     int pieces =
         Math.clamp(
-            Math.round(Math.max(Math.min(forLoad, MOST_FOR_LOAD), forSize)),
+            Math.round(Math.max(forLoad, forSize)),
             2,
-            swamped.isEmpty() ? SplitAsk.MAX_PIECES : MOST_FOR_LOAD);
-    return new SplitAsk(
-        piece.id(),
-        pieces,
-        forSize >= Math.min(forLoad, MOST_FOR_LOAD),
-        layout.rules.keywordSplits());
+            swamped.isEmpty() ? SplitAsk.MAX_PIECES : MOST_IF_SWAMPED);
+    return new SplitAsk(piece.id(), pieces, forSize >= forLoad, layout.rules.keywordSplits());
   }
 
   /** As the first matchers of an empty cluster are, when a load begins. */
   private static boolean isSwamped(Layout layout, Site site) {
-    return site.behind || site.bytes > SWAMPED * layout.meanBytes;
+    return site.behind || isSwollen(layout, site);
+  }
+
+  private static boolean isSwollen(Layout layout, Site site) {
+    return site.bytes > SWAMPED * layout.meanBytes;
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
 
 class BalanceTest {
@@ -93,6 +94,42 @@ class BalanceTest {
     assertThat(rig.imbalance()).isGreaterThan(1.5);
     rig.await(30, "balance", () -> rig.isAtRest() && rig.imbalance() < 1.25);
     assertThat(rig.steps(Step.AddCopy.class)).allMatch(step -> step.reason().contains("the mean"));
+  }
+
+  @Test
+  void aMatcherWithTimeToSpareSplitsLateAndOneGroupAtATime() {
+    Rig rig = new Rig(12, 12, 6);
+    rig.loadOfBlock = _ -> EVEN / 6;
+    rig.run(90);
+    rig.steps.clear();
+
+    rig.loadOfBlock = block -> block >= 500 && block < 600 ? EVEN : EVEN / 6;
+    rig.run(7);
+    assertThat(rig.steps(Step.SplitGroup.class)).isEmpty();
+
+    for (int round = 0; round < 60; round++) {
+      Plan before = rig.plan;
+      rig.steps.clear();
+      rig.run(0.5);
+      assertThat(rig.steps(Step.SplitGroup.class))
+          .flatMap(split -> before.groups().get(split.group()).matchers())
+          .doesNotHaveDuplicates();
+    }
+    assertThat(rig.imbalance()).isLessThan(1.25);
+  }
+
+  @Test
+  void sizesThatAHotspotLeftUnequalAreNotEvenedOutWhenTrafficStops() {
+    Rig rig = new Rig(12, 12, 6);
+    rig.blockSize = 1_000;
+    rig.loadOfBlock = block -> block < 1200 ? 1.6 * EVEN : EVEN;
+    rig.run(120);
+    rig.steps.clear();
+
+    rig.loadOfBlock = _ -> 0;
+    rig.run(100);
+
+    assertThat(rig.steps(Step.AddCopy.class)).isEmpty();
   }
 
   @Test
