@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.plan.PlanChange;
@@ -16,13 +17,18 @@ import org.nearwatch.core.wire.WireWriter;
 
 /** Takes convoys over one tick: one pass of the table for them all, then one message for each. */
 final class Dispatcher {
+  /** More would make lone passes cheaper, and one pass for every matcher's routes dearer. */
+  private static final int SIDE_SHELVES = 3;
+
   final SummaryTable table;
 
+  private final List<Shelf> sideShelves = Stream.generate(Shelf::new).limit(SIDE_SHELVES).toList();
   private final RecordBatch batch = new RecordBatch();
   private final IntArrayList moving = new IntArrayList();
   private final WireWriter message = new WireWriter();
   private final SummaryTable.Sink picks = this::pick;
   private @Nullable Route[] routes = new Route[16];
+  private int lastSideShelf;
   private long postsRouted;
   private long deliveries;
   private long catchUpRecords;
@@ -30,6 +36,12 @@ final class Dispatcher {
 
   Dispatcher(Narrowing narrowing) {
     table = new SummaryTable(narrowing);
+  }
+
+  /** Deals the shelves for routes that are behind to the sessions, in turn. */
+  Shelf nextSideShelf() {
+    lastSideShelf = (lastSideShelf + 1) % SIDE_SHELVES;
+    return sideShelves.get(lastSideShelf);
   }
 
   Route open(int handle, int group, long position, Shelf shelf) {

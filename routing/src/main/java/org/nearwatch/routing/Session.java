@@ -22,8 +22,8 @@ import org.nearwatch.routing.RouteProtocol.Request;
  * <p>Nothing is queued for a matcher beyond the window. When that is full its routes stay where
  * they are, and later catch up like any others.
  *
- * <p>Routes that are behind are kept on a shelf of the session's own, so that catching up costs
- * what these routes need and no more, however many others the router has.
+ * <p>Routes that are behind are kept on a side shelf, so that catching up does not pay for the
+ * router's live routes.
  */
 final class Session implements LinkHandler {
   /** The front convoy, and the others together, each have at least this much of the window. */
@@ -42,8 +42,8 @@ final class Session implements LinkHandler {
   private final RouteServer server;
   private final Dispatcher dispatcher;
   private final Link link;
+  private final Shelf sideShelf;
   private final Int2ObjectLinkedOpenHashMap<Route> routes = new Int2ObjectLinkedOpenHashMap<>();
-  private final Shelf ownShelf = new Shelf();
   private long unappliedBytes;
   private int earnedTicks;
 
@@ -51,6 +51,7 @@ final class Session implements LinkHandler {
     this.server = server;
     this.dispatcher = dispatcher;
     this.link = link;
+    sideShelf = dispatcher.nextSideShelf();
   }
 
   @Override
@@ -80,7 +81,7 @@ final class Session implements LinkHandler {
     if (routes.containsKey(handle) || position < 0 || dispatcher.table.isFull()) {
       throw new MalformedException("route " + handle + " at " + position + " cannot be opened");
     }
-    routes.put(handle, dispatcher.open(handle, group, position, ownShelf));
+    routes.put(handle, dispatcher.open(handle, group, position, sideShelf));
   }
 
   private void takeSummary(WireReader in) {
@@ -137,7 +138,7 @@ final class Session implements LinkHandler {
               ? Math.clamp(route.looksLive + 1, 1, LOOKS_BEFORE_SHELVING)
               : Math.clamp(route.looksLive - 1, -LOOKS_BEFORE_SHELVING, -1);
       if (Math.abs(route.looksLive) == LOOKS_BEFORE_SHELVING) {
-        dispatcher.table.shelve(route.id, live ? dispatcher.table.liveShelf : ownShelf);
+        dispatcher.table.shelve(route.id, live ? dispatcher.table.liveShelf : sideShelf);
       }
     }
   }
