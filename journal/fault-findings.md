@@ -150,7 +150,7 @@ A reading of the API against the validators found these. Each validator's gap no
 
 Line coverage of 200 seeds, over the lines that had changed since the release, and a reading of the operator, showed three blind spots: no router, planner or log
 node was ever drained, a slow disk never made a log node shed its readers, and no seed waited the minute after which the log trims
-past a lost group. All three are now reached.
+past a lost group. All three are now reached. A later pass found a fourth: no gateway was ever under pressure, so no crowd was paced.
 
 The last one brought a new demand, that trimming resumes after a disaster, and 4 of 3,000 seeds broke it. In each, one parent of a
 merge had survived alone, and its matcher kept the feed for the other. Ignoring such a half would lose a group whose two halves

@@ -48,7 +48,10 @@ final class Cluster {
     for (Role role : Role.values()) {
       byRole.put(role, spec.withRole(role));
     }
-    limits = dice.oneIn(2) ? Limits.DEFAULT : new Limits(10_000, 10_000, 8 << 10, 4 << 10);
+    limits =
+        dice.oneIn(2)
+            ? Limits.DEFAULT
+            : new Limits(10_000, 10_000, dice.of(2, 8, 1024) << 10, 4 << 10, dice.of(20, 300));
     world.network().setWritableBytes(dice.of(512, 8 << 10, Link.WRITABLE_BYTES));
     log = new SimLog(world, spec);
     specs.stream().filter(node -> node.role() != Role.LOG).forEach(this::start);

@@ -69,7 +69,7 @@ final class Simulation {
     trace.note(name, millis);
     operator.setRestless(!dice.oneIn(4));
     watchers.forEach(watcher -> watcher.setFickle(true));
-    if (dice.oneIn(6)) {
+    if (dice.oneIn(4)) {
       world.after(dice.below(millis), this::surge);
     }
     world.runFor(millis);
@@ -80,6 +80,7 @@ final class Simulation {
     if (feed.plan().lanes().size() > 1) {
       writers.surge();
       aimed.surging();
+      world.after(dice.between(100, 500), () -> dice.any(watchers).turnTo(writers.crowd()));
     }
   }
 

@@ -48,6 +48,15 @@ final class Watcher {
     return connection == null ? progress : Math.max(progress, connection.stream.progress());
   }
 
+  /** Leaves its stream for one of these subscriptions, unless there are none. */
+  void turnTo(List<Subscription> others) {
+    if (connection != null && !others.isEmpty()) {
+      progress = progress();
+      connection.close();
+      connect(new ArrayList<>(others), GatewayNode.NEWEST);
+    }
+  }
+
   private void look() {
     cluster.world.after(LOOK_MILLIS, this::look);
     Connection open = connection;

@@ -84,10 +84,15 @@ final class Writers {
     return known;
   }
 
+  /** Those of the last surge who are in the feed and have not begun to leave. */
+  List<Subscription> crowd() {
+    return crowd;
+  }
+
   /** A crowd arrives at once, and all of it leaves a little later. */
   void surge() {
     trace.note("surge", CROWD);
-    crowdLeavesAtMillis = cluster.world.nowMillis() + dice.between(300, 2000);
+    crowdLeavesAtMillis = cluster.world.nowMillis() + dice.between(300, 4000);
     for (int third = 0; third < 3; third++) {
       List<Sent> batch = new ArrayList<>();
       while (batch.size() < CROWD / 3) {
