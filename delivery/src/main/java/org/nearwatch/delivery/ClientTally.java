@@ -26,6 +26,9 @@ final class ClientTally {
   /** The degree of {@link Pressure}. */
   int pressure;
 
+  /** The time between frames that matchers are asked to leave while they have no results. */
+  int quietMillis = Protocol.FRAME_MILLIS;
+
   long events;
   long switches;
   long leaps;

@@ -138,6 +138,7 @@ public final class DeliveryClient {
             sink,
             directory,
             tally,
+            pump::offer,
             loop.nowMillis());
     if (fits) {
       pump.add(stream);

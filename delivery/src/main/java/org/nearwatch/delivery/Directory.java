@@ -36,6 +36,14 @@ final class Directory {
 
   private static final int HURRIED_A_PASS = 100;
 
+  /**
+   * Each frame is a packet, and most carry positions alone. Beyond this many links those are asked
+   * for less often.
+   */
+  private static final int LINKS_AT_FULL_RATE = 200;
+
+  private static final int MOST_QUIET_FRAMES = 3;
+
   private final Env env;
   private final int seat;
   private final ClientTally tally;
@@ -72,10 +80,11 @@ final class Directory {
   /** To be called every {@link Pump#PASS_MILLIS}. */
   void pass() {
     passes.note(highest, passes.nowMillis() + Pump.PASS_MILLIS);
-    expected = passes.endBefore(PATIENCE_PASSES - 1);
+    int slack = Math.ceilDiv(tally.quietMillis - Protocol.FRAME_MILLIS, Pump.PASS_MILLIS);
+    expected = passes.endBefore(PATIENCE_PASSES + slack - 1);
     hurryAllowance = Math.min(MOST_HURRIED, hurryAllowance + HURRIED_A_PASS);
     tally.frontier.forEachBelow(
-        passes.endBefore(HURRY_PASSES - 1),
+        passes.endBefore(HURRY_PASSES + slack - 1),
         source -> hurryAllowance -= source.hurry(passes, hurryAllowance));
     tally.reading.forEach(Source::steerReads);
   }
@@ -120,6 +129,8 @@ final class Directory {
     }
     plan = next;
     relink();
+    int frames = Math.clamp(Math.ceilDiv(links.size(), LINKS_AT_FULL_RATE), 1, MOST_QUIET_FRAMES);
+    tally.quietMillis = frames * Protocol.FRAME_MILLIS;
     for (Group group : plan.groups().values()) {
       List<Group.Holder> holders = group.holders();
       if (!holders.isEmpty()) {

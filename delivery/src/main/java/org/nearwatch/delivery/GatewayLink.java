@@ -46,6 +46,7 @@ final class GatewayLink implements LinkHandler {
 
   private boolean owedNext;
   private int pressure;
+  private int quietMillis = Protocol.FRAME_MILLIS;
   private boolean answered;
   private int copiesVersion = -1;
   private long sentSteps;
@@ -91,6 +92,8 @@ final class GatewayLink implements LinkHandler {
             forget(request);
           }
         }
+        case Protocol.QUIET ->
+            quietMillis = Math.clamp(in.varint(), Protocol.FRAME_MILLIS, Protocol.HEARTBEAT_MILLIS);
         case Protocol.PRESSURE -> pressure = readPressure(in);
         default -> throw new MalformedException(kind + " is no kind of delivery request");
       }
@@ -222,8 +225,11 @@ final class GatewayLink implements LinkHandler {
     if (answered || version != copiesVersion) {
       return Long.MIN_VALUE;
     }
-    boolean news = !frame.isEmpty() || (steps != sentSteps && !requests.isEmpty());
-    return sentMillis + (news ? Protocol.FRAME_MILLIS : Protocol.HEARTBEAT_MILLIS);
+    if (!frame.isEmpty()) {
+      return sentMillis + Protocol.FRAME_MILLIS;
+    }
+    boolean news = steps != sentSteps && !requests.isEmpty();
+    return sentMillis + (news ? quietMillis : Protocol.HEARTBEAT_MILLIS);
   }
 
   /** Ends the frame with the copies' positions. Never call it while a step is being reported. */

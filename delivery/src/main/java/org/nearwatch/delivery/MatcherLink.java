@@ -48,6 +48,7 @@ final class MatcherLink implements LinkHandler {
   private int quietReviews;
   private int quietReviewsOnLink;
   private int toldPressure;
+  private int toldQuietMillis = Protocol.FRAME_MILLIS;
   private boolean sendScheduled;
 
   MatcherLink(Env env, NodeSpec node, Directory directory, PostCache posts, ClientTally tally) {
@@ -74,6 +75,11 @@ final class MatcherLink implements LinkHandler {
     if (redial.isOpen() && ++quietReviewsOnLink >= REDIAL_REVIEWS) {
       redial.redial();
       reset();
+    }
+    if (tally.quietMillis != toldQuietMillis && redial.isOpen()) {
+      toldQuietMillis = tally.quietMillis;
+      out.u8(Protocol.QUIET).varint(toldQuietMillis);
+      send();
     }
     if (tally.pressure != toldPressure && redial.isOpen()) {
       toldPressure = tally.pressure;
@@ -280,6 +286,7 @@ final class MatcherLink implements LinkHandler {
     asked.clear();
     out.clear();
     toldPressure = 0;
+    toldQuietMillis = Protocol.FRAME_MILLIS;
     quietReviewsOnLink = 0;
   }
 }

@@ -13,6 +13,7 @@ import org.nearwatch.core.wire.Format;
  *   WATCH_ALL the same, then packed known          answer, and again on each change
  *   WATCH     the same as WATCH_ALL                likewise, with only the bodies after known
  *   FORGET    id
+ *   QUIET     millis                               the least time before a frame of positions alone
  *   PRESSURE  0 to 3                               how often to double a crowd's rounds
  *
  * to the gateway
@@ -35,7 +36,7 @@ import org.nearwatch.core.wire.Format;
 final class Protocol {
   static final Format SERVICE = new Format("nearwatch-delivery", 2);
 
-  /** Matchers serve it too. Its PRESSURE is 0 for none or 1 for the most. */
+  /** Matchers serve it too. It has no QUIET, and its PRESSURE is 0 for none or 1 for the most. */
   static final Format FIRST_SERVICE = new Format("nearwatch-delivery", 1);
 
   static final int WATCH = 1;
@@ -43,6 +44,7 @@ final class Protocol {
   static final int READ = 3;
   static final int FORGET = 4;
   static final int PRESSURE = 5;
+  static final int QUIET = 6;
 
   static final int COPIES = 16;
   static final int POSITIONS = 17;

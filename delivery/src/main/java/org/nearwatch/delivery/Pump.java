@@ -58,6 +58,14 @@ final class Pump {
     enqueue(stream, loop.nowMillis());
   }
 
+  /** Gives a stream that is in no queue a turn, if it could use one. */
+  void offer(WatchStream stream) {
+    long now = loop.nowMillis();
+    if (stream.wouldLook(now)) {
+      enqueue(stream, now);
+    }
+  }
+
   void close() {
     timer.cancel();
     streams.forEach(WatchStream::close);

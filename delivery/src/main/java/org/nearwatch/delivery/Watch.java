@@ -97,6 +97,7 @@ final class Watch extends Interest {
     // A post never returns to a result, so one that is the same at both ends never changed.
     if (base == null || !Arrays.equals(order, base.order)) {
       stream.backlog.add(new Version(this, from, step, order, posts, bytes));
+      stream.changed();
     } else if (sent == base) {
       stream.started(this);
     }

@@ -6,17 +6,17 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
 
 /**
  * One reader's stream of events. Confined to the client's loop.
  *
- * <p>A version is chosen once the copies that the stream uses have reported its position. One wide
- * stream uses most matchers, so it would wait out every pause of each. It therefore overtakes a
- * copy that has just fallen behind, and shows that copy's changes later, at the stream's own
- * position, so that positions never fall. A group with no copy holds back progress, but not the
- * others' results.
+ * <p>Positions may not fall, and one wide stream uses most matchers, so it would wait for the
+ * slowest frame and the longest pause of them all. It therefore <em>overtakes</em> a copy that is
+ * behind but has not been for long, and shows that copy's changes later, at the stream's own
+ * position. A group with no copy holds back progress, but not the others' results.
  *
  * <p>Behind a lasting lag the other groups' results pile up. When the gateway is short of memory
  * the stream <em>leaps</em>: it sends them all, which frees them and asks no matcher for anything.
@@ -62,6 +62,7 @@ public final class WatchStream {
 
   private final Directory directory;
   private final ClientTally tally;
+  private final Consumer<WatchStream> pump;
   private final EventSink sink;
   private final List<? extends @Nullable SubscriptionKey> keys;
   private final int progressMillis;
@@ -111,6 +112,7 @@ public final class WatchStream {
       EventSink sink,
       Directory directory,
       ClientTally tally,
+      Consumer<WatchStream> pump,
       long nowMillis) {
     this.keys = keys;
     this.delta = delta;
@@ -118,6 +120,7 @@ public final class WatchStream {
     this.sink = sink;
     this.directory = directory;
     this.tally = tally;
+    this.pump = pump;
     backlog = new Backlog(Math.max(1, minPosition), tally);
     live = keys.size();
     watches = new Watch[live];
@@ -170,6 +173,10 @@ public final class WatchStream {
         && sink.isWritable();
   }
 
+  boolean wouldLook(long nowMillis) {
+    return nowMillis >= lookMillis && nowMillis >= crowdMillis && sink.isWritable();
+  }
+
   /** Whether another turn at once would get more done. */
   boolean wantsMore() {
     return !closed && hasUrgentWork() && sink.isWritable();
@@ -205,6 +212,13 @@ public final class WatchStream {
     if (!closed) {
       close();
       sink.refused(reason);
+    }
+  }
+
+  /** A result has come, which need not wait for the next pass. */
+  void changed() {
+    if (!queued) {
+      pump.accept(this);
     }
   }
 
@@ -245,8 +259,7 @@ public final class WatchStream {
     return backlog.earliest() <= directory.highest()
         && (backlog.earliest() <= Math.max(limit, backlog.position())
             || wantsToLeap
-            || (tally.frontier.hasStumbled(laggard, directory.expected())
-                && mayOvertake(nowMillis)));
+            || tally.frontier.hasStumbled(laggard, overtakingMark(nowMillis)));
   }
 
   private boolean hasBatch() {
@@ -269,15 +282,19 @@ public final class WatchStream {
         : nowMillis - progressedMillis >= Math.max(progressMillis, RESTING_PROGRESS_MILLIS);
   }
 
-  /** The position that the copies in use have reported: all, or those that have not stumbled. */
-  private long limit(boolean overtaking) {
-    int last = tally.frontier.last(slots, overtaking ? directory.expected() : 0);
-    laggard = overtaking ? laggard : last;
-    return Math.min(tally.frontier.position(last), directory.highest());
+  /** The position that all the copies in use have reported. */
+  private long limit() {
+    laggard = tally.frontier.last(slots, 0);
+    return Math.min(tally.frontier.position(laggard), directory.highest());
+  }
+
+  /** The same, but for the copies that have stumbled below a mark. */
+  private long limitPast(long mark) {
+    return Math.min(tally.frontier.position(tally.frontier.last(slots, mark)), directory.highest());
   }
 
   private void chooseBatch(long nowMillis) {
-    long limit = limit(false);
+    long limit = limit();
     int early = backlog.earliest() > limit ? Pump.PASS_MILLIS / 2 : EARLY_MILLIS;
     if (unstarted.isEmpty() && isProgressDue(limit, nowMillis, early)) {
       long meeting = backlog.meeting(backlog.position(), limit);
@@ -294,8 +311,8 @@ public final class WatchStream {
       tally.leaps++;
       backlog.choose(directory.highest());
       leaptTo = backlog.position();
-    } else if (limit < directory.expected() && mayOvertake(nowMillis)) {
-      backlog.choose(limit(true));
+    } else if (backlog.earliest() <= directory.highest() && limit < overtakingMark(nowMillis)) {
+      backlog.choose(limitPast(overtakingMark(nowMillis)));
     }
     boolean paced = tally.pressure == Pressure.MOST && nowMillis < crowdMillis;
     if (hasBatch() || paced) {
@@ -303,10 +320,17 @@ public final class WatchStream {
     }
   }
 
-  /** An overtaken result, and progress, both need the stream to stand until the copy arrives. */
-  private boolean mayOvertake(long nowMillis) {
-    return backlog.earliest() >= backlog.position()
-        && nowMillis - progressedMillis < (long) progressMillis + PROGRESS_DELAY_MILLIS;
+  /**
+   * The position below which a copy is overtaken. An overtaken result, and progress, both need the
+   * stream to stand until the copy arrives. A quiet stream seldom has one, so it waits for no copy.
+   */
+  private long overtakingMark(long nowMillis) {
+    long overdue = nowMillis - progressedMillis - progressMillis;
+    if (backlog.earliest() < backlog.position() || overdue >= PROGRESS_DELAY_MILLIS) {
+      return 0;
+    }
+    boolean quiet = starting == 0 && nowMillis >= crowdMillis && overdue < progressMillis;
+    return quiet ? Long.MAX_VALUE : directory.expected();
   }
 
   private void sendNext(long nowMillis) {
@@ -392,7 +416,7 @@ public final class WatchStream {
       }
     } else if (nowMillis >= leapMillis) {
       leapMillis = nowMillis + LEAP_MILLIS;
-      long limit = limit(false);
+      long limit = limit();
       boolean lags = limit < directory.expected();
       boolean overtaken = limit < leaptTo;
       if (lags && overtaken && tally.isOutOfMemory() && backlog.earliest() < leaptTo) {

@@ -6,11 +6,33 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.EventSink.Ending;
 
 class StreamTest {
+  @Test
+  void inAWideClusterPositionsComeHalfAsOftenAndAResultWaitsForNoOtherGroup() {
+    int width = 300;
+    Rig rig = new Rig(width, 50);
+    List<SubscriptionKey> keys =
+        IntStream.rangeClosed(1, 50).mapToObj(group -> rig.subscribe(group, 1)).toList();
+    CheckedSink sink = rig.watch(keys, 0, true, 500);
+    rig.traffic = () -> rig.feed.post(0, 0, "unwatched", 1);
+    rig.awaitFresh(sink, 1000);
+    TestMatcher serving = rig.serving();
+    long frames = serving.figure("delivery_frames_total");
+    rig.world.runFor(1000);
+    assertThat(serving.figure("delivery_frames_total") - frames).isBetween(15L, 21L);
+    for (int group = 1; group <= 20; group++) {
+      int before = sink.results;
+      rig.postNearer(group);
+      rig.world.await("the result", Rig.TICK_MILLIS + 35, () -> sink.results > before);
+      rig.world.runFor(107);
+    }
+  }
+
   @Test
   void aReadGivesTheSubscribeAndTheMatchesAndThenGone() {
     Rig rig = new Rig(2, 1);
