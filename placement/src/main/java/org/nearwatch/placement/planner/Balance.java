@@ -91,9 +91,9 @@ final class Balance {
   }
 
   /** Moves groups. An overloaded matcher first waits for its {@code tooHeavy} ones to be split. */
-  void run(Layout layout, Predicate<Piece> tooHeavy, boolean growing, long now) {
+  void run(Layout layout, Predicate<Piece> tooHeavy, long now) {
     List<Site> busiestFirst = layout.busiestFirst();
-    judge(layout, busiestFirst, growing, now);
+    judge(layout, busiestFirst, now);
     busiestFirst.stream()
         .filter(site -> site.drowning && isShedding(site))
         .forEach(site -> shed(layout, site, tooHeavy));
@@ -111,7 +111,7 @@ final class Balance {
     }
   }
 
-  private void judge(Layout layout, List<Site> sites, boolean growing, long now) {
+  private void judge(Layout layout, List<Site> sites, long now) {
     Set<String> wasShedding = Set.copyOf(shedding);
     Set<String> wasHungry = Set.copyOf(hungry);
     Map<String, Long> wasOver = Map.copyOf(overSince);
@@ -121,7 +121,7 @@ final class Balance {
     double recentMean = recentMean(layout, now);
     boolean ebbing = recentMean > (1 + FILLED) * layout.meanLoad;
     // With no traffic the loads are only guesses from the sizes, which are not worth chasing.
-    double band = layout.idle && !growing ? URGENT : layout.rules.deadBand();
+    double band = layout.idle && !layout.growing ? URGENT : layout.rules.deadBand();
     for (Site site : sites) {
       double excess = site.load - layout.meanLoad;
       double surely = site.load - recentMean - 2 * Math.sqrt(site.variance);
@@ -255,13 +255,13 @@ final class Balance {
     if (!from.canSend() || !layout.hasRoomForSteps()) {
       return null;
     }
-    boolean urgent = from.drowning || isUrgent(layout, from);
+    boolean hurried = layout.growing || from.drowning || isUrgent(layout, from);
     Move best = null;
     for (Piece piece : from.pieces) {
       if (piece.size() == 0
           || piece.load < LEAST_LOAD_A_BULK * piece.bulk()
           || !piece.restsOn(from)
-          || (!urgent && layout.moves.millisSinceSent(piece, from) < REST_MILLIS)) {
+          || (!hurried && layout.moves.millisSinceSent(piece, from) < REST_MILLIS)) {
         continue;
       }
       for (Site to : receivers(layout, piece, from)) {

@@ -68,6 +68,9 @@ final class Layout {
   /** Whether next to no posts are arriving. */
   final boolean idle;
 
+  /** Whether a bulk load is going on, or has just ended. */
+  boolean growing;
+
   final double meanSize;
 
   final double meanBytes;

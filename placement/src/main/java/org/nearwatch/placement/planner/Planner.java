@@ -160,7 +160,7 @@ public final class Planner {
     Repair repair = new Repair(layout);
     repair.run();
     List<Ask> asks = List.of();
-    boolean growing = isGrowing(layout, now);
+    layout.growing = isGrowing(layout, now);
     boolean surge = isRidingOutSurge(layout, now);
     if (surge && !plan.paused()) {
       // An import that is sorted by place looks like a surge, and goes on filling its home groups.
@@ -172,10 +172,8 @@ public final class Planner {
         repair.separate();
       }
       Memory.run(layout);
-      balance.run(layout, piece -> splitting.isTooHeavy(layout, piece), growing, now);
-      if (growing) {
-        Scattering.run(layout);
-      }
+      balance.run(layout, piece -> splitting.isTooHeavy(layout, piece), now);
+      Scattering.run(layout);
       asks = splitting.run(layout, _ -> true, site -> balance.needsSplits(site, now), now);
       merging.run(layout, now);
       EmptyGroups.addMissing(layout);

@@ -13,7 +13,8 @@ final class Scattering {
   private Scattering() {}
 
   static void run(Layout layout) {
-    if (layout.working < Splitting.FEW_MATCHERS
+    if (!layout.growing
+        || layout.working < Splitting.FEW_MATCHERS
         || layout.sites.stream().anyMatch(site -> site.drowning)) {
       return;
     }
