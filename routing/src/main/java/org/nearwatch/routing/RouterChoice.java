@@ -13,6 +13,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.record.Terms;
 
 /**
  * Decides which router a matcher uses: the planned one if it has the feed, otherwise any that does.
@@ -25,6 +26,10 @@ import org.nearwatch.core.plan.Plan;
  * prompt the trial, and tick numbers decide it. Ticks also arrive old at a matcher that is too busy
  * to read them, and a change would only add to its work. So only a calm matcher finds a router
  * slow.
+ *
+ * <p>Where groups have other copies, those serve meanwhile, and each matcher waits for a time of
+ * its own. Otherwise all the matchers of a slow branch of routers would land at once on the few
+ * that are well, and make those slow too.
  */
 final class RouterChoice {
   private static final long SILENCE_MILLIS = 600;
@@ -42,6 +47,9 @@ final class RouterChoice {
 
   private static final long CALM_MILLIS = 300;
 
+  private static final long LEAST_PATIENCE_MILLIS = 5_000;
+  private static final long PATIENCE_SPREAD_MILLIS = 25_000;
+
   /** A router that was slow under load keeps up once it is left, so that is no ground to return. */
   private static final long RETURN_AFTER_SLOW_MILLIS = 30_000;
 
@@ -55,6 +63,8 @@ final class RouterChoice {
   private int turn;
   private long reviewedAtMillis;
   private long lateAtMillis;
+  private long promptAtMillis;
+  private long patienceMillis;
   private long returnAtMillis = Long.MIN_VALUE;
   private long compareAtMillis = Long.MIN_VALUE;
 
@@ -80,6 +90,8 @@ final class RouterChoice {
       order.addFirst(planned);
     }
     routers = order;
+    long own = Math.floorMod(Terms.mix(matcher.hashCode()), PATIENCE_SPREAD_MILLIS);
+    patienceMillis = plan.copies() > 1 ? LEAST_PATIENCE_MILLIS + own : 0;
   }
 
   @Nullable RouterLink current() {
@@ -98,7 +110,10 @@ final class RouterChoice {
     reviewedAtMillis = now;
     boolean calm = now - lateAtMillis >= CALM_MILLIS;
     boolean failing = isFailing(current, now);
-    boolean slow = calm && !failing && current != null && current.lagMillis >= SLOW_MILLIS;
+    if (current == null || current.lagMillis < SLOW_MILLIS) {
+      promptAtMillis = now;
+    }
+    boolean slow = calm && !failing && now - promptAtMillis > patienceMillis;
     if (trial != null && isHopeless(trial, failing || slow, now)) {
       trial.close();
       trial = null;

@@ -231,6 +231,21 @@ class RoutesTest {
   }
 
   @Test
+  void aMatcherWhoseGroupsHaveOtherCopiesBearsASlowRouterForSomeSeconds() {
+    cluster.node(ROUTER_A).kill();
+    SlowFeed slow = new SlowFeed(cluster.node(ROUTER_A).boot());
+    cluster.startRouter(ROUTER_A, slow.env());
+    Matcher matcher = caughtUp("m", 1, 2);
+    matcher.client.follow(RoutingCluster.planWith(matcher.spec, ROUTER_A, new Step.SetCopies(2)));
+    cluster.play(200);
+    slow.gapMillis = 100;
+    cluster.play(500);
+    assertThat(cluster.figure(ROUTER_B, "routes")).isZero();
+    cluster.world.await("the change", 30_000, () -> cluster.figure(ROUTER_B, "routes") == 2);
+    matcher.awaitExact();
+  }
+
+  @Test
   void aMatcherThatIsItselfLateBlamesNoRouterUntilItIsCalm() {
     cluster.node(ROUTER_A).kill();
     SlowFeed slow = new SlowFeed(cluster.node(ROUTER_A).boot());

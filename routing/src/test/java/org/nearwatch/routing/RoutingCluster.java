@@ -120,8 +120,8 @@ final class RoutingCluster {
   }
 
   /** A plan in which one node has the given upstream. */
-  static Plan planWith(NodeSpec node, NodeSpec upstream) {
-    List<Step> steps = new ArrayList<>();
+  static Plan planWith(NodeSpec node, NodeSpec upstream, Step... more) {
+    List<Step> steps = new ArrayList<>(List.of(more));
     for (NodeSpec each : List.of(LOG, ROUTER_A, ROUTER_B)) {
       steps.add(new Step.PutMember(new Member(each, "", false)));
     }
