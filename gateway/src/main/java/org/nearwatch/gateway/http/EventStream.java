@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,7 +34,12 @@ final class EventStream implements EventSink {
 
   private static final int LEAST_WINDOW_BYTES = 32 << 10;
   private static final int MOST_WINDOW_BYTES = 2 << 20;
+  private static final int NARROW_BYTES = 128 << 10;
   private static final long STUCK_NANOS = 1_000_000_000;
+
+  /** With the time between sweeps, this stays under the 8 s of silence that the clients allow. */
+  private static final long QUIET_NANOS = 2_000_000_000;
+
   private static final byte[] COMMENT = ":\n\n".getBytes(UTF_8);
 
   /** An EventSource returns after any close, so tell it that there is no hurry. */
@@ -56,7 +62,6 @@ final class EventStream implements EventSink {
   private long firstPosition;
   private long newestPost;
   private volatile long movedAtNanos = System.nanoTime();
-  private volatile boolean wroteSinceSweep;
 
   EventStream(
       Shared shared,
@@ -79,6 +84,9 @@ final class EventStream implements EventSink {
   void started(WatchStream started) {
     watch = started;
     if (unanswered != null) {
+      if (windowBytes <= NARROW_BYTES) {
+        channel.eventLoop().execute(this::narrowSocket);
+      }
       unanswered.stream(this);
       unanswered = null;
     }
@@ -157,15 +165,24 @@ final class EventStream implements EventSink {
   void sweep() {
     if (!shared.tokens().isCurrent(caller)) {
       channel.close();
-    } else if (!wroteSinceSweep && unsentBytes.get() == 0) {
+    } else if (System.nanoTime() - movedAtNanos > QUIET_NANOS && unsentBytes.get() == 0) {
       write(Unpooled.wrappedBuffer(COMMENT));
     }
-    wroteSinceSweep = false;
   }
 
   /** On the event loop, once the connection has gone. */
   void onClosed() {
     shared.node().loop().execute(this::release);
+  }
+
+  /**
+   * The kernel would grow its buffer to megabytes, which is minutes of old results for a slow
+   * reader.
+   */
+  private void narrowSocket() {
+    if (channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_SNDBUF, windowBytes);
+    }
   }
 
   private void release() {
@@ -176,7 +193,6 @@ final class EventStream implements EventSink {
 
   private void write(ByteBuf bytes) {
     int length = bytes.readableBytes();
-    wroteSinceSweep = true;
     if (unsentBytes.getAndAdd(length) == 0) {
       movedAtNanos = System.nanoTime();
     }
