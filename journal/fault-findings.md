@@ -76,14 +76,15 @@ finds nobody lagging, and admits the peer. Why the sender failed is not known, s
 | Hand over the lead when a member's log stops growing | Not built: that is also how a member looks while it copies the feed, and a new leader restarts the copy. |
 | Hand it over when a member has had no sender for a second | Kept. A new leader makes a sender for every member. |
 
-`LostSenderTest` removes a sender from a real leader and waits for the log to mend.
+A watchdog has since replaced this, and the sender's failure is known: see [log-stuck-ratis.md](log-stuck-ratis.md).
 
 ## No leader after every disk had refused writes
 
 `BadDiskIT` failed once: the disks took writes again, and for three minutes the log elected nobody. The two nodes with the longest
 logs each had an empty `raft-meta`, written while their disks refused, and never touched it again. The likely cause is that the failed
 write ended their election threads; there was no thread dump to confirm it. A node that finds this file empty now restarts its Raft
-server, and the start gate recovers its term. `LostVoteTest` empties the file under a running node. It does not reproduce the race.
+server, and the start gate recovers its term. The cause has since been reproduced, and a watchdog has replaced this check: see
+[log-stuck-ratis.md](log-stuck-ratis.md).
 
 One watchdog has since replaced both of these cures, and `StuckRatisTest` both tests.
 

@@ -11,7 +11,7 @@ than a disk does by accident, and it reaches the code behind the checksum.
 
 Jazzer 0.30.0, a 192 MB heap, 20 s allowed to one input, one core a target on a shared machine. Each target had from 45 s
 to about three minutes in all, in up to four rounds with fixes between. Coverage is Jazzer's count of edges in our own code
-after the last round; it is not a share of anything.
+after the last round; it is not a share of anything. `detour` and `peer-file` came later.
 
 | target | executions | edges | faults found |
 |---|---:|---:|---:|
@@ -22,6 +22,8 @@ after the last round; it is not a share of anything.
 | `planner` | 54,962 | 2,207 | 0 |
 | `frames` | 3,954,848 | 32 | 0 |
 | `standing` | 3,797,237 | 141 | 0 |
+| `detour` | 481,151 | 618 | 0 |
+| `peer-file` | 7,464,858 | 250 | 2 |
 | `plan` | 1,903,806 | 571 | 1 |
 | `engine` | 418,542 | 1,248 | 0 |
 | `bodies` | 15,804,842 | 211 | 0 |
@@ -34,7 +36,7 @@ No input hung or ran out of memory.
 
 ## Findings
 
-All are fixed, and their inputs are in `fuzz/findings/`. Each stopped the node, and none can be reached through the API.
+All are fixed, and their inputs are in `fuzz/findings/`. Each but the last stopped the node, and none can be reached through the API.
 
 | target | fault | fix |
 |---|---|---|
@@ -44,17 +46,18 @@ All are fixed, and their inputs are in `fuzz/findings/`. Each stopped the node, 
 | `matcher` | A router could retire a group with a step that does not retire it | Malformed |
 | `plan` | A plan whose leaves and groups differed was read, and then divided by zero | They must agree |
 | `log-files` | A checkpoint copied from another node, with a good checksum and a bad state | It counts as damage, and the copy is tried again |
+| `peer-file` | Four zero bytes pass the checksum, as the CRC of nothing is 0. They, or anything else malformed, stopped the node at every start | It counts as an empty disk |
+| `peer-file` | One changed digit made the file another node's, and the start gate let the node resume as that peer. So would swapped disks | The node stops, and names the owner. Emptying the disk could lose the log if two were swapped |
 
-Reading the code round the last one added checks that no search had asked for: a segment's listed length is capped, retry
+Reading the code round the `log-files` fault added checks that no search had asked for: a segment's listed length is capped, retry
 keys must follow each other, and the files must end where the state does.
 
 ## What is left
 
-- The node targets are slow, at 250 to 3,000 inputs a second, and were still finding new edges when stopped. Two of the six
+- The node targets are slow, at 250 to 3,000 inputs a second, and were still finding new edges when stopped. Two of the first six
   faults came only in the last round, so longer runs will probably find more.
 - Two stops are kept on purpose: a gap in the feed's tick numbers, and a result older than its stream. The messages are
   well-formed, and mean that a peer has broken a promise.
-- `standing` covers the parser, and not what Raft's start-up does with it. The `feed-detour` link, which came later, the
-  `raft.peer` file, the command line's CSV and
+- `standing` covers the parser, and not what Raft's start-up does with it. The command line's CSV and
   cluster files, and the clients' event parsers are not fuzzed.
 - Jazzer's check of `Unsafe` fails inside Netty on JDK 25, and is turned off.

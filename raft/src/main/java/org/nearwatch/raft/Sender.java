@@ -46,8 +46,8 @@ final class Sender extends GrpcLogAppender {
 
   /**
    * Ratis reads the follower's next index twice here, and fails an assertion if an answer moves it
-   * in between. That ends the sender. A joining peer then gets none, and a member gets one whose
-   * acknowledgements are never counted. So such a request is skipped, and the next is sound.
+   * in between. That ends the sender, and a joining peer gets no other. So such a request is
+   * skipped, and the next is sound.
    */
   @Override
   public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)

@@ -48,12 +48,6 @@ final class Innards {
     drop.invoke(leaderState(), sender);
   }
 
-  /** Does what Ratis does when its sender to a member has thrown. */
-  void restartSender(int node) throws ReflectiveOperationException {
-    LogAppender sender = sender(node);
-    sender.getLeaderState().restart(sender);
-  }
-
   LogAppender sender(int node) throws ReflectiveOperationException {
     for (Object each : (Iterable<?>) follow(leaderState(), "senders")) {
       if (isTo((LogAppender) each, node)) {

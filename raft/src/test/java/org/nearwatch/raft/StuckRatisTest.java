@@ -60,21 +60,6 @@ class StuckRatisTest {
     }
   }
 
-  /** A leader goes on counting the old sender's acknowledgements, and so loses its majority. */
-  @Test
-  void writesGoOnWhenTheOnlyFollowerHasAReplacedSender() throws Exception {
-    try (RealLog log = new RealLog(root)) {
-      log.start(0, 1, 2);
-      int leader = log.awaitReady(0, 1, 2);
-      log.write(100);
-      new Innards(log.host(leader)).restartSender((leader + 1) % 3);
-      log.stop((leader + 2) % 3);
-
-      log.write(100);
-      log.assertNothingLost(0, leader, (leader + 1) % 3);
-    }
-  }
-
   @Test
   void aLeaderWithASlowDiskHandsOverAndThenShedsItsReaders() throws Exception {
     try (RealLog log = new RealLog(root)) {

@@ -1,6 +1,5 @@
 package org.nearwatch.core.cluster;
 
-import org.nearwatch.core.wire.WireReader;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +7,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
@@ -21,6 +21,9 @@ import org.nearwatch.core.wire.WireWriter;
 public final class PresenceBoard {
   static final Format REPORTS = new Format("presence", 1);
   static final Format ROSTER = new Format("roster", 2);
+
+  /** For the gateways and planners of 0.1.0, while a cluster is upgraded in turn. */
+  private static final Format FIRST_ROSTER = new Format("roster", 1);
 
   private static final long FORGET_AFTER_MILLIS = 3_600_000;
   private static final long REUSE_MILLIS = 50;
@@ -37,6 +40,7 @@ public final class PresenceBoard {
     loop = env.loop();
     env.network().serve(REPORTS, _ -> (_, message) -> hear(NodeStatus.read(message)));
     env.network().serve(ROSTER, _ -> this::answer);
+    env.network().serve(FIRST_ROSTER, _ -> this::answerAsAtFirst);
   }
 
   /** The node's last status, however old, if it has reported since this board started. */
@@ -80,6 +84,16 @@ public final class PresenceBoard {
       WireWriter out = new WireWriter(roster.size() + 16).varint(askedAtMillis).bool(withFigures);
       link.send(out.raw(roster.array(), 0, roster.size()));
       bytesSent += out.size();
+    }
+  }
+
+  private void answerAsAtFirst(Link link, WireReader question) {
+    WireWriter out = new WireWriter().varint(question.varlong());
+    if (link.isWritable()) {
+      link.send(
+          out.list(
+              roster().sightings().values(),
+              (each, to) -> each.status().write(to.varint(each.ageMillis()))));
     }
   }
 
