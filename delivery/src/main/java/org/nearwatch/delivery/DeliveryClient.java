@@ -78,6 +78,11 @@ public final class DeliveryClient {
     return directory.slowestGroup();
   }
 
+  /** The same for the group in the middle, by positions behind. */
+  public Lag medianGroup() {
+    return directory.medianGroup();
+  }
+
   /** How many of the plan's groups have no copy on offer, and so cannot be read. */
   public int groupsWithoutCopy() {
     return directory.groupsWithoutCopy();
@@ -156,6 +161,7 @@ public final class DeliveryClient {
     status.figure("streams", pump.streams());
     status.figure("slowest_copy_lag_millis", slowestCopy().ageMillis());
     status.figure("slowest_group_lag_millis", slowestGroup().ageMillis());
+    status.figure("median_group_lag_millis", medianGroup().ageMillis());
     status.figure("groups_without_copy", directory.groupsWithoutCopy());
   }
 

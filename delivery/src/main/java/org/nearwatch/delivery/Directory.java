@@ -3,6 +3,7 @@ package org.nearwatch.delivery;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,6 +55,7 @@ final class Directory {
   private long highest;
   private Lag slowestCopy = Lag.NONE;
   private Lag slowestGroup = Lag.NONE;
+  private Lag medianGroup = Lag.NONE;
 
   /** What {@link #highest} was at each pass. Its time stands still while the gateway does. */
   private final FeedClock passes = new FeedClock(0);
@@ -164,18 +166,30 @@ final class Directory {
     return slowestGroup;
   }
 
+  Lag medianGroup() {
+    return medianGroup;
+  }
+
   void review(FeedClock clock) {
     links.values().forEach(MatcherLink::review);
     slowestCopy = Lag.NONE;
     slowestGroup = Lag.NONE;
+    List<Lag> lags = new ArrayList<>();
     for (Source source : sources.values()) {
       source.review(expected(), clock);
       slowestCopy = slowestCopy.worse(source.slowestCopy(clock));
       RemoteCopy ahead = source.ahead();
       Lag lag = ahead == null ? Lag.NONE : ahead.stride.whileMoving();
-      if (lag.ageMillis() > slowestGroup.ageMillis() && isNeeded(source)) {
-        slowestGroup = lag;
+      if (lag.ageMillis() > 0 && isNeeded(source)) {
+        slowestGroup = slowestGroup.worse(lag);
+        lags.add(lag);
       }
+    }
+    int middle = plan.groups().size() / 2;
+    medianGroup = Lag.NONE;
+    if (lags.size() > middle) {
+      lags.sort(Comparator.comparingLong(Lag::positions).reversed());
+      medianGroup = lags.get(middle);
     }
   }
 

@@ -24,6 +24,18 @@ class LagTest {
   }
 
   @Test
+  void theMedianLagsOnlyWhenMostGroupsDo() {
+    Rig rig = busyRig(5, 5);
+    rig.matchers.subList(0, 3).forEach(matcher -> matcher.lagTicks = TICKS_A_SECOND);
+    rig.world.runFor(4000);
+    assertThat(rig.client.slowestGroup().ageMillis()).isGreaterThan(800);
+    assertThat(rig.client.medianGroup().ageMillis()).isLessThan(300);
+    rig.matchers.get(3).lagTicks = TICKS_A_SECOND;
+    rig.world.runFor(4000);
+    assertThat(rig.client.medianGroup().ageMillis()).isBetween(800L, 1200L);
+  }
+
+  @Test
   void aFrozenOrDeadMatcherNeverCountsAsLag() {
     Rig rig = busyRig(4, 4);
     rig.matchers.getFirst().node.setPaused(true);

@@ -223,7 +223,12 @@ public final class GatewayNode implements Node {
 
   private void reviewLag() {
     delivery.committed(writer.position());
-    throttle.review(delivery.slowestCopy(), delivery.slowestGroup(), position(), loop.nowMillis());
+    throttle.review(
+        delivery.slowestCopy(),
+        delivery.slowestGroup(),
+        delivery.medianGroup(),
+        position(),
+        loop.nowMillis());
   }
 
   private static int count(List<Write> writes, int kind) {

@@ -9,7 +9,8 @@ import org.nearwatch.delivery.Lag;
  *
  * <p>A bulk load gives way first, to the slowest live copy, so that when it is acknowledged it is
  * also matched. Churn and surges are told from it by their size alone: they fit in a
- * <em>reserve</em>. They, and posts, give way only once some group is overloaded in every copy.
+ * <em>reserve</em>. They, and posts, give way only once some group is overloaded in every copy. In
+ * a {@link Flood}, bulk loads give way at once, and so do posts if they are most of it.
  * Unsubscribes always pass, since they take work away.
  */
 final class Throttle {
@@ -32,12 +33,15 @@ final class Throttle {
 
   private final Valve subscribes = new Valve(2000, 2.5, 0.5, 500);
   private final Valve posts = new Valve(RELIEF_MILLIS, 6, 0.75, 1000);
+  private final Valve everything = new Valve(200, 0.5, 0.5, 1000);
+  private final Flood flood = new Flood();
   private long bearableMillis;
   private double reserve = RESERVE;
   private long reviewedMillis;
   private long reviewedEnd;
   private Lag slowestCopy = Lag.NONE;
   private Lag slowestGroup = Lag.NONE;
+  private Lag medianGroup = Lag.NONE;
 
   Throttle(long nowMillis) {
     reviewedMillis = nowMillis;
@@ -45,7 +49,8 @@ final class Throttle {
   }
 
   /** To be called a few times a second, with the end of the feed. */
-  void review(Lag slowestCopy, Lag slowestGroup, long end, long nowMillis) {
+  void review(Lag slowestCopy, Lag slowestGroup, Lag medianGroup, long end, long nowMillis) {
+    this.medianGroup = medianGroup;
     this.slowestCopy = slowestCopy;
     this.slowestGroup = slowestGroup;
     double seconds = (double) (nowMillis - reviewedMillis) / 1000;
@@ -53,6 +58,9 @@ final class Throttle {
     reviewedMillis = nowMillis;
     reviewedEnd = end;
     reserve = Math.min(RESERVE, reserve + RESERVE_A_SECOND * seconds);
+    boolean flooded = flood.isRising(medianGroup, nowMillis) || everything.isPacing();
+    boolean deep = flooded && medianGroup.positions() >= Flood.SLIGHT;
+    everything.review(deep ? medianGroup : Lag.NONE, seconds, growth);
     subscribes.review(slowestCopy, seconds, growth);
     posts.review(isOverloaded(slowestGroup, nowMillis) ? slowestGroup : Lag.NONE, seconds, growth);
   }
@@ -67,6 +75,15 @@ final class Throttle {
     if (postCount > 0 && !posts.isOpen()) {
       return refusal("posts", slowestGroup);
     }
+    if (!everything.isOpen()) {
+      if (subscribeCount > 0 && !reserved) {
+        return refusal("subscribes", medianGroup);
+      }
+      if (postCount > 0 && posts.recentWrites() > subscribes.recentWrites()) {
+        return refusal("posts", medianGroup);
+      }
+    }
+    everything.passed(subscribeCount + postCount);
     reserve = Math.max(0, reserve - subscribeCount);
     subscribes.passed(subscribeCount);
     posts.passed(postCount);

@@ -78,6 +78,11 @@ final class Valve {
     calmSeconds = lagging || ranDry ? 0 : calmSeconds + seconds;
   }
 
+  /** About how many writes it has passed in the last second. */
+  double recentWrites() {
+    return recentWrites;
+  }
+
   boolean isLagging() {
     return lagging;
   }
@@ -93,7 +98,8 @@ final class Valve {
     credit -= credit > 0 ? writes : 0;
   }
 
-  private boolean isPacing() {
+  /** Whether it is judging writes at all. */
+  boolean isPacing() {
     return calmSeconds < CALM_SECONDS;
   }
 }

@@ -21,6 +21,8 @@ class ThrottleTest {
     final List<Long> applied = new ArrayList<>(List.of(1L));
     int capacity;
     boolean otherCopyKeepsUp;
+    boolean allGroupsLag;
+    long worstPositions;
     long subscribes;
     long refusedSubscribes;
     long refusedPosts;
@@ -37,9 +39,15 @@ class ThrottleTest {
         long end = ends.getLast();
         Lag lag = lag();
         worstMillis = Math.max(worstMillis, lag.ageMillis());
+        worstPositions = Math.max(worstPositions, end - applied.getLast());
         for (Throttle gateway : gateways) {
           long now = (long) ends.size() * STEP_MILLIS;
-          gateway.review(lag, otherCopyKeepsUp ? Lag.NONE : lag, ends.getLast(), now);
+          gateway.review(
+              lag,
+              otherCopyKeepsUp ? Lag.NONE : lag,
+              allGroupsLag ? lag : Lag.NONE,
+              ends.getLast(),
+              now);
           int taken = gateway.admit(subscribeRate / parts, 0) == null ? subscribeRate / parts : 0;
           int posted = gateway.admit(0, postRate / parts) == null ? postRate / parts : 0;
           subscribes += taken;
@@ -109,6 +117,46 @@ class ThrottleTest {
     }
     assertThat(model.worstMillis).isGreaterThan(4000);
     assertThat(model.refusedSubscribes + model.refusedPosts).isZero();
+  }
+
+  @Test
+  void aFloodIsMetBeforeItOutrunsARoutersMemoryAndKeepsTheClusterBusy() {
+    Model model = new Model(12, 200_000);
+    model.allGroupsLag = true;
+    model.run(10, 2400, 60_000);
+    long before = model.applied.getLast();
+    model.run(30, 2400, 400_000);
+    assertThat(model.worstPositions).isLessThan(400_000);
+    assertThat(model.applied.getLast() - before).isGreaterThan(30 * 150_000);
+    assertThat(model.refusedSubscribes).isZero();
+    model.run(10, 2400, 60_000);
+    model.refusedPosts = 0;
+    model.run(10, 2400, 150_000);
+    assertThat(model.refusedPosts).isZero();
+  }
+
+  @Test
+  void aBulkLoadThatFloodsTheClusterGivesWayToPosts() {
+    Model model = new Model(8, 140_000);
+    model.allGroupsLag = true;
+    model.run(60, 200_000, 6400);
+    long before = model.subscribes;
+    model.run(100, 200_000, 6400);
+    assertThat(model.subscribes - before).isGreaterThan(100 * 125_000);
+    assertThat(model.refusedPosts).isZero();
+  }
+
+  @Test
+  void aBacklogThatAStallLeftBehindIsNoFlood() {
+    Model model = new Model(8, 300_000);
+    model.run(5, 0, 240_000);
+    model.capacity = 0;
+    model.otherCopyKeepsUp = true;
+    model.run(2, 0, 240_000);
+    model.capacity = 300_000;
+    model.allGroupsLag = true;
+    model.run(20, 0, 240_000);
+    assertThat(model.refusedPosts).isZero();
   }
 
   @Test

@@ -1,0 +1,33 @@
+package org.nearwatch.gateway;
+
+import org.nearwatch.delivery.Lag;
+
+/**
+ * Tells when the feed outruns the whole cluster, by the median group. That must be met early: a
+ * router keeps about 500,000 positions in memory, and beyond them it slows down and loads the log.
+ *
+ * <p>After a stall of the log or of the routers' upstream, every group is as far behind. But then
+ * the backlog appears at once and shrinks, while in a flood it grows.
+ */
+final class Flood {
+  /** A backlog under this is no more than the time that the feed takes to arrive. */
+  static final int SLIGHT = 50_000;
+
+  private static final int WATCHED = 100_000;
+  private static final int DEEP = 200_000;
+  private static final int GROWTH = 75_000;
+  private static final int PROOF_MILLIS = 200;
+
+  private long least = Long.MAX_VALUE;
+  private long doubtedMillis;
+
+  /** To be called a few times a second. */
+  boolean isRising(Lag median, long nowMillis) {
+    long backlog = median.positions();
+    least = backlog < WATCHED ? Long.MAX_VALUE : Math.min(least, backlog);
+    if (backlog < DEEP || backlog - least < GROWTH) {
+      doubtedMillis = nowMillis;
+    }
+    return nowMillis - doubtedMillis >= PROOF_MILLIS;
+  }
+}
