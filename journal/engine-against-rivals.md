@@ -40,6 +40,6 @@ The index removes the scan, but not the 15 candidates a post: fetching, judging 
 engine's time. Reaching them through 23 scattered leaves is another 40%, and a scattered line costs about three times one that
 the flat list streams. Ten variants moved the total by at most 5% for the better ([engine-index.md](engine-index.md)).
 
-The next idea is leaves with 10-bit coordinates relative to their centre, 3 cache lines instead of 7. On paper it gains 15 to
-20%, which would pass Lucene's goal and the small one, and still not reach 4 times the flat list. It was not built. It would do
+[engine-lean-probes.md](engine-lean-probes.md) has what came of this. The next idea was leaves with 10-bit coordinates relative to their centre, 3 cache lines instead of 7. On paper it gains 15 to
+20%, which would pass Lucene's goal and the small one, and still not reach 4 times the flat list. It was not built then. It would do
 little for a matcher, whose lists are mostly short: there a post costs 1.5 µs for each group that it reaches.
