@@ -11,7 +11,7 @@ brought that to 1.5%. The machine has no hardware counters. async-profiler often
 the breakdowns come from `perf`'s clock samples, laid over the compiler's machine code.
 
 In C, a scattered block of 256 MB cost 12 ns for its first line and 8 for each further one when the loads overlapped, and 171 ns
-when each waited for the last. Huge pages changed that by 15% at most, and the launcher asks for them already.
+when each waited for the last. Without huge pages, which the launcher already asks for, the first line cost 14 and 201 ns.
 
 ## A million subscriptions
 
@@ -28,6 +28,7 @@ changes were measured only together. With AVX2 alone the gain is 1.43.
 
 Candidates for each post, by bits for each axis, counted on a warm engine: 15.7 with 20, 16.2 with 10, 16.8 with 9, and 18.0
 with 8. Eight fit in one int with the radius, and ten would need a second column.
+A planted fault, a blur of 0.6 steps instead of 0.87, fails `BallsTest`.
 
 Alternating runs on an idle machine, with seeds 2 to 5:
 
