@@ -47,4 +47,20 @@ ad hoc script: batches of 1,000 lines on 8 connections, and 50,000 subscriptions
 - Events fall short of the goal. Rendering is about a tenth of their 5 µs; the rest is delivery's bookkeeping and sockets,
   and was not profiled.
 - A single post costs over twenty times a batch line. Each one crosses threads twice and is its own request to the log.
-  Gathering a loop turn's posts into one request is the next thing to try.
+
+## Single posts and events, profiled
+
+The 9,000 did not hold up. With `wrk` on 400 connections, the unchanged path took 29,000 to 36,000 single posts for each second of
+CPU time once warm, at a load average of 49.
+
+| share of a core, at about 20,000 posts a second | the node's loop | HTTP threads | posts for each CPU second |
+|---|--:|--:|--:|
+| each post its own request to the log | 19.5% | 47% | 29,000 to 36,000 |
+| gathered for 2 ms while they come thick | 9.7% | 45% | 32,000 to 36,000 |
+
+So gathering halves the cost on the one loop, which streams share, but the total is within the noise. Two fifths of the HTTP threads'
+time is the write of the answer, which only batches avoid.
+
+In a surge of about 70,000 events a second, a third of the gateway's time was the kernel's writes, at a few events each. On the loop,
+growing a buffer for each stream took 5% of a core and timing freshness 2.6%. Rendering a turn into one shared buffer, and timing one
+showing in 16, took the loop from 38% to 34 or 35%. The cost of an event is otherwise unchanged.

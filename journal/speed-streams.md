@@ -47,3 +47,70 @@ The first run also had a drain, but only after the surge had arrived. The price 
 seconds, each second's p99 for ordinary subscriptions was 75 to 116 ms before and 98 to 188 ms after. A crowd beyond the gateways'
 means still gets long rounds and the old figures. This one had 4,000 newcomers a second for six gateway cores, so 30,000 a second
 would need about 45 such cores to be sure of short rounds; the least that would do was not looked for.
+
+## Rounds by degrees
+
+A gateway just over its rate went from rounds of 80 ms straight to 640. Worse, a long round ends in one lump, which then looked like
+more pressure. One gateway with 130,000 young watches and a surge of 40,000, on six shared cores; one run a row, in ms:
+
+| | surge p50 | its p99 | others' p50 | their p99 | their worst 5 s |
+|---|--:|--:|--:|--:|--:|
+| two states | 218; 204 | 744; 754 | 38; 40 | 420; 501 | 541; 640 |
+| four degrees, and 45,000 results a core | 97; 84 | 499; 689 | 39; 32 | 303; 333 | 438; 500 |
+| lumps discounted; scattered watches paced last | 90 | 665 | 37 | 216 | 350 |
+| results sent as they come (below) | 77 | 500 | 21 | 244 | 374 |
+
+The surge's p99 moves as much between runs as between rows: this gateway still reaches the longest rounds for a second or two. The
+gateway's loop went from 35% to 45 or 50% of a core.
+
+## Leaving a copy sooner, after all
+
+I had rejected this above without doing the sum. A group has about 100 watches on a gateway, and asking again for one needs no
+body. What overtaking cannot help is a matcher that stays 300 ms behind: too little to be left, and every shared stream uses it.
+A simulated world like the one above, for 200 s:
+
+| ms | | p50 | p99 | max | changes of copy |
+|---|---|--:|--:|--:|--:|
+| one matcher trails by 300 ms | left at 500 ms | 321 | 337 | 347 | 0 |
+| | left at 100 ms | 35 | 224 | 328 | 130 |
+| | **and no return while it is late** | 34 | 47 | 50 | 2 |
+| each pauses for 250 ms every 10 s | left at 500 ms | 34 | 164 | 485 | 0 |
+| | **left at 100 ms** | 35 | 65 | 309 | 761 |
+
+An allowance of requests keeps a cluster that is late everywhere from changing copies without end.
+
+## Width
+
+Nothing was found that grows with groups times streams. A plan change and each review cost one pass over the groups, which was left.
+The largest part was each stream's least position over its 50 groups, two pointers away each. Those now lie in one array, and a stream
+that waits looks only at the copy that it waits for. `bin/nearwatch bench delivery`, 130,000 watches and 52,000 progress events a
+second, without sockets, as a share of one core:
+
+| matchers | groups | gateway, before | after | each matcher |
+|--:|--:|--:|--:|--:|
+| 30 | 2,048 | 3.9% | 2.6% | 0.06% |
+| 300 | 8,192 | 12.1% | 5.7% | 0.03% |
+| 1,000 | 16,384 | 19.5% | 15.3% | 0.03% |
+
+With sockets the gain nearly vanishes. Two real gateways side by side, before and after, each with 130,000 watches on 300 real matchers in
+one overloaded process, had loops at 44% and 42%. On 300 rented machines the cost was packets: 12,000 frames a second to each gateway,
+most with positions alone.
+
+Those frames could not be made rarer while each result waited for all of its stream's groups. So a quiet stream now overtakes always,
+and only the few results that arrive out of order wait. Simulated, for 50 watches on 50 matchers that stall now and then:
+
+| | frames a second on a link | 7 results a second: p50 | p99 | 120 a second: p50 | p99 |
+|---|--:|--:|--:|--:|--:|
+| waiting; positions every 25 ms | 23 | 37 | 63 | 42 | 65 |
+| overtaking; every 25 ms | 23 | 18 | 44 | 25 | 59 |
+| **overtaking; every 50 ms** | 13 | 8 | 43 | 19 | 73 |
+| overtaking; every 75 ms | 10 | 5 | 43 | 18 | 93 |
+
+The frame counts are means that include idle links. A link that always has results saves nothing. A stream that asks for progress every
+50 ms gets 7 to 16 a second with the third row, in place of 20.
+
+## Slow readers
+
+A reader of 8 KiB a second was 88 s behind at full load. The kernel had grown its socket's buffer, and held a median of 590 KB of old
+results after 15 s. With the buffer set to the stream's window it holds 120 KB. In a run of 40 s the waits did not differ, since a
+batch of results is itself 20 s of such reading; no longer run was made.

@@ -10,8 +10,8 @@
  *
  * <p>A gateway knows each watched result over intervals of the feed, with <em>gaps</em> between
  * them where the matcher took several ticks at once, held a change back, or went away. A stream
- * sends a result once every group on it has reached that position, bar one that has just fallen
- * behind, and names in {@code progress} only a position that lies in no gap.
+ * sends a result without waiting for the other groups on it, unless one has long been behind, and
+ * names in {@code progress} only a position that lies in no gap.
  *
  * <p>Read {@code Protocol} first, then {@code ServedCopy} for the matcher's side, and {@code
  * Watch}, {@code Backlog} and {@code Source} for the gateway's.
