@@ -6,7 +6,8 @@ A table for each matcher would make a post cost 30 hash look-ups a word. So ther
 and a scan for each word. Routes that are behind stay in it: a pass names the routes that move, and ignores hits on the rest.
 Joining the live delivery then copies nothing, and a slow matcher, a move and a restart are one case. The price is that a pass
 for one route scans as much as a pass for all. So the oldest route sweeps up the others; a test holds 100 routes at 100
-positions to under two passes over the feed. Private tables for catching up were not built.
+positions to under two passes over the feed. Private tables for catching up came later, in
+[routing-lagging-routes.md](routing-lagging-routes.md).
 
 ## Speed
 

@@ -80,6 +80,18 @@ class TidewellTest {
   }
 
   @Test
+  void loadingRisesEvenlyToItsRate() {
+    Schedule schedule =
+        with(o -> {
+              o.loadRate = 1000;
+              o.loadRamp = 10;
+            })
+            .schedule();
+    assertThat(IntStream.of(0, 2, 10, 11).mapToLong(schedule::loadedBefore))
+        .containsExactly(0L, 200L, 5000L, 6000L);
+  }
+
+  @Test
   void aFlippingHotspotVisitsTwoCities() {
     Atlas atlas = with(o -> o.hotspotFlips = true).atlas();
     assertThat(IntStream.range(0, 20).map(jump -> atlas.hotspotCity(60.0 * jump)).distinct())
