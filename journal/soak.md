@@ -3,8 +3,8 @@
 Memory and disk must follow the live subscriptions, and not the length of the feed. `bin/soak DIR` tests that: 200,000
 subscriptions replaced at 600 a second (eight turnovers), and 3,000 posts a second with new ids and `--new-word-share 0.2`,
 on 3 matchers with 1 GiB of heap a node. That was 11.7 million writes. Two caps were lowered so that they filled by minute
-12: `retention_bytes` to 256 MiB from 1 GiB, and `retry_window_positions` to 2 million from 16 million. The machine had 32
-cores and was shared, at a load average of 40 to 90. The build was commit 6bcb045.
+12: `retention_bytes` to 256 MiB from 1 GiB, and `retry_window_positions` to 2 million from 16 million. The build was commit
+27dc34c. It had four cores of a shared machine, and for its first 27 minutes fault tests and benchmarks ran on the same four.
 
 ![Heap, resident memory and disk by minute](soak.png)
 
@@ -12,50 +12,56 @@ Means of nine samples, in MB; [soak-samples.csv](soak-samples.csv) has them all.
 
 | minutes | 1-9 | 10-18 | 19-27 | 28-36 | 37-45 |
 |---|---|---|---|---|---|
-| gateway-1, live heap | 25 | 25 | 25 | 25 | 25 |
-| log-1, live heap | 97 | 116 | 118 | 121 | 123 |
-| matcher-1, live heap | 98 | 96 | 96 | 97 | 102 |
-| matcher-2, live heap | 104 | 109 | 111 | 107 | 105 |
-| router-1, live heap | 92 | 94 | 94 | 94 | 94 |
-| planner-1, live heap | 11 | 11 | 10 | 10 | 10 |
-| gateway-1, resident | 385 | 415 | 415 | 416 | 417 |
-| log-1, resident | 514 | 566 | 581 | 599 | 627 |
-| log-2, resident | 551 | 635 | 674 | 693 | 711 |
-| matcher-1, resident | 553 | 572 | 596 | 598 | 628 |
-| router-1, resident | 354 | 413 | 424 | 434 | 436 |
-| log-1, disk | 266 | 410 | 409 | 415 | 414 |
-| matcher-1, disk | 126 | 144 | 135 | 138 | 145 |
-| matcher-2, disk | 132 | 147 | 150 | 148 | 151 |
+| gateway-1, live heap | 25 | 26 | 26 | 26 | 26 |
+| log-1, live heap | 107 | 123 | 127 | 130 | 125 |
+| log-2, live heap | 108 | 125 | 125 | 127 | 123 |
+| matcher-1, live heap | 96 | 111 | 107 | 100 | 100 |
+| matcher-2, live heap | 103 | 103 | 103 | 106 | 105 |
+| router-1, live heap | 90 | 95 | 95 | 95 | 95 |
+| planner-1, live heap | 11 | 11 | 11 | 11 | 11 |
+| gateway-1, resident | 500 | 550 | 550 | 550 | 550 |
+| log-1, resident | 464 | 534 | 541 | 549 | 558 |
+| log-2, resident | 529 | 585 | 621 | 628 | 639 |
+| matcher-1, resident | 706 | 865 | 973 | 1016 | 1040 |
+| router-1, resident | 363 | 396 | 409 | 418 | 430 |
+| log-1, resident outside the heap | 209 | 220 | 226 | 227 | 227 |
+| log-2, resident outside the heap | 224 | 233 | 235 | 235 | 235 |
+| matcher-1, resident outside the heap | 168 | 171 | 173 | 175 | 175 |
+| log-1, disk | 250 | 409 | 410 | 412 | 408 |
+| matcher-1, disk | 132 | 178 | 177 | 164 | 170 |
+| matcher-2, disk | 140 | 164 | 169 | 172 | 176 |
 
-At minutes 15 and 45 a router held 194,379 and 195,012 terms, a matcher 799,472 and 782,030 bodies, and the plan 22 groups.
+At minutes 15 and 45 a router held 195,626 and 195,500 terms, a matcher 1,387,794 and 1,102,227 bodies, and the plan 20 groups.
 
-Seconds from starting a killed node until the cluster was healthy:
+Seconds from starting a killed node until the cluster was healthy. Only the last three had the cores to themselves.
 
 | minute | 2 | 8 | 14 | 20 | 26 | 32 | 38 | 44 |
 |---|---|---|---|---|---|---|---|---|
-| matcher-3 | 9.5 | 10.9 | 6.6 | 5.3 | 8.8 | 5.2 | 5.1 | 6.3 |
-| log-3 | 8.5 | | | 3.9 | 5.4 | 3.8 | 4.5 | 4.4 |
+| matcher-3 | 16.6 | 10.9 | 7.2 | 10.8 | 8.5 | 4.3 | 3.7 | 4.3 |
+| log-3 | 18.1 | 19.2 | 7.2 | 13.1 | 12.1 | 5.0 | 4.9 | 5.3 |
 
-The script then could take the killed process's last status for the new one's. That spoiled three of log-3's times, and
-has been fixed; from minute 20 a second timer ran beside it, agreed within 0.2 s otherwise, and gave the 3.8.
-
-The gate passed with no refusal: freshness p99 139 ms and max 1,149 ms, through 16 kills and a full collection of every
-node each minute.
+The gate passed with no refusal: freshness p99 136 ms and max 1,229 ms, through 16 kills and a full collection of every
+node each minute. The log's leader stepped down twice for want of answers, both times while the fault tests ran beside it.
 
 ## What looked like a leak
 
-**A log node's heap rose steadily**, from 115 MB at minute 10 to 125 MB at minute 45, nearly all of it Ratis's cached
-entries. Sampling a fresh cluster every 3 s under the same load showed a sawtooth: its byte arrays climb from 25 to 59 MB
-(5,900 to 17,400 entries) and fall when a Raft segment closes, about once a minute. The soak's samples, 8,100 rising to
-11,100 entries, stay within what that two-minute-old node reached, so they most likely crept along one tooth. That needs a
-period just under 60 s, and the one tooth timed took 63 s; sampling at uneven times would settle it.
+An earlier soak, of commit 6bcb045, sampled exactly once a minute. There a log node's live heap rose steadily by 10 MB, and its
+resident memory by 100 MB. A run of 13 minutes, sampled every 14 s with native memory tracked, explained both.
+
+**The live heap is a sawtooth.** Ratis caches the entries of its open segment, so byte arrays climb from 25 to 58 MB and fall when
+the segment closes. All twelve teeth had the same height, and took about 60 s each. Samples a minute apart therefore crept up one
+tooth. The script now samples at uneven times, and the chart shows the teeth.
+
+**The resident memory is heap that G1 touches for the first time.** From the first minute to the thirteenth, the heap's resident part
+went from 182 to 432 MB, and all the rest from 215 to 223 MB. The launcher tells G1 to give nothing back, since faulting it in
+again lengthens pauses. So a node's resident memory tends towards its heap limit plus about 230 MB, whatever is live. In this soak
+the part outside the heap was flat from minute 22, and matcher-1, with 100 MB live, came nearest to that bound.
 
 **A gateway's heap**, once seen rising, grew only while the watched newcomers built up in the first turnover.
 
 ## What is not settled
 
-- **A log node's resident memory had not levelled**: log-1 went from 550 to 648 MB between minutes 10 and 45, and log-2
-  from 615 to 718 MB. The guess is that G1 touches more of a heap that it may grow to 1 GiB; native memory was not tracked.
-- A restarted log node held up to 85 MB more than the others for a minute, and after two restarts about 20 MB more for
-  several minutes. Its excess was in byte arrays, so probably segments read back from disk.
+- Resident memory was still rising slowly at the end, on log nodes, matchers and routers. Only the heap limit bounds it.
+- A restarted log node holds up to 90 MB more than the others for a minute. The excess was in byte arrays when last looked at, so
+  probably segments read back from disk.
 - The default caps, and larger clusters, were not soaked.
