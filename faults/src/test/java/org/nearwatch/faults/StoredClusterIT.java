@@ -64,7 +64,7 @@ class StoredClusterIT {
     }
   }
 
-  /** Run by hand for a release that brings a new format; {@code docs/guarantees.md} says how. */
+  /** Run by hand for a release with a new format; see {@code docs/internals/fault-tests.md}. */
   @Test
   @EnabledIfSystemProperty(named = "faults.store", matches = ".+")
   void store() throws Exception {
