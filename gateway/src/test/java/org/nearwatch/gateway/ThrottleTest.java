@@ -82,7 +82,7 @@ class ThrottleTest {
     long before = model.subscribes;
     model.run(100, 200_000, 6000);
     assertThat(model.subscribes - before).isGreaterThan(100 * 130_000);
-    assertThat(model.worstMillis).isLessThan(3500);
+    assertThat(model.worstMillis).as("near the target of 2.5 s").isBetween(2000L, 3000L);
     assertThat(model.refusedPosts).isZero();
   }
 
@@ -100,10 +100,14 @@ class ThrottleTest {
   void postsBeyondWhatAnyCopyCanMatchAreRefusedAndTheLagStaysBounded() {
     Model model = new Model(8, 250_000);
     model.run(10, 2500, 60_000);
-    model.run(200, 2500, 600_000);
+    model.run(10, 2500, 600_000);
     assertThat(model.refusedPosts).isPositive();
-    assertThat(model.worstMillis).isLessThan(15_000);
-    model.run(30, 2500, 60_000);
+    model.run(50, 2500, 600_000);
+    assertThat(model.worstMillis).as("the first peak").isLessThan(15_000);
+    model.worstMillis = 0;
+    model.run(140, 2500, 600_000);
+    assertThat(model.worstMillis).as("once settled").isLessThan(8000);
+    model.run(10, 2500, 60_000);
     assertThat(model.lag().ageMillis()).isLessThan(300);
   }
 

@@ -13,9 +13,13 @@ class BalanceTest {
 
   /** Three tenths of the load goes to forty blocks. */
   private static void heat(Rig rig, int firstBlock) {
-    double hot = 0.3 * EVEN * rig.blocks / 40;
+    heat(rig, firstBlock, 0.3);
+  }
+
+  private static void heat(Rig rig, int firstBlock, double share) {
+    double hot = share * EVEN * rig.blocks / 40;
     rig.loadOfBlock =
-        block -> 0.7 * EVEN + (block >= firstBlock && block < firstBlock + 40 ? hot : 0);
+        block -> (1 - share) * EVEN + (block >= firstBlock && block < firstBlock + 40 ? hot : 0);
   }
 
   @Test
@@ -94,6 +98,16 @@ class BalanceTest {
     assertThat(rig.imbalance()).isGreaterThan(1.5);
     rig.await(30, "balance", () -> rig.isAtRest() && rig.imbalance() < 1.25);
     assertThat(rig.steps(Step.AddCopy.class)).allMatch(step -> step.reason().contains("the mean"));
+  }
+
+  @Test
+  void aHotspotThatDoublesAMatchersLoadIsSpreadAsFast() {
+    Rig rig = Rig.settled(12);
+
+    heat(rig, 500, 0.5);
+
+    assertThat(rig.imbalance()).isGreaterThan(2);
+    rig.await(30, "balance", () -> rig.isAtRest() && rig.imbalance() < 1.25);
   }
 
   @Test

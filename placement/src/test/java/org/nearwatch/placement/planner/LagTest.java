@@ -142,8 +142,9 @@ class LagTest {
     rig.behind.addAll(matchersOf(rig, "new"));
     rig.run(60);
     assertThat(matchersOf(rig, "new")).hasSize(1);
+    String lagging = matchersOf(rig, "new").getFirst();
     assertThat(rig.steps(Step.AddCopy.class))
-        .noneMatch(move -> move.reason().contains("fail with"));
+        .allMatch(move -> move.reason().startsWith(lagging + " expects "));
 
     rig.behind.clear();
     rig.await(30, "its share", () -> matchersOf(rig, "new").size() == 3);
