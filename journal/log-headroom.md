@@ -32,8 +32,8 @@ readers. One core cannot parse 600,000 posts a second, so the posts were made 2.
 | 240,000, the next 10 s | 264,000 | 15 / 681 / 711 | 0.54 |
 | 240,000, the 10 s after | 240,000 | 14 / 46 / 83 | 0.58 |
 
-The burst filled the link, the writer refused the rest, and there was no election. The processor time for 240,000 real posts is in
-[log-tick-length.md](log-tick-length.md): 0.8 of a core. Neither run had TLS.
+The burst filled the link, the writer refused the rest, and there was no election. With no cap, 240,000 posts of the usual size and a reader on
+each node, five windows after warming up held the rate on 0.76 to 0.84 of the leader's core, with a p99 of 65 to 143 ms. Neither run had TLS.
 
 ## A thousand matchers
 
