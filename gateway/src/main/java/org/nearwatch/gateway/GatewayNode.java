@@ -41,6 +41,9 @@ public final class GatewayNode implements Node {
 
   static final String NO_LEADER = "the log has no leader just now";
 
+  /** Results are at most this far behind while the cluster is healthy. */
+  private static final long PROMISED_MILLIS = 2_000;
+
   private static final long THROTTLE_MILLIS = 50;
 
   private final Loop loop;
@@ -208,7 +211,10 @@ public final class GatewayNode implements Node {
     delivery.report(status);
     parts.forEach(part -> part.report(status));
     status.figure("write_queue_bytes", writer.queuedBytes());
-    boolean keepsUp = delivery.reachesEveryGroup() && !defaultReads.anyIsLate();
+    boolean keepsUp =
+        delivery.reachesEveryGroup()
+            && !defaultReads.anyIsLate()
+            && delivery.slowestGroup().ageMillis() < PROMISED_MILLIS;
     status.ready(whyUnable() == null && keepsUp).position(position());
   }
 
