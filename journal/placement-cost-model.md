@@ -35,6 +35,11 @@ cannot: a load for each *group*, which holds on another matcher. No forecast see
 On real processes, 6 matchers at 60,000 posts a second through two jumps, each matcher's expected share of the load was within 5% of
 its share of CPU time for nine in ten. While a held planner's 185 moves were under way it was 30 to 34%: moves are not in the model.
 
+At 300 matchers and 40 million subscriptions, through four jumps and a surge, the model's bound for nine in ten is 16.9%, against 16.9%
+for the last second and 24.0% for the last 10 s. With 8 matchers at 300,000 posts a second and a jump every 20 s it is 72%, so the
+goal of 20% through jumps is met only where a jump touches few matchers. Half of those windows contain a jump that the forecast came
+before. Nothing was changed for it.
+
 ## What failed
 
 - **The first fit was worse than no model**: 29.6% and 63.1% in settled windows at 300 matchers, against 11.9% and 19.8% for the last

@@ -41,7 +41,10 @@ splitting and sending. Until they leave, the pieces also multiply the probes on 
 | see a leap in 1 s, fade its insertions, move heavy groups whole first | 0.151 | 15.1 million |
 | and at most 4 pieces | 0.131 | 14.8 million |
 | at most 8 | 0.134 | 14.2 million |
-| at most 8, and move whole only if the receiver ends under 55% of the sender, not 75% (the default) | **0.117** | 12.5 million |
+| at most 8, and move whole only if the receiver ends under 55% of the sender, not 75% (then the default) | **0.117** | 12.5 million |
 
 The first planner was worse at its peak than none at all. The last three rows are within the noise of each other. The price of the
 gain is about 60% more bytes moved.
+
+On real machines the pause of a split mattered more than its CPU time, and a split for load is now four-way, late and alone
+([placement-lag.md](placement-lag.md)).

@@ -19,6 +19,20 @@ A crowd that leaves needs no rule: its unsubscribes go to the lanes that have it
 towns. We met the second by accident: a load into five tiny towns went almost wholly into the lanes, and fan-out was 7.5 of a possible
 8. An allowance of one million, refilled at 500 a second, bounds the harm. A larger surge than that lands at home.
 
+The harm was measured with `--sorted-load`: 3 million subscriptions on 100 matchers, in order of 90 km cells.
+
+| | in lanes | fan-out 60 s after loading | copies moved by then |
+|---|--:|--:|--:|
+| shuffled | 0 | 12.1 | 686 |
+| sorted | 1,028,750 | 36.0 | 2,164 |
+| sorted, with no lanes | 0 | 16.4 | 5,317 |
+
+This is not fixed. The planner cannot undo it: each town is in many lanes, so cutting the lanes by area leaves a post as many matchers
+to reach. The cure is in admission, perhaps to stop dealing once the crowded cell has moved a few times. But every log node derives
+the lane, and so the id, as it replays its log, so a new rule needs a new version of the log's entries. The run did show that the
+planner sat out the first 30 s as a surge, while one matcher grew to 232,000 against a mean of 30,000. Home groups are now split for
+size, and memory freed, during a surge too.
+
 ## How to deal
 
 Two runs at full size, 96 lanes. They differ in seed and in the engine's version, so compare each with its own ordinary load.
