@@ -116,9 +116,16 @@ final class Recovery {
   void awaitTrimming() {
     long end = feed.end();
     cluster.world.runFor(HEAL_MILLIS);
-    if (feed.plan().groups().values().stream().noneMatch(this::isHalfLost)) {
-      await(NOTHING_IS_KEPT_FOR_EVER, LOST_MILLIS + HEAL_MILLIS, () -> untrimmed(end));
-    }
+    long deadline = cluster.world.nowMillis() + LOST_MILLIS + HEAL_MILLIS;
+    // The exception counts only at the deadline, so that a merge which is merely slow is not one.
+    await(
+        NOTHING_IS_KEPT_FOR_EVER,
+        LOST_MILLIS + HEAL_MILLIS,
+        () -> cluster.world.nowMillis() >= deadline && hasHalfLost() ? List.of() : untrimmed(end));
+  }
+
+  private boolean hasHalfLost() {
+    return feed.plan().groups().values().stream().anyMatch(this::isHalfLost);
   }
 
   private boolean isHalfLost(Group group) {
