@@ -58,7 +58,8 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     this.handler = handler;
   }
 
-  static TcpLink dialled(EventLoopAdapter loop, Warnings warnings, Format service, LinkHandler handler) {
+  static TcpLink dialled(
+      EventLoopAdapter loop, Warnings warnings, Format service, LinkHandler handler) {
     return new TcpLink(loop, warnings, Map.of(), service, handler);
   }
 

@@ -11,7 +11,8 @@ import org.nearwatch.core.wire.WireWriter;
  * @param ready it is caught up and can do its job
  * @param leader it leads the log, or is the acting planner
  * @param position how far it has followed the feed
- * @param durablePosition a matcher needs no feed at or before this position to restart any state that it has; the greatest long if it has none
+ * @param durablePosition a matcher needs no feed at or before this position to restart any state
+ *     that it has; the greatest long if it has none
  * @param liveGroups the groups of which a matcher has a caught-up copy
  * @param figures numbers for operators; the names of running totals end in {@code _total}
  */

@@ -1,9 +1,8 @@
 package org.nearwatch.core.cluster;
 
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
-import org.nearwatch.core.io.Address;
+import java.util.function.Function;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.io.Redial;
