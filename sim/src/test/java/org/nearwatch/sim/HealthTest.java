@@ -38,6 +38,27 @@ class HealthTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
+  void aFeedThatReachesTheRoutersLateIsUnhealthyThoughNobodyReads(long seed) {
+    Simulation late = new Simulation(seed);
+    late.calm();
+    late.readers.stop();
+    var gateway = late.cluster.gateway(late.cluster.named("gateway-1"));
+    // The delay grows slowly, so no router ever falls silent. Health takes a second to travel.
+    for (long delay = 0; delay < 4500; delay += 25) {
+      for (NodeSpec router : late.cluster.all(Role.ROUTER)) {
+        for (NodeSpec log : late.cluster.all(Role.LOG)) {
+          late.world.network().delayOneWay(log.address(), router.address(), delay);
+        }
+      }
+      late.world.runFor(100);
+      if (delay >= 3500) {
+        assertThat(gateway.view().problems()).as("at a delay of %d ms", delay).isNotEmpty();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
   void noGroupSeemsToLackACopyWhileCopiesMove(long seed) {
     Simulation restless = new Simulation(seed);
     restless.calm();

@@ -21,6 +21,7 @@ final class Readers {
   private final Trace trace;
   private final Dice dice;
   private final List<Subscription> known;
+  private boolean stopped;
 
   Readers(Cluster cluster, Feed feed, Trace trace, Dice dice, List<Subscription> known) {
     this.cluster = cluster;
@@ -44,8 +45,16 @@ final class Readers {
     cluster.world.after(dice.below(80), this::readMore);
   }
 
+  /** Drops every later read, so that no waiting read tells a gateway of a lag. */
+  void stop() {
+    stopped = true;
+  }
+
   /** Reads, checks the outcome, and passes it on. */
   void read(NodeSpec node, Subscription subscription, long least, Consumer<ReadOutcome> done) {
+    if (stopped) {
+      return;
+    }
     long owed = least == GatewayNode.NEWEST ? feed.shown() : least;
     cluster.call(
         node,

@@ -13,6 +13,7 @@ final class Simulation {
   final Feed feed;
   final Operator operator;
   final Recovery recovery;
+  final Readers readers;
   private final Dice dice;
   private final Writers writers;
   private final List<Watcher> watchers = new ArrayList<>();
@@ -26,7 +27,7 @@ final class Simulation {
     cluster = new Cluster(world, dice.split());
     feed = new Feed(cluster.log, trace);
     writers = new Writers(cluster, feed, trace, dice.split());
-    Readers readers = new Readers(cluster, feed, trace, dice.split(), writers.known());
+    readers = new Readers(cluster, feed, trace, dice.split(), writers.known());
     for (int i = 0; i < 4; i++) {
       watchers.add(new Watcher(cluster, feed, trace, dice.split(), writers.known(), i % 2 == 0));
     }

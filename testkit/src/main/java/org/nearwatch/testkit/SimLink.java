@@ -135,7 +135,9 @@ final class SimLink implements Link {
 
   private void enqueue(Kind kind, byte[] data) {
     if (!closed) {
-      lastDueNanos = Math.max(lastDueNanos, world.nowNanos() + world.network().delayNanos());
+      long delay =
+          world.network().delayNanos() + world.network().extraNanos(remote, owner.address());
+      lastDueNanos = Math.max(lastDueNanos, world.nowNanos() + delay);
       inbound.add(new Packet(kind, data, lastDueNanos));
       world.afterNanos(lastDueNanos - world.nowNanos(), this::deliver);
     }

@@ -27,6 +27,7 @@ public final class SimNetwork {
   private final SimWorld world;
   private final Map<String, Supplier<Tap>> taps = new HashMap<>();
   private final Set<Path> cuts = new HashSet<>();
+  private final Map<Path, Long> extraNanos = new HashMap<>();
   private final Set<SimLink> links = new LinkedHashSet<>();
   private int writableBytes = Link.WRITABLE_BYTES;
   private long slowestNanos = 2 * SimWorld.MILLIS;
@@ -39,6 +40,15 @@ public final class SimNetwork {
   /** Each message takes up to this long. */
   public void setSlowestMillis(long millis) {
     slowestNanos = millis * SimWorld.MILLIS;
+  }
+
+  /** Each later message from one node to the other takes so much longer. */
+  public void delayOneWay(Address from, Address to, long millis) {
+    extraNanos.put(new Path(from, to), millis * SimWorld.MILLIS);
+  }
+
+  long extraNanos(Address from, Address to) {
+    return extraNanos.isEmpty() ? 0 : extraNanos.getOrDefault(new Path(from, to), 0L);
   }
 
   /** Makes links congested sooner, so that little traffic meets what much would. */
