@@ -63,3 +63,33 @@ Alternating, on an otherwise idle 32-core AMD EPYC machine. The gate passed in a
 
 Neither figure differs beyond the noise. At this load the wait is mostly the fixed periods of batches,
 ticks and frames, and the later work went into full matchers, crowds and faults.
+
+## Against commit `752c765`
+
+Alternating again, with no run repeated or dropped. The gate passed in all twelve, with no refusal.
+"Host" is the seconds that the machine's processors waited for their host. First the heavy command above:
+
+| commit | p50 | outside the surge: p99 | its worst 5 s | in the surge: p99 | max | ack p99 | CPU seconds | host |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| baseline | 127 | 734 | 1,118 | 1,639 | 2,045 | 103 | 423 | 62 |
+| `752c765` | 53 | 138 | 290 | 807 | 975 | 73 | 352 | 2 |
+| baseline | 84 | 269 | 449 | 895 | 1,144 | 75 | 385 | 2 |
+| `752c765` | 52 | 151 | 293 | 893 | 1,058 | 74 | 350 | 1 |
+| baseline | 125 | 668 | 983 | 1,364 | 1,897 | 78 | 373 | 1 |
+| `752c765` | 54 | 172 | 352 | 790 | 1,087 | 93 | 366 | 8 |
+
+Then `bin/nearwatch bench --json --measure 90`:
+
+| commit | p50 | p99 | max | CPU seconds | of which matchers | host |
+|---|--:|--:|--:|--:|--:|--:|
+| baseline | 39 | 86 | 144 | 424 | 199 | 18 |
+| `752c765` | 27 | 50 | 83 | 364 | 132 | 17 |
+| baseline | 37 | 57 | 89 | 388 | 178 | 12 |
+| `752c765` | 27 | 50 | 75 | 344 | 122 | 41 |
+| baseline | 38 | 59 | 142 | 406 | 180 | 41 |
+| `752c765` | 27 | 51 | 92 | 366 | 134 | 7 |
+
+Beyond the baseline's own range, the median fell in both, as did bystanders' p99 and the matchers' CPU
+time. The overall p99 was lower in every pair, but within that range. Two things got worse: gateways
+use 5 to 8% more CPU, and under the heavy load the worst 5 s of acknowledgements is 200 to 218 ms,
+against 120 to 172.

@@ -74,9 +74,23 @@ Fan-out was 9.6, so a matcher received 46,000 posts a second, where the four-mat
 ## Faults on the same cluster
 
 Power cuts of each role and of all, partitions, a slow disk, packet loss, clock jumps and a destroyed
-matcher followed, at 20,000 posts a second. The table is in `docs/performance.md`, and the reports in
+matcher followed, at 20,000 posts a second. The reports are in
 `reports/full-load-faults/`. Both checkers found nothing wrong or lost. The planner was still paused,
 so no move or split was under way, and crowds were small; only the simulation aims kills at those.
+
+| fault | worst freshness on open streams, ms | slowest acknowledgement, ms |
+|---|--:|--:|
+| power cut: a log node and a router | 972 | 515 |
+| power cut: a matcher, 9 s after that router restarted | **4,751** | 36 |
+| power cut: a gateway | 1,232 | 568 |
+| power cut: a router and a planner | 922 | 158 |
+| a log node and a router cut off for 8 s | 1,474 | 776 |
+| the same, one way | **6,496** | 356 |
+| a log node's disk at 20 operations a second | 1,382 | **1,294** |
+| 5% packet loss at a log node and a router | 340 | 233 |
+| the log nodes' clocks jump by hours | 370 | 50 |
+| a matcher destroyed; all copies were back within 40 s | 510 | 80 |
+| power cut: every node within 4 s | 91,462 | 17,001 |
 
 Two single faults passed 2 s, and neither was diagnosed. Both came soon after a router had been away,
 while its matchers were opening their routes again, so slow catching up is the suspect here too.
@@ -90,3 +104,6 @@ streams waited 90 s.
 2. Have the planner hold moves, and router changes, while any router has routes behind.
 3. Slow a bulk load with 429s when matchers lag, so that "loaded" means loaded.
 4. Let a stream that waits for one lagging group keep its bodies, rather than ask again.
+
+What came of these is in [routing-lagging-routes.md](routing-lagging-routes.md) and
+[large-runs.md](large-runs.md).
