@@ -104,14 +104,30 @@ The next thing to try is that a matcher stays on its stand-in router until the r
 
 ## Six machines
 
-`six-machines` has 1 million subscriptions and 20,000 posts a second on five machines with several nodes each.
+`six-machines` has 1 million subscriptions and 20,000 posts a second on six machines with several nodes each.
 `aimed-kills.txt` is the kill of the source, target, router and planner in a move, a split and a surge: all
 twelve hit, and every promise was kept. `promises.txt` and `summary.txt` are the machines' faults, seen by
 the checker and by the bench. My cut of all power came just after that load ended, so it was repeated
 under load on `ccde719` (`all-power-*`): writes were back in 16 s and streams in 62 s, with nothing lost.
 
-The two clients disagree on the waits. For the machine with a log node, the planner and two matchers, the
-bench saw an acknowledgement of 1,905 ms where the checker saw at most 558. The bench has also shown
-acknowledgements of 5 to 10 s with no fault, just as its traffic begins, while the checker saw 0.44 s.
-That points at the bench or at its own connections. Until it is explained, the manual gives the worse figures.
+**The two clients disagreed on the waits.** The checker saw acknowledgements of at most 558 ms and streams at
+most 1,409 ms behind, but for a lost gateway, where its own connections waited 20 and 28 s. The bench saw far
+worse, and said that it was at its limit. So I ran the same workload from four load machines in place of one
+(`six-machines-2` and `-3`, on `ccde719`). Each cell is the worst freshness on open streams and the slowest
+acknowledgement, in ms:
 
+| fault | one load machine | four |
+|---|--:|--:|
+| power: a log node, the leading planner, two matchers | 2,075; 1,905 | 482; 115 |
+| the same, with the log's leader | | 577; 409 |
+| power: a planner, a router, two matchers | 1,553; 1,223 | 1,265; 53 |
+| a log node's machine cut off | 2,521; 2,187 | 559; 477 |
+| power: a gateway's machine | 4,867; 3,925 | 2,441; 2,376 |
+| a machine frozen | 1,499; 1,226 | 1,782; 695 and 551; 493 |
+| a slow disk | 1,708; 1,574 | 430; 120 |
+
+The machines were new ones, and leaders sat elsewhere, so the columns are not a clean pair. But as traffic
+began, with no fault, one share saw 11 s while another saw 81 ms through the same gateways, so that wait is
+inside the generator. My guess is its pools: any stall opens up to 1,256 connections, and their TLS
+handshakes run on the loop that sends. A gateway's loss is the one fault still over the limits. One share was
+at its limit in that run too, so I cannot say how much of it is the cluster's.
