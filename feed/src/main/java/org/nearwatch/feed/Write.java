@@ -1,7 +1,6 @@
 package org.nearwatch.feed;
 
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.Bytes;
@@ -14,7 +13,7 @@ public final class Write {
   /** The longest post, subscribe or unsubscribe. */
   public static final int MAX_RECORD_BYTES = 256 << 10;
 
-  private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Write::sha256);
+  private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Bytes::sha256);
 
   private final byte[] record;
   private final boolean keyed;
@@ -67,13 +66,5 @@ public final class Write {
 
   long check() {
     return check;
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java platform has SHA-256", e);
-    }
   }
 }

@@ -10,6 +10,7 @@ import javax.crypto.IllegalBlockSizeException;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -73,13 +74,9 @@ public final class Seal {
   }
 
   private static SecretKeySpec derive(byte[] secret) {
-    try {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      digest.update("nearwatch subscription id".getBytes(UTF_8));
-      return new SecretKeySpec(digest.digest(secret), "AES");
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("this JDK lacks SHA-256", e);
-    }
+    MessageDigest digest = Bytes.sha256();
+    digest.update("nearwatch subscription id".getBytes(UTF_8));
+    return new SecretKeySpec(digest.digest(secret), "AES");
   }
 
   private static Cipher cipher(int mode, SecretKeySpec key) {

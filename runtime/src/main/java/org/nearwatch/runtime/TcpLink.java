@@ -15,6 +15,7 @@ import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.Text;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.slf4j.Logger;
@@ -205,7 +206,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
       open = true;
       handler.onOpen(this);
     } else {
-      warn("it refused " + wanted + ": " + refusal.replaceAll("\\p{Cntrl}", " "));
+      warn("it refused " + wanted + ": " + Text.printable(refusal));
       fail();
     }
   }

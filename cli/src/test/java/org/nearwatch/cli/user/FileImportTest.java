@@ -8,12 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,8 +18,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nearwatch.client.Json;
@@ -38,21 +34,10 @@ class FileImportTest {
   private final PrintWriter ids = new PrintWriter(out);
   private UUID run = UUID.randomUUID();
   private volatile int status = 200;
-  private HttpServer gateway;
+
+  @AutoClose private final StandInGateway gateway = new StandInGateway(this::answer);
 
   @TempDir Path folder;
-
-  @BeforeEach
-  void start() throws IOException {
-    gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    gateway.createContext("/", this::answer);
-    gateway.start();
-  }
-
-  @AfterEach
-  void stop() {
-    gateway.stop(0);
-  }
 
   @Test
   void equalRowsAndASecondRunAreAllStored() throws Exception {
@@ -106,8 +91,7 @@ class FileImportTest {
 
   private int post(String content, Charset encoding) throws IOException, InterruptedException {
     Path file = Files.writeString(folder.resolve("posts.csv"), content, encoding);
-    String url = "http://localhost:" + gateway.getAddress().getPort();
-    try (Nearwatch client = Nearwatch.at(url).patience(Duration.ZERO).connect()) {
+    try (Nearwatch client = Nearwatch.at(gateway.url()).patience(Duration.ZERO).connect()) {
       var job = new FileImport(client, WriteKind.POST, run, ids, new PrintWriter(err));
       try {
         return job.run(file);

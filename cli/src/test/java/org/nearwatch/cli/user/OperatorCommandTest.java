@@ -5,16 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
@@ -27,19 +23,8 @@ class OperatorCommandTest {
   private final Queue<String> states = new ConcurrentLinkedQueue<>();
 
   private final List<String> orders = new CopyOnWriteArrayList<>();
-  private HttpServer gateway;
 
-  @BeforeEach
-  void start() throws IOException {
-    gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    gateway.createContext("/", this::answer);
-    gateway.start();
-  }
-
-  @AfterEach
-  void stop() {
-    gateway.stop(0);
-  }
+  @AutoClose private final StandInGateway gateway = new StandInGateway(this::answer);
 
   @Test
   void aDrainOutlastsAnOldViewAndAPassingCalm() throws Exception {
@@ -56,9 +41,8 @@ class OperatorCommandTest {
   }
 
   private int drain(String timeout) throws Exception {
-    String url = "http://localhost:" + gateway.getAddress().getPort();
     return CommandLine.populateCommand(
-            new OperatorCommand.Drain(), "log-1", "--url", url, "--timeout", timeout)
+            new OperatorCommand.Drain(), "log-1", "--url", gateway.url(), "--timeout", timeout)
         .call();
   }
 

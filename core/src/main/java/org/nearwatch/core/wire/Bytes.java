@@ -3,9 +3,11 @@ package org.nearwatch.core.wire;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.zip.CRC32C;
 
-/** Little-endian numbers at fixed offsets in a byte array. */
+/** Little-endian numbers at fixed offsets in a byte array, and sums of bytes. */
 public final class Bytes {
   private static final VarHandle SHORT = view(short[].class);
   private static final VarHandle INT = view(int[].class);
@@ -46,5 +48,14 @@ public final class Bytes {
     CRC32C crc = new CRC32C();
     crc.update(data, at, length);
     return (int) crc.getValue();
+  }
+
+  /** A new SHA-256 digest, for one thread. */
+  public static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every Java platform has SHA-256", e);
+    }
   }
 }

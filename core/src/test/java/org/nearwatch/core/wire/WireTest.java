@@ -32,4 +32,9 @@ class WireTest {
     assertThatThrownBy(() -> new Format("checkpoint", 1).expect(new WireReader(header)))
         .hasMessage("checkpoint version 7 is unknown: this release reads version 1");
   }
+
+  @Example
+  void foreignTextCannotStartALineOrSteerATerminal() {
+    assertThat(Text.printable("café\r\nERROR\033[2J")).isEqualTo("café  ERROR [2J");
+  }
 }

@@ -21,6 +21,7 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Keys;
+import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.gateway.Problem;
 
 /** The credentials that the API accepts. Without a key folder, everyone is an operator. */
@@ -147,11 +148,6 @@ public final class Tokens {
   }
 
   private static String digest(String token) {
-    try {
-      MessageDigest sha = MessageDigest.getInstance("SHA-256");
-      return HexFormat.of().formatHex(sha.digest(token.strip().getBytes(UTF_8)));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("this JDK lacks SHA-256", e);
-    }
+    return HexFormat.of().formatHex(Bytes.sha256().digest(token.strip().getBytes(UTF_8)));
   }
 }

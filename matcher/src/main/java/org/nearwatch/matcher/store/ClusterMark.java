@@ -1,12 +1,11 @@
 package org.nearwatch.matcher.store;
 
 import java.io.IOException;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -30,6 +29,7 @@ public final class ClusterMark {
 
   private final Env env;
   private byte @Nullable [] digest;
+  private byte @Nullable [] acceptedKey;
 
   /** Reads the disk, and blocks. */
   ClusterMark(Env env) throws IOException {
@@ -47,7 +47,10 @@ public final class ClusterMark {
 
   /** Marks the disk as that of the cluster with this key, or throws if it is another's. */
   public void require(byte[] sealKey) {
-    byte[] present = digestOf(sealKey);
+    if (Arrays.equals(sealKey, acceptedKey)) {
+      return;
+    }
+    byte[] present = Bytes.sha256().digest(sealKey);
     if (digest == null) {
       digest = present;
       write(present);
@@ -56,6 +59,7 @@ public final class ClusterMark {
           "this matcher's folder holds the data of another cluster than the log nodes do;"
               + " give it its own folder, or an empty one");
     }
+    acceptedKey = sealKey;
   }
 
   private void write(byte[] present) {
@@ -70,13 +74,5 @@ public final class ClusterMark {
             },
             _ -> {},
             _ -> env.loop().schedule(RETRY_MILLIS, () -> write(present)));
-  }
-
-  private static byte[] digestOf(byte[] sealKey) {
-    try {
-      return MessageDigest.getInstance("SHA-256").digest(sealKey);
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JDK has SHA-256", e);
-    }
   }
 }
