@@ -25,7 +25,8 @@ public interface Consensus {
 
     /**
      * Brings the state to {@code index} or past it, by copying another node's if need be, and gives
-     * the point at which it is durable. Entries may be offered meanwhile.
+     * the point at which it is durable. Entries may be offered meanwhile. The first call vouches
+     * for the disk: nothing is served from it before.
      */
     void reach(long index, Consumer<LogPoint> done);
 

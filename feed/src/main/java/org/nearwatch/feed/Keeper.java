@@ -70,9 +70,12 @@ final class Keeper {
     env.loop().every(STEP_MILLIS, this::step);
   }
 
-  /** The ledger, unless it is being opened, mended or replaced. */
+  /**
+   * The ledger, unless it is being opened, mended or replaced. Until the consensus has first called
+   * {@link #reach} there is none, since the disk might be another cluster's.
+   */
   @Nullable Ledger ledger() {
-    boolean usable = ledger != null && !damaged && resets.isEmpty();
+    boolean usable = toldWhatIsNeeded && ledger != null && !damaged && resets.isEmpty();
     return usable && ledger != null && ledger.state().applied().index() >= neededIndex
         ? ledger
         : null;

@@ -1,5 +1,6 @@
 package org.nearwatch.feed;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -84,9 +85,18 @@ public final class PlanFollower {
   private void readWhole(WireReader in) {
     byte[] key = in.bytes();
     Plan whole = Plan.read(in);
+    requireSameCluster(key);
     if (!isKnown() || whole.version() > plan.version()) {
       sealKey = key;
       advance(whole);
+    }
+  }
+
+  /** The log nodes may all have been given empty folders, or another cluster's. */
+  private void requireSameCluster(byte[] key) {
+    if (isKnown() && !Arrays.equals(key, sealKey)) {
+      throw new IllegalStateException(
+          "the log nodes now keep another cluster's feed than when this node started");
     }
   }
 
@@ -117,7 +127,11 @@ public final class PlanFollower {
       switch (in.oneOf(REPLIES)) {
         case WHOLE -> readWhole(in);
         case CHANGE -> readChange(in);
-        case SAME -> {}
+        case SAME -> {
+          if (in.hasMore()) {
+            requireSameCluster(in.bytes());
+          }
+        }
       }
     }
   }

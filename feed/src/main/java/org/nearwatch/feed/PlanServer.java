@@ -21,7 +21,8 @@ import org.nearwatch.core.wire.WireWriter;
  *   to the server  the version that the follower has, plus 1 (0 if it has none)
  *   WHOLE          the seal key, the plan
  *   CHANGE         the plan record's tick
- *   SAME           there is nothing to send yet, and this node still hears a leader
+ *   SAME           there is nothing to send yet, and this node still hears a leader; the seal
+ *                  key, which a node of 0.1.0 neither sends nor reads
  * </pre>
  */
 final class PlanServer {
@@ -53,7 +54,7 @@ final class PlanServer {
   /** The latest changes, with no gap, by the version that each extends. */
   private final NavigableMap<Long, WireWriter> changes = new TreeMap<>();
 
-  private final WireWriter same = new WireWriter().u8(Reply.SAME.ordinal());
+  private final WireWriter same = new WireWriter();
   private final WireWriter whole = new WireWriter();
   private long version;
   private long changeBytes;
@@ -101,6 +102,7 @@ final class PlanServer {
     }
     if (now - sameAtMillis >= SAME_MILLIS) {
       sameAtMillis = now;
+      same.clear().u8(Reply.SAME.ordinal()).bytes(sealKey);
       followers.forEach(follower -> follower.owedWord = true);
       due.addAll(followers);
       serveSoon();

@@ -32,6 +32,7 @@ import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimWorld;
 
 class WritingTest {
@@ -109,6 +110,19 @@ class WritingTest {
     world.await("the key", 5000, after::isKnown);
 
     assertThat(after.sealKey()).hasSize(PlanFollower.SEAL_KEY_BYTES).isEqualTo(before.sealKey());
+  }
+
+  @Test
+  void aNodeStopsWhenAllLogNodesHaveStartedAfresh() {
+    PlanFollower follower = new PlanFollower(client, log.addresses(), _ -> {});
+    world.await("the key", 1000, follower::isKnown);
+    for (NodeSpec node : log.specs()) {
+      world.node(node.address()).kill();
+      world.node(node.address()).replaceDisk(new SimDisk());
+    }
+    var _ = new SimLog(world, Settings.DEFAULTS);
+
+    assertThatThrownBy(() -> world.runFor(3000)).hasStackTraceContaining("another cluster's feed");
   }
 
   @Test

@@ -23,6 +23,7 @@ import org.nearwatch.testkit.SimDisk;
 public final class PeerFileTarget implements Target {
   private static final List<NodeSpec> LOGS = SimLog.threeNodes();
   private static final List<Peer> FOUNDERS = LOGS.stream().map(Peer::founder).toList();
+  private static final ClusterId CLUSTER = new ClusterId(5);
   private static final Path NO_RATIS_FILES = Path.of("target", "no-such-node");
 
   @Override
@@ -49,7 +50,8 @@ public final class PeerFileTarget implements Target {
     assertThat(Standing.read(new WireReader(sent.toBytes()))).isEqualTo(own);
 
     StartGate gate = new StartGate(LOGS.getFirst(), LOGS.subList(1, 3));
-    var verdict = gate.decide(own, Map.of("log-2", answer(1), "log-3", answer(2)), Set.of());
+    var verdict =
+        gate.decide(own, store.cluster(), Map.of("log-2", answer(1), "log-3", answer(2)), Set.of());
     if (verdict instanceof StartGate.Resume) {
       assertThat(own.peer()).isEqualTo(FOUNDERS.getFirst());
     }
@@ -57,13 +59,13 @@ public final class PeerFileTarget implements Target {
 
   private static Answer answer(int node) {
     Standing standing = new Standing(FOUNDERS.get(node), 3, new LogPoint(3, 9), FOUNDERS);
-    return Answer.resting(standing, LogPoint.NONE);
+    return Answer.resting(standing, LogPoint.NONE, CLUSTER);
   }
 
   private static byte[] fileOf(Peer peer) throws IOException {
     Disk disk = new SimDisk();
     PeerStore store = new PeerStore("log-1", disk, NO_RATIS_FILES, FOUNDERS);
-    store.become(peer);
+    store.become(peer, CLUSTER);
     store.release(peer, new LogPoint(2, 5));
     byte[] file = disk.readAll(PeerStore.FILE);
     return Arrays.copyOf(file, file.length - Integer.BYTES);

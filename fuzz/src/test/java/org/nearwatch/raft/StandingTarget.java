@@ -16,7 +16,8 @@ public final class StandingTarget implements Target {
   public List<byte[]> seeds() {
     List<Peer> peers = SimLog.threeNodes().stream().map(Peer::founder).toList();
     Standing standing = new Standing(peers.getFirst(), 3, new LogPoint(3, 9), peers);
-    return List.of(bytesOf(new Answer(standing, new LogPoint(2, 5), true, 8, 7, 6)));
+    return List.of(
+        bytesOf(new Answer(standing, new LogPoint(2, 5), true, 8, 7, 6, new ClusterId(5))));
   }
 
   @Override

@@ -11,6 +11,7 @@ import org.nearwatch.feed.LogPoint;
  * @param askerAcknowledged if it leads, the last index that the asker's peer has acknowledged to it
  * @param appliedIndex the last entry that its replica has taken
  * @param run names this run of its Ratis server, or is 0 while none runs
+ * @param cluster whose log it has. It comes last, and a node of 0.1.0 neither sends nor reads it
  */
 record Answer(
     Standing standing,
@@ -18,20 +19,27 @@ record Answer(
     boolean leading,
     long askerAcknowledged,
     long appliedIndex,
-    long run) {
+    long run,
+    ClusterId cluster) {
   /** From a node whose server is not running. */
-  static Answer resting(Standing standing, LogPoint floor) {
-    return new Answer(standing, floor, false, -1, -1, 0);
+  static Answer resting(Standing standing, LogPoint floor, ClusterId cluster) {
+    return new Answer(standing, floor, false, -1, -1, 0, cluster);
   }
 
   void write(WireWriter out) {
     standing.write(out);
     floor.write(out);
-    out.bool(leading).i64(askerAcknowledged).i64(appliedIndex).i64(run);
+    out.bool(leading).i64(askerAcknowledged).i64(appliedIndex).i64(run).i64(cluster.number());
   }
 
   static Answer read(WireReader in) {
     return new Answer(
-        Standing.read(in), LogPoint.read(in), in.bool(), in.i64(), in.i64(), in.i64());
+        Standing.read(in),
+        LogPoint.read(in),
+        in.bool(),
+        in.i64(),
+        in.i64(),
+        in.i64(),
+        in.hasMore() ? new ClusterId(in.i64()) : ClusterId.UNKNOWN);
   }
 }

@@ -16,20 +16,22 @@ import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.Text;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.LogPoint;
+import org.nearwatch.feed.StoredSealKey;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * All that a peer keeps on disk: Ratis's folder, and one file that says whose folder it is and from
- * which entry on it must be whole. Without that file the folder counts for nothing. Every call may
- * block, and any thread may make it.
+ * All that a peer keeps on disk: Ratis's folder, and one file that says which node's and cluster's
+ * folder it is, and from which entry on it must be whole. Without that file the folder counts for
+ * nothing. Every call may block, and any thread may make it.
  */
 final class PeerStore {
   private static final Logger LOG = LoggerFactory.getLogger(PeerStore.class);
-  private static final Format FORMAT = new Format("raft-peer", 1);
+  private static final Format FORMAT = new Format("raft-peer", 2);
   static final String FILE = "raft.peer";
   private static final String ORDER_SPENT = "raft.order-spent";
 
@@ -39,9 +41,7 @@ final class PeerStore {
   /** Emptying such a disk could lose the log, if two nodes' disks were merely swapped. */
   static final class ForeignDiskException extends RuntimeException {
     ForeignDiskException(String owner, String name) {
-      super(
-          "the folder is that of the log node %s: give %s its own, or an empty one"
-              .formatted(owner.replaceAll("\\p{Cntrl}", " "), name));
+      super("the folder belongs to %s: give %s its own, or an empty one".formatted(owner, name));
     }
   }
 
@@ -51,6 +51,7 @@ final class PeerStore {
   private final List<Peer> founders;
   private @Nullable Peer peer;
   private volatile LogPoint released = LogPoint.NONE;
+  private volatile ClusterId cluster = ClusterId.UNKNOWN;
 
   PeerStore(String name, Disk disk, Path folder, List<Peer> founders) {
     this.name = name;
@@ -73,6 +74,11 @@ final class PeerStore {
     return released;
   }
 
+  /** It never blocks. */
+  ClusterId cluster() {
+    return cluster;
+  }
+
   /** Reads the disk, and cuts off whatever is torn or corrupt. */
   synchronized Standing inspect() throws IOException {
     readPeer();
@@ -80,13 +86,17 @@ final class PeerStore {
       return Standing.EMPTY;
     }
     if (!peer.name().equals(name)) {
-      throw new ForeignDiskException(peer.name(), name);
+      throw new ForeignDiskException("the log node " + Text.printable(peer.name()), name);
+    }
+    if (!cluster.isKnown()) {
+      cluster = ClusterId.ofSealKey(StoredSealKey.read(disk));
     }
     RatisFiles.Log log;
     try {
       log = ratis.mend(released);
     } catch (InvalidProtocolBufferException e) {
       LOG.warn("the record of the log's members is damaged, so this disk counts as empty");
+      cluster = ClusterId.UNKNOWN;
       return Standing.EMPTY;
     }
     LogEntryProto configuration = log.configuration();
@@ -101,12 +111,14 @@ final class PeerStore {
   synchronized void forget() throws IOException {
     peer = null;
     released = LogPoint.NONE;
+    cluster = ClusterId.UNKNOWN;
     disk.delete(FILE);
     disk.syncNames();
     ratis.deleteAll();
   }
 
-  synchronized void become(Peer fresh) throws IOException {
+  synchronized void become(Peer fresh, ClusterId of) throws IOException {
+    cluster = of;
     write(fresh, LogPoint.NONE);
   }
 
@@ -160,6 +172,7 @@ final class PeerStore {
   private void readPeer() throws IOException {
     peer = null;
     released = LogPoint.NONE;
+    cluster = ClusterId.UNKNOWN;
     if (!disk.list().contains(FILE)) {
       return;
     }
@@ -170,9 +183,11 @@ final class PeerStore {
         throw new MalformedException("it fails its checksum");
       }
       WireReader in = new WireReader(data, 0, length);
-      FORMAT.expect(in);
+      int version = FORMAT.expectSince(1, in);
       Peer owner = Peer.read(in);
-      released = LogPoint.read(in);
+      LogPoint point = LogPoint.read(in);
+      cluster = version == 1 ? ClusterId.UNKNOWN : new ClusterId(in.i64());
+      released = point;
       peer = owner;
     } catch (MalformedException e) {
       LOG.warn("{} is damaged, so this disk counts as empty: {}", FILE, e.getMessage());
@@ -183,6 +198,7 @@ final class PeerStore {
     WireWriter out = FORMAT.write(new WireWriter());
     owner.write(out);
     point.write(out);
+    out.i64(cluster.number());
     out.i32(Bytes.checksum(out.array(), 0, out.size()));
     disk.writeAtomically(FILE, out.array(), out.size());
     peer = owner;

@@ -203,13 +203,19 @@ final class RaftConsensus implements Consensus {
     if (patient && !without.isEmpty()) {
       return;
     }
-    switch (gate.decide(own, members.answers(), without)) {
+    switch (gate.decide(own, store.cluster(), members.answers(), without)) {
       case StartGate.Wait(String reason) -> complain(reason);
-      case StartGate.Found() -> replaceDisk(Peer.founder(self), this::inspect);
-      case StartGate.Rejoin(String reason, List<Peer> known, LogPoint best) -> {
+      case StartGate.Foreign() ->
+          throw new PeerStore.ForeignDiskException(
+              "another cluster than the other log nodes' folders do", self.name());
+      case StartGate.Found(ClusterId heard) -> {
+        ClusterId cluster = heard.isKnown() ? heard : ClusterId.draw(loop.random());
+        replaceDisk(Peer.founder(self), cluster, this::inspect);
+      }
+      case StartGate.Rejoin(String reason, ClusterId cluster, List<Peer> known, LogPoint best) -> {
         Peer fresh = Peer.successor(self, known, loop.random().nextLong());
         LOG.warn("{}: rejoining the log as {} at {}", reason, fresh.id(), fresh.address());
-        replaceDisk(fresh, () -> start(fresh, 0, best));
+        replaceDisk(fresh, cluster, () -> start(fresh, 0, best));
       }
       case StartGate.Resume resume -> resume(Objects.requireNonNull(own.peer()), resume);
       case StartGate.GoOnAlone(long term) -> goOnAlone(own, term);
@@ -234,7 +240,10 @@ final class RaftConsensus implements Consensus {
   private void complain(String reason) {
     if (loop.nowMillis() - complainedAtMillis >= COMPLAIN_MILLIS) {
       complainedAtMillis = loop.nowMillis();
-      LOG.warn("not taking part in the log yet, since this disk might be an old copy: {}", reason);
+      LOG.warn(
+          "not taking part in the log yet, since this disk might be an old copy or another"
+              + " cluster's: {}",
+          reason);
     }
   }
 
@@ -243,9 +252,11 @@ final class RaftConsensus implements Consensus {
     resuming = null;
   }
 
-  private void replaceDisk(Peer fresh, Runnable then) {
+  private void replaceDisk(Peer fresh, ClusterId cluster, Runnable then) {
     leaveGate();
-    offLoop(store::forget, () -> replica.reset(() -> offLoop(() -> store.become(fresh), then)));
+    offLoop(
+        store::forget,
+        () -> replica.reset(() -> offLoop(() -> store.become(fresh, cluster), then)));
   }
 
   private void goOnAlone(Standing own, long term) {
@@ -383,7 +394,7 @@ final class RaftConsensus implements Consensus {
     public void asked(Members.Question question, Consumer<Answer> reply) {
       floor = floor.max(question.floor());
       if (atGate != null) {
-        reply.accept(Answer.resting(atGate, floor));
+        reply.accept(Answer.resting(atGate, floor, store.cluster()));
       } else if (running != null) {
         running.answer(question, floor, reply);
         handOverIfStarving(running, question);

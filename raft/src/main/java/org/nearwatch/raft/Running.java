@@ -108,7 +108,8 @@ final class Running {
       swapIn(asker);
     }
     long acknowledged = leading && asker != null ? ratis.acknowledgedBy(asker) : -1;
-    Answer answer = new Answer(standing, floor, leading, acknowledged, appliedIndex(), id);
+    Answer answer =
+        new Answer(standing, floor, leading, acknowledged, appliedIndex(), id, store.cluster());
     replyOnceSynced(answer, reply, loop.nowMillis() + SYNC_PATIENCE_MILLIS);
   }
 

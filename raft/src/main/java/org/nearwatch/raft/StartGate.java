@@ -1,10 +1,16 @@
 package org.nearwatch.raft;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.feed.LogPoint;
 
@@ -24,17 +30,24 @@ final class StartGate {
    *
    * A disk that is empty, or is seen to have forgotten, gives up its peer: a leader goes on counting
    * what a peer has once acknowledged, and does not refill it reliably.
+   *
+   * All that holds only among disks of one cluster. While two logs are of different clusters no node
+   * starts, and none is emptied: two against one does not show which the operator wants.
    */
 
   sealed interface Verdict {}
 
   record Wait(String reason) implements Verdict {}
 
-  /** Take the founder's peer on an empty disk, and ask again. */
-  record Found() implements Verdict {}
+  /** Stop: both other nodes have the log of one cluster, and this disk that of another. */
+  record Foreign() implements Verdict {}
+
+  /** Take the founder's peer on an empty disk, and ask again. Draw the id if it is unknown. */
+  record Found(ClusterId cluster) implements Verdict {}
 
   /** Empty the disk, take a new peer, and have the leader swap it in. */
-  record Rejoin(String reason, List<Peer> known, LogPoint floor) implements Verdict {}
+  record Rejoin(String reason, ClusterId cluster, List<Peer> known, LogPoint floor)
+      implements Verdict {}
 
   /** Start as the same peer, once the nodes in {@code mustHoldFloor} hold the floor. */
   record Resume(long term, LogPoint floor, List<String> mustHoldFloor) implements Verdict {}
@@ -51,10 +64,20 @@ final class StartGate {
   }
 
   /**
+   * @param cluster that of this node's disk
    * @param answers by name, to questions asked after {@code own} was read
    * @param gone nodes that an operator says are gone for good, and that have had time to answer
    */
-  Verdict decide(Standing own, Map<String, Answer> answers, Set<String> gone) {
+  Verdict decide(Standing own, ClusterId cluster, Map<String, Answer> answers, Set<String> gone) {
+    SortedMap<ClusterId, List<String>> holders = new TreeMap<>();
+    noteHolder(holders, self.name(), own, cluster);
+    answers.forEach(
+        (name, answer) -> noteHolder(holders, name, answer.standing(), answer.cluster()));
+    if (holders.size() > 1) {
+      return disagree(holders.values());
+    }
+    ClusterId common = holders.isEmpty() ? ClusterId.UNKNOWN : holders.firstKey();
+
     List<Standing> all = new ArrayList<>(List.of(own));
     answers.values().forEach(answer -> all.add(answer.standing()));
     Standing best =
@@ -83,19 +106,41 @@ final class StartGate {
           : new GoOnAlone(term);
     }
     if (all.stream().allMatch(Standing::isBlank)) {
-      return found(own, answers);
+      return found(own, cluster, answers);
     }
     List<Peer> known = all.stream().flatMap(each -> each.members().stream()).toList();
     if (own.peer() == null) {
-      return new Rejoin("the disk is empty", known, best.countedEnd());
+      return new Rejoin("the disk is empty", common, known, best.countedEnd());
+    }
+    if (own.isBlank() && !cluster.equals(common)) {
+      return new Rejoin("the disk has never had this log", common, known, best.countedEnd());
     }
     if (!best.members().contains(own.peer())) {
-      return new Rejoin("this disk's peer is not a member", known, best.countedEnd());
+      return new Rejoin("this disk's peer is not a member", common, known, best.countedEnd());
     }
     if (answers.values().stream().anyMatch(answer -> provesForgetting(answer, own, term))) {
-      return new Rejoin("the disk lacks entries that it acknowledged", known, best.countedEnd());
+      return new Rejoin(
+          "the disk lacks entries that it acknowledged", common, known, best.countedEnd());
     }
     return new Resume(term, best.countedEnd(), List.copyOf(answers.keySet()));
+  }
+
+  private static void noteHolder(
+      Map<ClusterId, List<String>> holders, String name, Standing standing, ClusterId cluster) {
+    if (!standing.isBlank() && cluster.isKnown()) {
+      holders.computeIfAbsent(cluster, _ -> new ArrayList<>()).add(name);
+    }
+  }
+
+  private Verdict disagree(Collection<List<String>> sides) {
+    boolean outvoted =
+        sides.stream()
+            .anyMatch(side -> side.size() == others.size() && !side.contains(self.name()));
+    return outvoted
+        ? new Foreign()
+        : new Wait(
+            "the log nodes' folders are from different clusters, %s: give each its own, or an empty one"
+                .formatted(sides.stream().map(List::toString).collect(joining(" against "))));
   }
 
   private static boolean holdsNothing(Map<String, Answer> answers, String name) {
@@ -116,14 +161,24 @@ final class StartGate {
         && answer.askerAcknowledged() > own.end().index();
   }
 
-  /** Nobody starts until all are founders, so that an empty disk later can only be a lost one. */
-  private Verdict found(Standing own, Map<String, Answer> answers) {
-    if (!Peer.founder(self).equals(own.peer())) {
-      return new Found();
+  /**
+   * Nobody starts until all are founders, so that an empty disk later can only be a lost one. Each
+   * takes the least id that it has heard of.
+   */
+  private Verdict found(Standing own, ClusterId cluster, Map<String, Answer> answers) {
+    ClusterId least =
+        Stream.concat(Stream.of(cluster), answers.values().stream().map(Answer::cluster))
+            .filter(ClusterId::isKnown)
+            .min(Comparator.naturalOrder())
+            .orElse(ClusterId.UNKNOWN);
+    if (!Peer.founder(self).equals(own.peer()) || !least.isKnown() || !least.equals(cluster)) {
+      return new Found(least);
     }
     for (NodeSpec other : others) {
       Answer answer = answers.get(other.name());
-      if (answer == null || !Peer.founder(other).equals(answer.standing().peer())) {
+      if (answer == null
+          || !Peer.founder(other).equals(answer.standing().peer())
+          || !answer.cluster().equals(cluster)) {
         return new Wait("waiting for " + other.name() + " to found the log too");
       }
     }

@@ -56,6 +56,7 @@ final class RealLog implements Closeable {
   private final Keys keys;
   private final NodeRuntime client;
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Throwable> firstFailure = new CompletableFuture<>();
   private final Map<Integer, LogHost> hosts = new ConcurrentHashMap<>();
   private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
   private final Map<Integer, NodeStatus> statuses = new ConcurrentHashMap<>();
@@ -122,7 +123,7 @@ final class RealLog implements Closeable {
 
   void startWithout(int node, Set<String> gone) throws IOException {
     NodeSpec self = spec.nodes().get(node);
-    hosts.put(node, new LogHost(spec, self, folder(node), keys, gone, failures::add));
+    hosts.put(node, new LogHost(spec, self, folder(node), keys, gone, this::fail));
     watch(node);
   }
 
@@ -232,6 +233,22 @@ final class RealLog implements Closeable {
       }
       LockSupport.parkNanos(5_000_000);
     }
+  }
+
+  /** Waits for a failure, which would end a node's process, and stops the given node. */
+  Throwable awaitFailureOf(int node) {
+    firstFailure.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS).join();
+    stop(node);
+    assertThat(failures)
+        .extracting(Throwable::getMessage)
+        .containsOnly(firstFailure.join().getMessage());
+    failures.clear();
+    return firstFailure.join();
+  }
+
+  private void fail(Throwable cause) {
+    failures.add(cause);
+    firstFailure.complete(cause);
   }
 
   /** Tries once, and notes what is acknowledged. */

@@ -12,9 +12,14 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.LogPoint;
 
 class StartGateTest {
+  private static final ClusterId OURS = new ClusterId(5);
+  private static final ClusterId THEIRS = new ClusterId(3);
+
   private final List<NodeSpec> nodes = LogHost.spec(7000, 0, 10).nodes();
   private final List<Peer> peers = nodes.stream().map(Peer::founder).toList();
   private final StartGate gate = new StartGate(nodes.getFirst(), nodes.subList(1, 3));
@@ -33,11 +38,12 @@ class StartGateTest {
 
   @Test
   void onlyTheLeaderOfTheHighestTermCanProveThatTheDiskForgot() {
-    Answer leader = new Answer(member(1, 2, 2, 30), LogPoint.NONE, true, 25, 30, 1);
+    Answer leader = new Answer(member(1, 2, 2, 30), LogPoint.NONE, true, 25, 30, 1, OURS);
     for (int term : new int[] {2, 3}) {
-      Answer other = Answer.resting(member(2, term, 2, 30), LogPoint.NONE);
+      Answer other = Answer.resting(member(2, term, 2, 30), LogPoint.NONE, OURS);
       assertThat(
-              gate.decide(member(0, 2, 2, 20), Map.of("log-1", leader, "log-2", other), Set.of()))
+              gate.decide(
+                  member(0, 2, 2, 20), OURS, Map.of("log-1", leader, "log-2", other), Set.of()))
           .isInstanceOf(term == 2 ? StartGate.Rejoin.class : StartGate.Resume.class);
     }
   }
@@ -64,6 +70,56 @@ class StartGateTest {
         .isInstanceOf(StartGate.Wait.class);
     assertThat(decide(member(0, 1, 1, 20), gone, member(1, 1, 1, 10), member(2, 1, 1, 30)))
         .isInstanceOf(StartGate.Resume.class);
+  }
+
+  @Test
+  void whileDisksOfTwoClustersMeetNobodyStartsOrIsEmptied() {
+    Standing own = member(0, 1, 1, 10);
+
+    assertThat(meet(own, THEIRS, OURS, OURS)).isEqualTo(new StartGate.Foreign());
+    assertThat(meet(own, OURS, THEIRS, OURS))
+        .isInstanceOfSatisfying(
+            StartGate.Wait.class,
+            wait -> assertThat(wait.reason()).contains("[log-1] against [log-0, log-2]"));
+    assertThat(meet(Standing.EMPTY, ClusterId.UNKNOWN, THEIRS, OURS))
+        .isInstanceOf(StartGate.Wait.class);
+    Answer foreign = Answer.resting(member(1, 1, 1, 5), LogPoint.NONE, THEIRS);
+    assertThat(gate.decide(own, OURS, Map.of("log-1", foreign), Set.of("log-2")))
+        .as("nor does an order to go on")
+        .isInstanceOf(StartGate.Wait.class);
+  }
+
+  @Test
+  void aDiskWithNoLogTakesTheClusterOfTheOthers() {
+    Standing founder = new Standing(peers.getFirst(), 0, LogPoint.NONE, peers);
+    for (var verdict :
+        List.of(
+            meet(Standing.EMPTY, ClusterId.UNKNOWN, ClusterId.UNKNOWN, OURS),
+            meet(founder, THEIRS, OURS, OURS))) {
+      assertThat(verdict)
+          .isInstanceOfSatisfying(
+              StartGate.Rejoin.class, rejoin -> assertThat(rejoin.cluster()).isEqualTo(OURS));
+    }
+  }
+
+  @Test
+  void itResumesBesideNodesThatTellNoCluster() {
+    WireWriter out = new WireWriter();
+    Answer.resting(member(1, 1, 1, 20), LogPoint.NONE, THEIRS).write(out);
+    ClusterId untold =
+        Answer.read(new WireReader(out.array(), 0, out.size() - Long.BYTES)).cluster();
+
+    assertThat(meet(member(0, 1, 1, 10), OURS, untold, untold))
+        .isInstanceOf(StartGate.Resume.class);
+  }
+
+  @Test
+  void foundersStartOnlyOnceAllHaveTheLeastId() {
+    assertThat(found(ClusterId.UNKNOWN, ClusterId.UNKNOWN, ClusterId.UNKNOWN))
+        .isEqualTo(new StartGate.Found(ClusterId.UNKNOWN));
+    assertThat(found(OURS, OURS, THEIRS)).isEqualTo(new StartGate.Found(THEIRS));
+    assertThat(found(THEIRS, THEIRS, OURS)).isInstanceOf(StartGate.Wait.class);
+    assertThat(found(THEIRS, THEIRS, THEIRS)).isInstanceOf(StartGate.Resume.class);
   }
 
   @Test
@@ -100,11 +156,31 @@ class StartGateTest {
     return new Standing(peers.get(node), term, new LogPoint(endTerm, endIndex), peers);
   }
 
+  private StartGate.Verdict meet(Standing own, ClusterId cluster, ClusterId one, ClusterId two) {
+    return gate.decide(
+        own,
+        cluster,
+        Map.of(
+            "log-1", Answer.resting(member(1, 1, 1, 20), LogPoint.NONE, one),
+            "log-2", Answer.resting(member(2, 1, 1, 20), LogPoint.NONE, two)),
+        Set.of());
+  }
+
+  private StartGate.Verdict found(ClusterId own, ClusterId one, ClusterId two) {
+    return gate.decide(
+        member(0, 0, 0, -1),
+        own,
+        Map.of(
+            "log-1", Answer.resting(member(1, 0, 0, -1), LogPoint.NONE, one),
+            "log-2", Answer.resting(member(2, 0, 0, -1), LogPoint.NONE, two)),
+        Set.of());
+  }
+
   private StartGate.Verdict decide(Standing own, Set<String> gone, Standing... others) {
     Map<String, Answer> answers = new TreeMap<>();
     for (int i = 0; i < others.length; i++) {
-      answers.put("log-" + (i + 1), Answer.resting(others[i], LogPoint.NONE));
+      answers.put("log-" + (i + 1), Answer.resting(others[i], LogPoint.NONE, OURS));
     }
-    return gate.decide(own, answers, gone);
+    return gate.decide(own, OURS, answers, gone);
   }
 }

@@ -20,13 +20,19 @@ public record Format(String name, int version) {
    * @throws UnknownVersionException if they are of another version
    */
   public void expect(WireReader in) {
+    var _ = expectSince(version, in);
+  }
+
+  /** Like {@link #expect}, but takes any version from {@code oldest} on, and says which it is. */
+  public int expectSince(int oldest, WireReader in) {
     if (!in.string().equals(name)) {
       throw new MalformedException("not a " + name);
     }
     int found = in.varint();
-    if (found != version) {
+    if (found < oldest || found > version) {
       throw refusal(found);
     }
+    return found;
   }
 
   /** What to throw on meeting another version. */
