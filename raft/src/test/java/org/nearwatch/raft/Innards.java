@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
-import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
 
 /** Reaches into a running Ratis server, for faults that cannot be caused from outside at will. */
 final class Innards {
@@ -23,8 +23,13 @@ final class Innards {
     division = (RaftServer.Division) follow(run, "division");
   }
 
-  ManagedChannel heartbeatChannel(Peer to) throws IOException {
-    return run.heartbeatChannel(to);
+  /** It opens none. A node replaces its channels when it hears that the other has started. */
+  boolean hasOpenHeartbeatChannel(Peer to) {
+    try {
+      return run.heartbeatChannel(to).getState(false) == ConnectivityState.READY;
+    } catch (IOException beingReplaced) {
+      return false;
+    }
   }
 
   /** Whether it is a candidate whose election thread has ended. */

@@ -9,7 +9,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LogAppender;
-import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
 import org.apache.ratis.util.Timestamp;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,9 +47,9 @@ class SenderTest {
       log.start(0, 1, 2);
       int leader = log.awaitReady(0, 1, 2);
       Peer other = Peer.founder(log.spec.nodes().get((leader + 2) % 3));
-      var channel = new Innards(log.host((leader + 1) % 3)).heartbeatChannel(other);
+      Innards follower = new Innards(log.host((leader + 1) % 3));
 
-      log.await("the channel", () -> channel.getState(false) == ConnectivityState.READY);
+      log.await("the channel", () -> follower.hasOpenHeartbeatChannel(other));
     }
   }
 
