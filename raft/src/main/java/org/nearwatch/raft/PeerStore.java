@@ -90,6 +90,7 @@ final class PeerStore {
     }
     if (!cluster.isKnown()) {
       cluster = ClusterId.ofSealKey(StoredSealKey.read(disk));
+      write(peer, released);
     }
     RatisFiles.Log log;
     try {
