@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
 import java.util.List;
@@ -28,7 +29,9 @@ final class LinkSecurity {
   }
 
   private static SslContext build(SslContextBuilder builder, Keys keys) throws IOException {
+    // Named, or else the BoringSSL that the gateway brings would be taken.
     return builder
+        .sslProvider(SslProvider.JDK)
         .trustManager(keys.authority().toFile())
         .protocols("TLSv1.3")
         .ciphers(List.of("TLS_AES_128_GCM_SHA256"))

@@ -1,16 +1,44 @@
 package org.nearwatch.gateway.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.OpenSslSessionContext;
+import io.netty.handler.ssl.OpenSslSessionTicketKey;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.ByteArrayInputStream;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.util.List;
 import org.nearwatch.core.cluster.Keys;
 
-/** The API's side of TLS. */
+/**
+ * The API's side of TLS. Netty takes BoringSSL where the jar has a build of it, whose handshakes
+ * cost a fraction of the JDK's and need no warming up.
+ */
 final class ApiTls {
+  /** Named, since BoringSSL would also allow Netty's defaults that lack forward secrecy. */
+  private static final List<String> CIPHERS =
+      List.of(
+          "TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384",
+          "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256",
+          "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256",
+          "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384",
+          "TLS_ECDHE_RSA_WITH_AES_128_CBC_SHA",
+          "TLS_ECDHE_RSA_WITH_AES_256_CBC_SHA",
+          "TLS_AES_128_GCM_SHA256",
+          "TLS_AES_256_GCM_SHA384",
+          "TLS_CHACHA20_POLY1305_SHA256");
+
   private ApiTls() {}
 
   /**
@@ -20,9 +48,19 @@ final class ApiTls {
    */
   static SslContext load(Keys keys) throws IOException {
     var certificate = keys.apiCertificate().toFile();
-    SslContext context = SslContextBuilder.forServer(certificate, keys.apiKey().toFile()).build();
+    SslContext context =
+        SslContextBuilder.forServer(certificate, keys.apiKey().toFile())
+            .sslProvider(providerFor(certificate))
+            .protocols("TLSv1.3", "TLSv1.2")
+            .ciphers(CIPHERS, SupportedCipherSuiteFilter.INSTANCE)
+            .build();
+    if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
+      // TLS 1.3 resumes only by tickets. Given no keys for them, BoringSSL rotates its own.
+      sessions.setTicketKeys(new OpenSslSessionTicketKey[0]);
+    }
     SslContext trusting =
         SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
             .trustManager(InsecureTrustManagerFactory.INSTANCE)
             .endpointIdentificationAlgorithm(null)
             .build();
@@ -42,6 +80,24 @@ final class ApiTls {
       server.releaseOutbound();
     }
     return context;
+  }
+
+  /** Netty cannot give BoringSSL other kinds of key, such as Ed25519 and RSA-PSS. */
+  private static SslProvider providerFor(File certificate) throws IOException {
+    String text = Files.readString(certificate.toPath(), ISO_8859_1);
+    String chain = text.substring(Math.max(0, text.indexOf("-----BEGIN CERTIFICATE")));
+    try (var pem = new ByteArrayInputStream(chain.getBytes(ISO_8859_1))) {
+      String algorithm =
+          CertificateFactory.getInstance("X.509")
+              .generateCertificate(pem)
+              .getPublicKey()
+              .getAlgorithm();
+      return algorithm.equals("EC") || algorithm.equals("RSA")
+          ? SslContext.defaultServerProvider()
+          : SslProvider.JDK;
+    } catch (CertificateException e) {
+      throw new IOException(certificate + " must be a PEM certificate chain: " + e.getMessage(), e);
+    }
   }
 
   private static boolean relay(EmbeddedChannel from, EmbeddedChannel to) {

@@ -25,6 +25,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -47,6 +49,14 @@ public final class HttpFront implements AutoCloseable {
   private static final int READS_A_TURN = 2;
 
   private static final int CLOSING_SECONDS = 5;
+
+  private static final int LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 4);
+
+  /**
+   * Does the cryptography of handshakes, so that a crowd of newcomers waits here and not in front
+   * of the open connections. Each connection has at most one task in its queue.
+   */
+  private final ExecutorService handshakes;
 
   private final Shared shared;
   private final Router router;
@@ -71,7 +81,13 @@ public final class HttpFront implements AutoCloseable {
       @Nullable DemoControls demo)
       throws IOException {
     this(
-        node, self, keys, allowedOrigins, demo, Capacity.forHeap(Runtime.getRuntime().maxMemory()));
+        node,
+        self,
+        keys,
+        allowedOrigins,
+        demo,
+        Capacity.forHeap(Runtime.getRuntime().maxMemory()),
+        Executors.newFixedThreadPool(Math.ceilDiv(LOOPS, 2), threads("http-handshake")));
   }
 
   HttpFront(
@@ -80,8 +96,10 @@ public final class HttpFront implements AutoCloseable {
       @Nullable Keys keys,
       List<String> allowedOrigins,
       @Nullable DemoControls demo,
-      Capacity capacity)
+      Capacity capacity,
+      ExecutorService handshakes)
       throws IOException {
+    this.handshakes = handshakes;
     var address = new InetSocketAddress(self.address().host(), self.httpPort());
     if (keys == null && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
       throw new IllegalArgumentException(
@@ -98,8 +116,7 @@ public final class HttpFront implements AutoCloseable {
             new Budget(capacity.requestBytes()),
             new Budget(capacity.unsentBytes()));
     router = new Router(shared, new Origins(allowedOrigins, keys == null), demo);
-    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 4);
-    loops = new MultiThreadIoEventLoopGroup(threads, threads("http"), NioIoHandler.newFactory());
+    loops = new MultiThreadIoEventLoopGroup(LOOPS, threads("http"), NioIoHandler.newFactory());
     listener = listen(address);
     // ICU loads its tables on first use, which would otherwise hold up an event loop.
     worker.execute(() -> Words.of("é 自転車 จักรยาน"));
@@ -127,6 +144,7 @@ public final class HttpFront implements AutoCloseable {
     }
     connections.newCloseFuture().awaitUninterruptibly(CLOSING_SECONDS, SECONDS);
     loops.shutdownGracefully(50, 1000, MILLISECONDS).awaitUninterruptibly();
+    handshakes.shutdownNow();
     worker.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
   }
 
@@ -165,7 +183,7 @@ public final class HttpFront implements AutoCloseable {
       return;
     }
     if (tls != null) {
-      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+      channel.pipeline().addLast(tls.newHandler(channel.alloc(), handshakes));
     }
     var decoding = new HttpDecoderConfig().setMaxHeaderSize(32 << 10).setMaxChunkSize(64 << 10);
     channel.pipeline().addLast(new HttpServerCodec(decoding));

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.nearwatch.core.cluster.ClusterSpec;
@@ -47,6 +48,8 @@ final class TestCluster implements AutoCloseable {
   private static final NodeSpec LOST = spec("router-9", Role.ROUTER, "router-9");
 
   final HttpFront front;
+  final ThreadPoolExecutor handshakes =
+      new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>());
 
   private final SimWorld world = new SimWorld(1);
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
@@ -73,7 +76,7 @@ final class TestCluster implements AutoCloseable {
         30_000,
         () -> node.whyNotReady() == null && node.view().problems().size() == 1);
     serving = true;
-    front = new HttpFront(node, GATEWAY, keys, List.of(ALLOWED_ORIGIN), null, capacity);
+    front = new HttpFront(node, GATEWAY, keys, List.of(ALLOWED_ORIGIN), null, capacity, handshakes);
     driver =
         CompletableFuture.runAsync(this::drive, task -> Thread.ofPlatform().daemon().start(task));
   }
