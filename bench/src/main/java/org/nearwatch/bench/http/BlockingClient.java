@@ -22,7 +22,7 @@ public final class BlockingClient implements AutoCloseable {
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY)
-            .sslContext(gateways.tls().context())
+            .sslContext(gateways.jdkTls())
             .build();
   }
 

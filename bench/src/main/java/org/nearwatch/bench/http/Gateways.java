@@ -15,15 +15,21 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** The gateways under test: how to reach them, and which of them answer. Safe for many threads. */
@@ -69,7 +75,22 @@ public final class Gateways {
 
   private final List<Gateway> all;
   private final @Nullable String authorization;
-  private final JdkSslContext tls;
+  private final SslContext tls;
+  private final SSLContext jdkTls;
+
+  /**
+   * A stall opens a connection for each call that waits. On the loops, their handshakes would
+   * prolong the stall. The thread ends when it is idle.
+   */
+  private final Executor handshakes =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          TimeUnit.MINUTES,
+          new LinkedBlockingQueue<>(),
+          new DefaultThreadFactory("bench-handshake", true));
+
   private final boolean expectFaults;
   private final AtomicInteger turn = new AtomicInteger();
 
@@ -80,9 +101,12 @@ public final class Gateways {
     this.expectFaults = expectFaults;
     all = urls.stream().map(Gateway::new).toList();
     authorization = token == null ? null : "Bearer " + token;
-    SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
-    tls =
-        (JdkSslContext) (caFile == null ? builder : builder.trustManager(caFile.toFile())).build();
+    SslContextBuilder builder = SslContextBuilder.forClient();
+    if (caFile != null) {
+      builder.trustManager(caFile.toFile());
+    }
+    tls = builder.build();
+    jdkTls = ((JdkSslContext) builder.sslProvider(SslProvider.JDK).build()).context();
   }
 
   /** Returns them in the order given. */
@@ -130,7 +154,10 @@ public final class Gateways {
                       .pipeline()
                       .addLast(
                           tls.newHandler(
-                              channel.alloc(), gateway.url.getHost(), gateway.address.getPort()));
+                              channel.alloc(),
+                              gateway.url.getHost(),
+                              gateway.address.getPort(),
+                              handshakes));
                 }
                 channel.pipeline().addLast(new HttpClientCodec()).addLast(handlers);
               }
@@ -159,8 +186,8 @@ public final class Gateways {
     return request;
   }
 
-  JdkSslContext tls() {
-    return tls;
+  SSLContext jdkTls() {
+    return jdkTls;
   }
 
   @Nullable String authorization() {
