@@ -23,6 +23,7 @@ import org.nearwatch.cli.user.UnsubscribeCommand;
 import org.nearwatch.cli.user.WatchCommand;
 import org.nearwatch.cli.user.WriteCommand;
 import org.nearwatch.client.NearwatchException;
+import org.nearwatch.core.cluster.NameClaim;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.lab.delivery.DeliveryBench;
 import org.nearwatch.lab.engine.EngineBench;
@@ -114,7 +115,10 @@ public final class Main {
           case AccessDeniedException e -> "no permission for " + e.getFile();
           case FileAlreadyExistsException e -> e.getFile() + " exists already";
           case NearwatchException e -> Typed.printable(e.getMessage() + remedy(e.status()));
-          case IOException _, IllegalArgumentException _, Format.UnknownVersionException _ ->
+          case IOException _,
+              IllegalArgumentException _,
+              Format.UnknownVersionException _,
+              NameClaim.TakenException _ ->
               failure.getMessage();
           default -> null;
         };

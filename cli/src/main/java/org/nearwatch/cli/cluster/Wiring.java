@@ -5,13 +5,14 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Keys;
+import org.nearwatch.core.cluster.NameClaim;
 import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
-import org.nearwatch.core.cluster.PresenceReporter;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.engine.WarmUp;
@@ -41,13 +42,14 @@ record Wiring(
 
   void start(Consumer<Throwable> fatal, @Nullable DemoControls demo) throws IOException {
     NodeRuntime runtime = new NodeRuntime(dir, keys, fatal);
-    FolderOwner.claim(dir, self.name());
     if (self.role() == Role.MATCHER) {
       WarmUp.run(System::nanoTime);
     } else if (self.role() == Role.ROUTER) {
       RouterWarmUp.run(System::nanoTime);
     }
-    Node node = runtime.start(this::boot);
+    NameClaim claim = claimName(runtime, fatal);
+    FolderOwner.claim(dir, self.name());
+    Node node = runtime.start(env -> boot(env, claim));
     runtime.listen(new InetSocketAddress(self.address().host(), self.address().port()));
     if (node instanceof GatewayNode gateway) {
       HttpFront front = new HttpFront(gateway, self, keys, origins, demo);
@@ -56,7 +58,23 @@ record Wiring(
     LoggerFactory.getLogger(Wiring.class).info("{} listens on {}", self.name(), self.address());
   }
 
-  private Node boot(Env env) {
+  /** Waits for the name, or throws if it is taken. To lose it later is fatal. */
+  private NameClaim claimName(NodeRuntime runtime, Consumer<Throwable> fatal) {
+    var granted = new CompletableFuture<Boolean>();
+    Consumer<NameClaim.TakenException> taken =
+        cause -> {
+          if (!granted.completeExceptionally(cause)) {
+            fatal.accept(cause);
+          }
+        };
+    NameClaim claim =
+        runtime.start(
+            env -> new NameClaim(env, cluster, self, () -> granted.complete(true), taken));
+    granted.join();
+    return claim;
+  }
+
+  private Node boot(Env env, NameClaim claim) {
     Node node =
         switch (self.role()) {
           case LOG -> RaftLogNode.start(env, cluster, self, dir, keys, without);
@@ -65,7 +83,7 @@ record Wiring(
           case MATCHER -> new MatcherNode(env, cluster, self);
           case PLANNER -> new PlannerNode(env, cluster, self);
         };
-    PresenceReporter.start(env, cluster, self, new ProcessFigures(node, env.loop(), dir));
+    claim.announce(new ProcessFigures(node, env.loop(), dir));
     return node;
   }
 }

@@ -14,13 +14,16 @@ import org.nearwatch.core.wire.WireWriter;
  * On each log node: keeps the last status of every node, and serves the roster.
  *
  * <pre>
- *   question   the asker's time, whether it wants the figures
- *   answer     the same two, the roster
+ *   roster   question   the asker's time, whether it wants the figures
+ *            answer     the same two, the roster
+ *   names    question   a name
+ *            answer     whether it was heard; if so, its last status's age, and that status
  * </pre>
  */
 public final class PresenceBoard {
   static final Format REPORTS = new Format("presence", 1);
   static final Format ROSTER = new Format("roster", 2);
+  static final Format NAMES = new Format("names", 1);
 
   /** For the gateways and planners of 0.1.0, while a cluster is upgraded in turn. */
   private static final Format FIRST_ROSTER = new Format("roster", 1);
@@ -38,7 +41,8 @@ public final class PresenceBoard {
 
   public PresenceBoard(Env env) {
     loop = env.loop();
-    env.network().serve(REPORTS, _ -> (_, message) -> hear(NodeStatus.read(message)));
+    env.network().serve(REPORTS, _ -> this::hear);
+    env.network().serve(NAMES, _ -> this::lookUp);
     env.network().serve(ROSTER, _ -> this::answer);
     env.network().serve(FIRST_ROSTER, _ -> this::answerAsAtFirst);
   }
@@ -72,8 +76,25 @@ public final class PresenceBoard {
     return roster;
   }
 
-  private void hear(NodeStatus status) {
-    heard.put(status.node().name(), new Heard(status, loop.nowMillis()));
+  /** Of two live processes with one name, it hangs up on the one that {@link NameClaim} stops. */
+  private void hear(Link link, WireReader report) {
+    NodeStatus status = NodeStatus.read(report);
+    NodeStatus holder = current(status.node().name());
+    if (holder != null && NameRank.of(holder).displaces(NameRank.of(status))) {
+      link.close();
+    } else {
+      heard.put(status.node().name(), new Heard(status, loop.nowMillis()));
+    }
+  }
+
+  private void lookUp(Link link, WireReader question) {
+    Heard last = heard.get(question.string());
+    WireWriter out = new WireWriter().bool(last != null);
+    if (last != null) {
+      last.status().write(out.varint(loop.nowMillis() - last.atMillis()));
+    }
+    link.send(out);
+    link.close();
   }
 
   private void answer(Link link, WireReader question) {

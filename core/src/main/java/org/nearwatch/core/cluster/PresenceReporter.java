@@ -1,8 +1,15 @@
 package org.nearwatch.core.cluster;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.io.Redial;
+import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /** Sends a node's status to every log node, twice a second. */
@@ -12,10 +19,17 @@ public final class PresenceReporter {
   private PresenceReporter() {}
 
   public static void start(Env env, ClusterSpec cluster, NodeSpec self, Node node) {
-    List<Redial> boards =
-        cluster.logAddresses().stream()
-            .map(address -> new Redial(env, () -> address, PresenceBoard.REPORTS, (_, _) -> {}))
-            .toList();
+    start(env, cluster, self, node, _ -> {});
+  }
+
+  /** {@code hungUp} hears of each log node that takes a link and soon closes it. */
+  static void start(
+      Env env, ClusterSpec cluster, NodeSpec self, Node node, Consumer<Address> hungUp) {
+    List<Redial> boards = new ArrayList<>();
+    for (Address log : cluster.logAddresses()) {
+      Line line = new Line(env.loop(), () -> hungUp.accept(log));
+      boards.add(new Redial(env, () -> log, PresenceBoard.REPORTS, line));
+    }
     env.loop().every(PERIOD_MILLIS, () -> send(self, node, boards));
   }
 
@@ -25,5 +39,33 @@ public final class PresenceReporter {
     WireWriter message = new WireWriter(512);
     status.build().write(message);
     boards.stream().filter(Redial::isWritable).forEach(board -> board.send(message));
+  }
+
+  /** A link that lasted was merely lost, and a whole cluster must not ask why at once. */
+  private static final class Line implements LinkHandler {
+    private final Loop loop;
+    private final Runnable hungUp;
+    private long youngUntilMillis = Long.MIN_VALUE;
+
+    Line(Loop loop, Runnable hungUp) {
+      this.loop = loop;
+      this.hungUp = hungUp;
+    }
+
+    @Override
+    public void onOpen(Link link) {
+      youngUntilMillis = loop.nowMillis() + Link.SILENCE_MILLIS;
+    }
+
+    @Override
+    public void onMessage(Link link, WireReader message) {}
+
+    @Override
+    public void onClosed(Link link) {
+      if (loop.nowMillis() < youngUntilMillis) {
+        hungUp.run();
+      }
+      youngUntilMillis = Long.MIN_VALUE;
+    }
   }
 }
