@@ -29,7 +29,7 @@ record Peer(String id, Address address) {
             .filter(peer -> peer.name().equals(node.name()))
             .mapToInt(peer -> peer.address.port() - node.address().port())
             .toArray();
-    int offset = IntStream.of(used).max().orElse(1) % ports + 1;
+    int offset = Math.floorMod(IntStream.of(used).max().orElse(1), ports) + 1;
     for (int tries = 0; tries < ports && contains(used, offset); tries++) {
       offset = offset % ports + 1;
     }

@@ -134,6 +134,14 @@ class StartGateTest {
   }
 
   @Test
+  void soDoesThatOfANodeWhichHasMovedToOtherPorts() {
+    for (int port = 6950; port < 7050; port++) {
+      NodeSpec moved = LogHost.spec(port, 0, 10).nodes().getFirst();
+      assertThat(Peer.successor(moved, peers, 2).address().port()).isBetween(port + 1, port + 19);
+    }
+  }
+
+  @Test
   void thePortTurnsAwayCandidatesBelowTheFloorAndCallsForOthers() {
     PortGuard guard = new PortGuard(peers.getFirst(), () -> new LogPoint(2, 30));
 
