@@ -27,7 +27,8 @@ record Cue(int waitMillis, String service, int peer, byte[] message) {
           "load",
           "nearwatch-delivery",
           "nearwatch-copies",
-          "feed-detour");
+          "feed-detour",
+          "names");
 
   static Cue read(byte[] part) {
     byte[] bytes = Arrays.copyOf(part, Math.max(3, part.length));

@@ -3,10 +3,10 @@ package org.nearwatch.fuzz;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.NameClaim;
 import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
-import org.nearwatch.core.cluster.PresenceReporter;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
@@ -62,7 +62,10 @@ final class Stage {
           case PLANNER -> new PlannerNode(env, CLUSTER, self);
           case GATEWAY -> Users.attach(new GatewayNode(env, CLUSTER, self, Limits.DEFAULT));
         };
-    PresenceReporter.start(env, CLUSTER, self, brief -> reportBriefly(self, node, brief));
+    // The node starts at once, so that an input need not win it its name first.
+    NameClaim[] claim = new NameClaim[1];
+    Runnable granted = () -> claim[0].announce(brief -> reportBriefly(self, node, brief));
+    claim[0] = new NameClaim(env, CLUSTER, self, granted, _ -> {});
   }
 
   /** The figures' names would be most of every seed. */
