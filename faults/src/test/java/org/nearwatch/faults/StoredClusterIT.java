@@ -15,15 +15,15 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.faults.record.Json;
 
 /**
- * A small cluster that release 0.1.0 left on disk, which every later release must open. Its feed is
+ * Small clusters that earlier releases left on disk, which every later release must open. Their feed is
  * trimmed, so the results can only come from the matchers' files.
  */
 class StoredClusterIT {
-  private static final Path FIXTURE = Path.of("src/test/fixtures/cluster-0.1.0.tar.gz");
-
   /** A cluster's addresses are part of what it stores. */
   private static final int PORT = 17_000;
 
@@ -34,10 +34,11 @@ class StoredClusterIT {
   private static final int POSTS = 200;
   private static final List<String> WORDS = List.of("bike", "Café", "coffee table", "自転車", "C++");
 
-  @Test
-  void itOpensWholeAndLaterVersionsOfItAreRefusedByName() throws Exception {
-    Path dir = Programs.freshFolder("stored");
-    run("tar", "-xzf", FIXTURE, "-C", dir);
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "raft-peer-2"})
+  void itOpensWholeAndLaterVersionsOfItAreRefusedByName(String fixture) throws Exception {
+    Path dir = Programs.freshFolder("stored-" + fixture);
+    run("tar", "-xzf", "src/test/fixtures/cluster-" + fixture + ".tar.gz", "-C", dir);
     List<String> answers = Files.readAllLines(dir.resolve("answers.ndjson"));
     try (var cluster = new Cluster(dir, PORT, OPTIONS, 256, null)) {
       assertThat(answers(cluster)).hasSize(SUBSCRIPTIONS).containsExactlyElementsOf(answers);
