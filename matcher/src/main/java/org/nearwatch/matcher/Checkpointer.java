@@ -14,8 +14,8 @@ import org.nearwatch.matcher.store.Storage;
  * Decides when each copy is checkpointed, and when bodies are compacted.
  *
  * <p>One checkpoint is under way at a time, since taking its snapshot holds the loop. A live copy
- * with none of its own goes first. The others are spaced over half of the period, so that copies
- * which began together drift apart and stay apart.
+ * with none of its own goes first, and then a stranded half of a merge. The others are spaced over
+ * half of the period, so that copies which began together drift apart and stay apart.
  */
 final class Checkpointer {
   /**
@@ -96,6 +96,11 @@ final class Checkpointer {
     List<Copy> running = copies.all().stream().filter(Copy::isRunning).toList();
     for (Copy copy : running) {
       if (copy.caughtUp && !copy.hasOwnCheckpoint) {
+        return copy;
+      }
+    }
+    for (Copy copy : copies.all()) {
+      if (copy.isStranded() && !copy.isSavedHalf()) {
         return copy;
       }
     }

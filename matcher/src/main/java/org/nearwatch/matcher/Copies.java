@@ -65,11 +65,19 @@ final class Copies {
     release(copy.basis);
   }
 
-  /** Makes a new checkpoint the basis of its copy, or deletes it if the copy has gone. */
+  /**
+   * Makes a new checkpoint the basis of its copy, or deletes it if the copy has gone. That of a
+   * half is of one parent, and so is no basis for a copy that has become whole meanwhile.
+   */
   void rebase(Copy copy, Checkpoint checkpoint) {
+    boolean own = checkpoint.group() == copy.group;
+    if (!own && !copy.isHalf()) {
+      release(List.of(checkpoint));
+      return;
+    }
     List<Checkpoint> old = copy.basis;
     copy.basis = List.of(checkpoint);
-    copy.hasOwnCheckpoint = true;
+    copy.hasOwnCheckpoint = own;
     copy.durablePosition = checkpoint.position();
     release(contains(copy) ? old : copy.basis);
   }
@@ -77,7 +85,7 @@ final class Copies {
   /** The least position from which a restart would replay, or the greatest long if none would. */
   long durablePosition() {
     return byGroup.values().stream()
-        .filter(copy -> !copy.isBroken())
+        .filter(Copy::needsFeed)
         .mapToLong(copy -> copy.durablePosition)
         .min()
         .orElse(Long.MAX_VALUE);

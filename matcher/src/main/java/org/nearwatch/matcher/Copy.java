@@ -61,6 +61,9 @@ final class Copy {
   /** It has caught up with the feed once, or all its parents had. It stays so if it lags later. */
   boolean caughtUp;
 
+  /** As a stranded half, it has found that the merge cannot be completed. */
+  boolean hopeless;
+
   /** When its route was opened, or was last seen caught up. */
   long currentAtMillis;
 
@@ -112,6 +115,20 @@ final class Copy {
 
   boolean isHalf() {
     return state == State.HALF || state == State.STRANDED;
+  }
+
+  boolean isStranded() {
+    return state == State.STRANDED;
+  }
+
+  /** Whether it is a stranded half that a restart would find as it is, but for the merge's tick. */
+  boolean isSavedHalf() {
+    return isStranded() && durablePosition == position - 1;
+  }
+
+  /** Whether the log must keep the feed after its durable position. */
+  boolean needsFeed() {
+    return !isBroken() && !(hopeless && isSavedHalf());
   }
 
   boolean isBroken() {

@@ -55,6 +55,7 @@ public final class MatcherNode implements Node {
           cluster.settings().get(Setting.CHECKPOINT_MILLIS),
           () -> reconciler.plan().version(),
           this::onIncomplete);
+      new Stranding(env, cluster.logAddresses(), self, copies, reconciler::plan);
       new TransferServer(
           env, storage.bodies(), new Peers(self, copies, storage.bodies(), matching, reconciler));
       plans = new PlanFollower(env, cluster.logAddresses(), this::onPlan);

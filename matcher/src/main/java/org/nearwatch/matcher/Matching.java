@@ -264,6 +264,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     status
         .figure("copies", engines.size())
         .figure("copies_durable", running().stream().filter(copy -> copy.hasOwnCheckpoint).count())
+        .figure("copies_stranded", copies.all().stream().filter(Copy::isStranded).count())
         .figure("copies_abandoned_total", abandoned)
         .figure("subscriptions", engines.stream().mapToLong(Engine::size).sum())
         .figure("engine_bytes", engines.stream().mapToLong(Engine::bytes).sum())

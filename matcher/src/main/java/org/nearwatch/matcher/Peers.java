@@ -16,7 +16,7 @@ record Peers(String self, Copies copies, BodyStore bodies, Matching matching, Re
 
   @Override
   public boolean mayHave(int group) {
-    return copies.hasUsable(group);
+    return copies.hasUsable(group) || copies.halfFrom(group) != null;
   }
 
   @Override
@@ -32,9 +32,9 @@ record Peers(String self, Copies copies, BodyStore bodies, Matching matching, Re
   /** A slow transfer can outlive a body, so only one that the copy still names is damage. */
   @Override
   public void onUnreadable(int group, long position) {
-    Copy copy = copies.get(group);
+    Copy whole = copies.get(group);
+    Copy copy = whole != null && whole.isRunning() ? whole : copies.halfFrom(group);
     if (copy != null
-        && copy.isRunning()
         && Arrays.stream(copy.engine().referencedPositions()).anyMatch(named -> named == position)
         && bodies.read(position) == null) {
       matching.abandon(copy, "the body at position " + position + " is damaged");

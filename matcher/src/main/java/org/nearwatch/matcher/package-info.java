@@ -6,7 +6,8 @@
  * from another matcher, from the group's parents, or be empty at the group's birth; whichever it
  * is, the copy is right. So the plan only decides which copies are worth having ({@code
  * Reconciler}), while splits and merges follow the feed itself ({@code Lineage}). {@code Matching}
- * runs the copies, and {@code Checkpointer} keeps them durable.
+ * runs the copies, and {@code Checkpointer} keeps them durable. {@code Stranding} finds the merges
+ * that can never be completed.
  */
 @NullMarked
 package org.nearwatch.matcher;

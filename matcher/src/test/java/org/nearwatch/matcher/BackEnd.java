@@ -2,6 +2,7 @@ package org.nearwatch.matcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,6 +29,7 @@ import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.delivery.DeliveryClient;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.feed.FeedReader;
@@ -141,6 +143,21 @@ final class BackEnd {
     node(name).kill();
     node(name).replaceDisk(disk);
     start(name);
+  }
+
+  /** Stops a matcher, and deletes its checkpoints of a group. */
+  void stopWithout(String matcher, int group) throws IOException {
+    node(matcher).kill();
+    SimDisk disk = node(matcher).disk();
+    for (String file : files(matcher, "checkpoint")) {
+      WireReader head = new WireReader(disk.readAll(file));
+      head.skip(2 * Integer.BYTES);
+      head.string();
+      head.varint();
+      if (head.varint() == group) {
+        disk.delete(file);
+      }
+    }
   }
 
   void cutFromLog(String name) {

@@ -3,8 +3,6 @@ package org.nearwatch.matcher;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.plan.Step;
-import org.nearwatch.core.wire.WireReader;
-import org.nearwatch.testkit.SimDisk;
 
 /** A merge lands when each parent still has a copy, but no matcher has both. */
 class HalvesTest {
@@ -12,8 +10,8 @@ class HalvesTest {
 
   @Test
   void eachHolderHasLostAnotherParent() throws IOException {
-    stopWithout("m1", 1);
-    stopWithout("m2", 2);
+    cluster.stopWithout("m1", 1);
+    cluster.stopWithout("m2", 2);
     cluster.merge(1, 2);
     cluster.start("m1");
     cluster.start("m2");
@@ -22,8 +20,8 @@ class HalvesTest {
 
   @Test
   void aFetchedHalfSurvivesAPowerCut() throws IOException {
-    stopWithout("m1", 1);
-    stopWithout("m2", 2);
+    cluster.stopWithout("m1", 1);
+    cluster.stopWithout("m2", 2);
     cluster.merge(1, 2);
     cluster.start("m1");
     cluster.start("m2");
@@ -35,8 +33,8 @@ class HalvesTest {
 
   @Test
   void bothParentsAreOnlyOnMatchersThatThePlanHasDropped() throws IOException {
-    stopWithout("m1", 1);
-    stopWithout("m2", 2);
+    cluster.stopWithout("m1", 1);
+    cluster.stopWithout("m2", 2);
     cluster.node("m3").kill();
     for (int group = 1; group <= 2; group++) {
       cluster.change(
@@ -47,19 +45,5 @@ class HalvesTest {
     cluster.merge(1, 2);
     BackEnd.MATCHERS.forEach(cluster::start);
     cluster.assertExact();
-  }
-
-  private void stopWithout(String matcher, int group) throws IOException {
-    cluster.node(matcher).kill();
-    SimDisk disk = cluster.node(matcher).disk();
-    for (String file : cluster.files(matcher, "checkpoint")) {
-      WireReader head = new WireReader(disk.readAll(file));
-      head.skip(2 * Integer.BYTES);
-      head.string();
-      head.varint();
-      if (head.varint() == group) {
-        disk.delete(file);
-      }
-    }
   }
 }

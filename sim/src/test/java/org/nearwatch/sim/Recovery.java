@@ -12,14 +12,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
-import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.gateway.GatewayNode;
@@ -109,34 +107,11 @@ final class Recovery {
     await(NOTHING_IS_KEPT_FOR_EVER, HEAL_MILLIS, () -> leftovers(plan, end));
   }
 
-  /**
-   * Groups that are lost for good hold the feed for a minute, and no longer. The exception is one
-   * parent of a merge whose other parent is lost: its matcher waits for that for ever.
-   */
+  /** Groups that are lost for good hold the feed for a minute, and no longer. */
   void awaitTrimming() {
     long end = feed.end();
     cluster.world.runFor(HEAL_MILLIS);
-    long deadline = cluster.world.nowMillis() + LOST_MILLIS + HEAL_MILLIS;
-    // The exception counts only at the deadline, so that a merge which is merely slow is not one.
-    await(
-        NOTHING_IS_KEPT_FOR_EVER,
-        LOST_MILLIS + HEAL_MILLIS,
-        () -> cluster.world.nowMillis() >= deadline && hasHalfLost() ? List.of() : untrimmed(end));
-  }
-
-  private boolean hasHalfLost() {
-    return feed.plan().groups().values().stream().anyMatch(this::isHalfLost);
-  }
-
-  private boolean isHalfLost(Group group) {
-    if (group.parents().size() < 2) {
-      return false;
-    }
-    var holders = group.matchers().stream().map(cluster::named).map(cluster::status).toList();
-    return holders.stream()
-            .flatMapToInt(is -> IntStream.of(is.liveGroups()))
-            .noneMatch(id -> id == group.id())
-        && holders.stream().anyMatch(is -> is.durablePosition() < group.bornAt());
+    await(NOTHING_IS_KEPT_FOR_EVER, LOST_MILLIS + HEAL_MILLIS, () -> untrimmed(end));
   }
 
   private List<String> untrimmed(long end) {
