@@ -60,6 +60,11 @@ public final class DeliveryClient {
     return directory.highest();
   }
 
+  /** The position through which the results of every group have been available here. */
+  public long served() {
+    return directory.served();
+  }
+
   /** Notes that the feed has reached a position, which may be news to every matcher. */
   public void committed(long position) {
     committed = Math.max(committed, position);
@@ -88,9 +93,7 @@ public final class DeliveryClient {
     return directory.groupsWithoutCopy();
   }
 
-  /**
-   * The groups of which each matcher offers a live copy just now. The arrays must not be changed.
-   */
+  /** The groups of which each matcher offers a live copy, or did within the last second. */
   public Map<String, int[]> offers() {
     return directory.offers();
   }

@@ -53,6 +53,7 @@ final class Directory {
   private final Int2ObjectMap<Source> sources = new Int2ObjectLinkedOpenHashMap<>();
   private Plan plan = Plan.EMPTY;
   private long highest;
+  private long served;
   private Lag slowestCopy = Lag.NONE;
   private Lag slowestGroup = Lag.NONE;
   private Lag medianGroup = Lag.NONE;
@@ -72,6 +73,11 @@ final class Directory {
   /** The highest position that any copy has reported. */
   long highest() {
     return highest;
+  }
+
+  /** The position through which every group of the plan had been served at the last review. */
+  long served() {
+    return served;
   }
 
   /** The position that a copy has reported unless it is late. */
@@ -129,6 +135,7 @@ final class Directory {
     if (next.version() <= plan.version()) {
       return;
     }
+    int firstNew = plan.nextGroupId();
     plan = next;
     relink();
     int frames = Math.clamp(Math.ceilDiv(links.size(), LINKS_AT_FULL_RATE), 1, MOST_QUIET_FRAMES);
@@ -138,6 +145,9 @@ final class Directory {
       if (!holders.isEmpty()) {
         int turn = Math.floorMod(group.id() + seat, holders.size());
         source(group.id()).preferred = holders.get(turn).matcher();
+      }
+      if (group.id() >= firstNew) {
+        source(group.id()).served = Math.max(source(group.id()).served, inherited(group));
       }
       for (int parent : group.parents()) {
         Source retired = sources.get(parent);
@@ -156,6 +166,14 @@ final class Directory {
       }
     }
     homeless.forEach(this::attach);
+  }
+
+  /** A new group's subscriptions are as fresh as its parents left them. */
+  private long inherited(Group group) {
+    return group.parents().stream()
+        .mapToLong(parent -> sources.containsKey((int) parent) ? source(parent).served : served)
+        .min()
+        .orElse(group.bornAt());
   }
 
   Lag slowestCopy() {
@@ -185,6 +203,7 @@ final class Directory {
         lags.add(lag);
       }
     }
+    served = plan.groups().keySet().stream().mapToLong(id -> source(id).served).min().orElse(0);
     int middle = plan.groups().size() / 2;
     medianGroup = Lag.NONE;
     if (lags.size() > middle) {

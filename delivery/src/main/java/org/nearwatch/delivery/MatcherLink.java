@@ -1,10 +1,13 @@
 package org.nearwatch.delivery;
 
+import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.io.Address;
@@ -25,6 +28,9 @@ final class MatcherLink implements LinkHandler {
   /** A machine that lost power closes no link, and may be back long before one times out. */
   private static final int REDIAL_REVIEWS = 12;
 
+  /** As long as it takes for the roster to tell what became of a copy. */
+  private static final int LINGERING_REVIEWS = 10;
+
   final String name;
   final Address address;
 
@@ -42,7 +48,9 @@ final class MatcherLink implements LinkHandler {
   /** Listed, but not offered to their sources until their positions are known. */
   private final List<RemoteCopy> newCopies = new ArrayList<>();
 
-  private int[] groups = {};
+  /** The groups that the matcher has lately withdrawn, with the reviews since. */
+  private final Int2IntMap withdrawn = new Int2IntLinkedOpenHashMap();
+
   private @Nullable Step step;
   private long ids;
   private int quietReviews;
@@ -65,13 +73,19 @@ final class MatcherLink implements LinkHandler {
     return quietReviews >= SILENT_REVIEWS;
   }
 
-  /** The groups on offer, in an array that never changes. */
+  /**
+   * The groups on offer now or a moment ago. A parent is withdrawn before its heirs are offered,
+   * and the roster may not list it yet if it has only just moved here.
+   */
   int[] groups() {
-    return groups;
+    IntStream offered = copies.stream().mapToInt(copy -> copy.source.group);
+    return IntStream.concat(offered, withdrawn.keySet().intStream()).toArray();
   }
 
   void review() {
     quietReviews = Math.min(quietReviews + 1, SILENT_REVIEWS);
+    withdrawn.replaceAll((_, reviews) -> reviews + 1);
+    withdrawn.values().removeIf(reviews -> reviews >= LINGERING_REVIEWS);
     if (redial.isOpen() && ++quietReviewsOnLink >= REDIAL_REVIEWS) {
       redial.redial();
       reset();
@@ -171,9 +185,9 @@ final class MatcherLink implements LinkHandler {
               }
               return copy;
             });
-    groups = copies.stream().mapToInt(copy -> copy.source.group).toArray();
     for (RemoteCopy copy : before.values()) {
       newCopies.remove(copy);
+      withdrawn.put(copy.source.group, 0);
       copy.source.withdraw(copy);
     }
   }
@@ -279,7 +293,7 @@ final class MatcherLink implements LinkHandler {
   private void reset() {
     List<RemoteCopy> lost = copies;
     copies = List.of();
-    groups = new int[0];
+    withdrawn.clear();
     newCopies.clear();
     frameBodies.clear();
     lost.forEach(copy -> copy.source.withdraw(copy));

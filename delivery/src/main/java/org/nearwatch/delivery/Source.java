@@ -40,6 +40,15 @@ final class Source {
   /** The groups that it became, once it has retired. */
   final List<Source> heirs = new ArrayList<>(0);
 
+  /**
+   * The furthest that a copy has come while it was in use and had taken over every watch, here or
+   * for the group's parents.
+   */
+  long served;
+
+  /** How many of its watches wait for their first answer since a change of copy. */
+  int resuming;
+
   /** Its place in the {@link Frontier}, while it has interests. */
   int slot = Frontier.NO_SLOT;
 
@@ -157,9 +166,10 @@ final class Source {
     }
     choose();
     publish();
+    served = copy == null || resuming > 0 ? served : Math.max(served, copy.position);
     reviewsOnCopy = Math.min(reviewsOnCopy + 1, SETTLING_REVIEWS);
-    boolean served = copy != null && !copy.link.isSilent();
-    unservedReviews = served ? 0 : Math.min(unservedReviews + 1, OUT_OF_REACH_REVIEWS);
+    boolean speaks = copy != null && !copy.link.isSilent();
+    unservedReviews = speaks ? 0 : Math.min(unservedReviews + 1, OUT_OF_REACH_REVIEWS);
   }
 
   /**

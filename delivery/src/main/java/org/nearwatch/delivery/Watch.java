@@ -40,6 +40,9 @@ final class Watch extends Interest {
   private final WatchStream stream;
   private long gapFrom = CLOSED;
 
+  /** It has lost the copy that served it, and the next has not answered yet. */
+  private boolean resuming;
+
   Watch(WatchStream stream, int index, SubscriptionKey key) {
     super(key);
     this.stream = stream;
@@ -56,6 +59,7 @@ final class Watch extends Interest {
 
   @Override
   void interrupted(long position) {
+    setResuming(latest != null);
     if (gapFrom == CLOSED) {
       openGap(Math.max(position, latest == null ? 0 : latest.at));
     }
@@ -93,6 +97,7 @@ final class Watch extends Interest {
       posts[rank] = post;
       bytes += post == null ? 0 : post.record().length;
     }
+    setResuming(false);
     long from = closeGap(step);
     // A post never returns to a result, so one that is the same at both ends never changed.
     if (base == null || !Arrays.equals(order, base.order)) {
@@ -132,11 +137,13 @@ final class Watch extends Interest {
 
   @Override
   void joined(Source joined) {
+    joined.resuming += resuming ? 1 : 0;
     stream.joined(joined);
   }
 
   @Override
   void left(Source left) {
+    left.resuming -= resuming ? 1 : 0;
     stream.left(left);
   }
 
@@ -156,8 +163,16 @@ final class Watch extends Interest {
     if (gapFrom != CLOSED) {
       stream.backlog.closeGap(gapFrom);
     }
+    setResuming(false);
     latest = sent;
     openGap(sent == null ? 0 : sent.at);
+  }
+
+  private void setResuming(boolean value) {
+    if (source != null && value != resuming) {
+      source.resuming += value ? 1 : -1;
+    }
+    resuming = value;
   }
 
   private void openGap(long from) {

@@ -1,5 +1,6 @@
 package org.nearwatch.gateway;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -14,8 +15,10 @@ import org.nearwatch.core.plan.Plan;
  *
  * @param heard the highest position that the log or a matcher has named to this gateway
  * @param offers the groups that each matcher offers this gateway
+ * @param fresh this gateway's results are as recent as a healthy cluster promises
  */
-public record ClusterView(Plan plan, Roster roster, long heard, Map<String, int[]> offers) {
+public record ClusterView(
+    Plan plan, Roster roster, long heard, Map<String, int[]> offers, boolean fresh) {
   /** The end of the feed, as far as anyone has said. */
   public long position() {
     long reported =
@@ -28,7 +31,11 @@ public record ClusterView(Plan plan, Roster roster, long heard, Map<String, int[
 
   /** What keeps the cluster from being healthy. */
   public List<String> problems() {
-    return Health.problems(plan, roster, offers);
+    List<String> problems = new ArrayList<>(Health.problems(plan, roster, offers));
+    if (!fresh && !plan.lanes().isEmpty()) {
+      problems.add("results at this gateway may be 2 s or more behind");
+    }
+    return problems;
   }
 
   /** The plan's members, and any live node that it has not taken in yet, by name. */

@@ -41,9 +41,6 @@ public final class GatewayNode implements Node {
 
   static final String NO_LEADER = "the log has no leader just now";
 
-  /** Results are at most this far behind while the cluster is healthy. */
-  private static final long PROMISED_MILLIS = 2_000;
-
   private static final long THROTTLE_MILLIS = 50;
 
   private final Loop loop;
@@ -55,6 +52,7 @@ public final class GatewayNode implements Node {
   private final FeedPages pages;
   private final PlanChanger changer;
   private final WaitingReads defaultReads;
+  private final Freshness freshness;
   private final Throttle throttle;
   private final Gatherer singles;
   private final List<Node> parts = new ArrayList<>();
@@ -81,6 +79,7 @@ public final class GatewayNode implements Node {
     roster = new RosterClient(env, cluster);
     pages = new FeedPages(env, cluster.logAddresses(), writer);
     defaultReads = new WaitingReads(loop);
+    freshness = new Freshness(loop, writer::barrier, delivery::served);
     changer = new PlanChanger(loop, plans, writer);
     singles = new Gatherer(loop, writer::append);
     throttle = new Throttle(loop.nowMillis());
@@ -189,7 +188,8 @@ public final class GatewayNode implements Node {
   }
 
   public ClusterView view() {
-    return new ClusterView(plans.plan(), roster.roster(), position(), delivery.offers());
+    return new ClusterView(
+        plans.plan(), roster.roster(), position(), delivery.offers(), freshness.isProven());
   }
 
   /** Why a load balancer should send nothing here, or null if it may. */
@@ -212,9 +212,7 @@ public final class GatewayNode implements Node {
     parts.forEach(part -> part.report(status));
     status.figure("write_queue_bytes", writer.queuedBytes());
     boolean keepsUp =
-        delivery.reachesEveryGroup()
-            && !defaultReads.anyIsLate()
-            && delivery.slowestGroup().ageMillis() < PROMISED_MILLIS;
+        delivery.reachesEveryGroup() && !defaultReads.anyIsLate() && freshness.isProven();
     status.ready(whyUnable() == null && keepsUp).position(position());
   }
 

@@ -6,6 +6,7 @@ import static org.nearwatch.sim.Promise.RESULTS_ARE_EXACT;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.delivery.EventSink;
 import org.nearwatch.delivery.Post;
@@ -17,6 +18,7 @@ final class CheckedStream implements EventSink {
   private final List<@Nullable Subscription> watched;
   private final boolean delta;
   private final long[] @Nullable [] latest;
+  private final long[] shownAt;
   private final boolean[] ended;
   private long position;
   private long progress;
@@ -31,6 +33,7 @@ final class CheckedStream implements EventSink {
     this.watched = watched;
     this.delta = delta;
     latest = new long[watched.size()][];
+    shownAt = new long[watched.size()];
     ended = new boolean[watched.size()];
     position = owed;
   }
@@ -41,6 +44,13 @@ final class CheckedStream implements EventSink {
 
   long progress() {
     return progress;
+  }
+
+  /** Whether some result that it has shown had changed by a position, and it has not said so. */
+  boolean isBehind(long owed) {
+    return IntStream.range(0, ended.length)
+        .filter(i -> !ended[i] && latest[i] != null && shownAt[i] < owed)
+        .anyMatch(i -> !Arrays.equals(latest[i], watched.get(i).resultAt(owed)));
   }
 
   boolean isOver() {
@@ -76,6 +86,7 @@ final class CheckedStream implements EventSink {
         Arrays.equals(owed, matches.stream().mapToLong(Post::position).toArray()),
         () -> subscription + " at " + at + " should come with " + Arrays.toString(owed));
     latest[index] = order.clone();
+    shownAt[index] = at;
   }
 
   @Override

@@ -14,8 +14,8 @@ final class Simulation {
   final Operator operator;
   final Recovery recovery;
   final Readers readers;
+  final Writers writers;
   private final Dice dice;
-  private final Writers writers;
   private final List<Watcher> watchers = new ArrayList<>();
   private final Faults faults;
   private final AimedFaults aimed;

@@ -65,6 +65,7 @@ final class Writers {
   private final List<Subscription> crowd = new ArrayList<>();
   private int batchesWaiting;
   private long crowdLeavesAtMillis;
+  private boolean resting;
 
   Writers(Cluster cluster, Feed feed, Trace trace, Dice dice) {
     this.cluster = cluster;
@@ -89,6 +90,16 @@ final class Writers {
     return crowd;
   }
 
+  /** While they rest, they begin no batch. */
+  void setResting(boolean value) {
+    resting = value;
+  }
+
+  /** Those who stand now will never be unsubscribed. */
+  void keepAll() {
+    standing.clear();
+  }
+
   /** A crowd arrives at once, and all of it leaves a little later. */
   void surge() {
     trace.note("surge", CROWD);
@@ -106,7 +117,7 @@ final class Writers {
     if (dice.oneIn(40)) {
       traffic.moveHotspot();
     }
-    if (batchesWaiting < MOST_BATCHES_WAITING) {
+    if (!resting && batchesWaiting < MOST_BATCHES_WAITING) {
       begin(nextBatch());
     }
     cluster.world.after(dice.oneIn(100) ? dice.below(1000) : dice.below(100), this::writeMore);
