@@ -20,7 +20,9 @@ import org.nearwatch.core.record.Terms;
  *
  * <p>Changing routers costs a copy of every summary, so a silent one is kept while another is
  * tried, and is left only for one that has shown newer or equal feed for a while. An election in
- * the log silences all routers at once, and so moves nobody.
+ * the log silences all routers at once, and so moves nobody. A router that is behind the failed one
+ * is waited for only once all the others have been tried, since the groups' other copies may be on
+ * that very router.
  *
  * <p>A router whose ticks arrive old is left for one that is well ahead of it. The clocks only
  * prompt the trial, and tick numbers decide it. Ticks also arrive old at a matcher that is too busy
@@ -114,7 +116,8 @@ final class RouterChoice {
       promptAtMillis = now;
     }
     boolean slow = calm && !failing && now - promptAtMillis > patienceMillis;
-    if (trial != null && isHopeless(trial, failing || slow, now)) {
+    if (trial != null
+        && (isHopeless(trial, failing || slow, now) || (failing && isPassedOver(trial)))) {
       trial.close();
       trial = null;
       returnAtMillis = Math.max(returnAtMillis, now + RETURN_EVERY_MILLIS);
@@ -162,6 +165,15 @@ final class RouterChoice {
         || now - tried.heardAtMillis >= TRIAL_SILENCE_MILLIS
         || now - tried.dialledAtMillis >= TRIAL_MILLIS
         || (!seeking && !tried.address.equals(wantedInstead()));
+  }
+
+  private boolean isPassedOver(RouterLink tried) {
+    if (current == null || !tried.hasSpoken()) {
+      return false;
+    }
+    int untried = routers.size() - turn - (current.isClosed() ? 0 : 1);
+    boolean proven = tried.heardAtMillis - tried.firstHeardAtMillis >= PROOF_MILLIS;
+    return untried > 0 && tried.newestTick + (proven ? 0 : RETURN_LAG_TICKS) < current.newestTick;
   }
 
   private boolean isBetter(RouterLink tried, boolean failing, long now) {
