@@ -26,7 +26,8 @@ final class Trimming {
    * some matcher's disk can, and that matcher's durable position covers it. So when every matcher of
    * the plan has been up for a while, the least that any of them has reported in that while is
    * enough. One round of reports would not be: they are of different moments, and a state may have
-   * passed from one matcher to another between them.
+   * passed from one matcher to another between them. Half of a merge counts in its matcher's
+   * durable position only while the other half may be somewhere.
    */
 
   static final long ALL_HEARD_MILLIS = 60_000;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.testkit.SimDisk;
 
@@ -13,7 +14,7 @@ class LostHalfTest {
   /** Well past the minute that the log waits before it trims past a lost group. */
   private static final long LONG_MILLIS = 90_000;
 
-  private final BackEnd cluster = new BackEnd(1, BackEnd.FORGETFUL);
+  private BackEnd cluster = new BackEnd(1, BackEnd.FORGETFUL);
 
   @Test
   void theLogIsTrimmedPastAHalfWhoseOtherHalfIsLost() throws IOException {
@@ -115,6 +116,30 @@ class LostHalfTest {
     cluster.world.runFor(LONG_MILLIS);
 
     assertThat(cluster.isTrimmed(after)).isTrue();
+  }
+
+  /**
+   * The routers still have the merge, so a disk that comes too late becomes a half all the same.
+   */
+  @Test
+  void halvesThatTheLogHasBeenTrimmedPastHoldNothing() throws IOException {
+    cluster = new BackEnd(1, BackEnd.FORGETFUL.with(Setting.ROUTER_RING_BYTES, 64 << 20));
+    cluster.stopWithout("m1", 2);
+    cluster.stopWithout("m2", 1);
+    SimDisk late = cluster.node("m2").disk();
+    cluster.merge(1, 2);
+    long merged = cluster.plan().position();
+    cluster.start("m1");
+    cluster.restartOn("m2", new SimDisk());
+    cluster.world.runFor(LONG_MILLIS);
+    assertThat(cluster.isTrimmed(merged)).isTrue();
+    cluster.world.network().cut(BackEnd.address("m1"), BackEnd.address("m2"));
+
+    cluster.restartOn("m2", late);
+    cluster.world.runFor(20_000);
+
+    assertThat(cluster.figure("m2", "copies_stranded")).isEqualTo(1);
+    assertThat(cluster.status("m2").durablePosition()).isEqualTo(Long.MAX_VALUE);
   }
 
   private void setCapacityBytes(int bytes) {

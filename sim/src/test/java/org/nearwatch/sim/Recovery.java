@@ -114,6 +114,12 @@ final class Recovery {
     await(NOTHING_IS_KEPT_FOR_EVER, LOST_MILLIS + HEAL_MILLIS, () -> untrimmed(end));
   }
 
+  /** Whether some matcher has half of a merge, and not the other. */
+  boolean hasStrandedHalf() {
+    return cluster.all(Role.MATCHER).stream()
+        .anyMatch(node -> cluster.status(node).figures().getOrDefault("copies_stranded", 0.0) > 0);
+  }
+
   private List<String> untrimmed(long end) {
     List<String> found = new ArrayList<>();
     for (NodeSpec log : cluster.all(Role.LOG)) {

@@ -62,6 +62,9 @@ final class Simulation {
       world.runFor(4000);
       operator.setRestless(false);
       recovery.awaitTrimming();
+      if (recovery.hasStrandedHalf()) {
+        trace.count("trimmed past half of a merge");
+      }
     }
   }
 
