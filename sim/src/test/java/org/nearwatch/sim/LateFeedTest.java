@@ -19,7 +19,7 @@ import org.nearwatch.gateway.GatewayNode;
 
 /** {@code healthy} turns before a stream is 2 s behind, and does not turn in a sound cluster. */
 class LateFeedTest {
-  private static final int LOOK_MILLIS = 20;
+  private static final long LOOK_MILLIS = 20;
 
   static Stream<Arguments> lateLinks() {
     return Stream.of(1L, 2L, 3L)
@@ -76,7 +76,7 @@ class LateFeedTest {
     for (int second = 0; second < 60; second++) {
       jumpClocks(cluster, dice);
       simulation.writers.setResting(second % 20 >= 12);
-      for (int millis = 0; millis < 1000; millis += LOOK_MILLIS) {
+      for (long millis = 0; millis < 1000; millis += LOOK_MILLIS) {
         simulation.world.runFor(LOOK_MILLIS);
         for (NodeSpec node : cluster.all(Role.GATEWAY)) {
           assertThat(cluster.gateway(node).view().problems()).as("second %d", second).isEmpty();
