@@ -42,6 +42,28 @@ knows. Four chunks of 256 KB also bound what the feed has to queue behind.
 3. A test of rotten bodies found something else: after a restart on a resting feed, copies never went live. I had assumed
    that catching up always ends with a step.
 
+## Half of a merge that holds the feed for ever
+
+Halves were later made fetchable, and each waited for the other without end. If the other parent had lost every disk, the half's
+durable position stopped all trimming, so the log's disks would fill; it also stopped the compaction of its matcher's bodies. The
+simulation met this in 11 of 4,000 seeds, and excused it.
+
+| option | verdict |
+|---|---|
+| Let go after a minute | Not built. Two halves that are cut from each other, or whose disks are full, would lose a group that could be made whole. |
+| Matchers report their halves, and the log pairs them | Not built. It is exact, but changes the formats of presence and the roster for a case that needs several lost disks. |
+| Serve the surviving parent's subscriptions | Not built. It saves the most, but a group would be partly there, which no read, stream or plan step knows of. |
+| **The half asks every matcher for the other parent** | Chosen. An existing message serves, and it asks one matcher at a time and stops at the first that may have it. |
+
+Of two halves, the later one finds the earlier, so at least one holds the feed. That is enough only if both need the feed from the
+same position. My first design did not checkpoint the half: a restart would then have replayed from its parent's older checkpoint,
+which the other half does not protect, and compaction would have dropped its bodies. Two more ways to wait for ever turned up on
+paper, and `LostHalfTest` has both: a half whose bodies have rotted, which nothing gave up; and a disk that comes after the log is
+trimmed, but still becomes a half from a router's ring.
+
+The cure changes a seed's history, so the 11 seeds passed without meeting the case. They were therefore also run on a scratch build
+that turns the cure on only after the last fault. All 11 ended with a stranded half and a trimmed log.
+
 ## Recovery on real processes
 
 One run: 1 million subscriptions on three matchers, 6,000 posts a second, churn 500, on one 32-core machine under a load

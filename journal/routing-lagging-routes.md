@@ -87,3 +87,29 @@ each ran old and new alternately, twice, with the caches flushed between ticks. 
 
 That is 14% for small tables and nothing for large ones, and less than the spread between machines.
 It also used to read ahead for subscribes, whose lists it does not scan.
+
+## A failed router's matchers chose a slow one
+
+At full load, streams fell 4 s behind when a router was cut off while another was still slow from its restart
+([large-runs.md](large-runs.md)). The guess was that the groups' other copies were stale, and that bearing a slow router made it
+last. The simulation has no cold code, so a delay of 3 s from the log stood in for it. Three routers, two copies, four seeds and
+every pair of routers; the worst lag of a stream of all subscriptions in the 20 s after the cut:
+
+| | worst, ms | runs over 2 s, of 24 |
+|---|--:|--:|
+| a router cut off | 100 | 0 |
+| a router slow | 60 | 0 |
+| both | 8,860 | 6 |
+| both, passing over a router that is behind | 1,780 | 0 |
+
+So stale second copies were half of it. The other half was that the cut-off router's matchers waited for the first router that
+spoke, even the slow one, and then bore it for 5 to 30 s, while the third was well. They now try all the others first.
+
+| option | verdict |
+|---|---|
+| Return to a restarted router only once it is warm | Not built. A router warms up by carrying routes, and one can be slow for other reasons. |
+| Bear a slow router for less time | Not built. That brings back the herd of section 3. |
+| **Pass over a router that is behind the one that failed** | Chosen. It changes only where matchers go that must move anyway. |
+
+If no other router is well, the slow one is reached later, by up to a second for each silent router. The large run kept no record of
+which router each matcher used, so this is a cause that gives its symptom, and not shown to be its cause. It was not run again.
