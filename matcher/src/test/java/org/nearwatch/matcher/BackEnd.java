@@ -348,7 +348,7 @@ final class BackEnd {
     loaded = wasLoaded;
   }
 
-  /** Reads all that one matcher should hold, through a plan in which it is the only holder. */
+  /** Reads all that one matcher should hold, through a plan that names no other. */
   Map<SubscriptionKey, ReadOutcome> readAll(String name) {
     TreeMap<Integer, Group> groups = new TreeMap<>(plan.groups());
     for (Group group : groupsOf(name)) {
@@ -362,7 +362,7 @@ final class BackEnd {
             plan.position(),
             plan.lanes(),
             groups,
-            plan.members(),
+            new TreeMap<>(Map.of(name, plan.members().get(name))),
             plan.nextGroupId(),
             1,
             false,
