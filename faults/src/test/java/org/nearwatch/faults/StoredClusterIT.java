@@ -20,8 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.faults.record.Json;
 
 /**
- * Small clusters that earlier releases left on disk, which every later release must open. Their feed is
- * trimmed, so the results can only come from the matchers' files.
+ * Small clusters that earlier releases left on disk, which every later release must open. Their
+ * feed is trimmed, so the results can only come from the matchers' files.
  */
 class StoredClusterIT {
   /** A cluster's addresses are part of what it stores. */
