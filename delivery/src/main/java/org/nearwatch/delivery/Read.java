@@ -41,6 +41,9 @@ final class Read extends Interest {
   }
 
   void found(Step step, byte[] subscribe, List<Post> matches) {
+    if (source != null) {
+      source.answered();
+    }
     finish(new ReadOutcome.Found(step.position(), subscribe, matches));
   }
 

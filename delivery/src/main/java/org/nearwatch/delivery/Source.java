@@ -60,6 +60,12 @@ final class Source {
   private int unservedReviews;
   private int reviewsOnCopy;
 
+  /**
+   * It left a copy in a hurry, and has had no answer since. A copy seems late until the requests
+   * reach it, so over a long link a second hurry could lead to a third, and none be answered.
+   */
+  private boolean hurried;
+
   Source(int group, ClientTally tally) {
     this.group = group;
     this.tally = tally;
@@ -94,6 +100,7 @@ final class Source {
     if (interests.isEmpty()) {
       slot = tally.frontier.take(this);
       reviewsOnCopy = 0;
+      hurried = false;
       publish();
     }
     interest.source = this;
@@ -177,7 +184,7 @@ final class Source {
    * mostRequests}, and says how many it took.
    */
   int hurry(FeedClock clock, int mostRequests) {
-    RemoteCopy ahead = reviewsOnCopy < SETTLING_REVIEWS ? null : ahead();
+    RemoteCopy ahead = hurried || reviewsOnCopy < SETTLING_REVIEWS ? null : ahead();
     if (copy == null
         || ahead == null
         || !ahead.isSound()
@@ -187,7 +194,13 @@ final class Source {
     }
     copy.distrust();
     use(ahead);
+    hurried = true;
     return interests.size();
+  }
+
+  /** A request has had the answer that it was waiting for. */
+  void answered() {
+    hurried = false;
   }
 
   boolean isOutOfReach() {

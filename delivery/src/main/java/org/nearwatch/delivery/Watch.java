@@ -97,6 +97,9 @@ final class Watch extends Interest {
       posts[rank] = post;
       bytes += post == null ? 0 : post.record().length;
     }
+    if (gapFrom != CLOSED && source != null) {
+      source.answered();
+    }
     setResuming(false);
     long from = closeGap(step);
     // A post never returns to a result, so one that is the same at both ends never changed.

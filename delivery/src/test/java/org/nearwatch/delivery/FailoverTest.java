@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.record.SubscriptionKey;
 
 class FailoverTest {
@@ -96,6 +97,32 @@ class FailoverTest {
     rig.awaitFresh(sink, 200);
     rig.world.runFor(1000);
     assertThat(rig.figure("copy_switches_total")).isZero();
+  }
+
+  /** A matcher that has not yet had a request sends only heartbeats, and so seems late. */
+  @ParameterizedTest
+  @ValueSource(ints = {200, 300, 400, 600})
+  void aDistantGatewayDoesNotChangeCopiesFasterThanTheyCanAnswer(int oneWayMillis) {
+    for (long seed = 1; seed <= 6; seed++) {
+      Rig rig = new Rig(seed, 2, 1, Limits.DEFAULT);
+      List<SubscriptionKey> keys = rig.subscribeMany(5, 1, 3);
+      rig.traffic = () -> rig.postNearer(1);
+      for (TestMatcher matcher : rig.matchers) {
+        rig.world
+            .network()
+            .delayOneWay(Rig.GATEWAY.address(), matcher.spec.address(), oneWayMillis);
+        rig.world
+            .network()
+            .delayOneWay(matcher.spec.address(), Rig.GATEWAY.address(), oneWayMillis);
+      }
+      rig.world.runFor(2000 + 17 * seed);
+
+      assertThat(rig.read(keys.getFirst(), 0)).isInstanceOf(ReadOutcome.Found.class);
+      CheckedSink sink = rig.watch(keys);
+      for (int n = 0; n < 50; n++) {
+        rig.awaitFresh(sink, 4000);
+      }
+    }
   }
 
   @Test
