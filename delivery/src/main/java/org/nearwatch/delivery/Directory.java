@@ -147,7 +147,7 @@ final class Directory {
         source(group.id()).preferred = holders.get(turn).matcher();
       }
       if (group.id() >= firstNew) {
-        source(group.id()).served = Math.max(source(group.id()).served, inherited(group));
+        source(group.id()).served = inherited(group, firstNew);
       }
       for (int parent : group.parents()) {
         Source retired = sources.get(parent);
@@ -168,10 +168,14 @@ final class Directory {
     homeless.forEach(this::attach);
   }
 
-  /** A new group's subscriptions are as fresh as its parents left them. */
-  private long inherited(Group group) {
+  /**
+   * A new group's subscriptions are as fresh as its parents left them. How far the copies of a
+   * group came before the plan had it says nothing, since no watch was on them.
+   */
+  private long inherited(Group group, int firstNew) {
     return group.parents().stream()
-        .mapToLong(parent -> sources.containsKey((int) parent) ? source(parent).served : served)
+        .mapToLong(
+            id -> id < firstNew && sources.containsKey((int) id) ? source(id).served : served)
         .min()
         .orElse(group.bornAt());
   }

@@ -133,6 +133,11 @@ final class Watch extends Interest {
     return gapFrom != CLOSED || copy == null ? gapFrom : copy.position;
   }
 
+  /** How far its result is known while it is resuming, and otherwise the greatest long. */
+  long resumesFrom() {
+    return resuming ? gapFrom : Long.MAX_VALUE;
+  }
+
   @Override
   void refused(String reason) {
     stream.refuse(reason);

@@ -1,0 +1,92 @@
+package org.nearwatch.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.plan.Branch;
+import org.nearwatch.core.plan.Split;
+import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.SubscriptionKey;
+
+/** The position that a gateway's proof of freshness rests on. */
+class ServedTest {
+  private final Rig rig = new Rig(1, 2, 1, new Limits(100_000, 1000, 1 << 28, /* keptBytes= */ 0));
+  private final List<SubscriptionKey> keys = rig.subscribeMany(20, 1, 2);
+
+  ServedTest() {
+    rig.traffic = () -> rig.postNearer(1);
+    rig.world.runFor(500);
+  }
+
+  /** With no room to keep bodies, each new watch asks again after its first result. */
+  @Test
+  void watchesThatResumeOneAfterAnotherDoNotHoldItBack() {
+    delayRequests(10);
+    ArrayDeque<CheckedSink> open = new ArrayDeque<>();
+    for (int second = 0; second < 5; second++) {
+      long before = rig.feed.position();
+      for (int millis = 0; millis < 1000; millis += 5) {
+        open.addLast(rig.watch(keys.subList(0, 1), 0, /* delta= */ false, 50));
+        if (open.size() > 100) {
+          open.removeFirst().stream.close();
+        }
+        rig.world.runFor(5);
+      }
+      assertThat(open.getFirst().progress).isGreaterThan(before);
+      assertThat(rig.client.served()).as("second %d", second).isGreaterThan(before);
+    }
+  }
+
+  @Test
+  void itStandsUntilTheNextCopyHasAnswered() {
+    rig.awaitFresh(rig.watch(keys), 1000);
+    delayRequests(1000);
+    rig.world.node(rig.serving().spec.address()).kill();
+    long lost = rig.feed.position();
+
+    rig.world.runFor(900);
+    assertThat(rig.client.position()).isGreaterThan(lost);
+    assertThat(rig.client.served()).isLessThanOrEqualTo(lost);
+
+    rig.world.await("the next copy", 2000, () -> rig.client.served() > lost);
+  }
+
+  /** The children's copies have been on offer, and fresh, for as long as the plan was late. */
+  @Test
+  void aSplitThatIsHeardOfLateCountsOnlyOnceTheChildrenHaveAnswered() {
+    CheckedSink sink = rig.watch(keys);
+    rig.awaitFresh(sink, 1000);
+    delayRequests(1000);
+    Branch halves = new Branch.Fork(new Split.Hash(1), new Branch.Leaf(2), new Branch.Leaf(3));
+    rig.change(3000, new Step.SplitGroup(1, halves, "test"));
+    long split = rig.feed.position();
+
+    rig.world.runFor(3900);
+    assertThat(sink.position).isLessThanOrEqualTo(split);
+    assertThat(rig.client.served()).isLessThanOrEqualTo(split);
+
+    rig.world.await("the children", 2000, () -> rig.client.served() > split);
+  }
+
+  @Test
+  void aStreamThatClosesWhileItResumesDoesNotHoldItBack() {
+    CheckedSink sink = rig.watch(keys);
+    rig.awaitFresh(sink, 1000);
+    delayRequests(3000);
+    rig.world.node(rig.serving().spec.address()).kill();
+    rig.world.runFor(500);
+
+    sink.stream.close();
+
+    long end = rig.feed.position();
+    rig.world.await("the end of the feed", 500, () -> rig.client.served() >= end);
+  }
+
+  private void delayRequests(long millis) {
+    for (TestMatcher matcher : rig.matchers) {
+      rig.world.network().delayOneWay(Rig.GATEWAY.address(), matcher.spec.address(), millis);
+    }
+  }
+}
