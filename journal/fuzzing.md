@@ -11,7 +11,7 @@ than a disk does by accident, and it reaches the code behind the checksum.
 
 Jazzer 0.30.0, a 192 MB heap, 20 s allowed to one input, one core a target on a shared machine. Each target had from 45 s
 to about three minutes in all, in up to four rounds with fixes between. Coverage is Jazzer's count of edges in our own code
-after the last round; it is not a share of anything. `detour` and `peer-file` came later.
+after the last round; it is not a share of anything. `detour` and `peer-file` came later, and so did the overlapping tick below, which the table does not count.
 
 | target | executions | edges | faults found |
 |---|---:|---:|---:|
@@ -41,6 +41,7 @@ All are fixed, and their inputs are in `fuzz/findings/`. Each but the last stopp
 | target | fault | fix |
 |---|---|---|
 | `router` | A reader checked a tick's header but not its records, so a bad one failed later, in routing | Records and plan changes are checked on arrival |
+| `router` | A tick with the next number could begin before the last one ended, and failed later, in routing | The reader stops on it, as on a gap |
 | `gateway` | A body from a matcher went unchecked as far as rendering | It must be a sound record of the right kind |
 | `gateway` | A result could leave out a body that the watch no longer kept | Malformed |
 | `matcher` | A router could retire a group with a step that does not retire it | Malformed |
@@ -56,7 +57,7 @@ keys must follow each other, and the files must end where the state does.
 
 - The node targets are slow, at 250 to 3,000 inputs a second, and were still finding new edges when stopped. Two of the first six
   faults came only in the last round, so longer runs will probably find more.
-- Two stops are kept on purpose: a gap in the feed's tick numbers, and a result older than its stream. The messages are
+- Two stops are kept on purpose: a gap in the feed's tick numbers or an overlap of its positions, and a result older than its stream. The messages are
   well-formed, and mean that a peer has broken a promise.
 - `standing` covers the parser, and not what Raft's start-up does with it. The command line's CSV and
   cluster files, and the clients' event parsers are not fuzzed.

@@ -218,7 +218,9 @@ public final class FeedReader {
     if (tick.endPosition() < position || (tick.endPosition() == position && !tick.isHeartbeat())) {
       return;
     }
-    if (number >= 0 && tick.number() != number + (tick.isHeartbeat() ? 0 : 1)) {
+    boolean follows =
+        tick.number() == number + (tick.isHeartbeat() ? 0 : 1) && tick.startPosition() >= position;
+    if (number >= 0 && !follows) {
       throw new IllegalStateException(
           "tick %d ending at %d follows tick %d ending at %d"
               .formatted(tick.number(), tick.endPosition(), number, position));
