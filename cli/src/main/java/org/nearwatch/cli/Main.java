@@ -28,6 +28,7 @@ import org.nearwatch.core.wire.Format;
 import org.nearwatch.lab.delivery.DeliveryBench;
 import org.nearwatch.lab.engine.EngineBench;
 import org.nearwatch.lab.gateway.GatewayBench;
+import org.nearwatch.lab.gateway.StormBench;
 import org.nearwatch.lab.placement.PlacementBench;
 import org.nearwatch.lab.routing.RoutingBench;
 import org.nearwatch.workload.GenerateCommand;
@@ -79,6 +80,7 @@ public final class Main {
             .addSubcommand(new EngineBench())
             .addSubcommand(new PlacementBench())
             .addSubcommand(new GatewayBench())
+            .addSubcommand(new StormBench())
             .addSubcommand(new RoutingBench())
             .addSubcommand(new DeliveryBench());
     return new CommandLine(new Main())
