@@ -58,5 +58,5 @@ measurement whose program and output were not kept. These runs confirm the direc
 - Handshakes that begin together still hold up open connections for up to 0.9 s, which is longer than with the JDK on a thread
   apart. My guess is that faster handshakes hand the loop more new streams in one turn. I did not profile it, or try a limit on
   the handshakes in progress.
-- Larger crowds, more loops, RSA keys and a real network were not measured, nor was the loss of a gateway on six machines
-  repeated here. A crowd several times larger would meet the 10 s limit on a handshake.
+- Larger crowds, more loops and RSA keys were not measured. A crowd several times larger would meet the 10 s limit on a handshake.
+  [The loss of a gateway on six machines](large-runs.md#the-gateways-loss-again) is now within the limits.

@@ -131,3 +131,34 @@ began, with no fault, one share saw 11 s while another saw 81 ms through the sam
 inside the generator. My guess is its pools: any stall opens up to 1,256 connections, and their TLS
 handshakes run on the loop that sends. A gateway's loss is the one fault still over the limits. One share was
 at its limit in that run too, so I cannot say how much of it is the cluster's.
+
+### The gateway's loss, again
+
+After [the handshakes moved](gateway-reconnect-storm.md) in both the gateway and the bench, I ran three pairings on the same ten
+machines, so that a better instrument could not pass for a better product. Each had a fresh cluster and three power cuts of a
+gateway's machine, which came back after 12 s (`gateway-loss-1` to `-3`). Old is `3c2911c`, and new is `abea7af`.
+
+| cluster | bench | worst freshness on open streams | slowest acknowledgement |
+|---|---|--:|--:|
+| old | old | 2,206; 2,298; 2,919 | 1,675; 1,675; 2,165 |
+| new | old | 839; 1,238; 953 | 683; 764; 683 |
+| new | new | 1,781; 1,015; 1,370 | 676; 685; 684 |
+
+So the gain is the cluster's, and my guess that the generator was to blame was wrong for this fault. I had also looked at the
+wrong moment. The old cluster's slowest acknowledgement came each time 14 or 15 s after the cut, when the gateway was **back**,
+and presumably cold under its share of new connections. The loss itself stayed within the limits in two of the three cuts. The two commits
+differ in more than TLS, so that it is the cause rests on the measurements of a gateway alone.
+
+At a cut, 600 ms of each figure is the bench's own wait before it leaves a silent gateway. The worst freshness, 1,781 ms, has little
+margin. It came in the second of the cut, and I did not trace it.
+
+`six-machines-4` and `-5` then have every fault on `0e05512`, and with `gateway-loss-3` are the source of the manual's table. Their seconds count from the
+start of traffic:
+
+| run | faults |
+|---|---|
+| 4 | power: 53 the log's leader, 108 a router, 153 a router and a log node, 208 and 543 a gateway; frozen: 253 a gateway, 298 the leader, 463 a router; cut off: 343 the leader, 383 a gateway, 423 a router, 503 the leader and a router, one way |
+| 5 | 48 a slow disk, 98 packet loss, 138 clock jumps, 188 all power, 348 the leader's machine destroyed |
+
+Any fault that takes a router costs 1.0 to 1.3 s, against 0.5 s for the log's leader: matchers wait through 600 ms of silence and 200 ms
+of proof before they move.
