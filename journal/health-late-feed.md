@@ -35,6 +35,22 @@ My first test judged a stream by its `progress`. With barriers that was still 2.
 whose results were all fresh. The likely reason is that each split leaves a gap as long as the lag, and gaps that overlap leave no
 position to name. Counting streams' `progress` in health was not built, since one slow reader could then turn it.
 
+## What the proof missed
+
+A reading of the code found two holes. A group that was split while the gateway's plan was late counted as fresh too soon, and a group
+that stood still while *any* watch resumed never advanced if new ones kept coming.
+
+A probe on six machines then found a third, by polling `healthy` beside streams of its own. After a power cut of every machine, 25 of
+6,261 healthy answers came while a reopened stream still had no first result, for up to 2.3 s after `healthy` and 29 s after its request.
+The proof counted only watches that had once had an answer. The matchers were caught up, but had every client's first results to send.
+
+| option | verdict |
+|---|---|
+| Count unanswered watches in their group too | Not built. It leaves the same hole for a wide stream's watches that have not started, for results held for a crowd, and for those that wait in the gateway. |
+| **Ask each stream what it has not sent** | Chosen. Its backlog already knows its gaps and unsent changes, so this replaces the counting in groups, and costs a look at each stream ten times a second. |
+
+I had kept streams out of the proof for fear of slow readers. A stream is now excused for as long as its reader holds it up.
+
 ## Flapping
 
 In 100 seeds of 60 s with moves, splits, merges, jumps of every clock and a feed that rests, the proof never lapsed in 600,000 looks.

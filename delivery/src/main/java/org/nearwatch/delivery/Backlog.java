@@ -34,6 +34,11 @@ final class Backlog {
   private int taken;
   private long position;
   private long earliest = Long.MAX_VALUE;
+
+  /** The least {@link Version#from} among the waiting versions, and among the batch's. */
+  private long waitingFrom = Long.MAX_VALUE;
+
+  private long batchFrom = Long.MAX_VALUE;
   private long bytes;
   private long ceiling = Long.MAX_VALUE;
 
@@ -55,6 +60,11 @@ final class Backlog {
   /** No meeting is past this. It is an open gap that the last one found, if that is open still. */
   long ceiling() {
     return ceiling;
+  }
+
+  /** The position after which some change may not have been sent, or {@code Long.MAX_VALUE}. */
+  long owedFrom() {
+    return Math.min(leastGap(), Math.min(waitingFrom, batchFrom));
   }
 
   long bytes() {
@@ -86,6 +96,7 @@ final class Backlog {
     }
     watch.latest = version;
     earliest = Math.min(earliest, version.at);
+    waitingFrom = Math.min(waitingFrom, version.from);
     count(version.bytes);
     if (++watch.waiting > MAX_WAITING) {
       thin(watch);
@@ -97,11 +108,7 @@ final class Backlog {
    * below {@code least}, it may be any position below {@code least}.
    */
   long meeting(long least, long limit) {
-    if (!openGaps.isEmpty()) {
-      for (var gaps = openGaps.keySet().iterator(); gaps.hasNext(); ) {
-        ceiling = Math.min(ceiling, gaps.nextLong());
-      }
-    }
+    ceiling = Math.min(ceiling, leastGap());
     long meeting = Math.min(limit, ceiling);
     for (long before = -1; meeting != before && meeting >= least; ) {
       before = meeting;
@@ -129,6 +136,7 @@ final class Backlog {
     int first = batch.size();
     int kept = 0;
     earliest = Long.MAX_VALUE;
+    waitingFrom = Long.MAX_VALUE;
     for (int i = 0; i < dirty.size(); i++) {
       Watch watch = dirty.get(i);
       Version chosen = null;
@@ -151,10 +159,12 @@ final class Backlog {
         chosen.next = null;
         chosen.shownAt = Math.max(chosen.at, position);
         batch.add(chosen);
+        batchFrom = Math.min(batchFrom, oldestFrom);
       }
       if (rest != null) {
         dirty.set(kept++, watch);
         earliest = Math.min(earliest, rest.at);
+        waitingFrom = Math.min(waitingFrom, rest.from);
       }
     }
     dirty.subList(kept, dirty.size()).clear();
@@ -173,8 +183,7 @@ final class Backlog {
   Version take() {
     Version version = batch.get(taken++);
     if (taken == batch.size()) {
-      batch.clear();
-      taken = 0;
+      clearBatch();
     }
     count(-version.bytes);
     return version;
@@ -189,11 +198,27 @@ final class Backlog {
       watch.waiting = 0;
     }
     dirty.clear();
-    batch.clear();
-    taken = 0;
+    clearBatch();
     earliest = Long.MAX_VALUE;
+    waitingFrom = Long.MAX_VALUE;
     count(-bytes);
     watches.forEach(emptied);
+  }
+
+  private void clearBatch() {
+    batch.clear();
+    taken = 0;
+    batchFrom = Long.MAX_VALUE;
+  }
+
+  private long leastGap() {
+    long least = Long.MAX_VALUE;
+    if (!openGaps.isEmpty()) {
+      for (var gaps = openGaps.keySet().iterator(); gaps.hasNext(); ) {
+        least = Math.min(least, gaps.nextLong());
+      }
+    }
+    return least;
   }
 
   /*

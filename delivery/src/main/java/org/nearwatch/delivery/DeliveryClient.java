@@ -29,6 +29,7 @@ public final class DeliveryClient {
   private final Loop.Timer reviews;
   private long committed;
   private long resultsReviewed;
+  private long served;
 
   /**
    * A client with the default limits.
@@ -60,9 +61,12 @@ public final class DeliveryClient {
     return directory.highest();
   }
 
-  /** The position through which the results of every group have been available here. */
+  /**
+   * The position through which, at the last review, every group could be read here and every stream
+   * whose reader keeps up had shown its results.
+   */
   public long served() {
-    return directory.served();
+    return served;
   }
 
   /** Notes that the feed has reached a position, which may be news to every matcher. */
@@ -182,5 +186,6 @@ public final class DeliveryClient {
     tally.pressure = pressure.review(latestRate, pump.backloggedMillis());
     clock.note(Math.max(committed, directory.highest()), loop.nowMillis());
     directory.review(clock);
+    served = Math.min(directory.served(), pump.reviewServed());
   }
 }

@@ -53,6 +53,16 @@ final class Pump {
     return light.isEmpty() && bulk.isEmpty() ? 0 : loop.nowMillis() - emptyMillis;
   }
 
+  /** The least position through which any stream is served, or {@code Long.MAX_VALUE}. */
+  long reviewServed() {
+    long now = loop.nowMillis();
+    long least = Long.MAX_VALUE;
+    for (WatchStream stream : streams) {
+      least = Math.min(least, stream.reviewServed(now));
+    }
+    return least;
+  }
+
   void add(WatchStream stream) {
     streams.add(stream);
     enqueue(stream, loop.nowMillis());

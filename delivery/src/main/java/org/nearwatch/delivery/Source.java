@@ -40,14 +40,8 @@ final class Source {
   /** The groups that it became, once it has retired. */
   final List<Source> heirs = new ArrayList<>(0);
 
-  /**
-   * The furthest that a copy in use has come, with every watch that had a result, here or for the
-   * group's parents.
-   */
+  /** The furthest that a copy in use has come, here or for the group's parents. */
   long served;
-
-  /** How many of its watches have been asked for again, and wait for the answer. */
-  int resuming;
 
   /** Its place in the {@link Frontier}, while it has interests. */
   int slot = Frontier.NO_SLOT;
@@ -173,21 +167,10 @@ final class Source {
     }
     choose();
     publish();
-    served = copy == null ? served : Math.max(served, Math.min(copy.position, resumedFrom()));
+    served = copy == null ? served : Math.max(served, copy.position);
     reviewsOnCopy = Math.min(reviewsOnCopy + 1, SETTLING_REVIEWS);
     boolean speaks = copy != null && !copy.link.isSilent();
     unservedReviews = speaks ? 0 : Math.min(unservedReviews + 1, OUT_OF_REACH_REVIEWS);
-  }
-
-  /** The least position from which a watch waits to resume. Some may do so at every review. */
-  private long resumedFrom() {
-    long least = Long.MAX_VALUE;
-    for (int i = 0; resuming > 0 && i < interests.size(); i++) {
-      if (interests.get(i) instanceof Watch watch) {
-        least = Math.min(least, watch.resumesFrom());
-      }
-    }
-    return least;
   }
 
   /**

@@ -40,9 +40,6 @@ final class Watch extends Interest {
   private final WatchStream stream;
   private long gapFrom = CLOSED;
 
-  /** It has lost the copy that served it, and the next has not answered yet. */
-  private boolean resuming;
-
   Watch(WatchStream stream, int index, SubscriptionKey key) {
     super(key);
     this.stream = stream;
@@ -59,7 +56,6 @@ final class Watch extends Interest {
 
   @Override
   void interrupted(long position) {
-    setResuming(latest != null);
     if (gapFrom == CLOSED) {
       openGap(Math.max(position, latest == null ? 0 : latest.at));
     }
@@ -100,7 +96,6 @@ final class Watch extends Interest {
     if (gapFrom != CLOSED && source != null) {
       source.answered();
     }
-    setResuming(false);
     long from = closeGap(step);
     // A post never returns to a result, so one that is the same at both ends never changed.
     if (base == null || !Arrays.equals(order, base.order)) {
@@ -133,11 +128,6 @@ final class Watch extends Interest {
     return gapFrom != CLOSED || copy == null ? gapFrom : copy.position;
   }
 
-  /** How far its result is known while it is resuming, and otherwise the greatest long. */
-  long resumesFrom() {
-    return resuming ? gapFrom : Long.MAX_VALUE;
-  }
-
   @Override
   void refused(String reason) {
     stream.refuse(reason);
@@ -145,13 +135,11 @@ final class Watch extends Interest {
 
   @Override
   void joined(Source joined) {
-    joined.resuming += resuming ? 1 : 0;
     stream.joined(joined);
   }
 
   @Override
   void left(Source left) {
-    left.resuming -= resuming ? 1 : 0;
     stream.left(left);
   }
 
@@ -171,16 +159,8 @@ final class Watch extends Interest {
     if (gapFrom != CLOSED) {
       stream.backlog.closeGap(gapFrom);
     }
-    setResuming(false);
     latest = sent;
     openGap(sent == null ? 0 : sent.at);
-  }
-
-  private void setResuming(boolean value) {
-    if (source != null && value != resuming) {
-      source.resuming += value ? 1 : -1;
-    }
-    resuming = value;
   }
 
   private void openGap(long from) {

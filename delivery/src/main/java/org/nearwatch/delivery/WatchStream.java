@@ -68,6 +68,7 @@ public final class WatchStream {
   private final int progressMillis;
   private final @Nullable Watch[] watches;
   private final BitSet unstarted = new BitSet();
+  private final Arrears arrears = new Arrears();
 
   /** The slots in the {@link Frontier} of the groups that it uses. */
   private final IntArrayList slots = new IntArrayList(1);
@@ -131,6 +132,7 @@ public final class WatchStream {
     movedMillis = nowMillis;
     crowdMillis = nowMillis;
     leapMillis = nowMillis;
+    arrears.excuse(directory.highest(), nowMillis);
   }
 
   /** Ends the stream and frees all that it holds. The sink hears nothing more. */
@@ -150,6 +152,17 @@ public final class WatchStream {
 
   boolean isClosed() {
     return closed;
+  }
+
+  /**
+   * The position through which it has sent all that its copies have told, or should have. A reader
+   * that is slow, or has asked for a position in the future, has only itself to wait for.
+   */
+  long reviewServed(long nowMillis) {
+    if (closed || !sink.isWritable() || backlog.position() > directory.highest()) {
+      arrears.excuse(directory.highest(), nowMillis);
+    }
+    return arrears.servedThrough(unstarted.isEmpty() ? backlog.owedFrom() : 0, nowMillis);
   }
 
   /** Whether its work should give way to that of lighter streams. */

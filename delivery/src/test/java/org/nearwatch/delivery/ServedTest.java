@@ -84,6 +84,76 @@ class ServedTest {
     rig.world.await("the end of the feed", 500, () -> rig.client.served() >= end);
   }
 
+  /** As after a power cut of every machine, when all the clients come back at once. */
+  @Test
+  void aStreamThatHasNoFirstResultHoldsItBack() {
+    delayRequests(5000);
+    long opened = rig.feed.position();
+    CheckedSink sink = rig.watch(keys, opened, /* delta= */ true, 50);
+
+    while (sink.results < keys.size()) {
+      assertThat(rig.client.served()).isLessThanOrEqualTo(opened);
+      rig.world.runFor(1);
+    }
+
+    assertThat(rig.client.position()).isGreaterThan(opened);
+    rig.world.await("the next review", 200, () -> rig.client.served() > opened);
+  }
+
+  @Test
+  void aFirstResultIsOverdueEvenIfTheFeedRests() {
+    rig.traffic = () -> {};
+    rig.world.runFor(500);
+    long end = rig.feed.position();
+    delayRequests(5000);
+    rig.watch(keys);
+
+    rig.world.runFor(1000);
+    assertThat(rig.client.served()).isEqualTo(end);
+    rig.world.runFor(800);
+    assertThat(rig.client.served()).isLessThan(end);
+
+    rig.world.await("the results", 4000, () -> rig.client.served() == end);
+  }
+
+  @Test
+  void aResultThatWaitsInTheGatewayIsOwedFromItsGap() {
+    Backlog backlog = new Backlog(1, new ClientTally(Limits.DEFAULT));
+    CheckedSink sink = rig.watch(keys);
+    backlog.add(version(new Watch(sink.stream, 0, keys.get(0)), 10, 50));
+    backlog.add(version(new Watch(sink.stream, 1, keys.get(1)), 30, 90));
+    assertThat(backlog.owedFrom()).isEqualTo(10);
+
+    backlog.choose(60);
+    assertThat(backlog.owedFrom()).isEqualTo(10);
+    backlog.take();
+    assertThat(backlog.owedFrom()).isEqualTo(30);
+
+    backlog.choose(90);
+    backlog.take();
+    assertThat(backlog.owedFrom()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void neitherASlowReaderNorAPositionInTheFutureHoldsItBack() {
+    CheckedSink stopped = rig.watch(keys);
+    stopped.room = 0;
+    CheckedSink slow = rig.watch(keys);
+    rig.watch(keys, rig.feed.position() + 1_000_000, /* delta= */ true, 50);
+
+    for (int second = 0; second < 10; second++) {
+      long before = rig.feed.position();
+      slow.room = 3;
+      rig.world.runFor(1000);
+      assertThat(rig.client.served()).as("second %d", second).isGreaterThan(before);
+    }
+  }
+
+  private static Version version(Watch watch, long from, long at) {
+    var step = new org.nearwatch.delivery.Step(at, at - 1, at);
+    return new Version(watch, from, step, new long[0], new Post[0], 0);
+  }
+
   private void delayRequests(long millis) {
     for (TestMatcher matcher : rig.matchers) {
       rig.world.network().delayOneWay(Rig.GATEWAY.address(), matcher.spec.address(), millis);
