@@ -15,6 +15,11 @@ interface Occasion {
 
   Optional<Chance> spot(Scene scene) throws IOException;
 
+  /** Whether no chance can come any more. */
+  default boolean hasPassed(Scene scene) {
+    return false;
+  }
+
   /** Takes back the cause. All nodes are running. */
   void end() throws IOException, InterruptedException;
 }

@@ -38,6 +38,15 @@ record Scene(JsonNode status, JsonNode plan) {
         .toList();
   }
 
+  long position() {
+    return status.required("position").longValue();
+  }
+
+  /** How far a matcher had come when it gave its figures. */
+  long position(String matcher) {
+    return figure(matcher, "position").asLong();
+  }
+
   long planPosition() {
     return plan.required("position").longValue();
   }

@@ -87,6 +87,9 @@ public final class Striker {
       long start = System.nanoTime();
       while (System.nanoTime() - start < ATTEMPT.toNanos()) {
         Scene scene = operator.look();
+        if (occasion.hasPassed(scene)) {
+          break;
+        }
         Optional<Chance> chance = scene.allAreUp() ? occasion.spot(scene) : Optional.empty();
         if (chance.isPresent()) {
           return kill(aim, chance.get());
@@ -100,14 +103,22 @@ public final class Striker {
     }
   }
 
-  /** The figures of a calm cluster may still be those from before its last move. */
+  /**
+   * The figures of a calm cluster may still be those from before its last move, or from before the
+   * last crowd left.
+   */
   private Scene awaitSteadyFigures() throws IOException, InterruptedException {
+    long end = operator.look().position();
     return operator.await(
         "calm",
         now ->
             now.isCalm()
                 && now.withRole("matcher").stream()
-                    .allMatch(matcher -> now.liveGroups(matcher) == now.heldBy(matcher).size()));
+                    .allMatch(
+                        matcher ->
+                            now.liveGroups(matcher) == now.heldBy(matcher).size()
+                                && (now.heldBy(matcher).isEmpty()
+                                    || now.position(matcher) >= end)));
   }
 
   private Optional<Occasion> provoke(Aim aim, Scene calm) throws IOException, InterruptedException {

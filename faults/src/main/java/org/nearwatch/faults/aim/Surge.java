@@ -46,11 +46,14 @@ record Surge(Aim.Victim victim, Scene calm, Group home, Machine machine, Influx 
         (group.southWest().lon() + group.northEast().lon()) / 2);
   }
 
+  /** The spot's group has been split or moved, so a gain elsewhere would prove nothing. */
+  @Override
+  public boolean hasPassed(Scene scene) {
+    return !scene.groups().contains(home);
+  }
+
   @Override
   public Optional<Chance> spot(Scene scene) {
-    if (!scene.groups().contains(home)) {
-      return Optional.empty();
-    }
     return targets(victim, scene, home, machine)
         .filter(target -> gain(scene, target) >= GAINED && crowd.acknowledged() >= 2 * GAINED)
         // A move would bring subscriptions too.
