@@ -106,7 +106,7 @@ class EnginePropertiesTest {
   }
 
   /** A router in small: it widens for subscribes, narrows when told, and forwards by box. */
-  @Property(tries = 100)
+  @Property(tries = 500)
   void summariesNeverMiss(@ForAll(supplier = World.Awkward.class) World world) {
     Engine engine = new Engine();
     BruteForce truth = new BruteForce();
