@@ -19,11 +19,13 @@ import org.nearwatch.engine.WarmUp;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.http.DemoControls;
 import org.nearwatch.gateway.http.HttpFront;
+import org.nearwatch.gateway.json.ParserWarmUp;
 import org.nearwatch.matcher.MatcherNode;
 import org.nearwatch.placement.PlannerNode;
 import org.nearwatch.raft.RaftLogNode;
 import org.nearwatch.routing.RouterNode;
 import org.nearwatch.routing.RouterWarmUp;
+import org.nearwatch.runtime.CipherWarmUp;
 import org.nearwatch.runtime.NodeRuntime;
 import org.nearwatch.runtime.ProcessFigures;
 import org.slf4j.LoggerFactory;
@@ -42,11 +44,7 @@ record Wiring(
 
   void start(Consumer<Throwable> fatal, @Nullable DemoControls demo) throws IOException {
     NodeRuntime runtime = new NodeRuntime(dir, keys, fatal);
-    if (self.role() == Role.MATCHER) {
-      WarmUp.run(System::nanoTime);
-    } else if (self.role() == Role.ROUTER) {
-      RouterWarmUp.run(System::nanoTime);
-    }
+    warmUp();
     NameClaim claim = claimName(runtime, fatal);
     FolderOwner.claim(dir, self.name());
     Node node = runtime.start(env -> boot(env, claim));
@@ -56,6 +54,18 @@ record Wiring(
       Runtime.getRuntime().addShutdownHook(new Thread(front::close));
     }
     LoggerFactory.getLogger(Wiring.class).info("{} listens on {}", self.name(), self.address());
+  }
+
+  private void warmUp() {
+    switch (self.role()) {
+      case MATCHER -> WarmUp.run(System::nanoTime);
+      case ROUTER -> RouterWarmUp.run(System::nanoTime);
+      case GATEWAY -> ParserWarmUp.run();
+      case LOG, PLANNER -> {}
+    }
+    if (keys != null && self.role() == Role.GATEWAY) {
+      CipherWarmUp.run();
+    }
   }
 
   /** Waits for the name, or throws if it is taken. To lose it later is fatal. */
