@@ -155,4 +155,4 @@ past a lost group. All three are now reached. A later pass found a fourth: no ga
 
 The last one brought a new demand, that trimming resumes after a disaster, and 4 of 3,000 seeds broke it. In each, one parent of a
 merge had survived alone, and its matcher kept the feed for the other. Ignoring such a half would lose a group whose two halves
-are only cut from each other, so it stays, as a stated limit.
+are only cut from each other, so it stayed as a stated limit, until [halves learned to ask](matcher-copies.md#half-of-a-merge-that-holds-the-feed-for-ever).

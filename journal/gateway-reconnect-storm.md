@@ -59,4 +59,4 @@ measurement whose program and output were not kept. These runs confirm the direc
   apart. My guess is that faster handshakes hand the loop more new streams in one turn. I did not profile it, or try a limit on
   the handshakes in progress.
 - Larger crowds, more loops and RSA keys were not measured. A crowd several times larger would meet the 10 s limit on a handshake.
-  [The loss of a gateway on six machines](large-runs.md#the-gateways-loss-again) is now within the limits.
+  [The loss of a gateway on six machines](large-runs.md#the-gateways-loss-again) came within the limits on fast machines, but [not on slow ones](gateway-warm-up.md).

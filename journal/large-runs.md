@@ -152,7 +152,9 @@ differ in more than TLS, so that it is the cause rests on the measurements of a 
 At a cut, 600 ms of each figure is the bench's own wait before it leaves a silent gateway. The worst freshness, 1,781 ms, has little
 margin. It came in the second of the cut, and I did not trace it.
 
-`six-machines-4` and `-5` then have every fault on `0e05512`, and with `gateway-loss-3` are the source of the manual's table. Their seconds count from the
+That was one set of machines, and a fast one. Slower ones [missed the limits by far](gateway-warm-up.md).
+
+`six-machines-4` and `-5` then have every fault on `0e05512`, and with `gateway-loss-3` are the source of most of the manual's table. Their seconds count from the
 start of traffic:
 
 | run | faults |
@@ -162,3 +164,20 @@ start of traffic:
 
 Any fault that takes a router costs 1.0 to 1.3 s, against 0.5 s for the log's leader: matchers wait through 600 ms of silence and 200 ms
 of proof before they move.
+
+### The promises, checked again
+
+`reports/promises` has the verdicts of the checker, and of a probe that polled `healthy` beside streams of its own. Both ran beside the bench's
+load, with faults chosen independently of the code. The probe was a throw-away, and is not kept.
+
+| run | commit | faults | verdict |
+|---|---|---|---|
+| A | `1d6cee6` | power cuts of each role and of all, old disks, freezes, cuts both ways and one way, a slow disk, 15% loss, clock jumps | `healthy` came [too soon](health-late-feed.md#what-the-proof-missed); all else kept |
+| B, B2 | `115149b` | the same | kept. B's probe failed to start, so it was run again as B2, whose probe ended before the last return to health |
+| C | `115149b` | a machine destroyed and replaced, all power, the twelve aimed kills | kept |
+| D | `d45f99f` | four cuts of a gateway, a router's, the leaders', a freeze, all power | kept |
+
+In C, streams were 4 s behind when the planner was killed in mid-move. A router had restarted a second before, and I suspect that, as at
+[full load](routing-lagging-routes.md), but could not make it happen on one machine. In A, a log node had not caught up 34 s after a partition
+healed; six repeats on one machine took 5 to 6 s. The checker's longest waits on streams begin at a gateway's power cut, and are probably its own, since it
+has no time-out for silence.
