@@ -9,6 +9,7 @@ final class ClientTally {
   final Limits limits;
   final Places places = new Places();
   final Frontier frontier = new Frontier();
+  final Turnstile turnstile = new Turnstile();
 
   /** The sources that have reads waiting. */
   final Set<Source> reading = new LinkedHashSet<>();
@@ -53,6 +54,7 @@ final class ClientTally {
 
   void report(NodeStatus.Builder status) {
     status.figure("watches", watches);
+    status.figure("streams_waiting", turnstile.waiting());
     status.figure("reads_waiting", reads);
     status.figure("unsent_result_bytes", unsentBytes);
     status.figure("kept_result_bytes", keptBytes);

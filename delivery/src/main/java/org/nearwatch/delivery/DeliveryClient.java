@@ -47,7 +47,7 @@ public final class DeliveryClient {
     directory = new Directory(env, seat, tally);
     pressure = new Pressure(limits.resultRate());
     clock = new FeedClock(loop.nowMillis());
-    pump = new Pump(loop, directory::pass);
+    pump = new Pump(loop, tally.turnstile, directory::pass);
     reviews = loop.every(REVIEW_MILLIS, this::review);
   }
 

@@ -23,6 +23,7 @@ final class Pump {
   private static final int TURN_COST = 4;
 
   private final Loop loop;
+  private final Turnstile turnstile;
   private final Slicer slicer;
   private final Loop.Timer timer;
   private final List<WatchStream> streams = new ArrayList<>();
@@ -31,8 +32,9 @@ final class Pump {
   private int lightWork;
   private long emptyMillis;
 
-  Pump(Loop loop, Runnable afterPass) {
+  Pump(Loop loop, Turnstile turnstile, Runnable afterPass) {
     this.loop = loop;
+    this.turnstile = turnstile;
     slicer = new Slicer(loop, this::turn, () -> {});
     timer =
         loop.every(
@@ -50,7 +52,7 @@ final class Pump {
 
   /** How long there have been streams waiting for a turn. */
   long backloggedMillis() {
-    return light.isEmpty() && bulk.isEmpty() ? 0 : loop.nowMillis() - emptyMillis;
+    return isIdle() ? 0 : loop.nowMillis() - emptyMillis;
   }
 
   /** The least position through which any stream is served, or {@code Long.MAX_VALUE}. */
@@ -65,6 +67,7 @@ final class Pump {
 
   void add(WatchStream stream) {
     streams.add(stream);
+    turnstile.offer(stream);
     enqueue(stream, loop.nowMillis());
   }
 
@@ -84,17 +87,26 @@ final class Pump {
 
   private void pass() {
     long now = loop.nowMillis();
+    turnstile.pass(isIdle());
     streams.removeIf(WatchStream::isClosed);
     for (int i = 0; i < streams.size(); i++) {
       WatchStream stream = streams.get(i);
       if (!stream.queued && stream.wantsService(now)) {
         enqueue(stream, now);
       }
+      turnstile.offer(stream);
+    }
+    if (turnstile.canAdmit()) {
+      slicer.wake();
     }
   }
 
+  private boolean isIdle() {
+    return light.isEmpty() && bulk.isEmpty();
+  }
+
   private void enqueue(WatchStream stream, long nowMillis) {
-    if (light.isEmpty() && bulk.isEmpty()) {
+    if (isIdle()) {
       emptyMillis = nowMillis;
     }
     stream.queued = true;
@@ -103,6 +115,9 @@ final class Pump {
   }
 
   private int turn() {
+    if (turnstile.canAdmit()) {
+      return TURN_COST + turnstile.admit();
+    }
     boolean bulkTurn = light.isEmpty() || (lightWork >= LIGHT_RUN && !bulk.isEmpty());
     WatchStream stream = (bulkTurn ? bulk : light).poll();
     if (stream == null) {
@@ -111,6 +126,7 @@ final class Pump {
     long now = loop.nowMillis();
     int work = TURN_COST + (stream.isClosed() ? 0 : stream.serve(EVENTS_A_TURN, now));
     lightWork = bulkTurn ? 0 : Math.min(LIGHT_RUN, lightWork + work);
+    turnstile.offer(stream);
     stream.queued = stream.wantsMore();
     if (stream.queued) {
       bulk.add(stream);

@@ -3,7 +3,6 @@ package org.nearwatch.delivery;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -23,14 +22,10 @@ import org.nearwatch.core.record.SubscriptionKey;
  * While memory allows, it does not leap again until the lagging copy has come that far, so that
  * copy's results are still shown.
  *
- * <p>Watches are started a window at a time, and the window moves as their events are sent. So a
- * wide stream or a slow reader never has more than a window of first results in memory.
+ * <p>Watches start within the stream's own {@link Window}, as the gateway's {@link Turnstile} lets
+ * them.
  */
 public final class WatchStream {
-  private static final int FIRST_WINDOW = 256;
-  private static final int WIDEST_WINDOW = 4096;
-  private static final int WINDOW_WHEN_SHORT = 32;
-
   /**
    * The least time between batches of results: as a rule, and for a crowd in the longest rounds.
    */
@@ -67,7 +62,7 @@ public final class WatchStream {
   private final List<? extends @Nullable SubscriptionKey> keys;
   private final int progressMillis;
   private final @Nullable Watch[] watches;
-  private final BitSet unstarted = new BitSet();
+  private final Window window;
   private final Arrears arrears = new Arrears();
 
   /** The slots in the {@link Frontier} of the groups that it uses. */
@@ -76,15 +71,10 @@ public final class WatchStream {
   private final Int2IntOpenHashMap watchesBySlot = new Int2IntOpenHashMap(2);
   private final List<Post> matches = new ArrayList<>();
 
-  /** Watches start in turn from here, so that parking cannot starve the later ones. */
-  private int cursor;
-
   /** The slot that was furthest behind at the last look. */
   private int laggard = Frontier.NO_SLOT;
 
   private int live;
-  private int starting;
-  private int window = FIRST_WINDOW;
   private long lastProgress = NONE;
 
   /** The progress that belongs to the batch, and how many of its versions go first. */
@@ -125,7 +115,7 @@ public final class WatchStream {
     backlog = new Backlog(Math.max(1, minPosition), tally);
     live = keys.size();
     watches = new Watch[live];
-    unstarted.set(0, live);
+    window = new Window(live, tally);
     tally.watches += live;
     progressedMillis = nowMillis - progressMillis;
     lookMillis = nowMillis;
@@ -141,6 +131,7 @@ public final class WatchStream {
       return;
     }
     closed = true;
+    tally.turnstile.remove(this);
     backlog.clear(_ -> {});
     for (Watch watch : watches) {
       if (watch != null) {
@@ -162,12 +153,12 @@ public final class WatchStream {
     if (closed || !sink.isWritable() || backlog.position() > directory.highest()) {
       arrears.excuse(directory.highest(), nowMillis);
     }
-    return arrears.servedThrough(unstarted.isEmpty() ? backlog.owedFrom() : 0, nowMillis);
+    return arrears.servedThrough(window.hasUnstarted() ? 0 : backlog.owedFrom(), nowMillis);
   }
 
   /** Whether its work should give way to that of lighter streams. */
   boolean isBulk(long nowMillis) {
-    return nowMillis < crowdMillis || starting > FIRST_WINDOW || backlog.batchLeft() > BULK_EVENTS;
+    return nowMillis < crowdMillis || window.isWide() || backlog.batchLeft() > BULK_EVENTS;
   }
 
   /** A cheap test, made for every stream every few milliseconds. */
@@ -195,7 +186,7 @@ public final class WatchStream {
     return !closed && hasUrgentWork() && sink.isWritable();
   }
 
-  /** Sends up to {@code most} events, starts up to as many watches, and says how many of both. */
+  /** Sends up to {@code most} events, and says how many. */
   int serve(int most, long nowMillis) {
     if (!hasBatch() && nowMillis >= lookMillis) {
       chooseBatch(nowMillis);
@@ -213,12 +204,24 @@ public final class WatchStream {
       close();
       sink.finished();
     }
-    for (int left = most; left > 0 && !closed && canStart(); left--, work++) {
-      int index = unstarted.nextSetBit(cursor);
-      cursor = index >= 0 ? index : unstarted.nextSetBit(0);
-      start(cursor);
-    }
     return work;
+  }
+
+  boolean wantsToStart() {
+    return canStart() && sink.isWritable();
+  }
+
+  int unstarted() {
+    return window.unstarted();
+  }
+
+  /** Starts up to {@code most} watches, and says how many. */
+  int startSome(int most) {
+    int started = 0;
+    for (; started < most && canStart(); started++) {
+      start(window.start());
+    }
+    return started;
   }
 
   void refuse(String reason) {
@@ -257,8 +260,8 @@ public final class WatchStream {
   void started(Watch watch) {
     if (watch.starting) {
       watch.starting = false;
-      starting--;
-      window = Math.min(WIDEST_WINDOW, window + 2);
+      window.free();
+      tally.turnstile.passed();
     }
   }
 
@@ -266,7 +269,9 @@ public final class WatchStream {
   private boolean mayHaveNews(long nowMillis) {
     long limit = Math.min(tally.frontier.position(laggard), directory.highest());
     long meeting = Math.min(limit, backlog.ceiling());
-    if (meeting >= backlog.position() && isProgressDue(meeting, nowMillis, Pump.PASS_MILLIS / 2)) {
+    if (!window.hasUnstarted()
+        && meeting >= backlog.position()
+        && isProgressDue(meeting, nowMillis, Pump.PASS_MILLIS / 2)) {
       return true;
     }
     return backlog.earliest() <= directory.highest()
@@ -280,13 +285,11 @@ public final class WatchStream {
   }
 
   private boolean hasUrgentWork() {
-    return hasBatch() || canStart() || live == 0;
+    return hasBatch() || live == 0;
   }
 
   private boolean canStart() {
-    return !unstarted.isEmpty()
-        && !awaitsRoom
-        && starting < (tally.isShortOfMemory() ? WINDOW_WHEN_SHORT : window);
+    return window.canStart() && !awaitsRoom && !closed;
   }
 
   private boolean isProgressDue(long position, long nowMillis, int earlyMillis) {
@@ -309,7 +312,7 @@ public final class WatchStream {
   private void chooseBatch(long nowMillis) {
     long limit = limit();
     int early = backlog.earliest() > limit ? Pump.PASS_MILLIS / 2 : EARLY_MILLIS;
-    if (unstarted.isEmpty() && isProgressDue(limit, nowMillis, early)) {
+    if (!window.hasUnstarted() && isProgressDue(limit, nowMillis, early)) {
       long meeting = backlog.meeting(backlog.position(), limit);
       if (meeting >= backlog.position() && isProgressDue(meeting, nowMillis, early)) {
         backlog.choose(meeting);
@@ -329,7 +332,8 @@ public final class WatchStream {
     }
     boolean paced = tally.pressure == Pressure.MOST && nowMillis < crowdMillis;
     if (hasBatch() || paced) {
-      lookMillis = nowMillis + (paced ? CROWD_BATCH_MILLIS : BATCH_MILLIS);
+      int easing = window.isInUse() ? 0 : tally.turnstile.easingMillis();
+      lookMillis = nowMillis + Math.max(easing, paced ? CROWD_BATCH_MILLIS : BATCH_MILLIS);
     }
   }
 
@@ -342,7 +346,7 @@ public final class WatchStream {
     if (backlog.earliest() < backlog.position() || overdue >= PROGRESS_DELAY_MILLIS) {
       return 0;
     }
-    boolean quiet = starting == 0 && nowMillis >= crowdMillis && overdue < progressMillis;
+    boolean quiet = !window.isInUse() && nowMillis >= crowdMillis && overdue < progressMillis;
     return quiet ? Long.MAX_VALUE : directory.expected();
   }
 
@@ -404,7 +408,6 @@ public final class WatchStream {
   }
 
   private void start(int index) {
-    unstarted.clear(index);
     SubscriptionKey key = keys.get(index);
     Watch watch = watches[index];
     if (watch == null) {
@@ -413,7 +416,6 @@ public final class WatchStream {
       tally.places.add(watch.key);
     }
     watch.starting = true;
-    starting++;
     if (key == null) {
       watch.end(new Step(0, 0, backlog.position()), EventSink.Ending.UNKNOWN);
     } else {
@@ -449,8 +451,8 @@ public final class WatchStream {
         watch -> {
           started(watch);
           watch.rewind();
-          unstarted.set(watch.index);
+          window.rewind(watch.index);
         });
-    window = WINDOW_WHEN_SHORT;
+    window.narrow();
   }
 }
