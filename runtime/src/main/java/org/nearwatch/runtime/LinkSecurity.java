@@ -4,13 +4,15 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
-import java.util.List;
 import org.nearwatch.core.cluster.Keys;
 
-/** Mutual TLS between nodes: each side must show the node certificate of this cluster. */
+/**
+ * Mutual TLS between nodes: each side must show the node certificate of this cluster. Netty takes
+ * BoringSSL where the jar has a build of it. The JDK's cipher is slow until the optimising compiler
+ * has reached it, which under load takes a new process tens of seconds.
+ */
 final class LinkSecurity {
   private final SslContext server;
   private final SslContext client;
@@ -29,13 +31,7 @@ final class LinkSecurity {
   }
 
   private static SslContext build(SslContextBuilder builder, Keys keys) throws IOException {
-    // Named, or else the BoringSSL that the gateway brings would be taken.
-    return builder
-        .sslProvider(SslProvider.JDK)
-        .trustManager(keys.authority().toFile())
-        .protocols("TLSv1.3")
-        .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
-        .build();
+    return builder.trustManager(keys.authority().toFile()).protocols("TLSv1.3").build();
   }
 
   void secureAccepted(Channel channel) {

@@ -13,19 +13,16 @@ import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.NameClaim;
 import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
-import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.engine.WarmUp;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.http.DemoControls;
 import org.nearwatch.gateway.http.HttpFront;
-import org.nearwatch.gateway.json.ParserWarmUp;
 import org.nearwatch.matcher.MatcherNode;
 import org.nearwatch.placement.PlannerNode;
 import org.nearwatch.raft.RaftLogNode;
 import org.nearwatch.routing.RouterNode;
 import org.nearwatch.routing.RouterWarmUp;
-import org.nearwatch.runtime.CipherWarmUp;
 import org.nearwatch.runtime.NodeRuntime;
 import org.nearwatch.runtime.ProcessFigures;
 import org.slf4j.LoggerFactory;
@@ -47,12 +44,14 @@ record Wiring(
     warmUp();
     NameClaim claim = claimName(runtime, fatal);
     FolderOwner.claim(dir, self.name());
-    Node node = runtime.start(env -> boot(env, claim));
+    Node node = runtime.start(this::boot);
     runtime.listen(new InetSocketAddress(self.address().host(), self.address().port()));
     if (node instanceof GatewayNode gateway) {
       HttpFront front = new HttpFront(gateway, self, keys, origins, demo);
       Runtime.getRuntime().addShutdownHook(new Thread(front::close));
     }
+    // Last, so that the cluster never counts as healthy with a gateway that does not listen yet.
+    runtime.start(env -> announce(node, env, claim));
     LoggerFactory.getLogger(Wiring.class).info("{} listens on {}", self.name(), self.address());
   }
 
@@ -60,11 +59,7 @@ record Wiring(
     switch (self.role()) {
       case MATCHER -> WarmUp.run(System::nanoTime);
       case ROUTER -> RouterWarmUp.run(System::nanoTime);
-      case GATEWAY -> ParserWarmUp.run();
-      case LOG, PLANNER -> {}
-    }
-    if (keys != null && self.role() == Role.GATEWAY) {
-      CipherWarmUp.run();
+      case LOG, GATEWAY, PLANNER -> {}
     }
   }
 
@@ -84,15 +79,17 @@ record Wiring(
     return claim;
   }
 
-  private Node boot(Env env, NameClaim claim) {
-    Node node =
-        switch (self.role()) {
-          case LOG -> RaftLogNode.start(env, cluster, self, dir, keys, without);
-          case GATEWAY -> new GatewayNode(env, cluster, self);
-          case ROUTER -> new RouterNode(env, cluster, self);
-          case MATCHER -> new MatcherNode(env, cluster, self);
-          case PLANNER -> new PlannerNode(env, cluster, self);
-        };
+  private Node boot(Env env) {
+    return switch (self.role()) {
+      case LOG -> RaftLogNode.start(env, cluster, self, dir, keys, without);
+      case GATEWAY -> new GatewayNode(env, cluster, self);
+      case ROUTER -> new RouterNode(env, cluster, self);
+      case MATCHER -> new MatcherNode(env, cluster, self);
+      case PLANNER -> new PlannerNode(env, cluster, self);
+    };
+  }
+
+  private Node announce(Node node, Env env, NameClaim claim) {
     claim.announce(new ProcessFigures(node, env.loop(), dir));
     return node;
   }

@@ -58,14 +58,9 @@ final class ApiTls {
       // TLS 1.3 resumes only by tickets. Given no keys for them, BoringSSL rotates its own.
       sessions.setTicketKeys(new OpenSslSessionTicketKey[0]);
     }
-    SslContext trusting =
-        SslContextBuilder.forClient()
-            .sslProvider(SslProvider.JDK)
-            .trustManager(InsecureTrustManagerFactory.INSTANCE)
-            .endpointIdentificationAlgorithm(null)
-            .build();
     var server = new EmbeddedChannel(context.newHandler(ByteBufAllocator.DEFAULT));
-    var client = new EmbeddedChannel(trusting.newHandler(ByteBufAllocator.DEFAULT));
+    var client =
+        new EmbeddedChannel(trustingClient(SslProvider.JDK).newHandler(ByteBufAllocator.DEFAULT));
     try {
       for (boolean spoke = true; spoke; ) {
         spoke = relay(client, server) || relay(server, client);
@@ -80,6 +75,15 @@ final class ApiTls {
       server.releaseOutbound();
     }
     return context;
+  }
+
+  /** For calls that never leave this process. It checks the server's signature, not its name. */
+  static SslContext trustingClient(SslProvider provider) throws IOException {
+    return SslContextBuilder.forClient()
+        .sslProvider(provider)
+        .trustManager(InsecureTrustManagerFactory.INSTANCE)
+        .endpointIdentificationAlgorithm(null)
+        .build();
   }
 
   /** Netty cannot give BoringSSL other kinds of key, such as Ed25519 and RSA-PSS. */

@@ -22,6 +22,7 @@ import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.InstantSource;
 import java.util.List;
@@ -34,6 +35,7 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.access.Origins;
 import org.nearwatch.gateway.access.Tokens;
+import org.nearwatch.gateway.json.ParserWarmUp;
 import org.nearwatch.words.Words;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,7 +69,8 @@ public final class HttpFront implements AutoCloseable {
   private final Channel listener;
 
   /**
-   * Listens on the node's interface and HTTP port.
+   * Listens on the node's interface and HTTP port. Except in the demo it first warms up, since it
+   * gets its full share of the load the moment that it is ready.
    *
    * @param keys turn on TLS and tokens; without them only loopback is served
    * @param allowedOrigins web origins that may call, besides the gateway's own
@@ -87,7 +90,8 @@ public final class HttpFront implements AutoCloseable {
         allowedOrigins,
         demo,
         Capacity.forHeap(Runtime.getRuntime().maxMemory()),
-        Executors.newFixedThreadPool(Math.ceilDiv(LOOPS, 2), threads("http-handshake")));
+        Executors.newFixedThreadPool(Math.ceilDiv(LOOPS, 2), threads("http-handshake")),
+        /* warmsUp= */ demo == null);
   }
 
   HttpFront(
@@ -97,7 +101,8 @@ public final class HttpFront implements AutoCloseable {
       List<String> allowedOrigins,
       @Nullable DemoControls demo,
       Capacity capacity,
-      ExecutorService handshakes)
+      ExecutorService handshakes,
+      boolean warmsUp)
       throws IOException {
     this.handshakes = handshakes;
     var address = new InetSocketAddress(self.address().host(), self.httpPort());
@@ -117,9 +122,13 @@ public final class HttpFront implements AutoCloseable {
             new Budget(capacity.unsentBytes()));
     router = new Router(shared, new Origins(allowedOrigins, keys == null), demo);
     loops = new MultiThreadIoEventLoopGroup(LOOPS, threads("http"), NioIoHandler.newFactory());
-    listener = listen(address);
     // ICU loads its tables on first use, which would otherwise hold up an event loop.
     worker.execute(() -> Words.of("é 自転車 จักรยาน"));
+    if (warmsUp) {
+      ParserWarmUp.run();
+      rehearse();
+    }
+    listener = listen(address);
     worker.scheduleWithFixedDelay(this::reloadTokens, 1, 1, SECONDS);
     node.loop().execute(() -> node.reportAlso(this::report));
   }
@@ -146,6 +155,16 @@ public final class HttpFront implements AutoCloseable {
     loops.shutdownGracefully(50, 1000, MILLISECONDS).awaitUninterruptibly();
     handshakes.shutdownNow();
     worker.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+  }
+
+  /** Serves a {@link Rehearsal} on a loopback port of its own, by the same rules as the API. */
+  int rehearse() throws IOException {
+    SslContext client =
+        tls == null ? null : ApiTls.trustingClient(SslContext.defaultClientProvider());
+    Channel stage = listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    int answered = Rehearsal.run(loops, stage.localAddress(), client);
+    stage.close().awaitUninterruptibly();
+    return answered;
   }
 
   private Channel listen(InetSocketAddress address) throws IOException {

@@ -82,6 +82,28 @@ class HandshakeTest {
     assertThat(visit(tls, protocol).getCreationTime()).isEqualTo(first.getCreationTime());
   }
 
+  @Test
+  void aRehearsalIsAnsweredAndLeavesNoConnectionOrCountBehind() throws Exception {
+    try (var fresh = new TestCluster(keys, TestCluster.ROOMY);
+        var client = new Client(fresh, trust())) {
+      // A slow machine may run out of time before it has made them all.
+      assertThat(fresh.front.rehearse())
+          .isBetween(
+              Rehearsal.CALLS_A_CONNECTION, Rehearsal.CONNECTIONS * Rehearsal.CALLS_A_CONNECTION);
+      client.get("/healthz").expect(200);
+      assertThat(client.get("/metrics", OPERATOR).expect(200).body())
+          .contains("nearwatch_gateway_answers_total{status=\"200\"} 1.0\n");
+      await(
+          "its connections to close",
+          () ->
+              client
+                  .get("/metrics", OPERATOR)
+                  .body()
+                  .lines()
+                  .anyMatch(line -> line.matches("nearwatch_node_http_connections\\{.*} 1\\.0")));
+    }
+  }
+
   private static SSLSession visit(SSLContext tls, String protocol) throws IOException {
     try (var socket =
         (SSLSocket) tls.getSocketFactory().createSocket("127.0.0.1", cluster.front.port())) {

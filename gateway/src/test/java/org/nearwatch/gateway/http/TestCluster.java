@@ -76,7 +76,16 @@ final class TestCluster implements AutoCloseable {
         30_000,
         () -> node.whyNotReady() == null && node.view().problems().size() == 1);
     serving = true;
-    front = new HttpFront(node, GATEWAY, keys, List.of(ALLOWED_ORIGIN), null, capacity, handshakes);
+    front =
+        new HttpFront(
+            node,
+            GATEWAY,
+            keys,
+            List.of(ALLOWED_ORIGIN),
+            null,
+            capacity,
+            handshakes,
+            /* warmsUp= */ false);
     driver =
         CompletableFuture.runAsync(this::drive, task -> Thread.ofPlatform().daemon().start(task));
   }
