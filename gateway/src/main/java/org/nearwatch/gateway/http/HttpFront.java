@@ -65,6 +65,10 @@ public final class HttpFront implements AutoCloseable {
   private final @Nullable SslContext tls;
   private final EventExecutor worker = new DefaultEventExecutor(threads("http-worker"));
   private final ChannelGroup connections = new DefaultChannelGroup(worker);
+
+  /** A loop takes 16 connections a turn, so one with other work would keep a crowd waiting. */
+  private final EventLoopGroup acceptor;
+
   private final EventLoopGroup loops;
   private final Channel listener;
 
@@ -121,6 +125,8 @@ public final class HttpFront implements AutoCloseable {
             new Budget(capacity.requestBytes()),
             new Budget(capacity.unsentBytes()));
     router = new Router(shared, new Origins(allowedOrigins, keys == null), demo);
+    acceptor =
+        new MultiThreadIoEventLoopGroup(1, threads("http-accept"), NioIoHandler.newFactory());
     loops = new MultiThreadIoEventLoopGroup(LOOPS, threads("http"), NioIoHandler.newFactory());
     // ICU loads its tables on first use, which would otherwise hold up an event loop.
     worker.execute(() -> Words.of("é 自転車 จักรยาน"));
@@ -151,6 +157,7 @@ public final class HttpFront implements AutoCloseable {
         channel.eventLoop().execute(connection::retire);
       }
     }
+    acceptor.shutdownGracefully(0, 1, SECONDS);
     connections.newCloseFuture().awaitUninterruptibly(CLOSING_SECONDS, SECONDS);
     loops.shutdownGracefully(50, 1000, MILLISECONDS).awaitUninterruptibly();
     handshakes.shutdownNow();
@@ -170,7 +177,7 @@ public final class HttpFront implements AutoCloseable {
   private Channel listen(InetSocketAddress address) throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(loops)
+            .group(acceptor, loops)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
@@ -187,6 +194,7 @@ public final class HttpFront implements AutoCloseable {
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
+      acceptor.shutdownGracefully(0, 0, SECONDS);
       loops.shutdownGracefully(0, 0, SECONDS);
       throw new IOException(
           "cannot serve the API on %s:%d: %s"
