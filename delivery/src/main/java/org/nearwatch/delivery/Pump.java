@@ -87,7 +87,7 @@ final class Pump {
 
   private void pass() {
     long now = loop.nowMillis();
-    turnstile.pass(isIdle());
+    turnstile.pass();
     streams.removeIf(WatchStream::isClosed);
     for (int i = 0; i < streams.size(); i++) {
       WatchStream stream = streams.get(i);

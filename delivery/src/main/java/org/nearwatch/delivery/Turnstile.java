@@ -19,12 +19,11 @@ final class Turnstile {
   static final int ALLOWANCE = 1024;
 
   /**
-   * What each pass adds to the allowance, while the pump is idle and while it is not. A watch may
-   * wait long for a reader or a copy, and must not keep the others out meanwhile.
+   * What each pass adds to the allowance. A watch may wait long for a reader or a copy, and must
+   * not keep the others out meanwhile. A busy loop makes fewer passes.
    */
-  private static final int FORGIVEN_WHEN_IDLE = 256;
+  private static final int FORGIVEN_A_PASS = 32;
 
-  private static final int FORGIVEN_WHEN_BUSY = 16;
   private static final int STARTS_A_TURN = 256;
 
   /** How far the open streams' batches are spread for each stream that waits, and at most. */
@@ -94,8 +93,8 @@ final class Turnstile {
   }
 
   /** To be called every {@link Pump#PASS_MILLIS}. */
-  void pass(boolean idle) {
-    grant(idle ? FORGIVEN_WHEN_IDLE : FORGIVEN_WHEN_BUSY);
+  void pass() {
+    grant(FORGIVEN_A_PASS);
   }
 
   private void grant(int starts) {

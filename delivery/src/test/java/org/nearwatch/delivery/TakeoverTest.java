@@ -51,9 +51,10 @@ class TakeoverTest {
   void watchesThatGetNoAnswerKeepNoOthersOut() {
     crowd(100, keys, FAR_FUTURE);
     rig.world.runFor(20);
-    CheckedSink last = rig.watch(rig.subscribeMany(200, 2, 1));
-    rig.awaitFresh(last, 500);
-    assertThat(last.results).isEqualTo(200);
+    CheckedSink wide = rig.watch(rig.subscribeMany(200, 2, 1));
+    rig.awaitFresh(rig.watch(rig.subscribeMany(1, 2, 1)), 100);
+    rig.awaitFresh(wide, 1500);
+    assertThat(wide.results).isEqualTo(200);
   }
 
   @Test

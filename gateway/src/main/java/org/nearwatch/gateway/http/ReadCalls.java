@@ -22,8 +22,8 @@ final class ReadCalls {
   private static final int SLOWEST_PROGRESS_MILLIS = 3_600_000;
   private static final int READ_TOKEN_SECONDS = 3600;
 
-  /** A watch this long takes about a millisecond to parse and unseal. */
-  private static final int SHORT_WATCH_BYTES = 32 << 10;
+  /** A watch this long takes about 0.3 ms to parse and unseal, and hundreds may come at once. */
+  private static final int SHORT_WATCH_BYTES = 4 << 10;
 
   /** What an id takes, besides its text, until its stream starts and delivery counts it. */
   private static final int ID_BYTES = 60;
