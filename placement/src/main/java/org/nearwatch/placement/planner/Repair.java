@@ -55,8 +55,13 @@ final class Repair {
     }
   }
 
+  /**
+   * A silent leaver may be anywhere. A copy that is not live may be an old checkpoint that a power
+   * cut brought back, and that the trimmed feed can never bring up to date.
+   */
   private static boolean supersedes(Copy copy, Copy leaver) {
-    return copy.isDurable() && (copy.isLive() || copy.position() >= leaver.position());
+    return copy.isDurable()
+        && (copy.isLive() || (leaver.report() != null && copy.position() >= leaver.position()));
   }
 
   private void replace(Piece piece) {

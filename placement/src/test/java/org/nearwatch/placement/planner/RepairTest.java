@@ -94,6 +94,20 @@ class RepairTest {
   }
 
   @Test
+  void aCheckpointThatHasNotCaughtUpReplacesNoSilentCopy() {
+    Rig rig = Rig.settled(3);
+    rig.down.add("m1");
+    rig.neverLive.add("m2");
+
+    rig.run(60);
+    assertThat(rig.steps(Step.AddCopy.class)).isNotEmpty();
+    assertThat(rig.steps(Step.DropCopy.class)).isEmpty();
+
+    rig.neverLive.clear();
+    rig.await(10, "repair", () -> rig.groupsOn("m1").isEmpty());
+  }
+
+  @Test
   void aGroupWhoseHoldersAreAllDownKeepsThem() {
     Rig rig = Rig.settled(12);
     Group group = rig.plan.groups().firstEntry().getValue();

@@ -49,6 +49,7 @@ final class Rig {
 
   final Set<String> down = new HashSet<>();
   final Set<String> neverDurable = new HashSet<>();
+  final Set<String> neverLive = new HashSet<>();
   final Set<String> behind = new HashSet<>();
   final Map<String, Double> slowness = new HashMap<>();
   final List<Step> steps = new ArrayList<>();
@@ -156,9 +157,10 @@ final class Rig {
       for (String name : group.matchers()) {
         if (copies.containsKey(name)) {
           boolean durable = isDurable(name, group.id());
+          boolean live = !neverLive.contains(name);
           copies
               .get(name)
-              .add(new CopyReport(group.id(), true, durable, 1, size, bytes, 9, work, 0, crowding));
+              .add(new CopyReport(group.id(), live, durable, 1, size, bytes, 9, work, 0, crowding));
         }
       }
     }
