@@ -14,6 +14,9 @@ final class ClientTally {
   /** The sources that have reads waiting. */
   final Set<Source> reading = new LinkedHashSet<>();
 
+  /** How far the log has said that the feed goes. */
+  long committed;
+
   int watches;
   int reads;
   long unsentBytes;

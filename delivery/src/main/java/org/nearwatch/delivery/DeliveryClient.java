@@ -27,7 +27,6 @@ public final class DeliveryClient {
   private final FeedClock clock;
   private final Pressure pressure;
   private final Loop.Timer reviews;
-  private long committed;
   private long resultsReviewed;
   private long served;
 
@@ -71,7 +70,7 @@ public final class DeliveryClient {
 
   /** Notes that the feed has reached a position, which may be news to every matcher. */
   public void committed(long position) {
-    committed = Math.max(committed, position);
+    tally.committed = Math.max(tally.committed, position);
   }
 
   /** The greatest lag of any live copy whose matcher is neither dead nor frozen. */
@@ -184,7 +183,7 @@ public final class DeliveryClient {
     long latestRate = (results - resultsReviewed) * (1000 / REVIEW_MILLIS);
     resultsReviewed = results;
     tally.pressure = pressure.review(latestRate, pump.backloggedMillis());
-    clock.note(Math.max(committed, directory.highest()), loop.nowMillis());
+    clock.note(Math.max(tally.committed, directory.highest()), loop.nowMillis());
     directory.review(clock);
     served = Math.min(directory.served(), pump.reviewServed());
   }

@@ -1,9 +1,9 @@
 package org.nearwatch.delivery;
 
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableSet;
-import java.util.SequencedMap;
 import java.util.TreeSet;
 
 /**
@@ -11,16 +11,16 @@ import java.util.TreeSet;
  * lost its streams all come at once, and their first results would stand in front of the changes of
  * the open streams: on the matchers' links, on the loop, and in the heap.
  *
- * <p>Half of the starts go to the stream that has waited longest, and half to the narrowest. So no
- * stream starves, and one for a new subscription does not wait for the whole crowd.
+ * <p>Half of the starts go to the oldest stream, and half to the narrowest. So no stream starves,
+ * and one for a new subscription does not wait for the whole crowd.
  */
 final class Turnstile {
   /** Watches that may be on their way to a first result. */
   static final int ALLOWANCE = 1024;
 
   /**
-   * What each pass adds to the allowance. A watch may wait long for a reader or a copy, and must
-   * not keep the others out meanwhile. A busy loop makes fewer passes.
+   * What each pass adds to the allowance. A watch may wait long for its reader, and must not keep
+   * the others out meanwhile. A busy loop makes fewer passes.
    */
   private static final int FORGIVEN_A_PASS = 32;
 
@@ -33,15 +33,22 @@ final class Turnstile {
 
   private record Ticket(WatchStream stream, int width, long number) {}
 
-  private final SequencedMap<WatchStream, Ticket> byAge = new LinkedHashMap<>();
+  private final Map<WatchStream, Ticket> tickets = new HashMap<>();
+  private final NavigableSet<Ticket> byAge =
+      new TreeSet<>(Comparator.comparingLong(Ticket::number));
   private final NavigableSet<Ticket> byWidth =
       new TreeSet<>(
           Comparator.comparingInt(Ticket::width).thenComparingLong(ticket -> -ticket.number()));
-  private long tickets;
+  private long numbers;
   private int allowance = ALLOWANCE;
 
   /** Starts given to the oldest streams, less those given to the narrowest. */
   private int leadOfOldest;
+
+  /** Gives a new stream its age, which it keeps however often it has to queue. */
+  long nextNumber() {
+    return numbers++;
+  }
 
   int waiting() {
     return byAge.size();
@@ -57,16 +64,18 @@ final class Turnstile {
 
   /** Queues a stream if it could start a watch, and is not queued already. */
   void offer(WatchStream stream) {
-    if (stream.wantsToStart() && !byAge.containsKey(stream)) {
-      var ticket = new Ticket(stream, stream.unstarted(), tickets++);
-      byAge.put(stream, ticket);
+    if (stream.wantsToStart() && !tickets.containsKey(stream)) {
+      var ticket = new Ticket(stream, stream.unstarted(), stream.number);
+      tickets.put(stream, ticket);
+      byAge.add(ticket);
       byWidth.add(ticket);
     }
   }
 
   void remove(WatchStream stream) {
-    Ticket ticket = byAge.remove(stream);
+    Ticket ticket = tickets.remove(stream);
     if (ticket != null) {
+      byAge.remove(ticket);
       byWidth.remove(ticket);
     }
   }
@@ -78,13 +87,17 @@ final class Turnstile {
   /** Starts some watches of the next stream, and says how many. */
   int admit() {
     boolean oldest = leadOfOldest < 0;
-    WatchStream stream = oldest ? byAge.firstEntry().getKey() : byWidth.first().stream();
+    WatchStream stream = (oldest ? byAge : byWidth).first().stream();
     remove(stream);
     int started = stream.startSome(STARTS_A_TURN);
-    allowance -= started;
     leadOfOldest += oldest ? started : -started;
     offer(stream);
     return started;
+  }
+
+  /** A watch was let in whose answer should come at once. Others do not count. */
+  void entered() {
+    allowance--;
   }
 
   /** A watch that was let in has had its event, or needs none. */

@@ -49,6 +49,7 @@ public final class WatchStream {
   /** Stands in for an id that was never issued. No matcher is asked about it. */
   private static final SubscriptionKey UNKNOWN = new SubscriptionKey(0, 0, 0, 0, 0);
 
+  final long number;
   final boolean delta;
   final Backlog backlog;
 
@@ -105,6 +106,7 @@ public final class WatchStream {
       ClientTally tally,
       Consumer<WatchStream> pump,
       long nowMillis) {
+    number = tally.turnstile.nextNumber();
     this.keys = keys;
     this.delta = delta;
     this.progressMillis = progressMillis;
@@ -420,6 +422,11 @@ public final class WatchStream {
       watch.end(new Step(0, 0, backlog.position()), EventSink.Ending.UNKNOWN);
     } else {
       directory.attach(watch);
+    }
+    RemoteCopy copy = watch.asked;
+    boolean inFuture = backlog.position() > Math.max(tally.committed, directory.highest());
+    if (!inFuture && copy != null && copy.isSound() && !copy.hasLongBeenLate()) {
+      tally.turnstile.entered();
     }
   }
 

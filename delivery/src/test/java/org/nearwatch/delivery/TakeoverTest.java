@@ -48,13 +48,41 @@ class TakeoverTest {
   }
 
   @Test
-  void watchesThatGetNoAnswerKeepNoOthersOut() {
-    crowd(100, keys, FAR_FUTURE);
+  void watchesOfAFuturePositionKeepNoOthersOut() {
+    crowd(2000, keys, FAR_FUTURE);
+    rig.world.runFor(20);
+    rig.awaitFresh(rig.watch(rig.subscribeMany(200, 2, 1)), 200);
+  }
+
+  @Test
+  void watchesOfAGroupWithNoCopyKeepNoOthersOut() {
+    Rig three = new Rig(3, 3);
+    List<SubscriptionKey> dead = three.subscribeMany(50, 1, 1);
+    three.matchers.get(0).node.kill();
+    three.matchers.get(1).node.kill();
+    three.world.runFor(1000);
+    Stream.generate(() -> three.watch(dead)).limit(2000).forEach(_ -> {});
+    three.awaitFresh(three.watch(three.subscribeMany(60, 2, 1)), 200);
+  }
+
+  @Test
+  void aWideStreamKeepsItsAgeFromWindowToWindow() {
+    List<SubscriptionKey> many = rig.subscribeMany(2000, 2, 1);
+    rig.world.runFor(100);
+    CheckedSink wide = rig.watch(many);
+    crowd(2000, keys, 0);
+    rig.world.await("its results", 1000, () -> wide.results == many.size());
+    assertThat(rig.figure("streams_waiting")).isGreaterThan(1500);
+  }
+
+  @Test
+  void readersThatTakeNothingOnlySlowTheOthers() {
+    rig.world.runFor(100);
+    crowd(100, keys, 0).forEach(sink -> sink.room = 0);
     rig.world.runFor(20);
     CheckedSink wide = rig.watch(rig.subscribeMany(200, 2, 1));
     rig.awaitFresh(rig.watch(rig.subscribeMany(1, 2, 1)), 100);
     rig.awaitFresh(wide, 1500);
-    assertThat(wide.results).isEqualTo(200);
   }
 
   @Test
@@ -62,7 +90,8 @@ class TakeoverTest {
     CheckedSink open = rig.watch(rig.subscribeMany(1, 2, 1));
     rig.traffic = () -> rig.postNearer(2);
     rig.awaitFresh(open, 200);
-    List<CheckedSink> crowd = crowd(2000, keys, FAR_FUTURE);
+    List<CheckedSink> crowd = crowd(2000, keys, 0);
+    crowd.forEach(sink -> sink.room = 0);
     int before = open.results;
     for (int n = 0; n < 5; n++) {
       rig.awaitFresh(open, 600);

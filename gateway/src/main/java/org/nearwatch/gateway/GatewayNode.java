@@ -261,6 +261,7 @@ public final class GatewayNode implements Node {
           if (position == FeedWriter.NO_ANSWER) {
             noLeader.run();
           } else {
+            delivery.committed(position);
             then.accept(Math.max(1, position));
           }
         });

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -47,6 +48,8 @@ final class Rehearsal {
         new Bootstrap()
             .group(loops)
             .channel(NioSocketChannel.class)
+            // Or else a node could not listen on one of these ports for a minute afterwards.
+            .option(ChannelOption.SO_REUSEADDR, true)
             .handler(
                 new ChannelInitializer<>() {
                   @Override
