@@ -40,3 +40,5 @@ the warm-up and more load, four returns took 1,671 to 2,917 ms.
 The likely cause, not profiled: streams do not move back, so when the gateways are cut in turn, all streams move at once, to a gateway that is half a minute
 old and shares four cores with a matcher. Nothing there puts the changes of open streams ahead of newcomers' first results on the links from the matchers.
 A budget for first results across all of a gateway's streams is the next thing to try; today each stream has only its own window.
+
+[gateway-takeover.md](gateway-takeover.md) has what came of that. It also replaced the cipher's warm-up, and built a rehearsal after all.

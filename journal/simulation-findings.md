@@ -59,6 +59,13 @@ Each of the last three has a second guard: the planner waits for durable copies,
 a lacking copy in its durable position, and the other log nodes mend a missing segment. That is the
 likely reason, but it was not shown, and 60 seeds may just be too few.
 
+## A checkpoint that came back
+
+Seed 795 lost ten groups at `6f4db46`, after a change to the gateways had shifted its timing. A power cut brought back checkpoints that a matcher had just
+deleted, older than the trimmed feed. The plan then gave it those groups again, and it reported them as durable. The planner drops a copy for one that is
+durable and "live or no further behind", and took a silent matcher to be at position 0. So it dropped a real copy for a useless one, and a later empty disk took
+the last. A silent copy now gives way only to live ones. `RepairTest` holds that, since a seed's timing does not last.
+
 ## Choices
 
 - **The truth comes from the commit, not from a reader.** A reader of the log can lag behind an
