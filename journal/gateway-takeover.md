@@ -82,4 +82,7 @@ tried only on a busy host, and told nothing. A start takes 2 to 5 s longer.
 
 At first every started watch took a place. A review showed that 2,000 streams at a future position, or on a group with no copy, then held up a wider stream for
 31 s. My own test had used 100 streams, just few enough to pass. Such watches now take no place. Readers that take nothing still do, until the
-turnstile forgives them at 3,200 a second.
+turnstile forgives them at 3,200 a second: behind 2,000 of them, a wider stream waited 31 s in simulated time.
+
+The cure has its own price, which a second review found. A takeover while the copies are over half a second late is not paced at all, as before the turnstile.
+And a watch that took no place still gives one back. Parking such watches outside the turnstile until they can be answered would mend both.

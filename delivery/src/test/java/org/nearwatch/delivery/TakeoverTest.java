@@ -83,6 +83,7 @@ class TakeoverTest {
     CheckedSink wide = rig.watch(rig.subscribeMany(200, 2, 1));
     rig.awaitFresh(rig.watch(rig.subscribeMany(1, 2, 1)), 100);
     rig.awaitFresh(wide, 1500);
+    assertThat(wide.results).isEqualTo(200);
   }
 
   @Test
