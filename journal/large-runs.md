@@ -181,3 +181,18 @@ In C, streams were 4 s behind when the planner was killed in mid-move. A router 
 [full load](routing-lagging-routes.md), but could not make it happen on one machine. In A, a log node had not caught up 34 s after a partition
 healed; six repeats on one machine took 5 to 6 s. The checker's longest waits on streams begin at a gateway's power cut, and are probably its own, since it
 has no time-out for silence.
+
+After the [work on a gateway's takeover](gateway-takeover.md) the check was made again. The bench's reports are `six-machines-6` to `-8`.
+
+| run | commit | faults | verdict |
+|---|---|---|---|
+| E | `6f4db46` | power cuts of each role and of all, a freeze, cuts, loss, a slow disk, clock jumps | kept. Two log nodes were left drained by mistake from the sixth step on |
+| F | `6f4db46` | a slow leader, a one-way cut, the twelve aimed kills, a machine destroyed | kept, but for `--healthy` |
+| G | `c701484` | power cuts of each role and of all, freezes, a one-way cut, the planner in mid-move | kept by the bench and the probe, but not `--healthy`. The long checker had not finished judging when the machines were given up |
+
+- **`--healthy` failed in F and G**, by 6.9 and 2.7 s, in the checker's first seconds. On one machine, a checker started on two cores failed in the same way against the
+  old build and the new (3,390 and 2,717 ms). A warm one beside it saw at most 288 ms from then on. So the wait is the checker's own, and the checker was left as it was.
+- **E's mistake found a fault.** A drained leader hands the lead to the one undrained node, even when that has just restarted, and writes stopped for 5.7 s. Not mended.
+- **The planner's kill costs nothing alone** (212 ms in G). Just after a router's restart it was again slow (2,747 ms in F), which points at the cold router.
+- **A gateway's cut missed both limits once in each of E and G**, for a second: 2,213 and 2,107 ms for streams, and 1,299 and 1,302 for writes. Each time the survivor was half
+  a minute old. In G one acknowledgement took 1,032 ms with no fault in force, for no cause that was found.
