@@ -192,6 +192,8 @@ After the [work on a gateway's takeover](gateway-takeover.md) the check was made
 
 - **`--healthy` failed in F and G**, by 6.9 and 2.7 s, in the checker's first seconds. On one machine, a checker started on two cores failed in the same way against the
   old build and the new (3,390 and 2,717 ms). A warm one beside it saw at most 288 ms from then on. So the wait is the checker's own, and the checker was left as it was.
+- **E's first 7 s had waits of 5.2 s with no fault**, in the two shares whose machines had just started the checker and the probe. E's checker also saw one stream 113 s
+  behind after a gateway's cut. That may be its own dead connection, which was not shown.
 - **E's mistake found a fault.** A drained leader hands the lead to the one undrained node, even when that has just restarted, and writes stopped for 5.7 s. Not mended.
 - **The planner's kill costs nothing alone** (212 ms in G). Just after a router's restart it was again slow (2,747 ms in F), which points at the cold router.
 - **A gateway's cut missed both limits once in each of E and G**, for a second: 2,213 and 2,107 ms for streams, and 1,299 and 1,302 for writes. Each time the survivor was half
