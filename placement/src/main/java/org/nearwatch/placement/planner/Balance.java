@@ -202,7 +202,7 @@ final class Balance {
     return relieves(layout, piece, from, to) && (idle || to.loadWith(piece) < FAR_LESS * from.load);
   }
 
-  private static boolean isOver(Layout layout, Site site) {
+  static boolean isOver(Layout layout, Site site) {
     return site.load > layout.meanLoad + layout.rules.deadBand() * layout.unit;
   }
 
@@ -282,7 +282,7 @@ final class Balance {
         to ->
             (distress ? to.tolerates() : to.welcomes())
                 && piece.mayMove(from, to)
-                && Memory.isRoomy(layout, to, piece)
+                && Memory.isRoomyForWork(layout, to, piece)
                 && !layout.moves.hasLeft(piece, to);
     List<Site> receivers = new ArrayList<>();
     for (Site to : layout.receiving) {

@@ -21,6 +21,9 @@ final class Memory {
 
   private static final double FILLED = 1.2;
 
+  /** A hot group has this many times the mean load for its bytes. */
+  private static final double HOT = 1.5;
+
   /** A matcher may hold any multiple of the mean in this share of its room. */
   private static final double SLIGHT = 0.3;
 
@@ -28,8 +31,21 @@ final class Memory {
 
   /** Whether the site can take the group and be in no hurry to shed. */
   static boolean isRoomy(Layout layout, Site site, Piece piece) {
+    return fits(layout, site, piece, FILLED);
+  }
+
+  /**
+   * The same, for a move that evens out the work. The last of a site's allowance is kept for hot
+   * groups, or one that is full of cold groups could never be given its share.
+   */
+  static boolean isRoomyForWork(Layout layout, Site site, Piece piece) {
+    boolean hot = piece.load * layout.meanBytes > HOT * layout.meanLoad * piece.bytes();
+    return fits(layout, site, piece, hot ? BULKY : FILLED);
+  }
+
+  private static boolean fits(Layout layout, Site site, Piece piece, double most) {
     return site.fullness(piece.bytes()) <= ROOMY
-        && site.bytes + piece.bytes() <= FILLED * usualBytes(layout, site);
+        && site.bytes + piece.bytes() <= most * usualBytes(layout, site);
   }
 
   private static double usualBytes(Layout layout, Site site) {
@@ -76,6 +92,15 @@ final class Memory {
   }
 
   private static boolean shouldShed(Layout layout, Site site) {
-    return site.fullness(0) > FULL || site.bytes > BULKY * usualBytes(layout, site);
+    double most = isNeededForWork(layout, site) ? FILLED : BULKY;
+    return site.fullness(0) > FULL || site.bytes > most * usualBytes(layout, site);
+  }
+
+  /** It has too little work while the busiest sheds none, so it must make room for hot groups. */
+  private static boolean isNeededForWork(Layout layout, Site site) {
+    Site busiest = layout.lightestFirst.last();
+    return site.load < layout.meanLoad - layout.rules.deadBand() * layout.unit
+        && Balance.isOver(layout, busiest)
+        && busiest.outgoing == 0;
   }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Step;
@@ -162,10 +164,11 @@ class LagTest {
     assertThat(matchersOf(rig, "new")).hasSize(1);
   }
 
-  @Test
-  void coldGroupsAreNotPiledOnOneMatcherToEvenOutTheLoad() {
-    Rig rig = new Rig(12, 12, 6);
-    rig.loadOfBlock = block -> block < 1200 ? 2 * EVEN : EVEN / 50;
+  @ParameterizedTest
+  @ValueSource(ints = {12, 13, 16, 20})
+  void coldGroupsAreNotPiledOnOneMatcherToEvenOutTheLoad(int matchers) {
+    Rig rig = new Rig(matchers, matchers, 6);
+    rig.loadOfBlock = block -> block < 100 * matchers ? 2 * EVEN : EVEN / 50;
     rig.blockSize = 1_000;
     rig.roomBytes = 250 << 20;
 
