@@ -1,8 +1,5 @@
 package org.nearwatch.placement.planner;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,7 +7,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
-import java.util.function.Function;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Group;
@@ -33,8 +29,6 @@ final class Layout {
 
   /** Keeps a plan record to some tens of kilobytes. The rest waits for the next round. */
   private static final int MAX_STEPS = 600;
-
-  private static final double AFFORDABLE = 1.1;
 
   /** A new copy that has not caught up after this long shows that its matcher is behind. */
   private static final long CATCH_UP_MILLIS = 10_000;
@@ -98,8 +92,9 @@ final class Layout {
     weigh();
     sites.stream().filter(Site::isUsable).forEach(lightestFirst::add);
     lightestFirst.stream().filter(Site::tolerates).forEach(receiving::add);
-    working = Math.max(1, sites.stream().filter(site -> !site.dead && !site.draining).count());
+    working = Math.max(1, sites.stream().filter(Site::isWorking).count());
     meanLoad = sites.stream().mapToDouble(site -> site.load).sum() / working;
+    Fates.assign(sites, plan, rules.copies(), meanLoad);
     population = pieces.stream().mapToLong(Piece::size).sum();
     idle =
         pieces.stream().mapToDouble(piece -> piece.estimate.forecast().get(Cause.PROBE)).sum()
@@ -111,25 +106,10 @@ final class Layout {
 
   private void addSites(Liveness liveness, Lag lag) {
     Map<String, Site.Feed> feeds = new HashMap<>();
-    Map<String, Integer> numbers = new HashMap<>();
-    List<Member> matchers = plan.withRole(Role.MATCHER);
-    List<Member> working =
-        matchers.stream()
-            .filter(each -> !each.draining() && !liveness.isDead(each.name()))
-            .toList();
-    Function<Member, String> router = ifAffordable(working, Member::upstream);
-    Function<Member, String> root =
-        ifAffordable(working, each -> Wiring.root(plan.members(), each));
-    for (Member member : matchers) {
-      Site site =
-          new Site(
-              sites.size(),
-              member,
-              feeds.computeIfAbsent(
-                  member.upstream(), name -> new Site.Feed(lag.isCongested(name))),
-              numbers.computeIfAbsent(member.node().host(), _ -> numbers.size()),
-              numbers.computeIfAbsent(router.apply(member), _ -> numbers.size()),
-              numbers.computeIfAbsent(root.apply(member), _ -> numbers.size()));
+    for (Member member : plan.withRole(Role.MATCHER)) {
+      Site.Feed feed =
+          feeds.computeIfAbsent(member.upstream(), name -> new Site.Feed(lag.isCongested(name)));
+      Site site = new Site(sites.size(), member, feed);
       LoadReport report = book.report(site.name);
       site.dead = liveness.isDead(site.name);
       site.behind = lag.isBehind(site.name);
@@ -143,20 +123,6 @@ final class Layout {
       sites.add(site);
       sitesByName.put(site.name, site);
     }
-  }
-
-  /**
-   * Copies are kept off a shared router, or log node, only if the matchers of the others can take
-   * their part with little more than the mean. A route fails over in a moment, so equal work
-   * matters more. There is no such bargain for hosts, which hold the data.
-   */
-  private Function<Member, String> ifAffordable(
-      List<Member> matchers, Function<Member, String> fate) {
-    long most =
-        matchers.stream().collect(groupingBy(fate, counting())).values().stream()
-            .reduce(0L, Math::max);
-    double elsewhere = matchers.size() * (1 - 1.0 / rules.copies());
-    return elsewhere <= AFFORDABLE * (matchers.size() - most) ? fate : Member::name;
   }
 
   private void addPieces(Branch branch, int lane) {

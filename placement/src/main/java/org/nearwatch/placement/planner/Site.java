@@ -37,13 +37,14 @@ final class Site {
   }
 
   final int index;
+  final Member member;
   final Feed feed;
   final String name;
   final boolean draining;
   final List<Piece> pieces = new ArrayList<>();
-  private final int host;
-  private final int router;
-  private final int root;
+  private int host;
+  private int router;
+  private int root;
 
   boolean reporting;
   boolean dead;
@@ -70,15 +71,23 @@ final class Site {
   /** It is overloaded, and none of its groups fits anywhere. */
   boolean stuck;
 
-  /** The last three number the things that it fails together with. */
-  Site(int index, Member member, Feed feed, int host, int router, int root) {
+  Site(int index, Member member, Feed feed) {
     this.feed = feed;
     this.index = index;
+    this.member = member;
     name = member.name();
     draining = member.draining();
+  }
+
+  /** Takes the numbers of its {@link Fates}. */
+  void failsWith(int host, int router, int root) {
     this.host = host;
     this.router = router;
     this.root = root;
+  }
+
+  boolean isWorking() {
+    return !dead && !draining;
   }
 
   /** Whether it may be given copies. */

@@ -23,6 +23,9 @@ import org.nearwatch.core.plan.Step;
  * leader, which already sends everything twice, feeds one, as all log nodes do in a large cluster.
  * An upstream that is merely down is left in place: readers fail over by themselves, and rewiring
  * would set copies moving.
+ *
+ * <p>A matcher reads from a router on its own host if it can. A group's copies have different
+ * routers, so the loss of that host then cannot take one copy and the feed of the other.
  */
 final class Wiring {
   private static final int READERS = 2;
@@ -129,12 +132,15 @@ final class Wiring {
     if (routers.isEmpty()) {
       return;
     }
-    for (Member matcher : withRole(Role.MATCHER)) {
+    List<Member> matchers = new ArrayList<>(withRole(Role.MATCHER));
+    matchers.sort(Comparator.comparingInt(matcher -> turn(matcher, routers)));
+    int share = matchers.size() / routers.size();
+    for (Member matcher : matchers) {
       String now = matcher.upstream();
       if (!members.containsKey(now) || (needsUpstream(matcher) && !roster.isUp(now))) {
-        connect(matcher, emptiest(routers.stream(), matcher).orElseThrow());
+        connect(matcher, best(routers.stream(), matcher, share).orElseThrow());
       } else if (needsUpstream(matcher)) {
-        emptiest(routers.stream(), matcher)
+        best(routers.stream(), matcher, share)
             .filter(router -> !rewirings.isBusy(router.name()))
             .ifPresent(router -> rewire(matcher, router));
       } else if (rewirings.mayLeave(matcher)) {
@@ -142,15 +148,31 @@ final class Wiring {
             routers.stream()
                 .filter(router -> matchersOf(now) > matchersOf(router.name()) + 1)
                 .filter(router -> roster.isUp(router.name()) && rewirings.welcomes(router.name()));
-        emptiest(emptier, matcher).ifPresent(router -> rewire(matcher, router));
+        best(emptier, matcher, share).ifPresent(router -> rewire(matcher, router));
       }
     }
   }
 
-  private Optional<Member> emptiest(Stream<Member> routers, Member matcher) {
+  /**
+   * Those that could gain a router on their own host choose first, and those that have one last.
+   */
+  private static int turn(Member matcher, List<Member> routers) {
+    List<String> beside =
+        routers.stream().filter(router -> isBeside(router, matcher)).map(Member::name).toList();
+    return beside.isEmpty() ? 1 : beside.contains(matcher.upstream()) ? 2 : 0;
+  }
+
+  /** The emptiest, unless one on the matcher's own host has less than its share. */
+  private Optional<Member> best(Stream<Member> routers, Member matcher, int share) {
     return routers.min(
-        Comparator.<Member>comparingInt(router -> matchersOf(router.name()))
-            .thenComparing(router -> !router.node().host().equals(matcher.node().host())));
+        Comparator.<Member, Boolean>comparing(
+                router -> !isBeside(router, matcher) || matchersOf(router.name()) >= share)
+            .thenComparingInt(router -> matchersOf(router.name()))
+            .thenComparing(router -> !isBeside(router, matcher)));
+  }
+
+  private static boolean isBeside(Member router, Member matcher) {
+    return router.node().host().equals(matcher.node().host());
   }
 
   private void rewire(Member matcher, Member router) {

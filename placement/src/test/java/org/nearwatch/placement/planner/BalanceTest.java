@@ -221,6 +221,16 @@ class BalanceTest {
   }
 
   @Test
+  void busyMatchersPayLessForSeparateRouters() {
+    Rig rig = new Rig(7, 7, 2);
+    rig.loadOfBlock = _ -> 0.35 / 200;
+
+    rig.run(120);
+
+    assertThat(rig.imbalance()).isLessThan(1.15);
+  }
+
+  @Test
   void aSlowMachineGetsLess() {
     Rig rig = Rig.settled(12);
 

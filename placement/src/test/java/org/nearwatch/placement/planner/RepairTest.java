@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Member;
@@ -77,6 +80,32 @@ class RepairTest {
     rig.run(60);
 
     assertIndependent(rig);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8, 9, 11})
+  void atEaseNoHostOfTwoRoutersTakesOneCopyAndTheFeedOfTheOther(int matchers) {
+    Rig rig = new Rig(matchers, 4, 2);
+    rig.loadOfBlock = _ -> 0.15 / 200;
+
+    rig.run(90);
+    rig.steps.clear();
+    rig.run(120);
+
+    assertThat(rig.steps).isEmpty();
+    assertThat(rig.imbalance()).isLessThan(1.25);
+    assertIndependent(rig);
+    Map<String, Member> members = rig.plan.members();
+    for (Group group : rig.plan.groups().values()) {
+      assertThat(
+              group.matchers().stream()
+                  .flatMap(
+                      name ->
+                          Stream.of(name, members.get(name).upstream())
+                              .map(each -> members.get(each).node().host())
+                              .distinct()))
+          .doesNotHaveDuplicates();
+    }
   }
 
   @Test
