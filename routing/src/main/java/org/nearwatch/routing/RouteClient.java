@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -77,6 +78,8 @@ public final class RouteClient {
   /** The current link last. Before it may stand one from which routes are still being moved. */
   private final List<RouterLink> links = new ArrayList<>();
 
+  private @Nullable ClientRoute lastMoved;
+  private long lastMovedAt;
   private boolean awake;
   private long recordsReceived;
   private long routerChanges;
@@ -121,6 +124,9 @@ public final class RouteClient {
     ClientRoute route = routes.remove(group);
     if (route != null && route.link != null) {
       route.link.detach(route);
+    }
+    if (route != null && route.equals(lastMoved)) {
+      lastMoved = null;
     }
   }
 
@@ -171,8 +177,10 @@ public final class RouteClient {
       if (route.link == null || route.link.isClosed()) {
         route.caughtUp = false;
       }
-      if (!current.equals(route.link) && (failing || mayMove)) {
+      if (!current.equals(route.link) && (failing || (mayMove && !waits(route, current)))) {
         current.attach(route);
+        lastMoved = route;
+        lastMovedAt = route.position;
         mayMove = false;
       }
     }
@@ -182,6 +190,20 @@ public final class RouteClient {
         links.remove(link);
       }
     }
+  }
+
+  /**
+   * A route that is well served stays until the one before it has caught up. So a router that is
+   * cold or busy takes routes no faster than it can carry them.
+   */
+  private boolean waits(ClientRoute route, RouterLink next) {
+    if (lastMoved == null || !next.equals(lastMoved.link)) {
+      return false;
+    }
+    // The next router may trail the old one, and then owes nothing yet, though the feed has moved.
+    long due = Math.max(next.newestPosition, Math.min(route.position, lastMovedAt + 1));
+    boolean served = route.caughtUp && route.link != null && route.link.keepsUpWith(next);
+    return served && lastMoved.receivedThrough < due;
   }
 
   private void wake() {

@@ -34,13 +34,17 @@ import org.nearwatch.core.record.Terms;
  * that are well, and make those slow too.
  */
 final class RouterChoice {
+  /**
+   * The trial begins early, so that its proof is done by the time the silent router is given up.
+   */
+  private static final long DOUBT_MILLIS = 300;
+
   private static final long SILENCE_MILLIS = 600;
   private static final long PROOF_MILLIS = 200;
   private static final long RETURN_PROOF_MILLIS = 1000;
   private static final long TRIAL_SILENCE_MILLIS = 1000;
   private static final long TRIAL_MILLIS = 4000;
   private static final long RETURN_EVERY_MILLIS = 1000;
-  private static final int RETURN_LAG_TICKS = 20;
   private static final long SLOW_MILLIS = 700;
   private static final int SLOW_LAG_TICKS = 50;
 
@@ -101,7 +105,11 @@ final class RouterChoice {
   }
 
   static boolean isFailing(@Nullable RouterLink link, long now) {
-    return link == null || link.isClosed() || now - link.heardAtMillis >= SILENCE_MILLIS;
+    return isSilentFor(SILENCE_MILLIS, link, now);
+  }
+
+  private static boolean isSilentFor(long millis, @Nullable RouterLink link, long now) {
+    return link == null || link.isClosed() || now - link.heardAtMillis >= millis;
   }
 
   /** May change {@link #current}. The link that it replaces is the caller's to close. */
@@ -112,22 +120,23 @@ final class RouterChoice {
     reviewedAtMillis = now;
     boolean calm = now - lateAtMillis >= CALM_MILLIS;
     boolean failing = isFailing(current, now);
+    boolean doubted = failing || (calm && isSilentFor(DOUBT_MILLIS, current, now));
     if (current == null || current.lagMillis < SLOW_MILLIS) {
       promptAtMillis = now;
     }
     boolean slow = calm && !failing && now - promptAtMillis > patienceMillis;
     if (trial != null
-        && (isHopeless(trial, failing || slow, now) || (failing && isPassedOver(trial)))) {
+        && (isHopeless(trial, doubted || slow, now) || (doubted && isPassedOver(trial)))) {
       trial.close();
       trial = null;
       returnAtMillis = Math.max(returnAtMillis, now + RETURN_EVERY_MILLIS);
       compareAtMillis = now + RETURN_EVERY_MILLIS;
     }
-    if (!failing && !slow) {
+    if (!doubted && !slow) {
       turn = 0;
     }
     if (trial == null) {
-      boolean seeks = failing || (slow && now >= compareAtMillis);
+      boolean seeks = doubted || (slow && now >= compareAtMillis);
       Address back = !slow && now >= returnAtMillis ? wantedInstead() : null;
       Address next = seeks ? nextInTurn() : back;
       trial = next == null ? null : dial.apply(next);
@@ -173,7 +182,8 @@ final class RouterChoice {
     }
     int untried = routers.size() - turn - (current.isClosed() ? 0 : 1);
     boolean proven = tried.heardAtMillis - tried.firstHeardAtMillis >= PROOF_MILLIS;
-    return untried > 0 && tried.newestTick + (proven ? 0 : RETURN_LAG_TICKS) < current.newestTick;
+    return untried > 0
+        && (proven ? tried.newestTick < current.newestTick : !tried.keepsUpWith(current));
   }
 
   private boolean isBetter(RouterLink tried, boolean failing, long now) {
@@ -188,6 +198,6 @@ final class RouterChoice {
         ? proven >= PROOF_MILLIS && tried.newestPosition >= current.newestPosition
         : proven >= RETURN_PROOF_MILLIS
             && tried.address.equals(wantedInstead())
-            && tried.newestTick + RETURN_LAG_TICKS >= current.newestTick;
+            && tried.keepsUpWith(current);
   }
 }

@@ -29,6 +29,7 @@ final class RouterLink implements LinkHandler {
   private static final int NARROWING_MESSAGE_BYTES = 64 << 10;
   private static final int REPORT_BYTES = 64 << 10;
   private static final long STALL_MILLIS = 500;
+  private static final int KEEPING_UP_TICKS = 20;
   private static final Reply[] REPLIES = Reply.values();
 
   final Address address;
@@ -82,6 +83,10 @@ final class RouterLink implements LinkHandler {
 
   boolean isOpening() {
     return startIsOwed || !waiting.isEmpty();
+  }
+
+  boolean keepsUpWith(RouterLink other) {
+    return newestTick + KEEPING_UP_TICKS >= other.newestTick;
   }
 
   /** The open route with this handle, if any. */

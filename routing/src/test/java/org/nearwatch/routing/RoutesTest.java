@@ -212,6 +212,35 @@ class RoutesTest {
   }
 
   @Test
+  void theOtherRouterHasProvedItselfByTheTimeASilentOneIsGivenUp() {
+    caughtUp("m", 1);
+    cluster.play(50);
+    cluster.node(ROUTER_A).setPaused(true);
+    cluster.play(55);
+    assertThat(cluster.figure(ROUTER_B, "routes")).isZero();
+    cluster.play(13);
+    assertThat(cluster.figure(ROUTER_B, "routes")).isEqualTo(1);
+  }
+
+  @Test
+  void aRouterThatCannotCatchRoutesUpIsGivenOnlyOne() {
+    Matcher matcher = caughtUp("m", IntStream.rangeClosed(1, 40).toArray());
+    cluster.node(ROUTER_A).kill();
+    cluster.play(100);
+    SlowFeed slow = new SlowFeed(cluster.node(ROUTER_A).boot());
+    slow.deafToMatchers = true;
+    cluster.startRouter(ROUTER_A, slow.env());
+    cluster.play(600);
+    assertThat(matcher.copies.values())
+        .filteredOn(copy -> copy.position < writes.position() - 100)
+        .hasSize(1);
+    slow.deafToMatchers = false;
+    cluster.play(400);
+    assertThat(cluster.figure(ROUTER_A, "routes")).isEqualTo(40);
+    matcher.awaitExact();
+  }
+
+  @Test
   void aMatcherLeavesARouterThatSpeaksButFallsBehind() {
     cluster.node(ROUTER_A).kill();
     SlowFeed slow = new SlowFeed(cluster.node(ROUTER_A).boot());

@@ -16,7 +16,11 @@ final class SlowFeed implements Network {
   /** The time between one message and the next, or 0 for full speed. */
   long gapMillis;
 
+  /** Holds back the messages on links that are accepted meanwhile. */
+  boolean deafToMatchers;
+
   private final Env real;
+  private final Queue<Runnable> unheard = new ArrayDeque<>();
   private final Queue<Runnable> waiting = new ArrayDeque<>();
 
   SlowFeed(Env real) {
@@ -32,38 +36,46 @@ final class SlowFeed implements Network {
     for (int left = gapMillis == 0 ? waiting.size() : 1; left > 0 && !waiting.isEmpty(); left--) {
       waiting.remove().run();
     }
+    while (!deafToMatchers && !unheard.isEmpty()) {
+      unheard.remove().run();
+    }
     real.loop().schedule(Math.max(1, gapMillis), this::trickle);
   }
 
   @Override
   public Link connect(Address address, Format service, LinkHandler handler) {
-    LinkHandler slowed =
-        new LinkHandler() {
-          @Override
-          public void onOpen(Link link) {
-            handler.onOpen(link);
-          }
-
-          @Override
-          public void onMessage(Link link, WireReader message) {
-            waiting.add(
-                () -> {
-                  if (link.isOpen()) {
-                    handler.onMessage(link, message);
-                  }
-                });
-          }
-
-          @Override
-          public void onClosed(Link link) {
-            handler.onClosed(link);
-          }
-        };
-    return real.network().connect(address, service, slowed);
+    return real.network().connect(address, service, queued(handler, waiting));
   }
 
   @Override
   public void serve(Format service, Function<Link, LinkHandler> acceptor) {
-    real.network().serve(service, acceptor);
+    real.network()
+        .serve(
+            service,
+            link -> deafToMatchers ? queued(acceptor.apply(link), unheard) : acceptor.apply(link));
+  }
+
+  private static LinkHandler queued(LinkHandler handler, Queue<Runnable> queue) {
+    return new LinkHandler() {
+      @Override
+      public void onOpen(Link link) {
+        handler.onOpen(link);
+      }
+
+      @Override
+      public void onMessage(Link link, WireReader message) {
+        queue.add(
+            () -> {
+              if (link.isOpen()) {
+                handler.onMessage(link, message);
+              }
+            });
+      }
+
+      @Override
+      public void onClosed(Link link) {
+        handler.onClosed(link);
+      }
+    };
   }
 }
