@@ -34,14 +34,25 @@ final class Boxes implements SummarySink {
   }
 
   /**
-   * Reads what one {@link #write} wrote, and returns the number of pairs.
+   * Reads what one {@link #write} wrote, and returns the number of pairs. Their terms are fetched
+   * ahead on the shelf that the sink will change.
    *
    * @throws MalformedException before any pair is given, if they are cut short
    */
-  static int read(WireReader in, SummarySink sink) {
+  static int read(WireReader in, Shelf shelf, SummarySink sink) {
     int count = in.count(PAIR_BYTES);
-    for (int i = 0; i < count; i++) {
-      sink.accept(in.i32(), in.i64());
+    int[] terms = new int[Math.min(count, Shelf.PREFETCH_TERMS)];
+    long[] boxes = new long[terms.length];
+    for (int left = count; left > 0; left -= terms.length) {
+      int some = Math.min(left, terms.length);
+      for (int i = 0; i < some; i++) {
+        terms[i] = in.i32();
+        boxes[i] = in.i64();
+      }
+      shelf.prefetch(terms, some);
+      for (int i = 0; i < some; i++) {
+        sink.accept(terms[i], boxes[i]);
+      }
     }
     return count;
   }

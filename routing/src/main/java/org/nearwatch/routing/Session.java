@@ -89,7 +89,9 @@ final class Session implements LinkHandler {
     if (route == null || route.convoy != null) {
       throw new MalformedException("a summary came for a route that is not opening");
     }
-    int count = Boxes.read(in, (term, box) -> summarize(route, term, box));
+    int count =
+        Boxes.read(
+            in, dispatcher.table.shelf(route.id), (term, box) -> summarize(route, term, box));
     link.send(new WireWriter().u8(Reply.SUMMARY_TAKEN.ordinal()).varint(count));
   }
 
@@ -119,10 +121,13 @@ final class Session implements LinkHandler {
       Route route = routes.get(in.varint());
       long stamp = in.varlong();
       if (route == null) {
-        Boxes.read(in, (_, _) -> {});
+        Boxes.read(in, sideShelf, (_, _) -> {});
         continue;
       }
-      Boxes.read(in, (term, box) -> dispatcher.table.narrow(route.id, stamp, term, box));
+      Boxes.read(
+          in,
+          dispatcher.table.shelf(route.id),
+          (term, box) -> dispatcher.table.narrow(route.id, stamp, term, box));
       if (route.convoy == null || !dispatcher.table.settle(route.id, stamp)) {
         throw new MalformedException("group " + route.group + " was never sent through " + stamp);
       }

@@ -13,12 +13,14 @@ import org.nearwatch.core.record.Records;
  * list. So routes that move together are cheapest on one shelf, and routes that do not on several.
  */
 final class Shelf {
+  static final int PREFETCH_TERMS = 128;
+
   /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
   int touched;
 
   private final Lists lists = new Lists();
-  private final int[] terms = new int[128];
-  private final short[][] prefetched = new short[terms.length][];
+  private final int[] postTerms = new int[PREFETCH_TERMS];
+  private final short[][] prefetched = new short[PREFETCH_TERMS][];
   private long boxes;
 
   Shelf() {
@@ -29,18 +31,23 @@ final class Shelf {
     return lists.get(term);
   }
 
-  /**
-   * Reads what some posts will need, in stages whose loads do not depend on one another, so that
-   * the cache misses overlap: the slots of the map, the heads of the lists, and then their boxes.
-   */
+  /** Reads what some posts will need. */
   void prefetch(RecordBatch batch, int fromRecord, int toRecord) {
     int count = 0;
     for (int record = fromRecord; record < toRecord; record++) {
       int end = batch.kind(record) == Records.POST ? batch.firstTerm(record + 1) : 0;
-      for (int t = batch.firstTerm(record); t < end && count < terms.length; t++) {
-        terms[count++] = batch.term(t);
+      for (int t = batch.firstTerm(record); t < end && count < PREFETCH_TERMS; t++) {
+        postTerms[count++] = batch.term(t);
       }
     }
+    prefetch(postTerms, count);
+  }
+
+  /**
+   * Reads some terms' lists in stages whose loads do not depend on one another, so that the cache
+   * misses overlap: the slots of the map, the heads of the lists, and then their boxes.
+   */
+  void prefetch(int[] terms, int count) {
     int sum = 0;
     for (int i = 0; i < count; i++) {
       sum += lists.touch(terms[i]);

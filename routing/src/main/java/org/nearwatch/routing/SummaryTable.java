@@ -87,6 +87,11 @@ public final class SummaryTable {
     return route.id;
   }
 
+  /** The shelf that takes a route's new boxes. */
+  Shelf shelf(int route) {
+    return boxes.shelf(route);
+  }
+
   /** Adds to a route's opening summary. Give each term once, before the route first moves. */
   public void summarize(int route, int term, long box) {
     boxes.add(get(route).id, term, box);

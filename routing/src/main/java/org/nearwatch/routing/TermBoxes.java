@@ -89,6 +89,10 @@ final class TermBoxes {
     }
   }
 
+  Shelf shelf(int route) {
+    return places.get(route).home();
+  }
+
   long get(int route, int term) {
     Place place = places.get(route);
     long box = place.home().get(route, term);
