@@ -40,7 +40,7 @@ public final class Freshness {
     JOINING,
     /** A migration finished, or the cluster was not healthy, within two seconds of the post. */
     MOVED_OR_FAILED_OVER,
-    /** The stream lost its connection during the wait. */
+    /** The stream lost its connection during the wait, or took over from one that did. */
     RECONNECTED,
     /** The stream kept its connection, so its gateway lived. */
     KEPT_CONNECTION,
@@ -111,11 +111,22 @@ public final class Freshness {
                 truth.subscription,
                 change.dueMillis(),
                 joinedMillis,
-                quickest.brokeBetween(change.dueMillis(), reachedMillis))) {
+                lostConnection(quickest, watches, change.dueMillis(), reachedMillis))) {
           of(kind).add(second, reachedMillis - change.dueMillis(), 1);
         }
       }
     }
+  }
+
+  /** A stream that began after the post answers for the wait only if an earlier one lived too. */
+  private static boolean lostConnection(
+      Watch quickest, List<Watch> watches, int dueMillis, int reachedMillis) {
+    boolean tookOver = watches.size() > 1 && quickest.reachedMillis(0) > dueMillis;
+    return quickest.brokeBetween(dueMillis, reachedMillis)
+        || (tookOver
+            && watches.stream()
+                .filter(watch -> !watch.equals(quickest))
+                .allMatch(watch -> watch.brokeBetween(dueMillis, reachedMillis)));
   }
 
   private boolean describes(

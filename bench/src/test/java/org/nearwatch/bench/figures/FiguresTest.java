@@ -45,6 +45,12 @@ class FiguresTest {
    */
   private static Figures figuresOf(
       List<Shown> events, List<Break> breaks, List<ClusterSample> cluster) {
+    return figuresOf(List.of(new Seen(events, breaks)), cluster);
+  }
+
+  private record Seen(List<Shown> events, List<Break> breaks) {}
+
+  private static Figures figuresOf(List<Seen> seen, List<ClusterSample> cluster) {
     var tidewell = new Tidewell(workload());
     int number =
         IntStream.range(0, 100)
@@ -60,8 +66,17 @@ class FiguresTest {
             new Stored(Op.POST, 0, 2, 1, 1100, 1110),
             new Stored(Op.POST, 1, 3, 1, 1200, 1220),
             new Stored(Op.POST, 2, 4, 1, 1300, 1330));
-    var stream =
-        new StreamTrace(false, NONE, new int[0], breaks, List.of(new View(number, events, false)));
+    List<StreamTrace> streams =
+        seen.stream()
+            .map(
+                each ->
+                    new StreamTrace(
+                        false,
+                        NONE,
+                        new int[0],
+                        each.breaks(),
+                        List.of(new View(number, each.events(), false))))
+            .toList();
     return Figures.of(
         List.of(
             new Report(
@@ -73,7 +88,7 @@ class FiguresTest {
                 new Report.Times(10, 20, 1000, 12_000, 0),
                 stored,
                 List.of(new Checked(number, 1, Long.MAX_VALUE, List.of())),
-                List.of(stream),
+                streams,
                 List.of(),
                 cluster,
                 List.of(),
@@ -98,6 +113,27 @@ class FiguresTest {
     assertThat(figures.freshnessOf(Kind.ALL)).isEqualTo(new Summary(3, 400, 500, 500, 500));
     assertThat(figures.freshnessOf(Kind.RECONNECTED)).isEqualTo(new Summary(1, 500, 500, 500, 500));
     assertThat(figures.acknowledgement()).isEqualTo(new Summary(3, 20, 30, 30, 30));
+  }
+
+  @Test
+  void aWaitThatALaterStreamEndsIsKeptUnlessTheEarlierOneWasLost() {
+    List<Shown> first = List.of(result(1, 20));
+    List<Break> lost = List.of(new Break(1050, Integer.MAX_VALUE));
+    var later = new Seen(List.of(result(4, 3100, 2, 3, 4)), List.of());
+    var allAlong = new Seen(List.of(result(1, 30), result(4, 3100, 2, 3, 4)), List.of());
+    var waits = new Summary(3, 1900, 2000, 2000, 2000);
+
+    Figures takenOver = figuresOf(List.of(new Seen(first, lost), later), List.of());
+    assertThat(takenOver.freshnessOf(Kind.RECONNECTED)).isEqualTo(waits);
+    assertThat(takenOver.freshnessOf(Kind.ALL)).isEqualTo(waits);
+
+    for (List<Seen> kept :
+        List.of(
+            List.of(new Seen(first, List.of()), later),
+            List.of(new Seen(first, lost), allAlong),
+            List.of(later))) {
+      assertThat(figuresOf(kept, List.of()).freshnessOf(Kind.KEPT_CONNECTION)).isEqualTo(waits);
+    }
   }
 
   @Test
