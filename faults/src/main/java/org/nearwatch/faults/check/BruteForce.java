@@ -11,14 +11,19 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.nearwatch.faults.history.Write;
 
-/** Works out a result by measuring every post that mentions a keyword. Words fold to ASCII. */
+/**
+ * Works out a result by measuring every post that mentions a keyword. Words fold to ASCII. Any
+ * number of threads may ask at once.
+ */
 final class BruteForce {
   private static final Pattern GAP = Pattern.compile("[^a-z0-9]+");
   private static final Pattern ACCENT = Pattern.compile("\\p{Mn}");
+  private static final Comparator<Known> EARLIER = Comparator.comparingLong(Known::position);
 
   /** A post, with the words of its text and of each of its keywords. */
   record Known(Write.Post post, long position, Geometry at, List<List<String>> fields) {
@@ -38,7 +43,7 @@ final class BruteForce {
   }
 
   private final Map<String, List<Known>> byWord = new HashMap<>();
-  private final Map<List<String>, List<Known>> byPhrase = new HashMap<>();
+  private final Map<String, List<Known>> byKeyword = new ConcurrentHashMap<>();
 
   BruteForce(Collection<Known> posts) {
     for (Known post : posts) {
@@ -55,39 +60,63 @@ final class BruteForce {
     Comparator<Known> nearer =
         Comparator.<Known>comparingDouble(post -> pin.chordSquared(post.at()))
             .thenComparingLong(Known::position);
-    List<Known> candidates =
-        subscribe.keywords().stream()
-            .flatMap(keyword -> mentioning(words(keyword)).stream())
-            .filter(post -> post.position() > since && post.position() <= until)
-            .sorted(Comparator.comparingLong(Known::position))
-            .toList();
+    List<Known> candidates = new ArrayList<>();
+    for (String keyword : subscribe.keywords()) {
+      List<Known> posts = mentioning(keyword);
+      int first = countThrough(posts, since);
+      candidates.addAll(posts.subList(first, Math.max(first, countThrough(posts, until))));
+    }
+    candidates.sort(EARLIER);
     NavigableMap<Long, List<Known>> changes = new TreeMap<>(Map.of(Long.MIN_VALUE, List.of()));
     List<Known> result = List.of();
+    // Of the k-th post. One that only ties with it came later, and so stays out.
+    double reach = Double.POSITIVE_INFINITY;
     for (Known post : candidates) {
-      boolean fits = result.size() < subscribe.k() || nearer.compare(post, result.getLast()) < 0;
-      if (fits && !changes.containsKey(post.position())) {
+      if (pin.chordSquared(post.at()) < reach && !changes.containsKey(post.position())) {
         result =
             Stream.concat(result.stream(), Stream.of(post))
                 .sorted(nearer)
                 .limit(subscribe.k())
                 .toList();
         changes.put(post.position(), result);
+        if (result.size() == subscribe.k()) {
+          reach = pin.chordSquared(result.getLast().at());
+        }
       }
     }
     return changes;
   }
 
   boolean anyMentions(Write.Subscribe subscribe) {
-    return subscribe.keywords().stream().anyMatch(keyword -> !mentioning(words(keyword)).isEmpty());
+    return subscribe.keywords().stream().anyMatch(keyword -> !mentioning(keyword).isEmpty());
   }
 
-  private List<Known> mentioning(List<String> phrase) {
-    return byPhrase.computeIfAbsent(
-        phrase,
-        _ ->
-            byWord.getOrDefault(phrase.getFirst(), List.of()).stream()
-                .filter(post -> post.mentions(phrase))
-                .toList());
+  /** In the order of their positions. */
+  private List<Known> mentioning(String keyword) {
+    return byKeyword.computeIfAbsent(
+        keyword,
+        _ -> {
+          List<String> phrase = words(keyword);
+          return byWord.getOrDefault(phrase.getFirst(), List.of()).stream()
+              .filter(post -> post.mentions(phrase))
+              .sorted(EARLIER)
+              .toList();
+        });
+  }
+
+  /** How many of the posts, which are in order, stand at or before a position. */
+  private static int countThrough(List<Known> posts, long position) {
+    int low = 0;
+    int high = posts.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (posts.get(middle).position() <= position) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   private static List<String> words(String text) {

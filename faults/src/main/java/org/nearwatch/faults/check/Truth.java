@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.nearwatch.faults.check.BruteForce.Known;
 import org.nearwatch.faults.history.Event;
@@ -29,7 +30,7 @@ final class Truth {
 
   private final Map<String, Long> endedBy = new HashMap<>();
   private final NavigableMap<Long, Long> highestSeen = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
-  private final Map<String, NavigableMap<Long, List<Known>>> changes = new HashMap<>();
+  private final Map<String, NavigableMap<Long, List<Known>>> changes = new ConcurrentHashMap<>();
   private final BruteForce stored;
   private final BruteForce perhapsStored;
 
@@ -53,6 +54,9 @@ final class Truth {
     events().forEach(event -> seen(event.atNanos(), event.position()));
     stored = posts(firstAcks.keySet().stream());
     perhapsStored = posts(history.pending.stream().filter(w -> !firstAcks.containsKey(w)));
+    // Most of the judging is here, so it is done at once and on all cores.
+    List.copyOf(subscriptions.keySet()).parallelStream()
+        .forEach(id -> changes.put(id, stored.changes(subscribe(id), since(id), endedBy(id))));
   }
 
   /** Everything shown, by a read or a stream. */
@@ -99,7 +103,7 @@ final class Truth {
   }
 
   private NavigableMap<Long, List<Known>> changes(String id) {
-    return changes.computeIfAbsent(id, _ -> stored.changes(subscribe(id), since(id), endedBy(id)));
+    return Objects.requireNonNull(changes.get(id), () -> "no one was issued " + id);
   }
 
   private BruteForce posts(Stream<Write> writes) {
