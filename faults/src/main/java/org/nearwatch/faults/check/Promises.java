@@ -58,7 +58,7 @@ public enum Promises {
         history.acks.stream().map(ack -> new Wait(ack.sentNanos(), ack.atNanos())).toList();
     return """
     %d acknowledgements (%d duplicates), %d failed attempts, %d reads (%d failed), %d feed lines
-    %d streams (%d broken), %d events
+    %d streams (%d broken, %d of them by silence), %d events
     ms to an acknowledgement, retries included: %s
     ms that a stream was behind an acknowledgement: %s\
     """
@@ -71,6 +71,7 @@ public enum Promises {
             history.feed.stream().mapToLong(page -> page.writes().size()).sum(),
             history.streams.size(),
             history.streams.stream().filter(History.Stream::broken).count(),
+            history.silences.size(),
             history.streams.stream().mapToLong(stream -> stream.events().size()).sum(),
             spread(history, answers),
             spread(history, ServicePromises.lags(history)));

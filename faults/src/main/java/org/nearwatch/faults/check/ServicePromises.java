@@ -38,6 +38,13 @@ final class ServicePromises {
       verdict.expect(named, "a wrong id", ack);
     }
     truth.history.surprises.forEach(surprise -> verdict.expect(false, "unexpected", surprise));
+    for (History.Silence silence : truth.history.silences) {
+      verdict.expect(
+          !silence.healthy(),
+          "a healthy gateway left a stream silent (which, until)",
+          silence.gateway(),
+          truth.history.timeOfDay(silence.droppedNanos()));
+    }
   }
 
   /** Every write was acknowledged in the end, and every subscription shown after the last one. */
@@ -83,7 +90,10 @@ final class ServicePromises {
     }
   }
 
-  /** At each event, and when a stream closed, how long it had owed the next acknowledged write. */
+  /**
+   * At each event, and when a stream closed, how long it had owed the next acknowledged write. The
+   * wait on a silent stream goes on through the connections that replace it.
+   */
   static List<Wait> lags(History history) {
     NavigableMap<Long, Long> ackedNanos = new TreeMap<>();
     history.acks.forEach(ack -> ackedNanos.merge(ack.position(), ack.atNanos(), Math::min));
@@ -99,6 +109,12 @@ final class ServicePromises {
           lags.add(new Wait(dueNanos, event.atNanos()));
         }
         reached = event.position();
+      }
+    }
+    for (History.Silence silence : history.silences) {
+      var owed = ackedNanos.higherEntry(silence.position());
+      if (owed != null) {
+        lags.add(new Wait(Math.max(owed.getValue(), silence.openedNanos()), silence.untilNanos()));
       }
     }
     return lags;

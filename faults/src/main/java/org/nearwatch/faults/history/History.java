@@ -1,5 +1,6 @@
 package org.nearwatch.faults.history;
 
+import java.net.URI;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
@@ -53,6 +54,22 @@ public final class History {
       List<Event> events,
       boolean broken) {}
 
+  /**
+   * A stream that its client dropped for silence. It is also among the streams, as a broken one.
+   *
+   * @param openedNanos when the client first asked for these subscriptions
+   * @param position the last that the client had seen, or else its floor
+   * @param untilNanos when a new connection brought a later position, or the client left
+   * @param healthy whether the gateway kept answering that it was healthy meanwhile
+   */
+  public record Silence(
+      URI gateway,
+      long openedNanos,
+      long position,
+      long droppedNanos,
+      long untilNanos,
+      boolean healthy) {}
+
   /** This run's writes as the feed listed them in {@code (after, through]}. */
   public record FeedPage(long after, long through, List<Stored> writes) {}
 
@@ -66,6 +83,7 @@ public final class History {
   public final Collection<Read> reads = new ConcurrentLinkedQueue<>();
   public final Collection<Gone> gone = new ConcurrentLinkedQueue<>();
   public final Collection<Stream> streams = new ConcurrentLinkedQueue<>();
+  public final Collection<Silence> silences = new ConcurrentLinkedQueue<>();
   public final Collection<FeedPage> feed = new ConcurrentLinkedQueue<>();
 
   /** Writes that were sent and are not yet acknowledged. They may or may not be stored. */

@@ -72,17 +72,49 @@ public final class Gateways implements AutoCloseable {
 
   public HttpResponse<String> call(String method, String path, String body)
       throws IOException, InterruptedException {
-    return send(method, path, body, Map.of(), HttpResponse.BodyHandlers.ofString());
+    return send(pick(), method, path, body, Map.of(), HttpResponse.BodyHandlers.ofString());
   }
 
-  public <T> HttpResponse<T> send(
+  <T> HttpResponse<T> send(
+      URI gateway,
       String method,
       String path,
       String body,
       Map<String, String> headers,
       HttpResponse.BodyHandler<T> handler)
       throws IOException, InterruptedException {
-    URI gateway = pick();
+    try {
+      return exchange(gateway, method, path, body, headers, handler, PATIENCE);
+    } catch (IOException e) {
+      avoid(gateway);
+      throw e;
+    }
+  }
+
+  /** Whether this very gateway says so, and in time. */
+  boolean saysHealthy(URI gateway, Duration patience) throws InterruptedException {
+    try {
+      var handler = HttpResponse.BodyHandlers.ofString();
+      var answer = exchange(gateway, "GET", "/v1/cluster", "", Map.of(), handler, patience);
+      return answer.statusCode() == 200 && Json.parse(answer.body()).path("healthy").asBoolean();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  void avoid(URI gateway) {
+    failedAtNanos.put(gateway, System.nanoTime());
+  }
+
+  private <T> HttpResponse<T> exchange(
+      URI gateway,
+      String method,
+      String path,
+      String body,
+      Map<String, String> headers,
+      HttpResponse.BodyHandler<T> handler,
+      Duration patience)
+      throws IOException, InterruptedException {
     var request =
         HttpRequest.newBuilder(gateway.resolve(path))
             .method(method, HttpRequest.BodyPublishers.ofString(body));
@@ -92,16 +124,15 @@ public final class Gateways implements AutoCloseable {
     }
     var answer = http.sendAsync(request.build(), handler);
     try {
-      return answer.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+      return answer.get(patience.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
-      failedAtNanos.put(gateway, System.nanoTime());
       throw new IOException(gateway + ": " + e, e);
     } finally {
       answer.cancel(true);
     }
   }
 
-  private URI pick() {
+  URI pick() {
     long now = System.nanoTime();
     failedAtNanos.values().removeIf(at -> now - at > AVOID.toNanos());
     List<URI> sound = urls.stream().filter(url -> !failedAtNanos.containsKey(url)).toList();

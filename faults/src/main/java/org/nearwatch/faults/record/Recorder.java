@@ -56,7 +56,7 @@ public final class Recorder implements AutoCloseable {
     inventor = new Inventor(tag, seed);
     writer = new Writer(gateways, history);
     reader = new Reader(gateways, history, json);
-    watcher = new Watcher(gateways, history, json, pace::isShutdown);
+    watcher = new Watcher(gateways, history, json, Watcher.SILENCE, pace::isShutdown);
   }
 
   public History history() {

@@ -7,19 +7,29 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.nearwatch.faults.history.Event;
 import org.nearwatch.faults.history.History;
 
-/** Holds one stream open at a time for its caller, and notes its events. */
-record Watcher(Gateways gateways, History history, Json json, BooleanSupplier finishing) {
+/**
+ * Holds one stream open at a time for its caller, and notes its events.
+ *
+ * @param silence how long a stream may send nothing before it is dropped
+ */
+record Watcher(
+    Gateways gateways, History history, Json json, Duration silence, BooleanSupplier finishing) {
+  /** As in the project's clients. */
+  static final Duration SILENCE = Duration.ofSeconds(8);
+
   private static final Duration STEP = Duration.ofMillis(100);
 
   enum Kind {
@@ -32,17 +42,83 @@ record Watcher(Gateways gateways, History history, Json json, BooleanSupplier fi
     ONCE
   }
 
-  /** Returns when the time is up or the stream ends. A stream that never began has no events. */
+  /** A stream, and what its client made of its silence. */
+  private record Connection(URI gateway, long floor, List<Event> events, SilenceTimer quiet) {
+    long position() {
+      return events.isEmpty() ? floor : events.getLast().position();
+    }
+  }
+
+  /**
+   * Returns when the time is up or the stream ends. A silent one is dropped and resumed, on another
+   * gateway if there is one. The events are those of the last connection that had any.
+   */
   List<Event> watch(Kind kind, List<String> ids, long floor, Duration life)
       throws InterruptedException {
+    long openedNanos = System.nanoTime();
+    BooleanSupplier wanted =
+        () ->
+            System.nanoTime() - openedNanos < life.toNanos()
+                && !(kind == Kind.LASTING && finishing.getAsBoolean());
+    List<Connection> all = new ArrayList<>();
+    try {
+      Connection last = follow(kind, ids, floor, life, wanted);
+      all.add(last);
+      boolean resuming = last.quiet().wasTooLong();
+      while (resuming && wanted.getAsBoolean()) {
+        last = follow(kind, ids, last.position(), life, wanted);
+        all.add(last);
+        resuming = last.quiet().wasTooLong() || last.events().isEmpty();
+        if (last.events().isEmpty()) {
+          Thread.sleep(ThreadLocalRandom.current().nextInt(50, 500));
+        }
+      }
+    } finally {
+      noteSilences(all, openedNanos);
+    }
+    return all.reversed().stream()
+        .map(Connection::events)
+        .filter(events -> !events.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private void noteSilences(List<Connection> all, long openedNanos) {
+    for (Connection dropped : all) {
+      if (dropped.quiet().wasTooLong()) {
+        long untilNanos =
+            all.stream()
+                .flatMap(connection -> connection.events().stream())
+                .filter(event -> event.atNanos() > dropped.quiet().droppedNanos())
+                .filter(event -> event.position() > dropped.position())
+                .mapToLong(Event::atNanos)
+                .findFirst()
+                .orElseGet(System::nanoTime);
+        history.silences.add(
+            new History.Silence(
+                dropped.gateway(),
+                openedNanos,
+                dropped.position(),
+                dropped.quiet().droppedNanos(),
+                untilNanos,
+                dropped.quiet().wasHealthy()));
+      }
+    }
+  }
+
+  private Connection follow(
+      Kind kind, List<String> ids, long floor, Duration life, BooleanSupplier wanted)
+      throws InterruptedException {
     long sentNanos = System.nanoTime();
+    URI gateway = gateways.pick();
     List<Event> events = new ArrayList<>();
+    SilenceTimer quiet = new SilenceTimer(gateways, gateway, silence);
     AtomicBoolean over = new AtomicBoolean();
     Thread reading =
         Thread.startVirtualThread(
             () -> {
               try {
-                read(kind, open(kind, ids, floor), events);
+                read(kind, open(gateway, kind, ids, floor), events, quiet);
               } catch (IOException | InterruptedException _) {
                 // The events so far stand, whoever ended the stream.
               } catch (RuntimeException e) {
@@ -53,14 +129,17 @@ record Watcher(Gateways gateways, History history, Json json, BooleanSupplier fi
                 history.failedReads.add("a stream of kind " + kind + " did not begin");
               }
               boolean broken =
-                  !over.get() && kind != Kind.ONCE && !events.isEmpty() && ended < ids.size();
+                  quiet.wasTooLong()
+                      || (!over.get()
+                          && kind != Kind.ONCE
+                          && !events.isEmpty()
+                          && ended < ids.size());
               history.streams.add(
                   new History.Stream(ids, sentNanos, System.nanoTime(), floor, events, broken));
             });
+    boolean mayFallSilent = life.compareTo(silence) > 0;
     try {
-      while (!reading.join(STEP)
-          && System.nanoTime() - sentNanos < life.toNanos()
-          && !(kind == Kind.LASTING && finishing.getAsBoolean())) {
+      while (!reading.join(STEP) && wanted.getAsBoolean() && !(mayFallSilent && quiet.look())) {
         // It is still wanted.
       }
     } finally {
@@ -68,28 +147,33 @@ record Watcher(Gateways gateways, History history, Json json, BooleanSupplier fi
       reading.interrupt();
       reading.join();
     }
-    return events;
+    if (quiet.wasTooLong()) {
+      gateways.avoid(gateway);
+    }
+    return new Connection(gateway, floor, events, quiet);
   }
 
-  private HttpResponse<InputStream> open(Kind kind, List<String> ids, long floor)
+  private HttpResponse<InputStream> open(URI gateway, Kind kind, List<String> ids, long floor)
       throws IOException, InterruptedException {
     var handler = HttpResponse.BodyHandlers.ofInputStream();
     if (kind == Kind.SINGLE) {
       Map<String, String> headers =
           floor == History.DEFAULT_FLOOR ? Map.of() : Map.of("Last-Event-ID", "" + floor);
       String path = "/v1/subscriptions/" + ids.getFirst() + "/events?progress_ms=100";
-      return gateways.send("GET", path, "", headers, handler);
+      return gateways.send(gateway, "GET", path, "", headers, handler);
     }
     ObjectNode body = Json.object().put("delta", kind != Kind.FULL);
     ids.forEach(body.putArray("subscriptions")::add);
     if (floor != History.DEFAULT_FLOOR) {
       body.put("min_position", floor);
     }
-    return gateways.send("POST", "/v1/watch", body.toString(), Map.of(), handler);
+    return gateways.send(gateway, "POST", "/v1/watch", body.toString(), Map.of(), handler);
   }
 
-  private void read(Kind kind, HttpResponse<InputStream> answer, List<Event> events)
+  private void read(
+      Kind kind, HttpResponse<InputStream> answer, List<Event> events, SilenceTimer quiet)
       throws IOException {
+    quiet.begin();
     try (var lines = new BufferedReader(new InputStreamReader(answer.body(), UTF_8))) {
       if (kind != Kind.SINGLE && Writer.isRefusal(answer)) {
         return;
@@ -99,11 +183,13 @@ record Watcher(Gateways gateways, History history, Json json, BooleanSupplier fi
       }
       Map<String, String> fields = new HashMap<>();
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        quiet.heardLine();
         if (!line.isEmpty()) {
           String[] field = line.split(": ?", 2);
           fields.put(field[0], field[field.length - 1]);
         } else if (fields.containsKey("data")) {
           events.add(event(kind, fields));
+          quiet.heardEvent();
           fields.clear();
           if (kind == Kind.ONCE && events.getLast() instanceof Event.Progress) {
             return;

@@ -14,6 +14,7 @@ import static org.nearwatch.faults.check.Promises.SUBSCRIPTIONS_END_WHEN_ASKED;
 import static org.nearwatch.faults.check.Promises.WRITES_LAND_IN_ORDER;
 import static org.nearwatch.faults.history.History.DEFAULT_FLOOR;
 
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -43,6 +44,7 @@ class PromisesTest {
   private static final Match TIED = match(5, -179, "bike", 111_195.1);
   private static final Match UNRELATED = match(6, 180, "table coffee bikes", 0);
   private static final long ENDED = 7;
+  private static final URI GATEWAY = URI.create("http://localhost:7700");
 
   /** After the posts, and before the unsubscribe. Write n is sent at 10n ns. */
   private static final long NOW = 65;
@@ -213,6 +215,15 @@ class PromisesTest {
             h ->
                 h.streams.add(
                     new History.Stream(List.of(ID), NOW, 2_100_000_000L, 1, List.of(last), false))),
+        caught(
+            "a wait of 2.1 s that a new connection ended",
+            RESULTS_ARE_FRESH,
+            h ->
+                h.silences.add(new History.Silence(GATEWAY, NOW, 6, LATER, 2_100_000_000L, false))),
+        caught(
+            "a healthy gateway's silent stream",
+            ANSWERS_ARE_AS_DOCUMENTED,
+            h -> h.silences.add(new History.Silence(GATEWAY, NOW, 6, LATER, LATER, true))),
         caught(
             "a broken stream",
             SERVICE_IS_UNINTERRUPTED,
