@@ -1,0 +1,37 @@
+# shellcheck shell=bash
+# A fresh cluster with keys on loopback, for scripts that start each node on processors of their
+# choice. Source it. NEARWATCH names the launcher of another build for the nodes, and PORT the first
+# of 1,000 ports (7700).
+
+client=$(dirname "${BASH_SOURCE[0]}")/nearwatch
+declare -A pids
+
+# Usage: describe_cluster DIR GATEWAYS ROUTERS MATCHERS. Makes the folder, with keys and a cluster
+# file that also has three log nodes and a planner, and exports what a client needs.
+describe_cluster() {
+  cluster_dir=$1
+  mkdir "$cluster_dir"
+  "$client" keys "$cluster_dir/keys" >/dev/null
+  jq -n --argjson port "${PORT:-7700}" --argjson gateways "$2" --argjson routers "$3" --argjson matchers "$4" '
+    def nodes($role; $count; $first; $step): range($count) as $n
+      | {name: "\($role)-\($n + 1)", role: $role, address: "127.0.0.1:\($port + $first + $n * $step)"}
+        + if $role == "gateway" then {http_port: ($port + $n)} else {} end;
+    {nodes: [nodes("log"; 3; 100; 20), nodes("planner"; 1; 190; 1), nodes("gateway"; $gateways; 200; 1),
+      nodes("router"; $routers; 300; 1), nodes("matcher"; $matchers; 400; 1)]}' >"$cluster_dir/cluster.json"
+  NEARWATCH_URL=$(jq -r '[.nodes[].http_port | values | "https://127.0.0.1:\(.)"] | join(",")' "$cluster_dir/cluster.json")
+  NEARWATCH_TOKEN=$(head -1 "$cluster_dir/keys/operate.tokens")
+  export NEARWATCH_URL NEARWATCH_TOKEN NEARWATCH_CA=$cluster_dir/keys/ca.crt
+}
+
+node_names() { jq -r '.nodes[].name' "$cluster_dir/cluster.json"; }
+
+# Usage: start_node NAME CPUS. Leaves its process id in pids[NAME].
+start_node() {
+  taskset -c "$2" "${NEARWATCH:-$client}" node --cluster "$cluster_dir/cluster.json" --name "$1" \
+    --keys "$cluster_dir/keys" --dir "$cluster_dir/$1" >>"$cluster_dir/$1.log" 2>&1 &
+  # shellcheck disable=SC2034 # The caller reads it.
+  pids[$1]=$!
+}
+
+# Usage: await_cluster SECONDS
+await_cluster() { timeout "$1" "$client" status --wait >"$cluster_dir/status.txt"; }
