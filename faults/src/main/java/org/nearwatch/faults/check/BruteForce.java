@@ -9,10 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.PriorityQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.nearwatch.faults.history.Write;
 
@@ -23,7 +23,6 @@ import org.nearwatch.faults.history.Write;
 final class BruteForce {
   private static final Pattern GAP = Pattern.compile("[^a-z0-9]+");
   private static final Pattern ACCENT = Pattern.compile("\\p{Mn}");
-  private static final Comparator<Known> EARLIER = Comparator.comparingLong(Known::position);
 
   /** A post, with the words of its text and of each of its keywords. */
   record Known(Write.Post post, long position, Geometry at, List<List<String>> fields) {
@@ -42,8 +41,62 @@ final class BruteForce {
     }
   }
 
+  /** Every post that was ever in one subscription's result. */
+  static final class Changes {
+    private final int k;
+    private final long[] positions;
+    private final List<Known> nearestFirst;
+
+    private Changes(Geometry pin, int k, List<Known> entered) {
+      this.k = k;
+      positions = entered.stream().mapToLong(Known::position).toArray();
+      nearestFirst =
+          entered.stream()
+              .sorted(
+                  Comparator.<Known>comparingDouble(post -> pin.chordSquared(post.at()))
+                      .thenComparingLong(Known::position))
+              .toList();
+    }
+
+    List<Known> resultAt(long position) {
+      List<Known> result = new ArrayList<>(k);
+      for (int i = 0; i < nearestFirst.size() && result.size() < k; i++) {
+        if (nearestFirst.get(i).position() <= position) {
+          result.add(nearestFirst.get(i));
+        }
+      }
+      return result;
+    }
+
+    long nextAfter(long position, long otherwise) {
+      int past = countThrough(positions, position);
+      return past < positions.length ? positions[past] : otherwise;
+    }
+  }
+
+  /** One keyword's posts in order. Arrays keep what is read a billion times close together. */
+  private static final class Mentions {
+    final List<Known> posts;
+    final long[] positions;
+    private final double[] vectors;
+
+    Mentions(List<Known> posts) {
+      this.posts = posts;
+      positions = posts.stream().mapToLong(Known::position).toArray();
+      vectors =
+          posts.stream()
+              .map(Known::at)
+              .flatMapToDouble(at -> DoubleStream.of(at.x(), at.y(), at.z()))
+              .toArray();
+    }
+
+    Geometry at(int index) {
+      return new Geometry(vectors[3 * index], vectors[3 * index + 1], vectors[3 * index + 2]);
+    }
+  }
+
   private final Map<String, List<Known>> byWord = new HashMap<>();
-  private final Map<String, List<Known>> byKeyword = new ConcurrentHashMap<>();
+  private final Map<String, Mentions> byKeyword = new ConcurrentHashMap<>();
 
   BruteForce(Collection<Known> posts) {
     for (Known post : posts) {
@@ -54,63 +107,76 @@ final class BruteForce {
     }
   }
 
-  /** The result from each position at which it changes, for posts in {@code (since, until]}. */
-  NavigableMap<Long, List<Known>> changes(Write.Subscribe subscribe, long since, long until) {
+  /** How the result changes, for posts in {@code (since, until]}. */
+  Changes changes(Write.Subscribe subscribe, long since, long until) {
     Geometry pin = Geometry.of(subscribe.place());
-    Comparator<Known> nearer =
-        Comparator.<Known>comparingDouble(post -> pin.chordSquared(post.at()))
-            .thenComparingLong(Known::position);
-    List<Known> candidates = new ArrayList<>();
-    for (String keyword : subscribe.keywords()) {
-      List<Known> posts = mentioning(keyword);
-      int first = countThrough(posts, since);
-      candidates.addAll(posts.subList(first, Math.max(first, countThrough(posts, until))));
-    }
-    candidates.sort(EARLIER);
-    NavigableMap<Long, List<Known>> changes = new TreeMap<>(Map.of(Long.MIN_VALUE, List.of()));
-    List<Known> result = List.of();
-    // Of the k-th post. One that only ties with it came later, and so stays out.
+    Mentions[] lists = subscribe.keywords().stream().map(this::mentioning).toArray(Mentions[]::new);
+    int[] next = Stream.of(lists).mapToInt(list -> countThrough(list.positions, since)).toArray();
+    List<Known> entered = new ArrayList<>();
+    // The k least distances so far. A post that only ties with the greatest came later, and loses.
+    PriorityQueue<Double> nearest = new PriorityQueue<>(Comparator.reverseOrder());
     double reach = Double.POSITIVE_INFINITY;
-    for (Known post : candidates) {
-      if (pin.chordSquared(post.at()) < reach && !changes.containsKey(post.position())) {
-        result =
-            Stream.concat(result.stream(), Stream.of(post))
-                .sorted(nearer)
-                .limit(subscribe.k())
-                .toList();
-        changes.put(post.position(), result);
-        if (result.size() == subscribe.k()) {
-          reach = pin.chordSquared(result.getLast().at());
+    for (int word = earliest(lists, next, until); word >= 0; word = earliest(lists, next, until)) {
+      int index = next[word]++;
+      double distance = pin.chordSquared(lists[word].at(index));
+      if (distance < reach) {
+        Known post = lists[word].posts.get(index);
+        // A post that mentions two keywords comes by twice.
+        if (entered.isEmpty() || entered.getLast().position() != post.position()) {
+          entered.add(post);
+          nearest.add(distance);
+          if (nearest.size() > subscribe.k()) {
+            nearest.remove();
+          }
+          reach = nearest.size() == subscribe.k() ? nearest.element() : reach;
         }
       }
     }
-    return changes;
+    return new Changes(pin, subscribe.k(), entered);
   }
 
   boolean anyMentions(Write.Subscribe subscribe) {
-    return subscribe.keywords().stream().anyMatch(keyword -> !mentioning(keyword).isEmpty());
+    return subscribe.keywords().stream().anyMatch(keyword -> !mentioning(keyword).posts.isEmpty());
   }
 
-  /** In the order of their positions. */
-  private List<Known> mentioning(String keyword) {
+  /** The list whose next post is the earliest, or -1 if none has another by {@code until}. */
+  private static int earliest(Mentions[] lists, int[] next, long until) {
+    int found = -1;
+    long least = until;
+    for (int i = lists.length - 1; i >= 0; i--) {
+      if (next[i] < lists[i].positions.length && lists[i].positions[next[i]] <= least) {
+        found = i;
+        least = lists[i].positions[next[i]];
+      }
+    }
+    return found;
+  }
+
+  private Mentions mentioning(String keyword) {
     return byKeyword.computeIfAbsent(
         keyword,
         _ -> {
           List<String> phrase = words(keyword);
-          return byWord.getOrDefault(phrase.getFirst(), List.of()).stream()
-              .filter(post -> post.mentions(phrase))
-              .sorted(EARLIER)
-              .toList();
+          List<Known> withRarestWord =
+              phrase.stream()
+                  .map(word -> byWord.getOrDefault(word, List.of()))
+                  .min(Comparator.comparingInt(List::size))
+                  .orElseThrow();
+          return new Mentions(
+              withRarestWord.stream()
+                  .filter(post -> post.mentions(phrase))
+                  .sorted(Comparator.comparingLong(Known::position))
+                  .toList());
         });
   }
 
-  /** How many of the posts, which are in order, stand at or before a position. */
-  private static int countThrough(List<Known> posts, long position) {
+  /** How many of the positions, which are in order, are at most this one. */
+  private static int countThrough(long[] positions, long position) {
     int low = 0;
-    int high = posts.size();
+    int high = positions.length;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (posts.get(middle).position() <= position) {
+      if (positions[middle] <= position) {
         low = middle + 1;
       } else {
         high = middle;

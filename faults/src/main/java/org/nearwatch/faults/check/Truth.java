@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.nearwatch.faults.check.BruteForce.Changes;
 import org.nearwatch.faults.check.BruteForce.Known;
 import org.nearwatch.faults.history.Event;
 import org.nearwatch.faults.history.History;
@@ -30,7 +31,7 @@ final class Truth {
 
   private final Map<String, Long> endedBy = new HashMap<>();
   private final NavigableMap<Long, Long> highestSeen = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
-  private final Map<String, NavigableMap<Long, List<Known>>> changes = new ConcurrentHashMap<>();
+  private final Map<String, Changes> changes = new ConcurrentHashMap<>();
   private final BruteForce stored;
   private final BruteForce perhapsStored;
 
@@ -90,19 +91,19 @@ final class Truth {
   }
 
   List<Known> result(String id, long position) {
-    return changes(id).floorEntry(position).getValue();
+    return changes(id).resultAt(position);
   }
 
   /** The first position after this one at which the result is another, or is no more. */
   long nextChange(String id, long position) {
-    return Objects.requireNonNullElse(changes(id).higherKey(position), endedBy(id));
+    return changes(id).nextAfter(position, endedBy(id));
   }
 
   private Ack subscribeAck(String id) {
     return Objects.requireNonNull(subscriptions.get(id), () -> "no one was issued " + id);
   }
 
-  private NavigableMap<Long, List<Known>> changes(String id) {
+  private Changes changes(String id) {
     return Objects.requireNonNull(changes.get(id), () -> "no one was issued " + id);
   }
 
