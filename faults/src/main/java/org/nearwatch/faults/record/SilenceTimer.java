@@ -20,8 +20,8 @@ final class SilenceTimer {
   private final long limitNanos;
   private final long questionNanos;
   private volatile boolean begun;
-  private volatile long lineNanos;
-  private volatile long eventNanos;
+  private volatile long lineNanos = System.nanoTime();
+  private volatile long eventNanos = System.nanoTime();
   private volatile boolean tooLong;
   private long lookedNanos;
   private long askedNanos = System.nanoTime();
@@ -38,7 +38,7 @@ final class SilenceTimer {
     questionNanos = limitNanos / QUESTIONS_IN_A_SILENCE;
   }
 
-  /** The answer's head has come. The wait for that has a limit of its own. */
+  /** The answer's head has come, for which a client waits a quarter longer than for a line. */
   void begin() {
     heardLine();
     heardEvent();
@@ -55,12 +55,10 @@ final class SilenceTimer {
 
   /** Returns whether to drop the stream now. It may wait an eighth of the limit for an answer. */
   boolean look() throws InterruptedException {
-    if (!begun) {
-      return false;
-    }
     long now = System.nanoTime();
     lookedNanos = now;
-    tooLong = now - lineNanos > limitNanos || now - eventNanos > SILENCES_TO_A_STALL * limitNanos;
+    long allowedNanos = begun ? limitNanos : limitNanos + limitNanos / 4;
+    tooLong = now - lineNanos > allowedNanos || now - eventNanos > SILENCES_TO_A_STALL * limitNanos;
     if (!tooLong && now - eventNanos >= questionNanos && now - askedNanos >= questionNanos) {
       if (!healthy || eventNanos - healthyFromNanos > 0) {
         healthyFromNanos = now;

@@ -25,6 +25,8 @@ class WatcherTest {
   private enum Trouble {
     /** Nothing is answered, and no connection closes. */
     CUT_OFF,
+    /** The same, but before the answer's head and its event. */
+    CUT_OFF_EARLY,
     HEALTHY_BUT_SILENT,
     UNHEALTHY_WITH_COMMENTS
   }
@@ -43,9 +45,14 @@ class WatcherTest {
 
   @Test
   void aDeadConnectionIsDroppedAndResumedOnTheOtherGateway() throws Exception {
-    History.Silence silence = watch(Trouble.CUT_OFF, Duration.ofSeconds(1));
+    History.Silence silence = watch(Trouble.CUT_OFF, Duration.ofSeconds(2));
     assertThat(silence.healthy()).isFalse();
-    assertThat(waited(silence)).isGreaterThan(Duration.ofSeconds(1));
+    assertThat(waited(silence)).isGreaterThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void soIsOneThatIsNeverAnswered() throws Exception {
+    assertThat(watch(Trouble.CUT_OFF_EARLY, Duration.ofSeconds(2)).healthy()).isFalse();
   }
 
   @Test
@@ -65,17 +72,18 @@ class WatcherTest {
   }
 
   private History.Silence watch(Trouble trouble, Duration silence) throws Exception {
+    long seen = trouble == Trouble.CUT_OFF_EARLY ? 1 : 5;
     try (var gateways = new Gateways(List.of(serve(trouble), serve(trouble)), null, null)) {
       List<Event> events =
           new Watcher(gateways, history, new Json(), silence, () -> false)
               .watch(Watcher.Kind.LASTING, List.of("s"), 1, Duration.ofMinutes(1));
       assertThat(events).extracting(Event::position).containsExactly(5L, 9L);
       assertThat(ports).hasSize(2).doesNotHaveDuplicates();
-      assertThat(requests.getLast()).contains("\"min_position\":5");
+      assertThat(requests.getLast()).contains("\"min_position\":" + seen);
       assertThat(history.streams).extracting(History.Stream::broken).containsExactly(true, false);
       assertThat(history.silences).hasSize(1);
       History.Silence noted = history.silences.iterator().next();
-      assertThat(noted.position()).isEqualTo(5);
+      assertThat(noted.position()).isEqualTo(seen);
       assertThat(noted.untilNanos()).isEqualTo(events.getLast().atNanos());
       return noted;
     }
@@ -89,7 +97,7 @@ class WatcherTest {
     server.createContext(
         "/v1/cluster",
         exchange -> {
-          if (trouble != Trouble.CUT_OFF) {
+          if (trouble != Trouble.CUT_OFF && trouble != Trouble.CUT_OFF_EARLY) {
             exchange.sendResponseHeaders(200, 0);
             send(exchange, "{\"healthy\":%s}".formatted(trouble == Trouble.HEALTHY_BUT_SILENT));
             exchange.close();
@@ -103,6 +111,9 @@ class WatcherTest {
     requests.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
     ports.add(exchange.getLocalAddress().getPort());
     boolean first = ports.size() == 1;
+    if (first && trouble == Trouble.CUT_OFF_EARLY) {
+      return;
+    }
     exchange.sendResponseHeaders(200, 0);
     send(exchange, "id: 5\nevent: progress\ndata: {\"position\":5}\n\n");
     if (!first) {
