@@ -17,6 +17,7 @@ import org.nearwatch.faults.check.Verdict;
 import org.nearwatch.faults.history.History;
 import org.nearwatch.faults.record.Gateways;
 import org.nearwatch.faults.record.Recorder;
+import org.nearwatch.faults.record.WarmUp;
 import picocli.CommandLine;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -58,7 +59,9 @@ public final class CheckPromises implements Callable<Integer> {
   @Option(names = "--settle", description = "Seconds that the cluster may then take to recover.")
   int settleSeconds = 180;
 
-  @Option(names = "--healthy", description = "Also demand 2 s freshness and no failed call.")
+  @Option(
+      names = "--healthy",
+      description = "Warm up first, and also demand 2 s freshness and no failed call.")
   boolean healthy;
 
   @Option(names = "--seed", description = "Shapes the writes.")
@@ -139,6 +142,11 @@ public final class CheckPromises implements Callable<Integer> {
         System.err.println("the cluster answered " + greeting.body());
         return CommandLine.ExitCode.USAGE;
       }
+      if (healthy) {
+        WarmUp.run(gateways);
+        recorder.subscribeFirst(Duration.ofSeconds(settleSeconds));
+      }
+      System.out.println("load begins at " + recorder.history().timeOfDay(System.nanoTime()));
       recorder.start(rate, surge);
       long start = System.nanoTime();
       if (kills != null && machine != null) {

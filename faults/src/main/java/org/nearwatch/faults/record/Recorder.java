@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -36,7 +37,7 @@ public final class Recorder implements AutoCloseable {
   private static final int SWEPT_TOGETHER = 5000;
   private static final Duration LASTING = Duration.ofMinutes(2);
 
-  private interface Client {
+  interface Client {
     void run() throws IOException, InterruptedException;
   }
 
@@ -61,6 +62,21 @@ public final class Recorder implements AutoCloseable {
 
   public History history() {
     return history;
+  }
+
+  /**
+   * Waits for one subscription, so that the clients have something to watch from their first
+   * moment. It is recorded like any other, and still retried when the patience has run out.
+   */
+  public void subscribeFirst(Duration patience) throws InterruptedException {
+    var made = new CountDownLatch(1);
+    Client first =
+        () -> {
+          subscriptions.add(writer.write(List.of(inventor.subscribe())).getFirst().id());
+          made.countDown();
+        };
+    clients.execute(() -> run(first));
+    var _ = made.await(patience.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /** Starts the clients, with a crowd of {@code surge} subscribers every 20 s. */

@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.nearwatch.faults.history.Event;
 import org.nearwatch.faults.history.History;
 
@@ -31,6 +33,7 @@ record Watcher(
   static final Duration SILENCE = Duration.ofSeconds(8);
 
   private static final Duration STEP = Duration.ofMillis(100);
+  private static final Pattern COLON = Pattern.compile(": ?");
 
   enum Kind {
     SINGLE,
@@ -181,19 +184,31 @@ record Watcher(
       if (answer.statusCode() != 200) {
         throw new IllegalStateException(kind + " got " + lines.readLine());
       }
-      Map<String, String> fields = new HashMap<>();
-      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-        quiet.heardLine();
-        if (!line.isEmpty()) {
-          String[] field = line.split(": ?", 2);
-          fields.put(field[0], field[field.length - 1]);
-        } else if (fields.containsKey("data")) {
-          events.add(event(kind, fields));
-          quiet.heardEvent();
-          fields.clear();
-          if (kind == Kind.ONCE && events.getLast() instanceof Event.Progress) {
-            return;
-          }
+      readEvents(
+          kind,
+          lines,
+          quiet::heardLine,
+          event -> {
+            events.add(event);
+            quiet.heardEvent();
+          });
+    }
+  }
+
+  void readEvents(Kind kind, BufferedReader lines, Runnable onLine, Consumer<Event> onEvent)
+      throws IOException {
+    Map<String, String> fields = new HashMap<>();
+    for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+      onLine.run();
+      if (!line.isEmpty()) {
+        String[] field = COLON.split(line, 2);
+        fields.put(field[0], field[field.length - 1]);
+      } else if (fields.containsKey("data")) {
+        Event event = event(kind, fields);
+        onEvent.accept(event);
+        fields.clear();
+        if (kind == Kind.ONCE && event instanceof Event.Progress) {
+          return;
         }
       }
     }
