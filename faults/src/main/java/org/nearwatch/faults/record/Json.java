@@ -18,6 +18,11 @@ public final class Json {
   /** A post is shown thousands of times, and kept once. */
   private final Map<Write.Post, Write.Post> shown = new ConcurrentHashMap<>();
 
+  /** So is its position in a delta's order, and the id of a subscription. */
+  private final Map<Long, Long> positions = new ConcurrentHashMap<>();
+
+  private final Map<String, String> ids = new ConcurrentHashMap<>();
+
   public static JsonNode parse(String text) {
     try {
       return MAPPER.readTree(text);
@@ -82,7 +87,8 @@ public final class Json {
   }
 
   Event.Result result(JsonNode node, long atNanos) {
-    return new Event.Result(atNanos, position(node), id(node), matches(node.required("matches")));
+    return new Event.Result(
+        atNanos, position(node), once(ids, id(node)), matches(node.required("matches")));
   }
 
   Event event(String name, JsonNode data, boolean delta, long atNanos) {
@@ -92,8 +98,11 @@ public final class Json {
               ? new Event.Delta(
                   atNanos,
                   position(data),
-                  id(data),
-                  data.required("order").valueStream().map(JsonNode::longValue).toList(),
+                  once(ids, id(data)),
+                  data.required("order")
+                      .valueStream()
+                      .map(at -> once(positions, at.longValue()))
+                      .toList(),
                   matches(data.required("added")))
               : result(data, atNanos);
       case "progress" -> new Event.Progress(atNanos, position(data));
@@ -121,7 +130,11 @@ public final class Json {
             node.required("text").asText(),
             keywords(node),
             node.required("data").longValue());
-    return shown.computeIfAbsent(post, _ -> post);
+    return once(shown, post);
+  }
+
+  private static <T> T once(Map<T, T> kept, T value) {
+    return kept.computeIfAbsent(value, _ -> value);
   }
 
   private static Place place(JsonNode node) {

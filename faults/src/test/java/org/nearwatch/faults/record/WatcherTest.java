@@ -84,7 +84,9 @@ class WatcherTest {
       assertThat(history.silences).hasSize(1);
       History.Silence noted = history.silences.iterator().next();
       assertThat(noted.position()).isEqualTo(seen);
-      assertThat(noted.untilNanos()).isEqualTo(events.getLast().atNanos());
+      Event news =
+          events.stream().filter(event -> event.position() > seen).findFirst().orElseThrow();
+      assertThat(noted.untilNanos()).isEqualTo(news.atNanos());
       return noted;
     }
   }
