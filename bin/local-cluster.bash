@@ -33,5 +33,11 @@ start_node() {
   pids[$1]=$!
 }
 
-# Usage: await_cluster SECONDS
-await_cluster() { timeout "$1" "$client" status --wait >"$cluster_dir/status.txt"; }
+# Usage: await_cluster SECONDS. On few cores, `status` gives up before a gateway listens.
+await_cluster() {
+  local deadline=$((SECONDS + $1))
+  until timeout $((deadline > SECONDS ? deadline - SECONDS : 1)) "$client" status --wait >"$cluster_dir/status.txt"; do
+    ((SECONDS < deadline)) || return 1
+    sleep 1
+  done
+}
