@@ -10,6 +10,7 @@ final class ClientTally {
   final Places places = new Places();
   final Frontier frontier = new Frontier();
   final Turnstile turnstile = new Turnstile();
+  final Lobby lobby = new Lobby();
 
   /** The sources that have reads waiting. */
   final Set<Source> reading = new LinkedHashSet<>();

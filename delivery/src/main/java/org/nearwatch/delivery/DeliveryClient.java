@@ -46,7 +46,7 @@ public final class DeliveryClient {
     directory = new Directory(env, seat, tally);
     pressure = new Pressure(limits.resultRate());
     clock = new FeedClock(loop.nowMillis());
-    pump = new Pump(loop, tally.turnstile, directory::pass);
+    pump = new Pump(loop, tally.turnstile, tally.lobby, directory::pass);
     reviews = loop.every(REVIEW_MILLIS, this::review);
   }
 
@@ -183,7 +183,7 @@ public final class DeliveryClient {
     long latestRate = (results - resultsReviewed) * (1000 / REVIEW_MILLIS);
     resultsReviewed = results;
     tally.pressure = pressure.review(latestRate, pump.backloggedMillis());
-    clock.note(Math.max(tally.committed, directory.highest()), loop.nowMillis());
+    clock.note(directory.feedEnd(), loop.nowMillis());
     directory.review(clock);
     served = Math.min(directory.served(), pump.reviewServed());
   }

@@ -75,6 +75,11 @@ final class Directory {
     return highest;
   }
 
+  /** How far the feed is known to go, by the log or by any copy. */
+  long feedEnd() {
+    return Math.max(tally.committed, highest);
+  }
+
   /** The position through which every group of the plan had been served at the last review. */
   long served() {
     return served;

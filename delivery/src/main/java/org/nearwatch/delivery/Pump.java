@@ -24,17 +24,23 @@ final class Pump {
 
   private final Loop loop;
   private final Turnstile turnstile;
+  private final Lobby lobby;
   private final Slicer slicer;
   private final Loop.Timer timer;
   private final List<WatchStream> streams = new ArrayList<>();
   private final Queue<WatchStream> light = new ArrayDeque<>();
   private final Queue<WatchStream> bulk = new ArrayDeque<>();
   private int lightWork;
+
+  /** The work that the queued streams are owed before more watches start. */
+  private int owedWork;
+
   private long emptyMillis;
 
-  Pump(Loop loop, Turnstile turnstile, Runnable afterPass) {
+  Pump(Loop loop, Turnstile turnstile, Lobby lobby, Runnable afterPass) {
     this.loop = loop;
     this.turnstile = turnstile;
+    this.lobby = lobby;
     slicer = new Slicer(loop, this::turn, () -> {});
     timer =
         loop.every(
@@ -67,7 +73,7 @@ final class Pump {
 
   void add(WatchStream stream) {
     streams.add(stream);
-    turnstile.offer(stream);
+    turnstile.offer(stream.starter);
     enqueue(stream, loop.nowMillis());
   }
 
@@ -88,13 +94,15 @@ final class Pump {
   private void pass() {
     long now = loop.nowMillis();
     turnstile.pass();
+    lobby.pass();
     streams.removeIf(WatchStream::isClosed);
     for (int i = 0; i < streams.size(); i++) {
       WatchStream stream = streams.get(i);
+      stream.reviewPlaces(now);
       if (!stream.queued && stream.wantsService(now)) {
         enqueue(stream, now);
       }
-      turnstile.offer(stream);
+      turnstile.offer(stream.starter);
     }
     if (turnstile.canAdmit()) {
       slicer.wake();
@@ -115,8 +123,9 @@ final class Pump {
   }
 
   private int turn() {
-    if (turnstile.canAdmit()) {
-      return TURN_COST + turnstile.admit();
+    if ((owedWork == 0 || isIdle()) && turnstile.canAdmit()) {
+      owedWork = TURN_COST + turnstile.admit();
+      return owedWork;
     }
     boolean bulkTurn = light.isEmpty() || (lightWork >= LIGHT_RUN && !bulk.isEmpty());
     WatchStream stream = (bulkTurn ? bulk : light).poll();
@@ -125,8 +134,9 @@ final class Pump {
     }
     long now = loop.nowMillis();
     int work = TURN_COST + (stream.isClosed() ? 0 : stream.serve(EVENTS_A_TURN, now));
+    owedWork = Math.max(0, owedWork - work);
     lightWork = bulkTurn ? 0 : Math.min(LIGHT_RUN, lightWork + work);
-    turnstile.offer(stream);
+    turnstile.offer(stream.starter);
     stream.queued = stream.wantsMore();
     if (stream.queued) {
       bulk.add(stream);

@@ -2,48 +2,79 @@ package org.nearwatch.delivery;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /**
- * Lets watches start only as fast as the gateway sends their first results. When another gateway is
- * lost its streams all come at once, and their first results would stand in front of the changes of
- * the open streams: on the matchers' links, on the loop, and in the heap.
+ * Lets watches start only as fast as the gateway deals with their first results. When another
+ * gateway is lost its streams all come at once, and their first results would stand in front of the
+ * changes of the open streams: on the matchers' links, on the loop, and in the heap.
  *
- * <p>Half of the starts go to the oldest stream, and half to the narrowest. So no stream starves,
- * and one for a new subscription does not wait for the whole crowd.
+ * <p>A watch holds a {@link Place} while its first result is work for the gateway, and no longer:
+ * see {@link Starter}. The places are in three lanes, for the oldest stream, the narrowest and the
+ * newest. So no stream starves, one for a new subscription does not wait for the whole crowd, and
+ * no crowd, however large or slow, holds up a stream that comes after it.
  */
 final class Turnstile {
-  /** Watches that may be on their way to a first result. */
+  /** About how many places there are as a rule. A turn may overdraw its lane. */
   static final int ALLOWANCE = 1024;
 
-  /**
-   * What each pass adds to the allowance. A watch may wait long for its reader, and must not keep
-   * the others out meanwhile. A busy loop makes fewer passes.
-   */
-  private static final int FORGIVEN_A_PASS = 32;
-
   private static final int STARTS_A_TURN = 256;
+
+  /*
+   * Over a long round trip the places fill with requests while the gateway has nothing to do. So on
+   * each pass the lanes widen if streams wait and few answers do, and otherwise narrow again.
+   */
+  private static final int WIDENING = 12;
+  private static final int MOST_WIDENED = 2400;
+  private static final int FEW_ANSWERS = ALLOWANCE / 4;
+
+  /*
+   * In a takeover the threads that write to sockets fall behind, and readers seem to stall for a
+   * moment. Waiting for them paces the starts. But readers that do not come back must not be waited
+   * for one after another, so each place that waited in vain costs patience, which returns slowly.
+   * In the long run such waits take less than a tenth of the places' time.
+   */
+  private static final int MOST_PATIENCE = ALLOWANCE / 2;
+  private static final int PATIENCE_A_PASS = 8;
 
   /** How far the open streams' batches are spread for each stream that waits, and at most. */
   private static final int EASING_MILLIS = 2;
 
   private static final int MOST_EASING_MILLIS = 250;
 
-  private record Ticket(WatchStream stream, int width, long number) {}
+  private static final Comparator<Ticket> OLDEST =
+      Comparator.comparingLong(ticket -> ticket.starter().number);
+  private static final Comparator<Ticket> NEWEST = OLDEST.reversed();
+  private static final Comparator<Ticket> NARROWEST =
+      Comparator.comparingInt(Ticket::width).thenComparing(NEWEST);
 
-  private final Map<WatchStream, Ticket> tickets = new HashMap<>();
-  private final NavigableSet<Ticket> byAge =
-      new TreeSet<>(Comparator.comparingLong(Ticket::number));
-  private final NavigableSet<Ticket> byWidth =
-      new TreeSet<>(
-          Comparator.comparingInt(Ticket::width).thenComparingLong(ticket -> -ticket.number()));
+  private record Ticket(Starter starter, int width) {}
+
+  /** A share of the places, and the order in which all the waiting streams get them. */
+  static final class Lane {
+    private final NavigableSet<Ticket> queue;
+    private int free = ALLOWANCE / 3;
+
+    private Lane(Comparator<Ticket> order) {
+      queue = new TreeSet<>(order);
+    }
+  }
+
+  private final Map<Starter, Ticket> tickets = new HashMap<>();
+  private final List<Lane> lanes = List.of(new Lane(NARROWEST), new Lane(OLDEST), new Lane(NEWEST));
   private long numbers;
-  private int allowance = ALLOWANCE;
+  private long passes;
 
-  /** Starts given to the oldest streams, less those given to the narrowest. */
-  private int leadOfOldest;
+  /** The places that each lane has beyond its usual ones. */
+  private int widened;
+
+  /** The places whose answers have come. */
+  private int answers;
+
+  private int patience = MOST_PATIENCE;
 
   /** Gives a new stream its age, which it keeps however often it has to queue. */
   long nextNumber() {
@@ -51,7 +82,7 @@ final class Turnstile {
   }
 
   int waiting() {
-    return byAge.size();
+    return tickets.size();
   }
 
   /**
@@ -63,54 +94,80 @@ final class Turnstile {
   }
 
   /** Queues a stream if it could start a watch, and is not queued already. */
-  void offer(WatchStream stream) {
-    if (stream.wantsToStart() && !tickets.containsKey(stream)) {
-      var ticket = new Ticket(stream, stream.unstarted(), stream.number);
-      tickets.put(stream, ticket);
-      byAge.add(ticket);
-      byWidth.add(ticket);
+  void offer(Starter starter) {
+    if (starter.canStart() && !tickets.containsKey(starter)) {
+      var ticket = new Ticket(starter, starter.unstarted());
+      tickets.put(starter, ticket);
+      lanes.forEach(lane -> lane.queue.add(ticket));
     }
   }
 
-  void remove(WatchStream stream) {
-    Ticket ticket = tickets.remove(stream);
+  void remove(Starter starter) {
+    Ticket ticket = tickets.remove(starter);
     if (ticket != null) {
-      byAge.remove(ticket);
-      byWidth.remove(ticket);
+      lanes.forEach(lane -> lane.queue.remove(ticket));
     }
   }
 
   boolean canAdmit() {
-    return allowance > 0 && !byAge.isEmpty();
+    return !tickets.isEmpty() && freestLane().free > 0;
   }
 
   /** Starts some watches of the next stream, and says how many. */
   int admit() {
-    boolean oldest = leadOfOldest < 0;
-    WatchStream stream = (oldest ? byAge : byWidth).first().stream();
-    remove(stream);
-    int started = stream.startSome(STARTS_A_TURN);
-    leadOfOldest += oldest ? started : -started;
-    offer(stream);
+    Lane lane = freestLane();
+    Starter starter = lane.queue.first().starter();
+    remove(starter);
+    int started = starter.startSome(STARTS_A_TURN, lane);
+    offer(starter);
     return started;
   }
 
-  /** A watch was let in whose answer should come at once. Others do not count. */
-  void entered() {
-    allowance--;
+  Place take(Lane lane, Watch watch) {
+    lane.free--;
+    return new Place(lane, watch, passes);
   }
 
-  /** A watch that was let in has had its event, or needs none. */
-  void passed() {
-    grant(1);
+  void answered(Place place) {
+    place.state = Place.State.ANSWERED;
+    answers++;
+  }
+
+  void giveBack(Place place) {
+    answers -= place.hasAnswer() ? 1 : 0;
+    place.state = Place.State.GIVEN_BACK;
+    place.lane.free++;
+  }
+
+  /** Whether a place may wait a moment for a reader that has no room. */
+  boolean isPatient() {
+    return patience > 0;
+  }
+
+  void waitedInVain() {
+    patience--;
+  }
+
+  /** The clock by which places are timed. A busy loop makes fewer passes, and so waits longer. */
+  long passes() {
+    return passes;
   }
 
   /** To be called every {@link Pump#PASS_MILLIS}. */
   void pass() {
-    grant(FORGIVEN_A_PASS);
+    passes++;
+    patience = Math.min(MOST_PATIENCE, patience + PATIENCE_A_PASS);
+    boolean starved = !tickets.isEmpty() && !canAdmit() && answers < FEW_ANSWERS;
+    int change = Math.clamp(starved ? WIDENING : -WIDENING, -widened, MOST_WIDENED - widened);
+    widened += change;
+    lanes.forEach(lane -> lane.free += change);
   }
 
-  private void grant(int starts) {
-    allowance = Math.min(ALLOWANCE, allowance + starts);
+  private Lane freestLane() {
+    Lane freest = lanes.getFirst();
+    for (Lane lane : lanes) {
+      freest = lane.free > freest.free ? lane : freest;
+    }
+    return freest;
   }
 }

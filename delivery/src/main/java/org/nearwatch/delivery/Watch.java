@@ -17,6 +17,10 @@ import org.nearwatch.core.wire.MalformedException;
  */
 final class Watch extends Interest {
   private static final long CLOSED = -1;
+  private static final long LET_IN = -1;
+
+  /** Stands in for an id that was never issued. No matcher is asked about it. */
+  private static final SubscriptionKey UNKNOWN = new SubscriptionKey(0, 0, 0, 0, 0);
 
   final int index;
 
@@ -31,8 +35,10 @@ final class Watch extends Interest {
 
   int waiting;
 
-  /** It takes up a place in the stream's window until its next event. */
+  /** It takes up room in the stream's window until its next event. */
   boolean starting;
+
+  @Nullable Place place;
 
   /** It keeps no bodies between events, and has the matcher send them all each time. */
   boolean forgetful;
@@ -40,16 +46,60 @@ final class Watch extends Interest {
   private final WatchStream stream;
   private long gapFrom = CLOSED;
 
-  Watch(WatchStream stream, int index, SubscriptionKey key) {
-    super(key);
+  /**
+   * While it is held back, the position that it will ask for. That is fixed, since a lagging copy
+   * might never catch up with the stream.
+   */
+  private long startFloor = LET_IN;
+
+  /** A null key stands for an id that was never issued. */
+  Watch(WatchStream stream, int index, @Nullable SubscriptionKey key) {
+    super(key == null ? UNKNOWN : key);
     this.stream = stream;
     this.index = index;
     openGap(0);
   }
 
+  boolean isUnknown() {
+    return key.equals(UNKNOWN);
+  }
+
+  Starter starter() {
+    return stream.starter;
+  }
+
+  /** It follows its group, and its stream waits for that group, but it asks no copy yet. */
+  void holdBack() {
+    startFloor = floor();
+  }
+
+  long startFloor() {
+    return startFloor;
+  }
+
+  /** Whether a copy would answer at once, if it were let in. */
+  boolean isWithinReachOf(@Nullable RemoteCopy copy) {
+    return copy != null && !copy.link.isSilent() && copy.position >= startFloor;
+  }
+
+  /** Whether a copy has yet to reach the subscription itself. */
+  boolean isNewTo(@Nullable RemoteCopy copy) {
+    return copy != null && copy.position < key.position();
+  }
+
+  void letIn(RemoteCopy copy) {
+    ask(copy, startFloor);
+    startFloor = LET_IN;
+  }
+
   @Override
   void ask(RemoteCopy copy) {
-    long floor = Math.max(Math.max(key.position(), gapFrom), stream.backlog.position());
+    if (startFloor == LET_IN) {
+      ask(copy, floor());
+    }
+  }
+
+  private void ask(RemoteCopy copy, long floor) {
     int kind = forgetful ? Protocol.WATCH_ALL : Protocol.WATCH;
     copy.link.ask(this, kind, copy, floor, latest == null ? 0 : latest.at);
   }
@@ -65,7 +115,7 @@ final class Watch extends Interest {
     if (gapFrom == CLOSED) {
       openGap(step.previous());
     }
-    stream.noteCrowd();
+    stream.batcher.noteCrowd();
   }
 
   /** The ranks in {@code mask} hold {@code added}, and the others a prefix of the last result. */
@@ -100,9 +150,9 @@ final class Watch extends Interest {
     // A post never returns to a result, so one that is the same at both ends never changed.
     if (base == null || !Arrays.equals(order, base.order)) {
       stream.backlog.add(new Version(this, from, step, order, posts, bytes));
-      stream.changed();
+      stream.changed(this);
     } else if (sent == base) {
-      stream.started(this);
+      stream.starter.started(this);
     }
   }
 
@@ -114,6 +164,9 @@ final class Watch extends Interest {
   void end(Step step, EventSink.Ending ending) {
     detach();
     stream.backlog.add(new Version(this, closeGap(step), step, ending));
+    if (place != null) {
+      stream.changed(this);
+    }
   }
 
   /** The last position at which one of its waiting versions is known to be exact. */
@@ -135,12 +188,17 @@ final class Watch extends Interest {
 
   @Override
   void joined(Source joined) {
-    stream.joined(joined);
+    stream.batcher.joined(joined);
   }
 
   @Override
   void left(Source left) {
-    stream.left(left);
+    if (startFloor != LET_IN) {
+      stream.starter.left(this, left);
+    }
+    if (!stream.isClosed()) {
+      stream.batcher.left(left);
+    }
   }
 
   /** Asks again, this time for every body with every result. */
@@ -161,6 +219,10 @@ final class Watch extends Interest {
     }
     latest = sent;
     openGap(sent == null ? 0 : sent.at);
+  }
+
+  private long floor() {
+    return Math.max(Math.max(key.position(), gapFrom), stream.backlog.position());
   }
 
   private void openGap(long from) {

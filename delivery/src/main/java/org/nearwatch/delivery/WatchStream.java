@@ -1,7 +1,5 @@
 package org.nearwatch.delivery;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -12,88 +10,30 @@ import org.nearwatch.core.record.SubscriptionKey;
 /**
  * One reader's stream of events. Confined to the client's loop.
  *
- * <p>Positions may not fall, and one wide stream uses most matchers, so it would wait for the
- * slowest frame and the longest pause of them all. It therefore <em>overtakes</em> a copy that is
- * behind but has not been for long, and shows that copy's changes later, at the stream's own
- * position. A group with no copy holds back progress, but not the others' results.
- *
- * <p>Behind a lasting lag the other groups' results pile up. When the gateway is short of memory
- * the stream <em>leaps</em>: it sends them all, which frees them and asks no matcher for anything.
- * While memory allows, it does not leap again until the lagging copy has come that far, so that
- * copy's results are still shown.
- *
- * <p>Watches start within the stream's own {@link Window}, as the gateway's {@link Turnstile} lets
- * them.
+ * <p>It takes its turns from the {@link Pump} and sends events to the sink. Its {@link Starter}
+ * starts the watches, its {@link Batcher} chooses the events, and its {@link Shedder} frees memory.
  */
 public final class WatchStream {
-  /**
-   * The least time between batches of results: as a rule, and for a crowd in the longest rounds.
-   */
-  private static final int BATCH_MILLIS = 15;
-
-  private static final int CROWD_BATCH_MILLIS = 100;
-  private static final int CROWD_MEMORY_MILLIS = 2000;
-
-  /** Progress may come this much early if it can share a write with results. */
-  private static final int EARLY_MILLIS = 25;
-
-  /** How long overtaking may put progress off. */
-  private static final int PROGRESS_DELAY_MILLIS = 400;
-
-  private static final int RESTING_PROGRESS_MILLIS = 4000;
-  private static final int STALLED_MILLIS = 1000;
-  private static final int LEAP_MILLIS = 250;
   private static final int BULK_EVENTS = 256;
-  private static final long NONE = -1;
 
-  /** Stands in for an id that was never issued. No matcher is asked about it. */
-  private static final SubscriptionKey UNKNOWN = new SubscriptionKey(0, 0, 0, 0, 0);
-
-  final long number;
   final boolean delta;
   final Backlog backlog;
+  final Starter starter;
+  final Batcher batcher;
 
   /** It is in one of the pump's queues. */
   boolean queued;
 
+  private final Shedder shedder;
   private final Directory directory;
   private final ClientTally tally;
   private final Consumer<WatchStream> pump;
   private final EventSink sink;
   private final List<? extends @Nullable SubscriptionKey> keys;
-  private final int progressMillis;
   private final @Nullable Watch[] watches;
-  private final Window window;
   private final Arrears arrears = new Arrears();
-
-  /** The slots in the {@link Frontier} of the groups that it uses. */
-  private final IntArrayList slots = new IntArrayList(1);
-
-  private final Int2IntOpenHashMap watchesBySlot = new Int2IntOpenHashMap(2);
   private final List<Post> matches = new ArrayList<>();
-
-  /** The slot that was furthest behind at the last look. */
-  private int laggard = Frontier.NO_SLOT;
-
   private int live;
-  private long lastProgress = NONE;
-
-  /** The progress that belongs to the batch, and how many of its versions go first. */
-  private long batchProgress = NONE;
-
-  private int beforeProgress;
-  private long progressedMillis;
-  private long lookMillis;
-  private long movedMillis;
-  private long crowdMillis;
-  private long leaptTo;
-  private long leapMillis;
-  private boolean wantsToLeap;
-
-  /** It dropped its results while it waited for a group, and asks again only when there is room. */
-  private boolean awaitsRoom;
-
-  private boolean inCrowd;
   private boolean closed;
 
   WatchStream(
@@ -106,24 +46,19 @@ public final class WatchStream {
       ClientTally tally,
       Consumer<WatchStream> pump,
       long nowMillis) {
-    number = tally.turnstile.nextNumber();
     this.keys = keys;
     this.delta = delta;
-    this.progressMillis = progressMillis;
     this.sink = sink;
     this.directory = directory;
     this.tally = tally;
     this.pump = pump;
-    backlog = new Backlog(Math.max(1, minPosition), tally);
     live = keys.size();
+    backlog = new Backlog(Math.max(1, minPosition), tally);
+    starter = new Starter(this, live, sink, directory, tally);
+    batcher = new Batcher(backlog, starter.window, progressMillis, directory, tally, nowMillis);
+    shedder = new Shedder(backlog, batcher, starter, sink, directory, tally, nowMillis);
     watches = new Watch[live];
-    window = new Window(live, tally);
     tally.watches += live;
-    progressedMillis = nowMillis - progressMillis;
-    lookMillis = nowMillis;
-    movedMillis = nowMillis;
-    crowdMillis = nowMillis;
-    leapMillis = nowMillis;
     arrears.excuse(directory.highest(), nowMillis);
   }
 
@@ -133,7 +68,7 @@ public final class WatchStream {
       return;
     }
     closed = true;
-    tally.turnstile.remove(this);
+    starter.close();
     backlog.clear(_ -> {});
     for (Watch watch : watches) {
       if (watch != null) {
@@ -155,32 +90,38 @@ public final class WatchStream {
     if (closed || !sink.isWritable() || backlog.position() > directory.highest()) {
       arrears.excuse(directory.highest(), nowMillis);
     }
-    return arrears.servedThrough(window.hasUnstarted() ? 0 : backlog.owedFrom(), nowMillis);
+    return arrears.servedThrough(starter.window.hasUnstarted() ? 0 : backlog.owedFrom(), nowMillis);
   }
 
   /** Whether its work should give way to that of lighter streams. */
   boolean isBulk(long nowMillis) {
-    return nowMillis < crowdMillis || window.isWide() || backlog.batchLeft() > BULK_EVENTS;
+    return batcher.isInCrowd(nowMillis)
+        || starter.window.isWide()
+        || backlog.batchLeft() > BULK_EVENTS;
+  }
+
+  /** Gives back the places that have waited long enough. To be called on every pass. */
+  void reviewPlaces(long nowMillis) {
+    if (starter.needsPass()) {
+      starter.pass();
+      settlePlaces(/* sentAll= */ false, nowMillis);
+      if (starter.hasAnswers()) {
+        batcher.lookAtOnce();
+      }
+    }
   }
 
   /** A cheap test, made for every stream every few milliseconds. */
   boolean wantsService(long nowMillis) {
-    if (inCrowd) {
-      inCrowd = false;
-      crowdMillis = nowMillis + CROWD_MEMORY_MILLIS;
-    }
-    if (backlog.bytes() == 0) {
-      movedMillis = nowMillis;
-    } else if (tally.isShortOfMemory()) {
-      makeRoom(nowMillis);
-    }
-    awaitsRoom &= tally.isShortOfMemory();
-    return ((nowMillis >= lookMillis && mayHaveNews(nowMillis)) || hasUrgentWork())
-        && sink.isWritable();
+    batcher.pass(nowMillis);
+    shedder.pass(nowMillis);
+    boolean wouldChoose =
+        batcher.mayLook(nowMillis) && (starter.hasAnswers() || batcher.mayHaveNews(nowMillis));
+    return (wouldChoose || hasUrgentWork()) && sink.isWritable();
   }
 
   boolean wouldLook(long nowMillis) {
-    return nowMillis >= lookMillis && nowMillis >= crowdMillis && sink.isWritable();
+    return batcher.mayLook(nowMillis) && !batcher.isInCrowd(nowMillis) && sink.isWritable();
   }
 
   /** Whether another turn at once would get more done. */
@@ -190,11 +131,12 @@ public final class WatchStream {
 
   /** Sends up to {@code most} events, and says how many. */
   int serve(int most, long nowMillis) {
-    if (!hasBatch() && nowMillis >= lookMillis) {
-      chooseBatch(nowMillis);
+    boolean looks = !batcher.hasBatch() && batcher.mayLook(nowMillis);
+    if (looks) {
+      batcher.choose(nowMillis);
     }
     int work = 0;
-    while (work < most && !closed && hasBatch() && sink.isWritable()) {
+    while (work < most && !closed && batcher.hasBatch() && sink.isWritable()) {
       sendNext(nowMillis);
       work++;
     }
@@ -202,28 +144,12 @@ public final class WatchStream {
       tally.events += work;
       sink.flush();
     }
+    settlePlaces(looks && !batcher.hasBatch(), nowMillis);
     if (live == 0 && !closed) {
       close();
       sink.finished();
     }
     return work;
-  }
-
-  boolean wantsToStart() {
-    return canStart() && sink.isWritable();
-  }
-
-  int unstarted() {
-    return window.unstarted();
-  }
-
-  /** Starts up to {@code most} watches, and says how many. */
-  int startSome(int most) {
-    int started = 0;
-    for (; started < most && canStart(); started++) {
-      start(window.start());
-    }
-    return started;
   }
 
   void refuse(String reason) {
@@ -233,140 +159,54 @@ public final class WatchStream {
     }
   }
 
-  /** A result has come, which need not wait for the next pass. */
-  void changed() {
+  /** The watch at an index, which is made when it first starts. */
+  Watch watch(int index) {
+    Watch watch = watches[index];
+    if (watch == null) {
+      watch = new Watch(this, index, keys.get(index));
+      watches[index] = watch;
+      tally.places.add(watch.key);
+    }
+    return watch;
+  }
+
+  /** A watch has a new version, which need not wait for the next pass. */
+  void changed(Watch watch) {
+    if (watch.place != null && starter.answered(watch.place)) {
+      batcher.lookAtOnce();
+    }
     if (!queued) {
       pump.accept(this);
     }
   }
 
-  void noteCrowd() {
-    inCrowd = true;
-  }
-
-  void joined(Source source) {
-    if (watchesBySlot.addTo(source.slot, 1) == 0) {
-      slots.add(source.slot);
-    }
-  }
-
-  void left(Source source) {
-    if (!closed && watchesBySlot.addTo(source.slot, -1) == 1) {
-      watchesBySlot.remove(source.slot);
-      slots.rem(source.slot);
-      laggard = laggard == source.slot ? Frontier.NO_SLOT : laggard;
-    }
-  }
-
-  /** Frees a watch's place in the window. */
-  void started(Watch watch) {
-    if (watch.starting) {
-      watch.starting = false;
-      window.free();
-      tally.turnstile.passed();
-    }
-  }
-
-  /** Judged by the last laggard alone, so a stream that waits for one copy looks at no other. */
-  private boolean mayHaveNews(long nowMillis) {
-    long limit = Math.min(tally.frontier.position(laggard), directory.highest());
-    long meeting = Math.min(limit, backlog.ceiling());
-    if (!window.hasUnstarted()
-        && meeting >= backlog.position()
-        && isProgressDue(meeting, nowMillis, Pump.PASS_MILLIS / 2)) {
-      return true;
-    }
-    return backlog.earliest() <= directory.highest()
-        && (backlog.earliest() <= Math.max(limit, backlog.position())
-            || wantsToLeap
-            || tally.frontier.hasStumbled(laggard, overtakingMark(nowMillis)));
-  }
-
-  private boolean hasBatch() {
-    return backlog.batchLeft() > 0 || batchProgress != NONE;
-  }
-
   private boolean hasUrgentWork() {
-    return hasBatch() || live == 0;
+    return batcher.hasBatch() || live == 0;
   }
 
-  private boolean canStart() {
-    return window.canStart() && !awaitsRoom && !closed;
-  }
-
-  private boolean isProgressDue(long position, long nowMillis, int earlyMillis) {
-    return position > lastProgress
-        ? nowMillis - progressedMillis >= progressMillis - earlyMillis
-        : nowMillis - progressedMillis >= Math.max(progressMillis, RESTING_PROGRESS_MILLIS);
-  }
-
-  /** The position that all the copies in use have reported. */
-  private long limit() {
-    laggard = tally.frontier.last(slots, 0);
-    return Math.min(tally.frontier.position(laggard), directory.highest());
-  }
-
-  /** The same, but for the copies that have stumbled below a mark. */
-  private long limitPast(long mark) {
-    return Math.min(tally.frontier.position(tally.frontier.last(slots, mark)), directory.highest());
-  }
-
-  private void chooseBatch(long nowMillis) {
-    long limit = limit();
-    int early = backlog.earliest() > limit ? Pump.PASS_MILLIS / 2 : EARLY_MILLIS;
-    if (!window.hasUnstarted() && isProgressDue(limit, nowMillis, early)) {
-      long meeting = backlog.meeting(backlog.position(), limit);
-      if (meeting >= backlog.position() && isProgressDue(meeting, nowMillis, early)) {
-        backlog.choose(meeting);
-        backlog.pass(meeting);
-        batchProgress = meeting;
-        beforeProgress = backlog.batchLeft();
-      }
+  /** Deals with the answers that hold places and have not been sent. */
+  private void settlePlaces(boolean sentAll, long nowMillis) {
+    if (!starter.hasAnswers()) {
+      return;
     }
-    backlog.choose(Math.max(limit, Math.min(backlog.position(), directory.highest())));
-    if (wantsToLeap) {
-      wantsToLeap = false;
-      tally.leaps++;
-      backlog.choose(directory.highest());
-      leaptTo = backlog.position();
-    } else if (backlog.earliest() <= directory.highest() && limit < overtakingMark(nowMillis)) {
-      backlog.choose(limitPast(overtakingMark(nowMillis)));
+    if (sentAll) {
+      starter.sentAllItCould();
+    } else if (!sink.isWritable() && starter.readerHasNoRoom()) {
+      shedder.stranded(nowMillis);
     }
-    boolean paced = tally.pressure == Pressure.MOST && nowMillis < crowdMillis;
-    if (hasBatch() || paced) {
-      int easing = window.isInUse() ? 0 : tally.turnstile.easingMillis();
-      lookMillis = nowMillis + Math.max(easing, paced ? CROWD_BATCH_MILLIS : BATCH_MILLIS);
-    }
-  }
-
-  /**
-   * The position below which a copy is overtaken. An overtaken result, and progress, both need the
-   * stream to stand until the copy arrives. A quiet stream seldom has one, so it waits for no copy.
-   */
-  private long overtakingMark(long nowMillis) {
-    long overdue = nowMillis - progressedMillis - progressMillis;
-    if (backlog.earliest() < backlog.position() || overdue >= PROGRESS_DELAY_MILLIS) {
-      return 0;
-    }
-    boolean quiet = !window.isInUse() && nowMillis >= crowdMillis && overdue < progressMillis;
-    return quiet ? Long.MAX_VALUE : directory.expected();
   }
 
   private void sendNext(long nowMillis) {
-    if (batchProgress != NONE && beforeProgress == 0) {
-      lastProgress = batchProgress;
-      batchProgress = NONE;
-      progressedMillis = nowMillis;
-      sink.progress(lastProgress);
+    if (batcher.isProgressNext()) {
+      sink.progress(batcher.takeProgress(nowMillis));
       return;
     }
-    beforeProgress--;
-    Version version = backlog.take();
+    Version version = batcher.takeVersion();
     if (backlog.batchLeft() == 0) {
-      movedMillis = nowMillis;
+      shedder.moved(nowMillis);
     }
     Watch watch = version.watch;
-    started(watch);
+    starter.started(watch);
     if (version.ending == null) {
       sendResult(watch, version);
     } else {
@@ -407,59 +247,5 @@ public final class WatchStream {
     tally.keptBytes += version == null ? 0 : version.bytes;
     tally.keptBytes -= watch.sent == null ? 0 : watch.sent.bytes;
     watch.sent = version;
-  }
-
-  private void start(int index) {
-    SubscriptionKey key = keys.get(index);
-    Watch watch = watches[index];
-    if (watch == null) {
-      watch = new Watch(this, index, key == null ? UNKNOWN : key);
-      watches[index] = watch;
-      tally.places.add(watch.key);
-    }
-    watch.starting = true;
-    if (key == null) {
-      watch.end(new Step(0, 0, backlog.position()), EventSink.Ending.UNKNOWN);
-    } else {
-      directory.attach(watch);
-    }
-    RemoteCopy copy = watch.asked;
-    boolean inFuture = backlog.position() > Math.max(tally.committed, directory.highest());
-    if (!inFuture && copy != null && copy.isSound() && !copy.hasLongBeenLate()) {
-      tally.turnstile.entered();
-    }
-  }
-
-  private void makeRoom(long nowMillis) {
-    if (!sink.isWritable()) {
-      if (nowMillis - movedMillis > STALLED_MILLIS) {
-        park();
-        movedMillis = nowMillis;
-      }
-    } else if (nowMillis >= leapMillis) {
-      leapMillis = nowMillis + LEAP_MILLIS;
-      long limit = limit();
-      boolean lags = limit < directory.expected();
-      boolean overtaken = limit < leaptTo;
-      if (lags && overtaken && tally.isOutOfMemory() && backlog.earliest() < leaptTo) {
-        park();
-        awaitsRoom = true;
-      } else {
-        wantsToLeap = lags && (!overtaken || tally.isVeryShortOfMemory());
-      }
-    }
-  }
-
-  /** Drops all that is unsent. Those watches start again when the reader has room. */
-  private void park() {
-    tally.parkings++;
-    batchProgress = NONE;
-    backlog.clear(
-        watch -> {
-          started(watch);
-          watch.rewind();
-          window.rewind(watch.index);
-        });
-    window.narrow();
   }
 }

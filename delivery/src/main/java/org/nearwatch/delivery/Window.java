@@ -8,8 +8,9 @@ import java.util.BitSet;
  * in memory.
  */
 final class Window {
+  static final int WIDEST = 4096;
+
   private static final int FIRST = 256;
-  private static final int WIDEST = 4096;
   private static final int WHEN_SHORT = 32;
 
   private final ClientTally tally;
@@ -47,13 +48,16 @@ final class Window {
     return hasUnstarted() && starting < (tally.isShortOfMemory() ? WHEN_SHORT : width);
   }
 
-  /** Takes a place for the next watch, and gives its index. */
-  int start() {
+  /** Gives the index of the next watch, which no longer counts as unstarted. */
+  int next() {
     int index = unstarted.nextSetBit(cursor);
     cursor = index >= 0 ? index : unstarted.nextSetBit(0);
     unstarted.clear(cursor);
-    starting++;
     return cursor;
+  }
+
+  void take() {
+    starting++;
   }
 
   void free() {

@@ -2,14 +2,18 @@ package org.nearwatch.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.core.record.SubscriptionKey;
 
 /** Many streams come to one gateway at once, as when another is lost. */
 class TakeoverTest {
   private static final long FAR_FUTURE = 1L << 40;
+  private static final int PROMISED_MILLIS = 2000;
 
   private final Rig rig = new Rig(2, 2);
   private final List<SubscriptionKey> keys = rig.subscribeMany(50, 1, 2);
@@ -91,8 +95,8 @@ class TakeoverTest {
     CheckedSink open = rig.watch(rig.subscribeMany(1, 2, 1));
     rig.traffic = () -> rig.postNearer(2);
     rig.awaitFresh(open, 200);
+    delayRequests(200);
     List<CheckedSink> crowd = crowd(2000, keys, 0);
-    crowd.forEach(sink -> sink.room = 0);
     int before = open.results;
     for (int n = 0; n < 5; n++) {
       rig.awaitFresh(open, 600);
@@ -105,6 +109,121 @@ class TakeoverTest {
     rig.world.runFor(300);
     for (int n = 0; n < 5; n++) {
       rig.awaitFresh(open, 100);
+    }
+  }
+
+  @Test
+  void aTakeoverIsPacedWhileItsSinksAreBrieflyUnwritable() {
+    delayRequests(2);
+    rig.world.runFor(100);
+    List<CheckedSink> crowd = crowd(2000, keys, 0);
+    crowd.forEach(sink -> sink.room = 20);
+    rig.traffic =
+        () -> {
+          if (rig.world.nowMillis() / Rig.TICK_MILLIS % 3 == 0) {
+            crowd.forEach(sink -> sink.room = 20);
+          }
+        };
+    awaitPaced(crowd, 10_000);
+  }
+
+  @Test
+  void aLongRoundTripDoesNotLeaveTheGatewayIdle() {
+    rig.world.runFor(100);
+    delayRequests(50);
+    List<CheckedSink> crowd = crowd(2000, keys, 0);
+    rig.world.runFor(1600);
+    assertThat(opened(crowd)).isEqualTo(crowd.size());
+  }
+
+  @Test
+  void aTakeoverIsPacedWhileTheCopiesLag() {
+    Rig four = new Rig(4, 4);
+    List<SubscriptionKey> late = four.subscribeMany(50, 1, 2);
+    four.traffic = () -> four.postNearer(4);
+    four.matchers.subList(0, 2).forEach(matcher -> matcher.lagTicks = 700 / Rig.TICK_MILLIS);
+    four.world.runFor(2000);
+    long end = four.feed.position();
+    awaitPaced(
+        four,
+        Stream.generate(() -> four.watch(late, end, true, 1000)).limit(2000).toList(),
+        PROMISED_MILLIS);
+  }
+
+  @Test
+  void aCrowdIsPacedWhenItsFuturePositionComes() {
+    rig.traffic = () -> rig.postNearer(2);
+    rig.world.runFor(100);
+    awaitPaced(crowd(2000, keys, rig.feed.position() + 20), PROMISED_MILLIS);
+  }
+
+  @Test
+  void aCrowdIsPacedWhenItsGroupHasACopyAgain() {
+    rig.world.runFor(100);
+    rig.matchers.forEach(matcher -> matcher.node.kill());
+    rig.world.runFor(100);
+    List<CheckedSink> crowd = crowd(2000, keys, 0);
+    rig.world.runFor(1000);
+    rig.matchers.forEach(matcher -> matcher.boot(0));
+    awaitPaced(crowd, 3000);
+  }
+
+  @Test
+  void aMatcherThatIsSlowToAnswerKeepsNoOthersOut() {
+    Rig four = new Rig(4, 4);
+    List<SubscriptionKey> slow = four.subscribeMany(50, 1, 2);
+    List<SubscriptionKey> wider = four.subscribeMany(500, 3, 2);
+    four.world.runFor(300);
+    for (TestMatcher matcher : four.matchers.subList(0, 2)) {
+      four.world.network().delayOneWay(Rig.GATEWAY.address(), matcher.spec.address(), 5000);
+    }
+    Stream.generate(() -> four.watch(slow)).limit(2000).forEach(_ -> {});
+    four.world.runFor(20);
+    four.awaitFresh(four.watch(wider), 500);
+  }
+
+  /** 30,000 new watches a second, on matchers that lag and take 100 ms to hear a request. */
+  @ParameterizedTest(name = "{0} of 4 matchers {1} ms behind")
+  @CsvSource({"4, 300", "4, 900", "2, 300", "2, 900"})
+  void aSurgeOfNewSubscriptionsIsNotThrottled(int lagging, int lagMillis) {
+    Rig four = new Rig(4, 4);
+    four.traffic = () -> four.feed.post(0, 0, "unwatched", 1);
+    for (TestMatcher matcher : four.matchers.subList(0, lagging)) {
+      matcher.lagTicks = lagMillis / Rig.TICK_MILLIS;
+      four.world.network().delayOneWay(Rig.GATEWAY.address(), matcher.spec.address(), 100);
+    }
+    four.world.runFor(2000);
+    List<CheckedSink> surge = new ArrayList<>();
+    for (int millis = 0; millis < 3000; millis += 5) {
+      for (int stream = 0; stream < 3; stream++) {
+        List<SubscriptionKey> fresh = new ArrayList<>(four.subscribeMany(25, 1, 1));
+        fresh.addAll(four.subscribeMany(25, 3, 1));
+        four.client.committed(four.feed.position());
+        surge.add(four.watch(fresh, four.feed.position(), true, 1000));
+      }
+      four.world.runFor(5);
+    }
+    four.world.await(
+        "the last results", lagMillis + 200, () -> surge.stream().allMatch(s -> s.results == 50));
+  }
+
+  private void awaitPaced(List<CheckedSink> crowd, int mostMillis) {
+    awaitPaced(rig, crowd, mostMillis);
+  }
+
+  /** Waits until all are open, and checks that few first results are ever on their way. */
+  private static void awaitPaced(Rig rig, List<CheckedSink> crowd, int mostMillis) {
+    for (int millis = 0; millis < mostMillis && opened(crowd) < crowd.size(); millis++) {
+      rig.world.runFor(1);
+      int sent = crowd.stream().mapToInt(sink -> sink.results).sum();
+      assertThat(rig.matchersFigure("watches") - sent).isLessThan(3L * Turnstile.ALLOWANCE);
+    }
+    assertThat(opened(crowd)).isEqualTo(crowd.size());
+  }
+
+  private void delayRequests(long millis) {
+    for (TestMatcher matcher : rig.matchers) {
+      rig.world.network().delayOneWay(Rig.GATEWAY.address(), matcher.spec.address(), millis);
     }
   }
 
