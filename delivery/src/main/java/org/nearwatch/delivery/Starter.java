@@ -24,7 +24,7 @@ final class Starter {
   /** How long a place waits for a matcher, and for a reader while the turnstile is patient. */
   private static final int MATCHER_PASSES = 250 / Pump.PASS_MILLIS;
 
-  private static final int READER_PASSES = 100 / Pump.PASS_MILLIS;
+  private static final int READER_PASSES = 50 / Pump.PASS_MILLIS;
 
   final long number;
   final Window window;
@@ -38,7 +38,7 @@ final class Starter {
   private final Turnstile turnstile;
   private final Lobby lobby;
 
-  /** Those that it holds, and some that it has given back since the last pass. */
+  /** Those that it holds, and some that it has given back. It empties with the last one held. */
   private final List<Place> places = new ArrayList<>(0);
 
   private int held;
@@ -88,8 +88,8 @@ final class Starter {
     lobby.dismiss(watch, source);
   }
 
-  boolean needsPass() {
-    return !places.isEmpty();
+  boolean holdsPlaces() {
+    return held > 0;
   }
 
   /** Whether some place is held for an answer that has come. */
@@ -121,7 +121,8 @@ final class Starter {
 
   /** The stream has sent all that it may, so the answers that are left wait for other groups. */
   void sentAllItCould() {
-    for (Place place : places) {
+    for (int i = 0; i < places.size(); i++) {
+      Place place = places.get(i);
       if (place.hasAnswer()) {
         giveBackAndEarn(place);
       }
@@ -131,7 +132,8 @@ final class Starter {
   /** The reader has no room for the answers. Says whether the stream gave up waiting for it. */
   boolean readerHasNoRoom() {
     int before = held;
-    for (Place place : places) {
+    for (int i = 0; i < places.size(); i++) {
+      Place place = places.get(i);
       if (place.state == Place.State.STALLED) {
         if (turnstile.passes() - place.since >= READER_PASSES) {
           turnstile.waitedInVain();
@@ -139,8 +141,7 @@ final class Starter {
         }
       } else if (place.state == Place.State.ANSWERED) {
         if (turnstile.isPatient()) {
-          place.state = Place.State.STALLED;
-          place.since = turnstile.passes();
+          turnstile.stalled(place);
         } else {
           giveBack(place);
         }
@@ -153,10 +154,11 @@ final class Starter {
     return true;
   }
 
-  /** To be called every {@link Pump#PASS_MILLIS} while it {@link #needsPass}. */
+  /** To be called every {@link Pump#PASS_MILLIS} while it holds places. */
   void pass() {
     places.removeIf(place -> place.state == Place.State.GIVEN_BACK);
-    for (Place place : places) {
+    for (int i = 0; i < places.size(); i++) {
+      Place place = places.get(i);
       if (place.state == Place.State.ASKED && turnstile.passes() - place.since >= MATCHER_PASSES) {
         giveBack(place);
       }
@@ -171,7 +173,8 @@ final class Starter {
 
   void close() {
     turnstile.remove(this);
-    for (Place place : places) {
+    for (int i = 0; i < places.size(); i++) {
+      Place place = places.get(i);
       if (place.state != Place.State.GIVEN_BACK) {
         giveBack(place);
       }
@@ -221,5 +224,8 @@ final class Starter {
     held--;
     place.watch.place = null;
     turnstile.giveBack(place);
+    if (held == 0) {
+      places.clear();
+    }
   }
 }

@@ -24,8 +24,8 @@ final class Turnstile {
   private static final int STARTS_A_TURN = 256;
 
   /*
-   * Over a long round trip the places fill with requests while the gateway has nothing to do. So on
-   * each pass the lanes widen if streams wait and few answers do, and otherwise narrow again.
+   * Distant matchers or slow readers can fill the places while the gateway has nothing to do. So on
+   * each pass the lanes widen if streams wait and few answers wait for a turn, and otherwise narrow.
    */
   private static final int WIDENING = 12;
   private static final int MOST_WIDENED = 2400;
@@ -71,7 +71,7 @@ final class Turnstile {
   /** The places that each lane has beyond its usual ones. */
   private int widened;
 
-  /** The places whose answers have come. */
+  /** The places whose answers wait for the gateway itself. */
   private int answers;
 
   private int patience = MOST_PATIENCE;
@@ -133,8 +133,14 @@ final class Turnstile {
     answers++;
   }
 
+  void stalled(Place place) {
+    place.state = Place.State.STALLED;
+    place.since = passes;
+    answers--;
+  }
+
   void giveBack(Place place) {
-    answers -= place.hasAnswer() ? 1 : 0;
+    answers -= place.state == Place.State.ANSWERED ? 1 : 0;
     place.state = Place.State.GIVEN_BACK;
     place.lane.free++;
   }

@@ -102,7 +102,7 @@ public final class WatchStream {
 
   /** Gives back the places that have waited long enough. To be called on every pass. */
   void reviewPlaces(long nowMillis) {
-    if (starter.needsPass()) {
+    if (starter.holdsPlaces()) {
       starter.pass();
       settlePlaces(/* sentAll= */ false, nowMillis);
       if (starter.hasAnswers()) {

@@ -39,7 +39,15 @@ class StalledReadersTest {
   }
 
   @ParameterizedTest(name = "{0} readers of {1} watches that take {2} events a tick")
-  @CsvSource({"2000, 50, 1", "2000, 400, 1", "10000, 50, 1"})
+  @CsvSource({
+    "2000, 50, 1",
+    "2000, 50, 3",
+    "2000, 50, 5",
+    "2000, 50, 8",
+    "2000, 50, 11",
+    "2000, 400, 1",
+    "10000, 50, 1"
+  })
   void readersThatTrickleHoldUpNoOne(int readers, int width, int eventsATick) {
     othersStayFreshBeside(readers, width, 0, eventsATick, eventsATick);
   }
@@ -70,9 +78,9 @@ class StalledReadersTest {
   void aStreamDoesNotWaitForASlowCrowdThatCameBeforeIt() {
     List<SubscriptionKey> keys = rig.subscribeMany(50, 1, 2);
     List<SubscriptionKey> wider = rig.subscribeMany(500, 2, 2);
-    rig.traffic = () -> crowd.forEach(sink -> sink.room = 8);
+    rig.traffic = () -> crowd.forEach(sink -> sink.room = 11);
     rig.world.runFor(300);
-    join(10_000, keys, 0, 8);
+    join(10_000, keys, 0, 11);
     rig.world.runFor(200);
     rig.awaitFresh(rig.watch(wider), 500);
   }

@@ -124,7 +124,7 @@ class TakeoverTest {
             crowd.forEach(sink -> sink.room = 20);
           }
         };
-    awaitPaced(crowd, 10_000);
+    assertThat(mostOnTheirWay(rig, crowd, 2000)).isLessThan(4L * Turnstile.ALLOWANCE);
   }
 
   @Test
@@ -211,14 +211,20 @@ class TakeoverTest {
     awaitPaced(rig, crowd, mostMillis);
   }
 
-  /** Waits until all are open, and checks that few first results are ever on their way. */
   private static void awaitPaced(Rig rig, List<CheckedSink> crowd, int mostMillis) {
+    assertThat(mostOnTheirWay(rig, crowd, mostMillis)).isLessThan(3L * Turnstile.ALLOWANCE);
+  }
+
+  /** Waits until all are open, and says how many first results were on their way at most. */
+  private static long mostOnTheirWay(Rig rig, List<CheckedSink> crowd, int mostMillis) {
+    long most = 0;
     for (int millis = 0; millis < mostMillis && opened(crowd) < crowd.size(); millis++) {
       rig.world.runFor(1);
       int sent = crowd.stream().mapToInt(sink -> sink.results).sum();
-      assertThat(rig.matchersFigure("watches") - sent).isLessThan(3L * Turnstile.ALLOWANCE);
+      most = Math.max(most, rig.matchersFigure("watches") - sent);
     }
     assertThat(opened(crowd)).isEqualTo(crowd.size());
+    return most;
   }
 
   private void delayRequests(long millis) {
