@@ -98,11 +98,13 @@ final class Pump {
     streams.removeIf(WatchStream::isClosed);
     for (int i = 0; i < streams.size(); i++) {
       WatchStream stream = streams.get(i);
-      stream.reviewPlaces(now);
+      if (stream.isStarting()) {
+        stream.reviewStarts();
+        turnstile.offer(stream.starter);
+      }
       if (!stream.queued && stream.wantsService(now)) {
         enqueue(stream, now);
       }
-      turnstile.offer(stream.starter);
     }
     if (turnstile.canAdmit()) {
       slicer.wake();
@@ -136,7 +138,9 @@ final class Pump {
     int work = TURN_COST + (stream.isClosed() ? 0 : stream.serve(EVENTS_A_TURN, now));
     owedWork = Math.max(0, owedWork - work);
     lightWork = bulkTurn ? 0 : Math.min(LIGHT_RUN, lightWork + work);
-    turnstile.offer(stream.starter);
+    if (stream.isStarting()) {
+      turnstile.offer(stream.starter);
+    }
     stream.queued = stream.wantsMore();
     if (stream.queued) {
       bulk.add(stream);

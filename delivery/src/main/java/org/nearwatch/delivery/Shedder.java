@@ -18,7 +18,6 @@ final class Shedder {
   private final EventSink sink;
   private final Directory directory;
   private final ClientTally tally;
-  private long movedMillis;
   private long leapMillis;
 
   Shedder(
@@ -35,53 +34,47 @@ final class Shedder {
     this.sink = sink;
     this.directory = directory;
     this.tally = tally;
-    movedMillis = nowMillis;
     leapMillis = nowMillis;
   }
 
-  /** To be called on each pass in which the stream is not queued. */
-  void pass(long nowMillis) {
-    if (backlog.bytes() == 0) {
-      movedMillis = nowMillis;
-    } else if (tally.isShortOfMemory()) {
-      makeRoom(nowMillis);
+  /**
+   * Leaps or parks if that would help. Says whether it parked for a stalled reader.
+   *
+   * @param stuckMillis how long the reader has had results waiting without finishing a batch
+   */
+  boolean makeRoom(long stuckMillis, long nowMillis) {
+    if (sink.isWritable()) {
+      if (nowMillis >= leapMillis) {
+        leapMillis = nowMillis + LEAP_MILLIS;
+        leaveLaggard();
+      }
+      return false;
     }
-    starter.awaitsRoom &= tally.isShortOfMemory();
-  }
-
-  /** The reader has taken a whole batch. */
-  void moved(long nowMillis) {
-    movedMillis = nowMillis;
+    if (stuckMillis > STALLED_MILLIS) {
+      park();
+    }
+    return stuckMillis > STALLED_MILLIS;
   }
 
   /**
    * First results have lost their places to a stalled reader. The turnstile no longer bounds them,
    * and a second's worth of them could fill the heap.
    */
-  void stranded(long nowMillis) {
+  void stranded() {
     if (tally.isOutOfMemory()) {
       park();
-      movedMillis = nowMillis;
     }
   }
 
-  private void makeRoom(long nowMillis) {
-    if (!sink.isWritable()) {
-      if (nowMillis - movedMillis > STALLED_MILLIS) {
-        park();
-        movedMillis = nowMillis;
-      }
-    } else if (nowMillis >= leapMillis) {
-      leapMillis = nowMillis + LEAP_MILLIS;
-      long limit = batcher.limit();
-      boolean lags = limit < directory.expected();
-      boolean overtaken = limit < batcher.leaptTo();
-      if (lags && overtaken && tally.isOutOfMemory() && backlog.earliest() < batcher.leaptTo()) {
-        park();
-        starter.awaitsRoom = true;
-      } else {
-        batcher.setLeaping(lags && (!overtaken || tally.isVeryShortOfMemory()));
-      }
+  private void leaveLaggard() {
+    long limit = batcher.limit();
+    boolean lags = limit < directory.expected();
+    boolean overtaken = limit < batcher.leaptTo();
+    if (lags && overtaken && tally.isOutOfMemory() && backlog.earliest() < batcher.leaptTo()) {
+      park();
+      starter.awaitsRoom = true;
+    } else {
+      batcher.setLeaping(lags && (!overtaken || tally.isVeryShortOfMemory()));
     }
   }
 

@@ -27,12 +27,12 @@ final class Starter {
   private static final int READER_PASSES = 50 / Pump.PASS_MILLIS;
 
   final long number;
-  final Window window;
 
   /** The stream dropped its results while it waited for a group, and there is no room yet. */
   boolean awaitsRoom;
 
   private final WatchStream stream;
+  private final Window window;
   private final EventSink sink;
   private final Directory directory;
   private final Turnstile turnstile;
@@ -45,14 +45,15 @@ final class Starter {
   private int answers;
   private int share = FIRST_SHARE;
 
-  Starter(WatchStream stream, int watches, EventSink sink, Directory directory, ClientTally tally) {
+  Starter(
+      WatchStream stream, Window window, EventSink sink, Directory directory, ClientTally tally) {
     this.stream = stream;
+    this.window = window;
     this.sink = sink;
     this.directory = directory;
     turnstile = tally.turnstile;
     lobby = tally.lobby;
     number = turnstile.nextNumber();
-    window = new Window(watches, tally);
   }
 
   boolean canStart() {

@@ -24,6 +24,7 @@ public final class WatchStream {
   /** It is in one of the pump's queues. */
   boolean queued;
 
+  private final Window window;
   private final Shedder shedder;
   private final Directory directory;
   private final ClientTally tally;
@@ -34,6 +35,7 @@ public final class WatchStream {
   private final Arrears arrears = new Arrears();
   private final List<Post> matches = new ArrayList<>();
   private int live;
+  private long movedMillis;
   private boolean closed;
 
   WatchStream(
@@ -54,11 +56,13 @@ public final class WatchStream {
     this.pump = pump;
     live = keys.size();
     backlog = new Backlog(Math.max(1, minPosition), tally);
-    starter = new Starter(this, live, sink, directory, tally);
-    batcher = new Batcher(backlog, starter.window, progressMillis, directory, tally, nowMillis);
+    window = new Window(live, tally);
+    starter = new Starter(this, window, sink, directory, tally);
+    batcher = new Batcher(backlog, window, progressMillis, directory, tally, nowMillis);
     shedder = new Shedder(backlog, batcher, starter, sink, directory, tally, nowMillis);
     watches = new Watch[live];
     tally.watches += live;
+    movedMillis = nowMillis;
     arrears.excuse(directory.highest(), nowMillis);
   }
 
@@ -90,21 +94,25 @@ public final class WatchStream {
     if (closed || !sink.isWritable() || backlog.position() > directory.highest()) {
       arrears.excuse(directory.highest(), nowMillis);
     }
-    return arrears.servedThrough(starter.window.hasUnstarted() ? 0 : backlog.owedFrom(), nowMillis);
+    return arrears.servedThrough(window.hasUnstarted() ? 0 : backlog.owedFrom(), nowMillis);
   }
 
   /** Whether its work should give way to that of lighter streams. */
   boolean isBulk(long nowMillis) {
-    return batcher.isInCrowd(nowMillis)
-        || starter.window.isWide()
-        || backlog.batchLeft() > BULK_EVENTS;
+    return batcher.isInCrowd(nowMillis) || window.isWide() || backlog.batchLeft() > BULK_EVENTS;
   }
 
-  /** Gives back the places that have waited long enough. To be called on every pass. */
-  void reviewPlaces(long nowMillis) {
+  /** Whether its starter has anything to do. Most streams' have not, and are left untouched. */
+  boolean isStarting() {
+    return window.hasUnstarted() || window.isInUse();
+  }
+
+  /** Gives back the places that have waited long enough. For every pass while it is starting. */
+  void reviewStarts() {
+    starter.awaitsRoom &= tally.isShortOfMemory();
     if (starter.holdsPlaces()) {
       starter.pass();
-      settlePlaces(/* sentAll= */ false, nowMillis);
+      settlePlaces(/* sentAll= */ false);
       if (starter.hasAnswers()) {
         batcher.lookAtOnce();
       }
@@ -114,9 +122,12 @@ public final class WatchStream {
   /** A cheap test, made for every stream every few milliseconds. */
   boolean wantsService(long nowMillis) {
     batcher.pass(nowMillis);
-    shedder.pass(nowMillis);
+    if (backlog.bytes() == 0
+        || (tally.isShortOfMemory() && shedder.makeRoom(nowMillis - movedMillis, nowMillis))) {
+      movedMillis = nowMillis;
+    }
     boolean wouldChoose =
-        batcher.mayLook(nowMillis) && (starter.hasAnswers() || batcher.mayHaveNews(nowMillis));
+        batcher.mayLook(nowMillis) && (hasAnswers() || batcher.mayHaveNews(nowMillis));
     return (wouldChoose || hasUrgentWork()) && sink.isWritable();
   }
 
@@ -144,7 +155,7 @@ public final class WatchStream {
       tally.events += work;
       sink.flush();
     }
-    settlePlaces(looks && !batcher.hasBatch(), nowMillis);
+    settlePlaces(looks && !batcher.hasBatch());
     if (live == 0 && !closed) {
       close();
       sink.finished();
@@ -180,19 +191,23 @@ public final class WatchStream {
     }
   }
 
+  private boolean hasAnswers() {
+    return window.isInUse() && starter.hasAnswers();
+  }
+
   private boolean hasUrgentWork() {
     return batcher.hasBatch() || live == 0;
   }
 
   /** Deals with the answers that hold places and have not been sent. */
-  private void settlePlaces(boolean sentAll, long nowMillis) {
-    if (!starter.hasAnswers()) {
+  private void settlePlaces(boolean sentAll) {
+    if (!hasAnswers()) {
       return;
     }
     if (sentAll) {
       starter.sentAllItCould();
     } else if (!sink.isWritable() && starter.readerHasNoRoom()) {
-      shedder.stranded(nowMillis);
+      shedder.stranded();
     }
   }
 
@@ -203,7 +218,7 @@ public final class WatchStream {
     }
     Version version = batcher.takeVersion();
     if (backlog.batchLeft() == 0) {
-      shedder.moved(nowMillis);
+      movedMillis = nowMillis;
     }
     Watch watch = version.watch;
     starter.started(watch);

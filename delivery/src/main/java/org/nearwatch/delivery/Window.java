@@ -19,20 +19,22 @@ final class Window {
   /** Watches start in turn from here, so that parking cannot starve the later ones. */
   private int cursor;
 
+  private int unstartedCount;
   private int starting;
   private int width = FIRST;
 
   Window(int watches, ClientTally tally) {
     this.tally = tally;
     unstarted.set(0, watches);
+    unstartedCount = watches;
   }
 
   boolean hasUnstarted() {
-    return !unstarted.isEmpty();
+    return unstartedCount > 0;
   }
 
   int unstarted() {
-    return unstarted.cardinality();
+    return unstartedCount;
   }
 
   /** Whether some watch has started and has not had its event. */
@@ -53,6 +55,7 @@ final class Window {
     int index = unstarted.nextSetBit(cursor);
     cursor = index >= 0 ? index : unstarted.nextSetBit(0);
     unstarted.clear(cursor);
+    unstartedCount--;
     return cursor;
   }
 
@@ -67,6 +70,7 @@ final class Window {
 
   /** The watch at this index must start again. */
   void rewind(int index) {
+    unstartedCount += unstarted.get(index) ? 0 : 1;
     unstarted.set(index);
   }
 
