@@ -81,8 +81,66 @@ tried only on a busy host, and told nothing. A start takes 2 to 5 s longer.
 ## A fault that the turnstile brought
 
 At first every started watch took a place. A review showed that 2,000 streams at a future position, or on a group with no copy, then held up a wider stream for
-31 s. My own test had used 100 streams, just few enough to pass. Such watches now take no place. Readers that take nothing still do, until the
-turnstile forgives them at 3,200 a second: behind 2,000 of them, a wider stream waited 31 s in simulated time.
+31 s. My own test had used 100 streams, just few enough to pass. Such watches were then made to take no place. Readers that took nothing still did, until the
+turnstile forgave them at 3,200 a second: behind 2,000 of them, a wider stream waited 31 s in simulated time.
 
-The cure has its own price, which a second review found. A takeover while the copies are over half a second late is not paced at all, as before the turnstile.
-And a watch that took no place still gives one back. Parking such watches outside the turnstile until they can be answered would mend both.
+The cure had its own price, which a second review found. A takeover while the copies were over half a second late was not paced at all, as before the turnstile.
+And a watch that took no place still gave one back.
+
+## A place for each watch
+
+The exemptions and the forgiveness gave way to one rule: a watch holds a place only while the gateway can work on its first result
+([the cases](../docs/internals/delivery.md#starting-watches)). I then took out one part at a time, in simulated time, with the rig of `StalledReadersTest` and `TakeoverTest`.
+
+- **stalled**: the wait of a stream of 500 in the middle of 10,000 readers of 90 watches that stop after five events.
+- **brief**: the most first results on their way in a takeover of 2,000 streams of 50, whose sinks take 20 events every 45 ms.
+- **slow**: the wait of a stream of 500 that comes after 10,000 readers of 50 that take eight events every 15 ms.
+- **far**: the time to open 2,000 streams of 50 over a round trip of 50 ms.
+- **surge**: the last result after 3 s of 30,000 new subscriptions a second, on matchers that are 900 ms behind and hear a request after 100 ms.
+
+| option | stalled, ms | brief | slow, ms | far, ms | surge, ms |
+|---|--:|--:|--:|--:|--:|
+| the old turnstile | over 40,000 | 4,680 | 3,020 | 1,550 | 1,080 |
+| a first design, which waits 100 ms for a reader | 450 | 1,116 | 20 | 1,500 | 910 |
+| the same, but it never waits for a reader | 360 | **8,856** | 20 | 1,500 | 910 |
+| it always waits | **19,400** | 1,116 | 20 | 1,500 | 910 |
+| no lane for the newest stream | 450 | 1,116 | **8,460** | 1,500 | 910 |
+| 1,024 places and never more | 640 | 1,116 | 20 | **4,920** | 910 |
+| new subscriptions wait for their copy and take places too | 450 | 1,116 | 20 | 1,500 | **1,140** |
+| a stream may take 256 places at first, not 32 | **810**, with 900,500 watches started in place of 320,500 | 1,170 | 10 | 1,470 | 910 |
+| **kept:** it waits 50 ms, and the places also grow behind slow readers | 380 | 3,624 | 10 | 1,500 | 910 |
+
+The first design paced best, but readers that took their results just within its wait held every place: those of **slow** needed 8.6 s to open, against the old 3.1.
+They cannot be told from a takeover, so I gave up some pacing, though it is still tighter than the old. They now need 1.7 s, and 10,000 readers at the worst speed that I found, 11 events every 15 ms,
+hold a stream in their middle for 2.4 s. With 2,000 readers of 50, no speed held it over 0.7 s.
+
+A takeover of 100,000 watches on copies 700 ms behind had all 100,000 on their way at once, and now has 2,104. It takes 1.4 s in place of 0.7.
+
+### With real sockets
+
+`bin/nearwatch up --matchers 2 --gateways 1` with heaps of 4 GiB, and a script for the readers, all on four cores of a shared AMD EPYC. A stalled reader has a receive buffer of 4 KiB and never reads.
+The new stream has 500 watches, and is opened after the crowd. The open stream's wait counts from a post's acknowledgement.
+
+| crowd | build | the new stream, ms | the open stream, ms | polls not `healthy` | unsent, MiB |
+|---|---|--:|--:|--:|--:|
+| 2,000 stalled readers of 50 results of 5 KB | old | 18,546 | 206 | 169 of 218 | 258 |
+| | new, twice | 506, 595 | 199, 81 | 0 of 91 | 189 |
+| the same, with results of 300 KB | old | 6,334 | | 50 of 103 | 4,713 |
+| | new | 628 | 289 | 0 of 46 | 809 |
+| 10,000 stalled readers of 50 results of 5 KB | old | 26,940 | 284 | 248 of 294 | 262 |
+| | new | 3,063 | 256 | 6 of 38 | 255 |
+| 2,000 that never read 400 small results | old | 5,583 | | 12 of 48 | 2 |
+| | new | 3,077 | 323 | 23 of 44 | 0 |
+
+**The last two crowds still miss 2 s.** All but 40 ms of the new stream's wait passed before its response began, while the gateway was still taking in the crowd's requests.
+Beside the 10,000, a post's acknowledgement took up to 2.4 s, against 0.8 s in the old build, which sent their first results far more slowly.
+
+A crowd of 2,000 that reads was all open after 2.3, 1.4 and 1.4 s, beside 2.3, 1.0 and 1.1 s in the old build. Four earlier pairs were level.
+
+### Wrong guesses
+
+- **That the forgiveness was only for stalled readers.** A forgiven watch gave its place back a second time, so the places grew by 3,200 a second in every takeover. That hid the round trip,
+  and a strict count took three times as long in **far**. The growth is now deliberate, has a limit, and stops when the gateway is the slow part.
+- **That it is enough to give a place back when the reader stalls.** A stalled reader looks like any other until it has been sent something, so a crowd always costs a look at each.
+  Only an order that does not depend on the crowd bounds the wait, which is the newest stream's lane.
+- **That a reader that never reads is a stalled one.** Its socket takes about 100 KB first. 2,000 readers of 400 small results swallowed all 800,000, and are a mass reconnect to any design.
