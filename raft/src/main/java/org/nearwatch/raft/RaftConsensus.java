@@ -303,10 +303,11 @@ final class RaftConsensus implements Consensus {
       replica.leadershipChanged();
     }
     run.watchDisk();
+    run.explainPause();
     if (leadingTerm > 0 && run.isStuck()) {
-      run.handOver("this node's disk is holding up the log", members.recentAnswers(_ -> true));
+      handOverNow(run, "this node's disk is holding up the log");
     } else if (leadingTerm > 0 && replica.isDraining(self.name())) {
-      run.handOver("this node is draining", members.recentAnswers(n -> !replica.isDraining(n)));
+      run.handOverAtLeisure("this node is draining", undrainedAnswers());
     }
     long now = loop.nowMillis();
     boolean couldReturn = run.ratis().hasMember(run.ratis().peer()) && members.allAnswer();
@@ -329,9 +330,16 @@ final class RaftConsensus implements Consensus {
         && run.ratis().hasMember(asker)
         && watchdog.shouldHandOver(
             asker.name(), question.starved(), leadingTerm > 0, loop.nowMillis())) {
-      run.handOver(
-          asker.name() + " gets no entries from this node", members.recentAnswers(_ -> true));
+      handOverNow(run, asker.name() + " gets no entries from this node");
     }
+  }
+
+  private void handOverNow(Running run, String reason) {
+    run.handOverNow(reason, undrainedAnswers(), members.recentAnswers(_ -> true));
+  }
+
+  private List<Answer> undrainedAnswers() {
+    return members.recentAnswers(name -> !replica.isDraining(name));
   }
 
   private boolean noteLeadership() {
@@ -407,6 +415,7 @@ final class RaftConsensus implements Consensus {
         restart(running, "the other log nodes have gone on without this one");
       } else if (running != null) {
         running.noticeReturn(answer, before, silenceMillis);
+        running.judgeHeir(answer);
       }
     }
   }

@@ -3,6 +3,7 @@ package org.nearwatch.raft;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -154,6 +155,17 @@ final class RatisRun {
   long acknowledgedByAll() {
     long[] indexes = division.getInfo().getFollowerMatchIndices();
     return indexes == null ? -1 : LongStream.of(indexes).min().orElse(-1);
+  }
+
+  /** How far each stage of a write has come, for the node's log. */
+  String progress() {
+    return "its log ends at %s, it has synced %d, its followers %s have %s, and %d is committed"
+        .formatted(
+            end(),
+            division.getRaftLog().getFlushIndex(),
+            followers(),
+            Arrays.toString(division.getInfo().getFollowerMatchIndices()),
+            division.getRaftLog().getLastCommittedIndex());
   }
 
   private List<String> followers() {

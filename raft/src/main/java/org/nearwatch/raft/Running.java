@@ -2,7 +2,6 @@ package org.nearwatch.raft;
 
 import java.io.IOException;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -22,6 +21,8 @@ final class Running {
   private static final long STUCK_MILLIS = 250;
   private static final long LONGEST_POLL_MILLIS = 100;
   private static final long HAND_OVER_EVERY_MILLIS = 5000;
+  private static final long PAUSE_MILLIS = 500;
+  private static final long STEADY_MILLIS = 1000;
   private static final long KNOCK_MILLIS = 3000;
   private static final long SYNC_POLL_MILLIS = 2;
   private static final long SYNC_PATIENCE_MILLIS = 2000;
@@ -36,12 +37,17 @@ final class Running {
   private final PeerStore store;
   private final LogPoint joinPoint;
   private final long id;
+  private final Heirs heirs;
   private final Spell unsynced = new Spell(LONGEST_POLL_MILLIS);
   private final Spell heldUp = new Spell(LONGEST_POLL_MILLIS);
   private long doubts;
   private long awaitedIndex = -1;
   private long handedOverAtMillis;
   private long knockedAtMillis;
+  private long lastApplied;
+  private long appliedAtMillis;
+  private long lookedAtMillis;
+  private boolean explained;
   private boolean swapping;
   private boolean releasing;
 
@@ -53,6 +59,9 @@ final class Running {
     this.store = store;
     this.joinPoint = joinPoint;
     id = loop.random().nextLong() | 1;
+    heirs = new Heirs(peer -> ratis.isLeading() ? ratis.acknowledgedBy(peer) : -1);
+    appliedAtMillis = loop.nowMillis();
+    lookedAtMillis = loop.nowMillis();
     knockedAtMillis = loop.nowMillis();
     handedOverAtMillis = loop.nowMillis() - HAND_OVER_EVERY_MILLIS;
   }
@@ -172,6 +181,30 @@ final class Running {
     awaitedIndex = late ? awaitedIndex : latest;
     unsynced.note(late, now);
     heldUp.note(ratis.relay().isHeldUp(), now);
+    heirs.mark(end.index(), appliedIndex(), now);
+  }
+
+  /**
+   * Says once what a leader is waiting for, since a pause with no election leaves no other trace.
+   */
+  void explainPause() {
+    long now = loop.nowMillis();
+    boolean leading = ratis.isLeading();
+    if (leading && !explained && now - appliedAtMillis >= PAUSE_MILLIS) {
+      explained = true;
+      LOG.warn(
+          "this leader has applied nothing after {} for {} ms, and last looked {} ms ago: {}",
+          lastApplied,
+          now - appliedAtMillis,
+          now - lookedAtMillis,
+          ratis.progress());
+    }
+    if (!leading || appliedIndex() != lastApplied) {
+      lastApplied = appliedIndex();
+      appliedAtMillis = now;
+      explained = false;
+    }
+    lookedAtMillis = now;
   }
 
   boolean isSlow() {
@@ -191,19 +224,29 @@ final class Running {
     return Math.max(unsynced.millis(), heldUp.millis()) >= STUCK_MILLIS;
   }
 
-  /** Offers the lead to the member that is furthest on, unless it was offered a moment ago. */
-  void handOver(String reason, Collection<Answer> answers) {
+  /** Notes, from a fresh answer, whether that node keeps up with this one. */
+  void judgeHeir(Answer answer) {
+    heirs.hear(answer, loop.nowMillis());
+  }
+
+  /**
+   * Writes are held up, so any node that could serve will do. A drained one is the last choice, and
+   * will not hand the lead back until this node keeps up again.
+   */
+  void handOverNow(String reason, Collection<Answer> undrained, Collection<Answer> all) {
+    Peer heir = heirs.best(undrained, 0);
+    handOver(reason, heir != null ? heir : heirs.best(all, 0));
+  }
+
+  /** Nothing is wrong, so this waits for a node that has kept up for a while. */
+  void handOverAtLeisure(String reason, Collection<Answer> undrained) {
+    handOver(reason, heirs.best(undrained, STEADY_MILLIS));
+  }
+
+  /** Offers the lead, unless it was offered a moment ago. */
+  private void handOver(String reason, @Nullable Peer heir) {
     long now = loop.nowMillis();
-    if (now - handedOverAtMillis < HAND_OVER_EVERY_MILLIS) {
-      return;
-    }
-    Peer heir =
-        answers.stream()
-            .filter(answer -> answer.run() != 0 && answer.standing().isMember())
-            .max(Comparator.comparingLong(Answer::appliedIndex))
-            .map(answer -> answer.standing().peer())
-            .orElse(null);
-    if (heir != null) {
+    if (heir != null && now - handedOverAtMillis >= HAND_OVER_EVERY_MILLIS) {
       handedOverAtMillis = now;
       call(() -> ratis.handOver(heir), _ -> {});
       // Only now, since the line may go to the very disk that is slow.

@@ -23,20 +23,53 @@ class DrainTest {
       log.start(0, 1, 2);
       int heir = (log.awaitReady(0, 1, 2) + 1) % 3;
       log.write(100);
-      List<Step> steps = new ArrayList<>();
-      for (int node = 0; node < 3; node++) {
-        steps.add(new Step.PutMember(new Member(log.spec.nodes().get(node), "", node != heir)));
-      }
-      CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-      log.onClient(
-          _ -> {
-            log.writer.propose(new PlanChange(0, steps), outcome::complete);
-            return outcome;
-          });
-      assertThat(outcome.join().isInFeed()).isTrue();
+      drainAllBut(log, heir);
 
       log.await("the heir to lead", () -> log.awaitReady(0, 1, 2) == heir);
       log.assertNothingLost(0, 0, 1, 2);
     }
+  }
+
+  /** The heir's Raft log is whole, so Ratis would let it lead. */
+  @Test
+  void aDrainedLeaderKeepsTheLeadUntilItsHeirHasAppliedTheLog() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      log.write(100);
+      int leader = log.awaitReady(0, 1, 2);
+      int heir = (leader + 1) % 3;
+      log.host(heir).setRefusesAppends(true);
+      log.await("the heir to fall behind", () -> lagAfterWrite(log, leader, heir) > 100);
+      long term = log.figure(leader, "raft_term");
+
+      drainAllBut(log, heir);
+      log.await(
+          "more writes",
+          () -> lagAfterWrite(log, leader, heir) > 500 || log.figure(heir, "raft_term") > term);
+      assertThat(log.figure(heir, "raft_term")).as("the term").isEqualTo(term);
+
+      log.host(heir).setRefusesAppends(false);
+      log.await("the heir to lead", () -> log.awaitReady(0, 1, 2) == heir);
+      log.assertNothingLost(0, 0, 1, 2);
+    }
+  }
+
+  private static long lagAfterWrite(RealLog log, int leader, int heir) {
+    log.write(10);
+    return log.figure(leader, "feed_entries_total") - log.figure(heir, "feed_entries_total");
+  }
+
+  private static void drainAllBut(RealLog log, int heir) {
+    List<Step> steps = new ArrayList<>();
+    for (int node = 0; node < 3; node++) {
+      steps.add(new Step.PutMember(new Member(log.spec.nodes().get(node), "", node != heir)));
+    }
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    log.onClient(
+        _ -> {
+          log.writer.propose(new PlanChange(0, steps), outcome::complete);
+          return outcome;
+        });
+    assertThat(outcome.join().isInFeed()).isTrue();
   }
 }
