@@ -13,6 +13,7 @@ import org.apache.ratis.thirdparty.io.grpc.ServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.feed.LogPoint;
 
 /**
@@ -20,12 +21,26 @@ import org.nearwatch.feed.LogPoint;
  * floor, a request meant for an earlier peer on this port, and all client and admin calls.
  */
 final class PortGuard implements ServerInterceptor {
+  /** Follows elections. It is called on Ratis's threads, just before Ratis. */
+  interface Listener {
+    /** Has the last word on whether Ratis gets a request for a vote. */
+    boolean admits(RequestVoteRequestProto request);
+
+    /** The leader of this term has closed a stream of entries, as it does when it steps down. */
+    void leaderHungUp(long term);
+  }
+
   private final Peer self;
   private final Supplier<LogPoint> floor;
+  private volatile @Nullable Listener listener;
 
   PortGuard(Peer self, Supplier<LogPoint> floor) {
     this.self = self;
     this.floor = floor;
+  }
+
+  void tell(Listener elections) {
+    listener = elections;
   }
 
   boolean admits(Object request) {
@@ -35,8 +50,10 @@ final class PortGuard implements ServerInterceptor {
       case StartLeaderElectionRequestProto handOver -> isForSelf(handOver.getServerRequest());
       case RequestVoteRequestProto vote -> {
         TermIndexProto end = vote.getCandidateLastEntry();
+        Listener told = listener;
         yield isForSelf(vote.getServerRequest())
-            && !new LogPoint(end.getTerm(), end.getIndex()).isBefore(floor.get());
+            && !new LogPoint(end.getTerm(), end.getIndex()).isBefore(floor.get())
+            && (told == null || told.admits(vote));
       }
       default -> false;
     };
@@ -51,10 +68,14 @@ final class PortGuard implements ServerInterceptor {
       ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
     return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
       private boolean refused;
+      private long leaderTerm = -1;
 
       @Override
       public void onMessage(Q request) {
         if (!refused && admits(request)) {
+          if (request instanceof AppendEntriesRequestProto append) {
+            leaderTerm = append.getLeaderTerm();
+          }
           super.onMessage(request);
         } else if (!refused) {
           refused = true;
@@ -65,6 +86,10 @@ final class PortGuard implements ServerInterceptor {
       @Override
       public void onHalfClose() {
         if (!refused) {
+          Listener told = listener;
+          if (told != null && leaderTerm >= 0) {
+            told.leaderHungUp(leaderTerm);
+          }
           super.onHalfClose();
         }
       }

@@ -46,6 +46,7 @@ final class RatisRun {
   private final PeerStore store;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final Elections elections;
   private final ClientId client = ClientId.randomId();
   private long calls;
 
@@ -79,6 +80,9 @@ final class RatisRun {
             .build();
     server.start();
     division = server.getDivision(RatisSettings.GROUP);
+    elections = new Elections(division);
+    guard.tell(elections);
+    elections.start();
   }
 
   Peer peer() {
@@ -260,6 +264,7 @@ final class RatisRun {
   }
 
   void close() throws IOException {
+    elections.stop();
     server.close();
   }
 }

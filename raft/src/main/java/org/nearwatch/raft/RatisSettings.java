@@ -37,8 +37,10 @@ final class RatisSettings {
     GrpcConfigKeys.setFlowControlWindow(properties, SizeInBytes.valueOf("8MB"));
 
     // Writes must resume within a second. By default a leader that lost its majority sits out 10 s,
-    // and a follower that failed is retried ever more rarely.
-    Rpc.setTimeoutMin(properties, millis(150));
+    // and a follower that failed is retried ever more rarely. These time-outs stand behind
+    // those of Elections: no pre-vote is granted within the shorter of hearing a leader, and a
+    // leader steps down when it has not been answered for the longer.
+    Rpc.setTimeoutMin(properties, millis(200));
     Rpc.setTimeoutMax(properties, millis(300));
     LeaderElection.setLeaderStepDownWaitTime(properties, millis(300));
     Log.Appender.setRetryPolicy(properties, "1ms,10, 50ms,2000000000");

@@ -4,23 +4,30 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.RaftServerProtocol;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
+import org.apache.ratis.util.Timestamp;
 
 /** Reaches into a running Ratis server, for faults that cannot be caused from outside at will. */
 final class Innards {
   private final RatisRun run;
   private final RaftServer.Division division;
+  private final Elections elections;
 
   Innards(LogHost host) throws ReflectiveOperationException {
     run = (RatisRun) follow(host, "node consensus running ratis");
     division = (RaftServer.Division) follow(run, "division");
+    elections = (Elections) follow(run, "elections");
   }
 
   /** It opens none. A node replaces its channels when it hears that the other has started. */
@@ -39,6 +46,87 @@ final class Innards {
       return election != null
           && ((CompletableFuture<?>) follow(election, "stopped")).isDone()
           && division.getInfo().isCandidate();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Ratis has changed", e);
+    }
+  }
+
+  /** Ends the thread with which Ratis notices a silent leader, if this node follows. */
+  boolean endFollowersTimer() {
+    Thread timer = (Thread) role("followerState");
+    if (timer != null) {
+      timer.interrupt();
+    }
+    return timer != null;
+  }
+
+  /**
+   * Stands if it follows, and says whether it then hears a peer whose log is longer by {@code
+   * lead}.
+   */
+  boolean hearsPreVote(Peer from, long lead) {
+    synchronized (division) {
+      stand();
+      return elections.admits(voteRequest(from, lead).setPreVote(true).build());
+    }
+  }
+
+  /** Asks a candidate for its vote, and says whether its election was interrupted for that. */
+  boolean cutsItsRoundShortToVoteFor(Peer from) {
+    try {
+      Object election = role("leaderElection");
+      if (election == null) {
+        return false;
+      }
+      RequestVoteRequestProto request = voteRequest(from, 0).build();
+      return elections.admits(request)
+          && ((RaftServerProtocol) division).requestVote(request).getServerReply().getSuccess()
+          && ((Thread) follow(election, "daemon")).isInterrupted();
+    } catch (IOException | ReflectiveOperationException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private void stand() {
+    try {
+      if (division.getInfo().isFollower()) {
+        ((Method) follow(elections, "changeToCandidate")).invoke(division, false);
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Ratis has changed", e);
+    }
+  }
+
+  private RequestVoteRequestProto.Builder voteRequest(Peer from, long lead) {
+    TermIndex end = division.getRaftLog().getLastEntryTermIndex();
+    var request = RequestVoteRequestProto.newBuilder().setCandidateTerm(run.term() + 1);
+    request.getCandidateLastEntryBuilder().setTerm(end.getTerm()).setIndex(end.getIndex() + lead);
+    request
+        .getServerRequestBuilder()
+        .setRequestorId(from.raftId().toByteString())
+        .getRaftGroupIdBuilder()
+        .setId(RatisSettings.GROUP.toByteString());
+    return request;
+  }
+
+  private Object role(String state) {
+    try {
+      return ((AtomicReference<?>) follow(division, "role " + state)).get();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Ratis has changed", e);
+    }
+  }
+
+  /** Has a leader believe, until their next answers, that its followers last answered long ago. */
+  @SuppressWarnings("unchecked")
+  void forgetAnswers() {
+    try {
+      Object leader = leaderState();
+      for (Object sender : leader == null ? List.of() : (Iterable<?>) follow(leader, "senders")) {
+        ((AtomicReference<Timestamp>)
+                follow(((LogAppender) sender).getFollower(), "lastRpcResponseTime"))
+            .set(Timestamp.currentTime().addTimeMs(-1000));
+      }
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("Ratis has changed", e);
     }

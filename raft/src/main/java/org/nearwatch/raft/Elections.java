@@ -1,0 +1,218 @@
+package org.nearwatch.raft;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.proto.RaftProtos.FollowerInfoProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Cuts four waits out of Ratis's elections. It changes only when a pre-vote starts, which pre-votes
+ * are heard, when a leader gives up and when a thread ends. So who may lead, and what is committed,
+ * is still Ratis's to say.
+ */
+final class Elections implements PortGuard.Listener {
+  /*
+   * 1. A follower sleeps for a time-out and only then looks at how long the leader has been silent,
+   *    so it can take two time-outs to notice. Here it stands after SILENCE_MILLIS.
+   * 2. Two followers that stand together grant each other's pre-votes, split the vote, and wait a
+   *    time-out for the lost node. Here, of two with equal logs, the later id gives way.
+   * 3. A candidate that votes for another answers only when its own election's thread has ended,
+   *    and that thread is waiting a time-out for the lost node. Here it is interrupted.
+   * 4. A leader looks whether it is still answered only when it has had nothing to do for a time-out.
+   *    One that can send but not hear has its own entries to sync for up to 5 s, and its heartbeats
+   *    keep others from standing. Here it always looks, and its followers stand when it hangs up.
+   *
+   * Ratis changes roles under the division's monitor, which also guards the fields here.
+   */
+
+  private static final Logger LOG = LoggerFactory.getLogger(Elections.class);
+  private static final long SILENCE_MILLIS = 300;
+
+  private static final long POLL_MILLIS = 10;
+
+  /** After a pause of its own this node must first read what the leader sent meanwhile. */
+  private static final long PAUSE_MILLIS = 50;
+
+  /** How long a candidate goes first. It ends, since that candidate may be unable to win. */
+  private static final long RIGHT_OF_WAY_MILLIS = 150;
+
+  /** Time for the other follower to hear the leader hang up too. */
+  private static final long HANG_UP_MILLIS = 15;
+
+  private final RaftServer.Division division;
+  private final DivisionInfo info;
+  private final Method changeToCandidate;
+  private final Method checkLeadership;
+  private final AtomicReference<?> leadership;
+  private final AtomicReference<?> election;
+  private final Field electionThread;
+  private volatile boolean stopped;
+  private @Nullable Thread canvassing;
+  private long waitUntilMillis = nowMillis();
+  private long abandonedTerm = -1;
+  private long resignedTerm = -1;
+
+  Elections(RaftServer.Division division) {
+    this.division = division;
+    info = division.getInfo();
+    try {
+      Class<?> server = division.getClass();
+      changeToCandidate = server.getDeclaredMethod("changeToCandidate", boolean.class);
+      changeToCandidate.setAccessible(true);
+      Object role = open(server, "role").get(division);
+      election = (AtomicReference<?>) open(role.getClass(), "leaderElection").get(role);
+      electionThread = open(Class.forName(server.getPackageName() + ".LeaderElection"), "daemon");
+      leadership = (AtomicReference<?>) open(role.getClass(), "leaderState").get(role);
+      checkLeadership =
+          Class.forName(server.getPackageName() + ".LeaderStateImpl").getMethod("checkLeadership");
+      checkLeadership.setAccessible(true);
+    } catch (ReflectiveOperationException e) {
+      throw changed(e);
+    }
+  }
+
+  void start() {
+    Thread.ofPlatform().daemon().group(RatisThreads.GROUP).name("raft-elections").start(this::run);
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  @Override
+  public boolean admits(RequestVoteRequestProto request) {
+    synchronized (division) {
+      noteElection();
+      if (!request.getPreVote() || !isRunning() || !division.getRaftLog().isOpened()) {
+        return true;
+      }
+      TermIndex own = division.getRaftLog().getLastEntryTermIndex();
+      int order =
+          own == null ? 1 : TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(own);
+      String asker = request.getServerRequest().getRequestorId().toStringUtf8();
+      if (order >= 0 && info.isFollower() && abandonedTerm == info.getCurrentTerm()) {
+        // As a follower it would refuse, for the sake of a leader that it heard a moment ago.
+        stand();
+      } else if (order >= 0) {
+        waitUntilMillis = nowMillis() + RIGHT_OF_WAY_MILLIS;
+      } else if (resignedTerm == info.getCurrentTerm()) {
+        // It hears again, and its log is the longer, so the asker cannot win with its vote.
+        abandonedTerm = resignedTerm;
+      }
+      return order != 0
+          || !info.isCandidate()
+          || info.getRoleInfoProto().getRoleElapsedTimeMs() > RIGHT_OF_WAY_MILLIS
+          || asker.compareTo(division.getId().toString()) < 0;
+    }
+  }
+
+  @Override
+  public void leaderHungUp(long term) {
+    synchronized (division) {
+      if (term == info.getCurrentTerm() && term != abandonedTerm) {
+        abandonedTerm = term;
+        waitUntilMillis = Math.max(waitUntilMillis, nowMillis() + HANG_UP_MILLIS);
+      }
+    }
+  }
+
+  private void run() {
+    for (long last = nowMillis(); !stopped; ) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS));
+      synchronized (division) {
+        long now = nowMillis();
+        if (now - last > PAUSE_MILLIS) {
+          waitUntilMillis = Math.max(waitUntilMillis, now + PAUSE_MILLIS);
+        }
+        last = now;
+        if (isRunning()) {
+          look(now);
+        }
+      }
+    }
+  }
+
+  private boolean isRunning() {
+    return !stopped && info.getLifeCycleState() == LifeCycle.State.RUNNING;
+  }
+
+  private void look(long now) {
+    if (info.isFollower() && canvassing != null) {
+      // It has lost, so it is done with the disk, which an interrupt could close.
+      canvassing.interrupt();
+      canvassing = null;
+    }
+    if (now >= waitUntilMillis) {
+      Object leader = leadership.get();
+      if (leader != null && Boolean.FALSE.equals(call(checkLeadership, leader))) {
+        resignedTerm = info.getCurrentTerm();
+      } else if (info.isFollower() && hasLostLeader()) {
+        stand();
+      }
+    }
+    noteElection();
+  }
+
+  private void stand() {
+    abandonedTerm = -1;
+    call(changeToCandidate, division, /* force, with no pre-vote */ false);
+    noteElection();
+  }
+
+  /** As in Ratis, a follower that is still storing the leader's entries does not stand. */
+  private boolean hasLostLeader() {
+    FollowerInfoProto follower = info.getRoleInfoProto().getFollowerInfo();
+    return follower.getOutstandingOp() == 0
+        && (abandonedTerm == info.getCurrentTerm()
+            || follower.getLeaderInfo().getLastRpcElapsedTimeMs() >= SILENCE_MILLIS);
+  }
+
+  private static @Nullable Object call(Method method, Object target, Object... arguments) {
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException e) {
+      if (e.getCause() instanceof Error fatal) {
+        throw fatal;
+      }
+      // A disk that refuses can cause this. The node restarts the server if it is no more use.
+      LOG.warn("Ratis failed in {}", method.getName(), e.getCause());
+      return null;
+    } catch (IllegalAccessException e) {
+      throw changed(e);
+    }
+  }
+
+  private void noteElection() {
+    Object current = election.get();
+    try {
+      canvassing = current == null ? canvassing : (Thread) electionThread.get(current);
+    } catch (IllegalAccessException e) {
+      throw changed(e);
+    }
+  }
+
+  private static long nowMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  private static Field open(Class<?> owner, String name) throws NoSuchFieldException {
+    Field field = owner.getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
+  }
+
+  private static LinkageError changed(ReflectiveOperationException cause) {
+    return new LinkageError("this is not the Ratis that the log was built for", cause);
+  }
+}

@@ -1,0 +1,75 @@
+package org.nearwatch.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What {@link Elections} adds to Ratis. {@link PauseBenchmark} measures the time that it saves. */
+class ElectionsTest {
+  @TempDir Path root;
+
+  @Test
+  void followersStandWithoutRatissOwnTimer() throws Exception {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      log.write(100);
+      int leader = log.awaitReady(0, 1, 2);
+      int[] others = {(leader + 1) % 3, (leader + 2) % 3};
+      for (int node : others) {
+        log.await("a follower", new Innards(log.host(node))::endFollowersTimer);
+      }
+      log.stop(leader);
+
+      log.assertNothingLost(0, others);
+    }
+  }
+
+  /** Ratis alone would never look, since this leader is never idle. */
+  @Test
+  void aBusyLeaderThatHearsNoFollowerStepsDown() throws Exception {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      log.write(100);
+      int leader = log.awaitReady(0, 1, 2);
+      long term = log.figure(leader, "raft_term");
+      Innards deaf = new Innards(log.host(leader));
+
+      log.await(
+          "another term",
+          () -> {
+            deaf.forgetAnswers();
+            return log.figure(leader, "raft_term") > term;
+          });
+      log.assertNothingLost(0, 0, 1, 2);
+    }
+  }
+
+  @Test
+  void aCandidateGivesWayToALongerLogOrAnEarlierIdAndVotesWithoutWaitingOutItsOwnRound()
+      throws Exception {
+    try (RealLog log = new RealLog(root)) {
+      log.spawn(0, List.of(), List.of("-Xmx256m"));
+      log.spawn(2, List.of(), List.of("-Xmx256m"));
+      log.start(1);
+      log.write(100);
+      log.awaitReady(0, 1, 2);
+      // Frozen nodes refuse nothing, so each of the third's rounds lasts its whole time-out.
+      log.signal(0, "STOP");
+      log.signal(2, "STOP");
+      Innards middle = new Innards(log.host(1));
+      Peer earlier = Peer.founder(log.spec.nodes().get(0));
+      Peer later = Peer.founder(log.spec.nodes().get(2));
+      log.await("a round to be cut short", () -> middle.cutsItsRoundShortToVoteFor(earlier));
+
+      log.await(
+          "a later id to be turned away",
+          () -> middle.cutsItsRoundShortToVoteFor(earlier) && !middle.hearsPreVote(later, 0));
+      assertThat(middle.hearsPreVote(later, 1)).as("a longer log").isTrue();
+      assertThat(middle.hearsPreVote(earlier, 0)).as("an earlier id").isTrue();
+      log.await("the right of way to end", () -> middle.hearsPreVote(later, 0));
+    }
+  }
+}
