@@ -49,6 +49,7 @@ public final class FeedWriter {
   private final Loop.Timer sweeper;
   private final Map<Long, Request> unsent = new LinkedHashMap<>();
   private final Map<Long, Request> sent = new LinkedHashMap<>();
+  private final Arrivals arrivals = new Arrivals();
   private final long ownKeyCheck;
   private List<LongConsumer> barriers = new ArrayList<>();
   private @Nullable Link leader;
@@ -181,6 +182,7 @@ public final class FeedWriter {
     request.sends++;
     sent.put(request.id, request);
     sentBytes += request.message.size();
+    arrivals.sent(request.id);
     link.send(request.message);
   }
 
@@ -190,6 +192,7 @@ public final class FeedWriter {
     leaderTerm = term;
     leaderHeardAtMillis = loop.nowMillis();
     leaderBusy = false;
+    arrivals.restart();
     sent.putAll(unsent);
     unsent.clear();
     unsent.putAll(sent);
@@ -235,6 +238,7 @@ public final class FeedWriter {
       outcomes.add(readOutcome(in, write, request.sends > 1));
     }
     take(id);
+    arrivals.answered();
     position = Math.max(position, end);
     batch.end = end;
     batch.outcomes.addAll(outcomes);
@@ -300,7 +304,13 @@ public final class FeedWriter {
         leaderHeardAtMillis = loop.nowMillis();
       }
       switch (in.oneOf(REPLIES)) {
-        case ALIVE -> {}
+        case ALIVE -> {
+          if (link.equals(leader)
+              && in.hasMore()
+              && arrivals.hasStalled(in.i64(), loop.nowMillis())) {
+            lines.forEach(line -> line.replace(link));
+          }
+        }
         case LEADING -> {
           long term = in.varlong();
           if (term >= leaderTerm) {

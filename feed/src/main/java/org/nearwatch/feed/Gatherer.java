@@ -2,9 +2,9 @@ package org.nearwatch.feed;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Env;
@@ -52,7 +52,10 @@ final class Gatherer {
   private final long tickMillis;
   private final BooleanSupplier needsSealKey;
   private final BooleanSupplier diskIsFull;
-  private final Set<Link> writers = new LinkedHashSet<>();
+
+  /** The id of the last request that came over each link. */
+  private final Map<Link, Long> writers = new LinkedHashMap<>();
+
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
   private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
   private Loop.@Nullable Timer timer;
@@ -78,8 +81,7 @@ final class Gatherer {
     nextId = loop.random().nextLong();
     proposedAtMillis = loop.nowMillis() - HEARTBEAT_MILLIS;
     env.network().serve(WriteProtocol.SERVICE, _ -> new Writer());
-    WireWriter alive = new WireWriter().u8(Reply.ALIVE.ordinal());
-    loop.every(WriteProtocol.ALIVE_MILLIS, () -> writers.forEach(link -> link.send(alive)));
+    loop.every(WriteProtocol.ALIVE_MILLIS, () -> writers.forEach(Gatherer::sayAlive));
   }
 
   /** Forgets every request, and tells the writers where things stand. */
@@ -89,7 +91,7 @@ final class Gatherer {
     waitingBytes = 0;
     proposedBytes = 0;
     term = consensus.leadingTerm();
-    writers.forEach(this::announce);
+    writers.keySet().forEach(this::announce);
     arm();
   }
 
@@ -133,6 +135,10 @@ final class Gatherer {
 
   long refusedFull() {
     return refusedFull;
+  }
+
+  private static void sayAlive(Link link, long lastId) {
+    link.send(new WireWriter().u8(Reply.ALIVE.ordinal()).i64(lastId));
   }
 
   private void announce(Link link) {
@@ -216,7 +222,7 @@ final class Gatherer {
   private final class Writer implements LinkHandler {
     @Override
     public void onOpen(Link link) {
-      writers.add(link);
+      writers.put(link, Arrivals.NONE);
       announce(link);
     }
 
@@ -226,6 +232,7 @@ final class Gatherer {
         return;
       }
       long id = in.varlong();
+      writers.replace(link, id);
       int from = in.offset();
       boolean users = checkWrites(in);
       // Plan records pass a full disk: dropping a dead matcher is what lets the feed be trimmed.

@@ -63,6 +63,13 @@ final class LogLine implements LinkHandler {
     reviewDetour(nowMillis, lines);
   }
 
+  /** Dials again if that is this line's direct link. */
+  void replace(Link stalled) {
+    if (stalled.equals(heardOn)) {
+      dialAgain();
+    }
+  }
+
   void close() {
     redial.close();
     if (detour != null) {

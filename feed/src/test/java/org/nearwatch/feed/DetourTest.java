@@ -54,6 +54,23 @@ class DetourTest {
   }
 
   @Test
+  void aLinkThatCarriesNothingToALeaderThatIsStillHeardIsGivenUp() {
+    world.network().cutOneWay(GATEWAY, leader);
+
+    write(1200);
+    keepWriting();
+  }
+
+  @Test
+  void aLinkThatIsOnlySlowStillCarriesWrites() {
+    world.network().delayOneWay(GATEWAY, leader, 600);
+
+    for (int i = 0; i < 10; i++) {
+      write(FeedWriter.GIVE_UP_MILLIS);
+    }
+  }
+
+  @Test
   void aDetourThatFailsIsReplaced() {
     world.network().cut(GATEWAY, leader);
     world.network().cut(GATEWAY, followers.getFirst());
