@@ -101,7 +101,7 @@ final class Elections implements PortGuard.Listener {
       int order =
           own == null ? 1 : TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(own);
       String asker = request.getServerRequest().getRequestorId().toStringUtf8();
-      if (order >= 0 && info.isFollower() && abandonedTerm == info.getCurrentTerm()) {
+      if (order >= 0 && abandonedTerm == info.getCurrentTerm() && hasLostLeader()) {
         // As a follower it would refuse, for the sake of a leader that it heard a moment ago.
         stand();
       } else if (order >= 0) {
@@ -157,7 +157,7 @@ final class Elections implements PortGuard.Listener {
       Object leader = leadership.get();
       if (leader != null && Boolean.FALSE.equals(call(checkLeadership, leader))) {
         resignedTerm = info.getCurrentTerm();
-      } else if (info.isFollower() && hasLostLeader()) {
+      } else if (hasLostLeader()) {
         stand();
       }
     }
@@ -173,7 +173,8 @@ final class Elections implements PortGuard.Listener {
   /** As in Ratis, a follower that is still storing the leader's entries does not stand. */
   private boolean hasLostLeader() {
     FollowerInfoProto follower = info.getRoleInfoProto().getFollowerInfo();
-    return follower.getOutstandingOp() == 0
+    return info.isFollower()
+        && follower.getOutstandingOp() == 0
         && (abandonedTerm == info.getCurrentTerm()
             || follower.getLeaderInfo().getLastRpcElapsedTimeMs() >= SILENCE_MILLIS);
   }
