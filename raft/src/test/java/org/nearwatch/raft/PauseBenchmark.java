@@ -123,7 +123,9 @@ final class PauseBenchmark {
                         longestNanos.accumulateAndGet(System.nanoTime() - due, Math::max);
                         if (failure != null
                             || answer.statusCode() != 200
-                            || answer.body().contains("error")) {
+                            || answer.body().contains("\"error\"")) {
+                          System.err.println(
+                              "a batch failed: " + (failure == null ? answer.body() : failure));
                           failed.incrementAndGet();
                         }
                       });
