@@ -55,6 +55,7 @@ final class PauseBenchmark {
   private final AtomicLong longestNanos = new AtomicLong();
   private final AtomicLong batches = new AtomicLong();
   private final AtomicLong failed = new AtomicLong();
+  private volatile boolean ending;
   private HttpClient client;
   private String token;
 
@@ -120,6 +121,9 @@ final class PauseBenchmark {
                   .sendAsync(batch, BodyHandlers.ofString())
                   .whenComplete(
                       (answer, failure) -> {
+                        if (ending) {
+                          return;
+                        }
                         longestNanos.accumulateAndGet(System.nanoTime() - due, Math::max);
                         if (failure != null
                             || answer.statusCode() != 200
@@ -272,6 +276,7 @@ final class PauseBenchmark {
   }
 
   private void cleanUp() {
+    ending = true;
     processes.values().forEach(process -> process.destroyForcibly().onExit().join());
     try {
       for (int host = 1; host < GATEWAY; host++) {
