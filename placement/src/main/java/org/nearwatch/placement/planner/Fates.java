@@ -23,37 +23,31 @@ final class Fates {
 
   private static final double AFFORDABLE_AT_EASE = 1.2;
 
-  /** Matchers are at ease while their mean load is under this many cores. */
-  private static final double AT_EASE = 0.5;
+  /** In cores of mean load. The gap keeps a load that wavers from moving copies to and fro. */
+  private static final double AT_EASE_BELOW = 0.35;
 
-  private final Map<String, Integer> numbers = new HashMap<>();
-  private final List<Member> working;
-  private final int copies;
-  private final double affordable;
+  private static final double BUSY_FROM = 0.5;
 
-  private Fates(List<Site> sites, int copies, double meanLoad) {
-    working = sites.stream().filter(Site::isWorking).map(site -> site.member).toList();
-    this.copies = copies;
-    affordable = meanLoad < AT_EASE ? AFFORDABLE_AT_EASE : AFFORDABLE;
-  }
+  private boolean atEase = true;
 
-  static void assign(List<Site> sites, Plan plan, int copies, double meanLoad) {
-    Fates fates = new Fates(sites, copies, meanLoad);
-    Function<Member, String> router = fates.ifAffordable(Member::upstream);
-    Function<Member, String> root = fates.ifAffordable(each -> Wiring.root(plan.members(), each));
+  void assign(List<Site> sites, Plan plan, int copies, double meanLoad) {
+    atEase = meanLoad < (atEase ? BUSY_FROM : AT_EASE_BELOW);
+    List<Member> working = sites.stream().filter(Site::isWorking).map(site -> site.member).toList();
+    Function<Member, String> router = ifAffordable(working, copies, Member::upstream);
+    Function<Member, String> root =
+        ifAffordable(working, copies, each -> Wiring.root(plan.members(), each));
+    Map<String, Integer> numbers = new HashMap<>();
     for (Site site : sites) {
       site.failsWith(
-          fates.number(site.member.node().host()),
-          fates.number(router.apply(site.member)),
-          fates.number(root.apply(site.member)));
+          numbers.computeIfAbsent(site.member.node().host(), _ -> numbers.size()),
+          numbers.computeIfAbsent(router.apply(site.member), _ -> numbers.size()),
+          numbers.computeIfAbsent(root.apply(site.member), _ -> numbers.size()));
     }
   }
 
-  private int number(String name) {
-    return numbers.computeIfAbsent(name, _ -> numbers.size());
-  }
-
-  private Function<Member, String> ifAffordable(Function<Member, String> fate) {
+  private Function<Member, String> ifAffordable(
+      List<Member> working, int copies, Function<Member, String> fate) {
+    double affordable = atEase ? AFFORDABLE_AT_EASE : AFFORDABLE;
     long most =
         working.stream().collect(groupingBy(fate, counting())).values().stream()
             .reduce(0L, Math::max);

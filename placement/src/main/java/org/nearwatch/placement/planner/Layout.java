@@ -76,7 +76,8 @@ final class Layout {
   private final LoadBook book;
   private int nextGroupId;
 
-  Layout(Plan plan, Rules rules, LoadBook book, Liveness liveness, Lag lag, Moves moves) {
+  Layout(
+      Plan plan, Rules rules, LoadBook book, Liveness liveness, Lag lag, Moves moves, Fates fates) {
     this.plan = plan;
     this.rules = rules;
     this.book = book;
@@ -94,7 +95,7 @@ final class Layout {
     lightestFirst.stream().filter(Site::tolerates).forEach(receiving::add);
     working = Math.max(1, sites.stream().filter(Site::isWorking).count());
     meanLoad = sites.stream().mapToDouble(site -> site.load).sum() / working;
-    Fates.assign(sites, plan, rules.copies(), meanLoad);
+    fates.assign(sites, plan, rules.copies(), meanLoad);
     population = pieces.stream().mapToLong(Piece::size).sum();
     idle =
         pieces.stream().mapToDouble(piece -> piece.estimate.forecast().get(Cause.PROBE)).sum()

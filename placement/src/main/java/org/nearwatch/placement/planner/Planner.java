@@ -48,6 +48,7 @@ public final class Planner {
   private final Rewirings rewirings = new Rewirings(lag);
   private final LoadBook book = new LoadBook();
   private final Moves moves = new Moves();
+  private final Fates fates = new Fates();
   private final Balance balance = new Balance();
   private final Splitting splitting = new Splitting(book);
   private final Merging merging = new Merging(book);
@@ -142,7 +143,7 @@ public final class Planner {
     if (wired.withRole(Role.MATCHER).isEmpty() || wired.withRole(Role.ROUTER).isEmpty()) {
       return Decision.NOTHING;
     }
-    Layout layout = new Layout(wired, rules, book, liveness, lag, moves);
+    Layout layout = new Layout(wired, rules, book, liveness, lag, moves, fates);
     EmptyGroups.addMissing(layout);
     steps.add(new Step.SetPlanner(self));
     steps.add(new Step.SetCopies(layout.copies));
@@ -152,7 +153,7 @@ public final class Planner {
   }
 
   private Decision place(Plan plan, long now) {
-    Layout layout = new Layout(plan, rules, book, liveness, lag, moves);
+    Layout layout = new Layout(plan, rules, book, liveness, lag, moves, fates);
     if (layout.copies != plan.copies()) {
       layout.steps.add(new Step.SetCopies(layout.copies));
     }

@@ -231,6 +231,22 @@ class BalanceTest {
   }
 
   @Test
+  void aLoadThatWaversRoundHalfACoreMovesNothing() {
+    Rig rig = new Rig(7, 7, 2);
+    for (int swing = 0; swing < 8; swing++) {
+      double factor = swing % 2 == 0 ? 1.05 : 0.95;
+      rig.loadOfBlock = _ -> factor * EVEN;
+      rig.steps.clear();
+
+      rig.run(120);
+
+      if (swing > 0) {
+        assertThat(rig.steps(Step.AddCopy.class)).isEmpty();
+      }
+    }
+  }
+
+  @Test
   void aSlowMachineGetsLess() {
     Rig rig = Rig.settled(12);
 
