@@ -40,7 +40,9 @@ public final class Freshness {
     JOINING,
     /** A migration finished, or the cluster was not healthy, within two seconds of the post. */
     MOVED_OR_FAILED_OVER,
-    /** The stream lost its connection during the wait, or took over from one that did. */
+    /**
+     * The stream lost its connection during the wait, or took over from one that is still cut off.
+     */
     RECONNECTED,
     /** The stream kept its connection, so its gateway lived. */
     KEPT_CONNECTION,
@@ -118,7 +120,7 @@ public final class Freshness {
     }
   }
 
-  /** A stream that began after the post answers for the wait only if an earlier one lived too. */
+  /** A stream that began after the post stands in for earlier ones that are all still cut off. */
   private static boolean lostConnection(
       Watch quickest, List<Watch> watches, int dueMillis, int reachedMillis) {
     boolean tookOver = watches.size() > 1 && quickest.reachedMillis(0) > dueMillis;
@@ -126,7 +128,7 @@ public final class Freshness {
         || (tookOver
             && watches.stream()
                 .filter(watch -> !watch.equals(quickest))
-                .allMatch(watch -> watch.brokeBetween(dueMillis, reachedMillis)));
+                .allMatch(watch -> watch.brokeBetween(reachedMillis, reachedMillis)));
   }
 
   private boolean describes(

@@ -130,6 +130,7 @@ class FiguresTest {
     for (List<Seen> kept :
         List.of(
             List.of(new Seen(first, List.of()), later),
+            List.of(new Seen(first, List.of(new Break(1050, 1400))), later),
             List.of(new Seen(first, lost), allAlong),
             List.of(later))) {
       assertThat(figuresOf(kept, List.of()).freshnessOf(Kind.KEPT_CONNECTION)).isEqualTo(waits);
