@@ -58,7 +58,8 @@ Three runs on one set of slow machines, with eight power cuts each, 43 s apart. 
 | and a tighter turnstile, with wide watches parsed off the loops | up to 1,859/833 in seven; 2,062/754 in one | up to 582/656 | `gateway-loss-7` |
 
 The 2,062 is two waits of subscriptions whose stream was on the lost gateway. A stream opened after the post showed them first, and the bench classes a wait by
-that stream alone. I left the bench as it was.
+that stream alone. It now counts such a wait as reconnected while the earlier stream is still cut off. Merged again, a later run's 2,023 ms at a frozen gateway went,
+and its 2,107 ms at a power cut stayed. My first rule excused any wait that overlapped a break, and a review showed that a break of 10 ms could hide 8 s.
 
 After the second row I suspected first results again, and then lost SYNs. The spikes came before the first results, and the kernel had dropped no connection.
 
@@ -136,6 +137,20 @@ The new stream has 500 watches, and is opened after the crowd. The open stream's
 Beside the 10,000, a post's acknowledgement took up to 2.4 s, against 0.8 s in the old build, which sent their first results far more slowly.
 
 A crowd of 2,000 that reads was all open after 2.3, 1.4 and 1.4 s, beside 2.3, 1.0 and 1.1 s in the old build. Four earlier pairs were level.
+
+### A takeover and a surge, before and after
+
+Three alternating runs on 32 cores, each with `bin/lose-gateway DIR 2 0-1 2-3 4-15` and, beside it, a surge of 300,000 at 60,000 posts a second. Figures are in ms.
+
+| | before | after |
+|---|--:|--:|
+| open streams at the two cuts | 772, 723; 991, 731 | 1,119, 724; 1,422, 737 |
+| slowest acknowledgement at a cut | 706; 716 | 713; 689 |
+| the surge, p99 and max | 1,032, 1,622; 1,084, 2,051 | 1,576, 2,099; 893, 1,429 |
+| the first pair, when the host withheld 516 and 213 processor seconds: open streams at a cut | 4,792 | 3,202 |
+
+In that first pair both builds fell a minute behind the surge's load, and failed the bench's gate. I kept no record of which checks failed. The same load on four cores fails only `accepts` and `completes`, with no wrong result.
+The first cut may cost open streams 0.4 s more than it did; the rest is within the noise.
 
 ### Wrong guesses
 

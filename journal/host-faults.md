@@ -16,6 +16,8 @@ killed process's unsynced writes survive here. The machine's 32 cores were share
 | 5 | gateway-2, router-2 |
 | 6 | router-1, a matcher |
 
+With `LAYOUT=mixed`, router-2 is on host 3 and host 6 has a second matcher.
+
 The client runs `nearwatch bench --faults` and the recorder `check-promises` together. Each fault lasts at least 10 s, and until
 lost copies are live elsewhere; then it is repaired, and the next waits for `healthy`. Packets are dropped on arrival, so
 no sender is told.
@@ -27,6 +29,8 @@ no sender is told.
 | `leader_from_peers`, `leader_unheard_by_peers` | Only the leader's Raft ports are cut, both ways or one |
 | `gateway_from_leader`, `router_from_source` | Host 4 or 6 is cut from one log node's ports |
 | `packet_loss` | 5% of the packets between hosts, before the kernel segments them. The client's are spared |
+| `freeze_router`, `freeze_gateway` | Host 6 or 5 is stopped by SIGSTOP |
+| `lose_third`, `freeze_third_leading`, `mute_third`, `deafen_third` | Host 3 is lost; stopped while it leads the log; heard by nobody; hears nobody |
 | `lose_router`, `lose_gateway`, `kill_all` | Host 6 or 5 is lost as above; all six are killed and restarted at once |
 
 The aims for a lost machine: writes resume within 1 s, streams on live gateways are at most 2 s behind, and all copies are
