@@ -95,12 +95,15 @@ final class Piece {
 
   /**
    * Whether the site's copy may start to leave: it is durable, or it is the site's own to make by a
-   * split. A matcher that is far behind would otherwise make each move wait out its lag twice.
+   * split. A matcher that is far behind would otherwise make each move wait out its lag twice. A
+   * group that began empty has nothing to be made from, and may be lost.
    */
   boolean restsOn(Site site) {
+    boolean inherited = !group.parents().isEmpty();
     return sites.contains(site)
         && copies.stream()
-            .anyMatch(copy -> copy.site() == site && (copy.isDurable() || isHeir(copy)));
+            .anyMatch(
+                copy -> copy.site() == site && (copy.isDurable() || (inherited && isHeir(copy))));
   }
 
   /** Whether all its matchers and their routers keep up with the feed. */

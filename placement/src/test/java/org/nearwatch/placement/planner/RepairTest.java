@@ -1,12 +1,15 @@
 package org.nearwatch.placement.planner;
 
+import static java.util.Comparator.comparingDouble;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +123,21 @@ class RepairTest {
     assertThat(rig.steps(Step.AddCopy.class).getFirst().reason()).isEqualTo("m5 is down");
     rig.await(30, "rest", rig::isAtRest);
     assertIndependent(rig);
+  }
+
+  /** Its new holder would try the feed from the group's birth, and so put trimming off. */
+  @Test
+  void aGroupThatItsFirstHoldersDoNotHaveIsNotMovedForItsLoad() {
+    Rig rig = new Rig(6, 6, 2);
+    IntStream.range(0, 6).forEach(i -> rig.neverDurable.add("m" + i));
+    rig.loadOfBlock = _ -> 1e-4;
+    rig.run(1);
+    Group busiest = Collections.max(rig.plan.groups().values(), comparingDouble(rig::load));
+    rig.slowness.put(busiest.matchers().getFirst(), 2.5);
+
+    rig.run(60);
+
+    assertThat(rig.steps(Step.AddCopy.class)).isEmpty();
   }
 
   @Test
