@@ -41,7 +41,8 @@ public final class Freshness {
     /** A migration finished, or the cluster was not healthy, within two seconds of the post. */
     MOVED_OR_FAILED_OVER,
     /**
-     * The stream lost its connection during the wait, or took over from one that is still cut off.
+     * The stream lost its connection during the wait, or took over from one that had none all that
+     * time.
      */
     RECONNECTED,
     /** The stream kept its connection, so its gateway lived. */
@@ -120,7 +121,7 @@ public final class Freshness {
     }
   }
 
-  /** A stream that began after the post stands in for earlier ones that are all still cut off. */
+  /** A stream that began after the post stands in for earlier ones that were cut off throughout. */
   private static boolean lostConnection(
       Watch quickest, List<Watch> watches, int dueMillis, int reachedMillis) {
     boolean tookOver = watches.size() > 1 && quickest.reachedMillis(0) > dueMillis;
@@ -128,7 +129,7 @@ public final class Freshness {
         || (tookOver
             && watches.stream()
                 .filter(watch -> !watch.equals(quickest))
-                .allMatch(watch -> watch.brokeBetween(reachedMillis, reachedMillis)));
+                .allMatch(watch -> watch.wasBrokenThrough(dueMillis, reachedMillis)));
   }
 
   private boolean describes(

@@ -53,6 +53,12 @@ record Watch(StreamTrace stream, long[] progressPositions, int[] progressMillis,
     return first < progressMillis.length ? Math.min(millis, progressMillis[first]) : millis;
   }
 
+  /** Tells whether one break lasted for the whole of an interval. */
+  boolean wasBrokenThrough(int fromMillis, int toMillis) {
+    return stream.breaks().stream()
+        .anyMatch(b -> b.fromMillis() <= fromMillis && toMillis <= b.toMillis());
+  }
+
   /** Tells whether the stream was without a working connection at any time in an interval. */
   boolean brokeBetween(int fromMillis, int toMillis) {
     return stream.breaks().stream()

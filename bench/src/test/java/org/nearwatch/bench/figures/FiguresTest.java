@@ -131,6 +131,7 @@ class FiguresTest {
         List.of(
             List.of(new Seen(first, List.of()), later),
             List.of(new Seen(first, List.of(new Break(1050, 1400))), later),
+            List.of(new Seen(first, List.of(new Break(3090, Integer.MAX_VALUE))), later),
             List.of(new Seen(first, lost), allAlong),
             List.of(later))) {
       assertThat(figuresOf(kept, List.of()).freshnessOf(Kind.KEPT_CONNECTION)).isEqualTo(waits);
