@@ -58,8 +58,8 @@ Three runs on one set of slow machines, with eight power cuts each, 43 s apart. 
 | and a tighter turnstile, with wide watches parsed off the loops | up to 1,859/833 in seven; 2,062/754 in one | up to 582/656 | `gateway-loss-7` |
 
 The 2,062 is two waits of subscriptions whose stream was on the lost gateway. A stream opened after the post showed them first, and the bench classes a wait by
-that stream alone. It now counts such a wait as reconnected while the earlier stream is still cut off. Merged again, a later run's 2,023 ms at a frozen gateway went,
-and its 2,107 ms at a power cut stayed. My first rule excused any wait that overlapped a break, and a review showed that a break of 10 ms could hide 8 s.
+that stream alone. It now counts such a wait as reconnected if the earlier stream was cut off throughout. Merged again, a later run's 2,023 ms at a frozen gateway went,
+and its 2,107 ms at a power cut stayed. My first rule excused any wait that overlapped a break, and a review showed that a break of 10 ms could hide 8 s. My second asked only that it be cut off at the end, and the next review found the same.
 
 After the second row I suspected first results again, and then lost SYNs. The spikes came before the first results, and the kernel had dropped no connection.
 
@@ -159,3 +159,15 @@ The first cut may cost open streams 0.4 s more than it did; the rest is within t
 - **That it is enough to give a place back when the reader stalls.** A stalled reader looks like any other until it has been sent something, so a crowd always costs a look at each.
   Only an order that does not depend on the crowd bounds the wait, which is the newest stream's lane.
 - **That a reader that never reads is a stalled one.** Its socket takes about 100 KB first. 2,000 readers of 400 small results swallowed all 800,000, and are a mass reconnect to any design.
+
+## Single writes that wait a second
+
+On six machines with all of the above (`six-machines-9`), two cuts gave 1,218/1,092 and **2,649/2,376**. The second is worse than any of the thirteen before, which reached 2,213/1,302.
+That run had one load machine in place of four, as well as the new turnstile, so it does not say which is to blame.
+
+The survivor was not full: it used under two of its four cores, and its loop 0.4. The slow writes stood alone. In the second cut eleven batches of posts, of 400 in those four seconds, took
+1,042, 1,199, 1,217, 1,218, 1,236, 1,245, 1,246, 1,250, 1,438, 1,738 and 2,376 ms, among others that mostly took 70 to 370. TCP sends a lost SYN again after 1 s, and other lost packets after 0.2 s, and
+the bench opens a connection for each write that finds none idle. So I think that packets were lost in the burst of 1,300 connections, on a network that is tunnelled through the machines' own cores.
+I kept no counters of retransmissions, which would settle it. On loopback, the same turnstile's slowest acknowledgement at a cut was 713 ms.
+
+I also guessed that writes queued behind the bench's one thread for handshakes. In a local cut that thread did no work at all.

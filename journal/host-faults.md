@@ -127,3 +127,4 @@ touch writes and still shows 1.4 s, so some of that is a stall in the bench or i
   Probably the planner hears that a new copy is live before the roster does. It made the first pass's *copies back* useless for
   faults that took no matcher, so the script now counts only while a matcher is down.
 - **A log node that was cut off takes 3 to 7 s to be ready** after the repair, during which the log has no spare node.
+- **Steering the lead to the third log node has no limit.** A drained leader prefers the other of the first two, and once it took 78 hand-overs and 199 s. That can use up a run's load.

@@ -94,3 +94,8 @@ a drained node, since the alternative is no writes; the lead does not bounce, be
   had put it at 594 to 910 ms.
 - The benchmark first filed a wait under the moment of its answer, and so showed those seconds as 15 ms during the fault.
 - Its first runs had 300 to 700 ms with no fault, which went away once its own JVM had the optimising compiler.
+
+## On six machines afterwards
+
+In `six-machines-9` the leader's loss cost 571, 509 and 690 ms. One restarted log node had caught up only 59.8 s after its power cut: Ratis's appender to it failed
+(`updateIncreasingly 10398 -> 10397`), and the watchdog's hand-over cured that 12 s later. The race itself is not mended.

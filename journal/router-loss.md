@@ -51,6 +51,8 @@ In one run of each build, steering the log's leader used up the load's time, whi
 The price is the moves: a repair after a lost host may not be able to keep routers apart, and they are parted again when it returns. On this quiet machine the old return cost
 under 0.2 s, so its cure shows only on slow ones. Nearly all of the gain here is from parting the copies. Busy matchers, or three or five of them on two routers, still share routers and wait for the fail-over.
 
+On six machines afterwards (`six-machines-9`), a router's machine cost 521 ms when it lost power, 1,012 ms frozen with the log's leader, and 778 and 960 ms cut off one way.
+
 ## Wrong guesses
 
 - **That the planner's death caused the 2.7 s.** It followed a router's restart by ten seconds, and alone it costs 212 ms.

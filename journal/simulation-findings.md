@@ -88,3 +88,13 @@ the last. A silent copy now gives way only to live ones. `RepairTest` holds that
 The first run covered 386,800 simulated seconds, 82,196 splits, 115,612 merges, 740,202 added copies and
 2,424 surges, and checked 19.4 million streamed results, 11.2 million `progress` events and 10.9
 million reads.
+
+## A lost group that was moved for its load
+
+Seed 6580 failed after unrelated changes had altered its history: a log node kept the feed for 105 s after every matcher was up, where 60 s is promised. No result was wrong.
+The planner lets a copy leave before it is durable if its holder is about to make it by a split, and knew that by the holder being as old as the group. That is also true of a first group's
+first holders, whose disks were gone. The new holder found no source, tried the feed from the group's birth, and for 70 ms reported that it needed position 14. One log node sampled that, and
+trimming takes the least of a minute's reports.
+
+Now only a group with parents may leave early. Leaving such a copy out of its matcher's durable position would also cover a repair that places a lost group, which can still put trimming off by
+another minute. I did not, since the same figure decides which post bodies may be dropped.

@@ -43,6 +43,9 @@ Seconds from starting a killed node until the cluster was healthy. Only the last
 The gate passed with no refusal: freshness p99 136 ms and max 1,229 ms, through 16 kills and a full collection of every
 node each minute. The log's leader stepped down twice for want of answers, both times while the fault tests ran beside it.
 
+It was repeated at commit e2a0d54, on twelve shared cores. In the same five periods, log-1's live heap was 109, 128, 127, 123 and 126 MB and its disk 249, 418, 410, 413 and 411;
+matcher-1's were 101, 109, 108, 108, 108 and 133, 169, 162, 163, 168. From minute 8 on, a restart took 3.8 to 5.9 s. Resident memory rose as before, to 1,136 MB on matcher-1.
+
 ## What looked like a leak
 
 An earlier soak, of commit 6bcb045, sampled exactly once a minute. There a log node's live heap rose steadily by 10 MB, and its
