@@ -26,6 +26,9 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [log-failover](log-failover.md): Losing the leader at the full rate of writes, and coming back sooner.
 - [log-headroom](log-headroom.md): The log at 240,000 posts a second, and with 1,000 matchers. **Partly superseded** by [lost-groups](lost-groups.md), for lost groups.
 - [log-roofline](log-roofline.md): The log's cost against its roofline, longer ticks, and compression.
+- [log-cost](log-cost.md): Fewer messages for each tick, the size of an entry, and the most that one log holds.
+- [log-slow-leader](log-slow-leader.md): Telling a starved leader from an overloaded one, and handing over.
+- [log-vanished-segment](log-vanished-segment.md): How a look at the Raft log could delete its newest file.
 - [log-tick-length](log-tick-length.md): What the length of a tick costs the log alone. **Partly superseded** by [log-roofline](log-roofline.md), for the default.
 - [log-backup](log-backup.md): Backup of a running cluster, and how a restore keeps positions unique.
 
@@ -37,6 +40,8 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [routing-posts-or-words](routing-posts-or-words.md): Dividing the work by post, or by word.
 - [routing-table-floor](routing-table-floor.md): The layout of the routing table, against its roofline.
 - [routing-box-price](routing-box-price.md): When a narrower box is worth sending.
+- [routing-overload](routing-overload.md): Why full routers collapsed, and how either copy came to narrow.
+- [routing-filling](routing-filling.md): Taking in all summaries after a restart.
 - [routing-phrases](routing-phrases.md): A phrase as a term of its own.
 - [routing-repeated-words](routing-repeated-words.md): A post that repeats one word thousands of times.
 - [pool-on-thirty-matchers](pool-on-thirty-matchers.md): The pool on real machines, and four faults that showed there.
@@ -53,17 +58,23 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [engine-against-rivals](engine-against-rivals.md): The method of comparing the engine with a flat list and Lucene. **Partly superseded** by [engine-lean-probes](engine-lean-probes.md), for the figures.
 - [engine-lean-probes](engine-lean-probes.md): Fewer cache lines and instructions for each look-up.
 - [cold-vector-code](cold-vector-code.md): Why vector code is warmed up before a node takes work.
-- [matcher-floor](matcher-floor.md): A matcher's cost against its roofline.
+- [matcher-floor](matcher-floor.md): A matcher's cost against its roofline. **Partly superseded** by [matcher-cold-blocks](matcher-cold-blocks.md), for the engine's floor.
+- [matcher-cold-blocks](matcher-cold-blocks.md): Where a full matcher's engine waits for memory, and work that was repeated for each copy.
 - [matcher-copies](matcher-copies.md): How a matcher gets copies and lets go of them without losing the last one.
 - [matcher-body-store](matcher-body-store.md): Storing post bodies and taking checkpoints off the loop.
 - [speed-one-core-matcher](speed-one-core-matcher.md): Profiles of a full matcher on one core: narrowing, background work and the collector.
+- [collector](collector.md): The collector's work between pauses, and why the launcher leaves it to the pauses.
 - [aged-state](aged-state.md): What changes when subscriptions are old.
 - [room](room.md): When to refuse subscribes so that matchers do not fill.
+- [full-disk](full-disk.md): Keeping garbage from filling a matcher's disk, and getting out of a full one.
+- [restart-and-checkpoints](restart-and-checkpoints.md): What checkpoints cost, why they are not paced by work, and where a restart's time goes.
 - [lost-groups](lost-groups.md): Rebuilding, refusing and giving up groups whose copies are all gone.
 
 ## Delivery
 
-- [delivery-cuts-and-credit](delivery-cuts-and-credit.md): Today's design of streams: cuts, credit, and one request for every case.
+- [delivery-cuts-and-credit](delivery-cuts-and-credit.md): Today's design of streams: cuts, credit, and one request for every case. **Partly superseded** by [delivery-trunks](delivery-trunks.md), for who owns the links.
+- [delivery-trunks](delivery-trunks.md): One link between a gateway and a matcher, shared by its threads.
+- [gateway-linger](gateway-linger.md): Letting results share a write as the machine fills, and smaller gains in overload.
 - [delivery-held-up-or-resting](delivery-held-up-or-resting.md): Telling a stalled stream from an idle feed.
 - [all-changes](all-changes.md): How `/v1/changes` gives a true `progress` over all subscriptions.
 - [changes-pages](changes-pages.md): Why readers of `/v1/changes` fell behind, and where a page waits.
@@ -100,6 +111,8 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [placement-lag](placement-lag.md): Planning while the cluster is behind. **Partly superseded** by [placement-machines](placement-machines.md), for the rules of moves.
 - [placement-surges](placement-surges.md): Telling a surge from a bulk load, and spreading it over lanes.
 - [placement-annex](placement-annex.md): Sorting past surges by location again.
+- [placement-watches](placement-watches.md): Sorting a surge only if that pays, at the pace of its watches, and an allowance for each surge.
+- [placement-core-share](placement-core-share.md): Shares by the part of a core that each loop gets, and lag measured against the median.
 - [placement-hosts](placement-hosts.md): Keeping a group's copies on different hosts.
 
 ## Health and operating
@@ -124,7 +137,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [fault-findings](fault-findings.md): What the tests on real processes found.
 - [fuzzing](fuzzing.md): Fuzzing whole nodes, and its findings.
 - [host-faults](host-faults.md): Faults between hosts, in network namespaces.
-- [promises-checked](promises-checked.md): Each promise held against a record of faults, on seven machines and on one.
+- [promises-checked](promises-checked.md): Each promise held against a record of faults, on six machines, on seven and on one.
 - [soak](soak.md): A 45-minute check that memory and disk level off.
 
 ## Measuring
@@ -132,7 +145,9 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [bench-method](bench-method.md): Why the load generator's figures can be believed.
 - [listings-shape](listings-shape.md): A workload that looks like real listings.
 - [baseline](baseline.md): The first complete version, and comparisons with it.
+- [one-machine-against-release](one-machine-against-release.md): Every run on one idle machine against the release and the baseline, and of the engine on one core.
 - [speed-tick-length](speed-tick-length.md): What the length of a tick costs from end to end. **Partly superseded** by [log-roofline](log-roofline.md), for the default.
 - [full-load](full-load.md): The first run with 40 million subscriptions, which fell behind. **Superseded** by [large-runs](large-runs.md).
 - [large-runs](large-runs.md): Runs of release 0.1.0's design on 30, 300 and 1,000 matchers, with faults. **Partly superseded** by [pool-on-thirty-matchers](pool-on-thirty-matchers.md), for 30 matchers.
-- [thirty-matchers-and-eight-machines](thirty-matchers-and-eight-machines.md): The new delivery at full size, with faults in a surge, and the aims that it misses.
+- [thirty-matchers-and-eight-machines](thirty-matchers-and-eight-machines.md): The new delivery at full size, with faults in a surge, and the aims that it misses. **Superseded** by [eight-machines-hold](eight-machines-hold.md), for the figures.
+- [eight-machines-hold](eight-machines-hold.md): Eight machines take the whole load, 30 matchers hold 240,000 posts a second, and the pool meets 300 matchers.

@@ -78,7 +78,7 @@ third to be undecidable, and did not try it there; `ForkedNodeTest` has the oper
 
 ## A third node that needs a copy
 
-Seed 3008 (at `692449d`, with a hoarder) never healed, though only one fault was planted. The third node had fallen a few milliseconds behind just as the others released the
+Seed 3008 (with a hoarder, before this fix) never healed, though only one fault was planted. The third node had fallen a few milliseconds behind just as the others released the
 consensus log, and so had begun a copy 83 ms before the fork. Both others then refused to be copied, and the only node that could decide had no state to decide with.
 
 | option | |
@@ -89,7 +89,28 @@ consensus log, and so had begun a copy 83 ms before the fork. Both others then r
 | **Give the last checkpoint, if both agreed on it** | It costs nothing until there is a dispute. Checkpoints then stop, so that it stays; the consensus log was being kept already |
 
 The third applies the disputed entries itself, so its vote is its own. Two cases still need the operator: both nodes took a checkpoint between the fork and its
-discovery, or the third has damaged files and had applied more than those checkpoints hold.
+discovery, or the third has released its consensus log past those checkpoints.
+
+## A third node that had got further
+
+At first a third case needed the operator, and one seed in 10,000 met it (328, at fa44f7a). A bit had been flipped in the third node's retry keys during a storm, and
+its scrub found that after entry 264. The others parted by entry 270, before its copy was done. They offered their last checkpoints, but the consensus offered no entry
+twice, so the third would take nothing older than 264. Its consensus log held all that it needed: a restart by hand would have ended the dispute.
+
+| option | |
+|---|---|
+| Plant forks only once all rot has been found | Hides it, as above |
+| The third keeps its last seconds of entries in memory | Megabytes a second that outlive the young generation, on every node, and a guess at how many are enough |
+| The third keeps its state, and fetches only the damaged bytes | A second way to mend, which fails where the nodes' files end at different places |
+| Take any older copy, and restart Raft after every repair | A restart waits for both other nodes, so a repair with one node down would stop the log |
+| **Take an older copy only from a node in dispute, and then restart Raft** | Nothing is acknowledged during a dispute anyway, and a restart already replays from the released entry |
+
+The keeper now tells what the consensus cannot offer from what it has offered already, and a request for a copy names both. `ForkTest` has the case on the model and
+`ForkedNodeTest` on Ratis. Both waited in vain before the change.
+
+The test on Ratis showed a limit. Its fork comes from retry keys that are missing in one node's checkpoint, which no digest shows until a retry comes. When the third fetched
+that checkpoint, it forked in the same way, and the two outvoted the sound node. This is the unnoticed fork that a copy spreads, as under "Who is wrong", and it takes two
+faulty nodes. We left it, and the test lets the third fetch only from the sound node.
 
 ## A failed sync
 

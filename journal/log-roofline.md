@@ -34,6 +34,7 @@ From profiles of the leader at 66,000 records a second with ticks of 10 ms, in m
 Ticks of 20 ms then took the leader from 0.57 to 0.35 core in two noisy runs, and added 5 ms to the median acknowledgement.
 
 Without the heartbeat, a follower would learn of a commit from the next entry, and an answer waits for a follower. That costs about as much time as doubling the tick, and saves no sync, so we did not build it.
+[The digests now carry that news](log-cost.md), and the heartbeat is gone.
 
 ## All together
 

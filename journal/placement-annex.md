@@ -33,7 +33,7 @@ the busiest matcher used 0.048 cores meanwhile, against 0.023 before. The import
 On six real matchers, with 60,000 subscriptions and three crowds of 5,000, all of them watched, the lanes were closed and sorted under load and the gate passed.
 
 At 300 matchers and 40 million, sorting one crowd of 300,000 took the busiest matcher to 0.050 cores for 10 s. That is more than the surge itself, 0.030, though less than a jump of the hotspot.
-The merges gather on a few matchers. One crowd gains little by being sorted, so pricing the sorting against the lanes' probes is the next thing to try.
+The merges gather on a few matchers. One crowd gains little by being sorted, so pricing the sorting against the lanes' probes is the next thing to try. That was [done later](placement-watches.md).
 
 ## What failed
 

@@ -75,7 +75,7 @@ two routings merged into one message. Fixes 3 and 4 ran together, so their own g
 ## What is left
 
 - **A matcher that lags gets more posts.** It narrows its newcomers late, so they stay open to the world until another copy takes over, after 3.2 s and one group at a time. In the two last runs one matcher's
-  counted work reached 2.7 and 3.4 times the mean, though a hotspot may be part of that. My next idea is to change source without a new summary, which would make it cheap to do so at once.
+  counted work reached 2.7 and 3.4 times the mean, though a hotspot may be part of that. My next idea is to change source without a new summary, which would make it cheap to do so at once. [That has since been built](routing-overload.md#either-copy-may-narrow).
 - **Most lags began in a wave of checkpoints.** In these builds all matchers wrote theirs in the same 15 s of every 90, going from 9 cores to 14.
 - **Loading is bound by matchers**, at 750,000 insertions a second each. Its first two minutes went at half speed, through some 800 moves.
 - A box cost a matcher 7 µs here, where [its price](routing-pool.md#pricing-a-narrowing) assumed 1 to 2.

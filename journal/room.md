@@ -91,17 +91,14 @@ One of the 600 overflowed a disk. A restart's replay stored 680 KB of bodies aga
 Now the replay skips a body that a file has, and the compaction at the start is gone. It trusts a file only up to the feed mark, since later positions may be of a lost history; only
 above the floor of a compaction that is under way; and only until a read of that file fails, or a rebuild could never mend damage. Comparing the bytes would have been simpler, but reads the disk on the loop.
 
-In 3,000 further seeds, each with a hoarder, no heap overflowed, but 5 disks did (1129, 1715, 2340, 2876 and 3426 at `692449d`). Copies were replaying or being rebuilt, in two of them
+In 3,000 further seeds, each with a hoarder, no heap overflowed, but 5 disks did (1129, 1715, 2340, 2876 and 3426, before this fix). Copies were replaying or being rebuilt, in two of them
 the same ticks several times, and the disk held up to 2.5 times what its twins' did. Only files from before the start were trusted. Now the buffers and files that the process
 has written are too, and a file that compaction makes from a doubted one is doubted in turn. A copy that keeps up pays one comparison, as its bodies lie past all that is sealed.
 With only that change all five pass, though their histories part from the old ones at the first body that is skipped.
 
 ## Left open
 
-- **Seed 6106 fails at `a8dff3e`**, alone of the first 10,000. A matcher restarts with checkpoints from before a hoard that has since left, and replays that hoard and the next. It stores no body twice,
-  but takes in several periods' garbage within a second, while checkpoints and compaction go by the clock, and its 2 MB disk fills. With that check taken out, the cluster had not healed 19 s after the faults:
-  subscribes were still refused. Probably the checkpoints wait for bodies that cannot be written, and compaction for the checkpoints. Nothing wrong or lost was seen up to there.
-  Next: pace both by the bytes stored against the free space, make a replay wait for them, and keep a reserve from which a full disk can still checkpoint.
+- Seed 6106 overflowed a disk at `a8dff3e`, and never healed. [full-disk](full-disk.md) has the cause and the cure.
 - One seed in 3,000 unloaded copies about a thousand times before it healed.
 - Results that share few posts, or long posts, outgrow the estimate after admission. The heap's part of that is at most about a fifth; the disk's is unbounded, and ends in waiting.
 - One full matcher stops all subscribes until the planner has relieved it, since a gateway does not know a subscribe's group.

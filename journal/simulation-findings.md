@@ -68,7 +68,7 @@ the last. A silent copy now gives way only to live ones. `RepairTest` holds that
 
 ## A request that was judged twice
 
-Seed 2686 (at `692449d`, with a hoarder) gave a batch's first 32 writes positions from 1942, and the rest from 1642. The guess was the writer's resending after a full disk, but the writer
+Seed 2686 (with a hoarder, before this fix) gave a batch's first 32 writes positions from 1942, and the rest from 1642. The guess was the writer's resending after a full disk, but the writer
 had done as designed: the log judged each write of a resent request anew. The two positions are just one retry window apart, so the first keys had been forgotten and were stored again, and the rest were still known.
 
 That needs a tiny window, but seed 508 was the same fault by another door, and had been mended only at that door. A third needs no small setting: a subscribe is turned away from a closed group,

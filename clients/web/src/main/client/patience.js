@@ -1,6 +1,9 @@
 /** @import { NearwatchError } from "./error.js" */
 
+/** Short, since the next gateway usually answers at once. */
 const FIRST_WAIT_MS = 100;
+
+/** It bounds how long a client stays away from a cluster that has recovered. */
 const LONGEST_WAIT_MS = 2000;
 
 /** The waits between the tries of one call: growing, jittered, and limited in all. */

@@ -1,4 +1,6 @@
+/** With 128 bits, no two clients ever draw the same name. */
 const NAME_BYTES = 16;
+
 const HEX = Array.from({ length: 256 }, (_, byte) => byte.toString(16).padStart(2, "0"));
 
 /** Drawn for many names at once, since the cost of a draw hardly depends on its size. */

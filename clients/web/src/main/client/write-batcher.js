@@ -5,8 +5,13 @@ import { Patience } from "./patience.js";
 /** @import { Gateways } from "./gateways.js" */
 /** @import { Receipt } from "./nearwatch.js" */
 
+/** A caller cannot be blocked, only refused, so there is room for a long loop that awaits nothing. */
 const QUEUED_WRITES = 100_000;
+
+/** Half of what a gateway takes in one batch. Long lines reach `BATCH_BYTES` first. */
 const BATCH_LINES = 5000;
+
+/** Far over the 16 KiB that a gateway takes. It only keeps one line from sinking its batch. */
 const LINE_CHARS = 64 << 10;
 
 /** With one more line of the greatest length, a batch is still under the 1 MiB that nginx lets through. */

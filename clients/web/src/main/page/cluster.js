@@ -11,7 +11,10 @@ import { Rates } from "./rates.js";
 /** @import { Session } from "./session.js" */
 /** @typedef {{position: number, time?: string, action: string, reason: string}} PlanEvent */
 
+/** Enough to follow one repair or surge, without making the page long. */
 const SHOWN_EVENTS = 12;
+
+/** The cluster lists causes first, so the first few are the ones to read. */
 const SHOWN_PROBLEMS = 3;
 
 /** Each node adds over a kilobyte to the answer, so a large cluster is asked less often. */

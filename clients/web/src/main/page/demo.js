@@ -7,7 +7,7 @@ import { mark } from "./maps.js";
 /** @import { Nearest } from "./nearest.js" */
 /** @import { Session } from "./session.js" */
 /** @typedef {{name: string, lat: number, lon: number}} City */
-/** @typedef {{cities: City[], words: string[], hotspot: City, stadium?: City, crowd: number, killed?: string}} State */
+/** @typedef {{cities: City[], words: string[], hotspot: City, stadium?: City, fans: number, killed?: string}} State */
 
 /** About a second of the demo's posts. */
 const SHOWN_RECORDS = 400;
@@ -87,10 +87,10 @@ export class Demo {
   }
 
   /** @param {State} state */
-  #show({ hotspot, stadium, crowd, killed }) {
+  #show({ hotspot, stadium, fans, killed }) {
     /** @type {Record<string, [busy: boolean, note: string]>} */
     const states = {
-      surge: [Boolean(stadium), `${figure(crowd)} fans ${stadium ? `are in ${stadium.name}` : "in one place"}`],
+      surge: [Boolean(stadium), `${figure(fans)} fans ${stadium ? `are in ${stadium.name}` : "in one stadium"}`],
       hotspot: [false, `now in ${hotspot.name}`],
       kill: [Boolean(killed), killed ? `${killed} is dead` : "it comes back later"],
     };
@@ -103,6 +103,6 @@ export class Demo {
     if (glowing === this.#glowing) return;
     this.#glowing = glowing;
     this.#glows.clearLayers().addLayer(mark(hotspot, "hotspot", 90, "hotspot", -500));
-    if (stadium) this.#glows.addLayer(mark(stadium, "stadium", 70, "crowd", -500));
+    if (stadium) this.#glows.addLayer(mark(stadium, "stadium", 70, "surge", -500));
   }
 }

@@ -9,6 +9,7 @@ import { NearwatchError } from "./nearwatch.js";
 /** The 2 s that a healthy cluster promises, the second between two reads, and half a second to spare. */
 const LIVE_MS = 3500;
 
+/** Short beside the seconds after which a list is stale, so that the label is never far behind. */
 const LOOK_MS = 250;
 
 export class Liveness {

@@ -4,7 +4,7 @@ import { byId } from "./dom.js";
 import { mark } from "./maps.js";
 
 /** @import { Match } from "./nearwatch.js" */
-/** @import { Place } from "./nearest.js" */
+/** @import { Pin } from "./nearest.js" */
 
 /** A radius shrinks often, so the map closes in only once that gains this many zoom levels. */
 const SLACK_ZOOMS = 0.75;
@@ -17,8 +17,8 @@ export class NearestMap {
   #pin = L.layerGroup();
   #proposed = L.layerGroup();
   #found = L.layerGroup();
-  /** @type {Place | undefined} */
-  #place;
+  /** @type {Pin | undefined} */
+  #pinned;
   /** @type {{bounds: L.LatLngBounds, isCircle: boolean} | undefined} */
   #extent;
   #following = true;
@@ -38,23 +38,23 @@ export class NearestMap {
   /** The visitor has chosen a view of their own. */
   stopFollowing() {
     this.#following = false;
-    byId("fit").hidden = !this.#place;
+    byId("fit").hidden = !this.#pinned;
   }
 
   /**
-   * Marks a place that has no list yet.
-   * @param {Place | undefined} place
+   * Marks a pin that has no list yet.
+   * @param {Pin | undefined} pin
    */
-  propose(place) {
+  propose(pin) {
     this.#proposed.clearLayers();
-    if (place) this.#proposed.addLayer(mark(place, "proposed", 18, "", 1000));
+    if (pin) this.#proposed.addLayer(mark(pin, "proposed", 18, "", 1000));
   }
 
-  /** @param {Place | undefined} place */
-  pin(place) {
-    this.#place = place;
+  /** @param {Pin | undefined} pin */
+  pin(pin) {
+    this.#pinned = pin;
     for (const layer of [this.#pin, this.#proposed]) layer.clearLayers();
-    if (place) this.#pin.addLayer(mark(place, "pin", 18, "", 1000));
+    if (pin) this.#pin.addLayer(mark(pin, "pin", 18, "", 1000));
     this.show([], undefined);
     this.#follow();
   }
@@ -66,17 +66,17 @@ export class NearestMap {
   show(matches, radius) {
     this.#found.clearLayers();
     this.#extent = undefined;
-    const place = this.#place;
-    if (!place) return;
-    const bounds = L.latLngBounds([[place.lat, place.lon]]);
+    const pin = this.#pinned;
+    if (!pin) return;
+    const bounds = L.latLngBounds([[pin.lat, pin.lon]]);
     for (const [i, { lat, lon }] of matches.entries()) {
-      const sameSide = lon + 360 * Math.round((place.lon - lon) / 360);
+      const sameSide = lon + 360 * Math.round((pin.lon - lon) / 360);
       mark({ lat, lon: sameSide }, "rank", 22, String(i + 1), 900 - 30 * i).addTo(this.#found);
       bounds.extend([lat, sameSide]);
     }
     if (radius !== undefined) {
       const style = { className: "radius", color: "#d9500b", weight: 2, fillOpacity: 0.07, interactive: false, radius };
-      bounds.extend(L.circle([place.lat, place.lon], style).addTo(this.#found).getBounds());
+      bounds.extend(L.circle([pin.lat, pin.lon], style).addTo(this.#found).getBounds());
     }
     this.#extent = { bounds, isCircle: radius !== undefined };
     this.#fit();

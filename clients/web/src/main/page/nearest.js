@@ -6,8 +6,8 @@ import { NearestMap } from "./nearest-map.js";
 
 /** @import { Match, Result, Watch } from "./nearwatch.js" */
 /** @import { Session } from "./session.js" */
-/** @typedef {{lat: number, lon: number}} Place */
-/** @typedef {Place & {id: string, keywords: string[], k: number}} Search */
+/** @typedef {{lat: number, lon: number}} Pin */
+/** @typedef {Pin & {id: string, keywords: string[], k: number}} Search */
 
 /** A browser has one subscription, which its tabs share and its next visit finds again. */
 const STORED_AS = `nearwatch ${new URL(".", location.href).pathname}`;
@@ -130,7 +130,7 @@ export class Nearest {
     this.map.pin(search);
     this.liveness.follow(search?.id);
     say("problem", "");
-    say("hint", search ? "" : "Click the map to pin a place. Only posts made after that count.");
+    say("hint", search ? "" : "Click the map to pin a location. Only posts made after that count.");
     for (const id of ["radius", "position"]) say(id, "–");
     byId("ask").ariaBusy = "false";
     byId("watching").hidden = !search;
@@ -207,7 +207,7 @@ function row(match) {
   );
 }
 
-/** @param {Place} place */
+/** @param {Pin} place */
 function placeText({ lat, lon }) {
   return `${lat}, ${lon}`;
 }

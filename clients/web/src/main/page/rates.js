@@ -2,6 +2,7 @@
 
 /** @typedef {{name: string, role: string, up: boolean, ready: boolean} & Record<string, any>} NodeFigures */
 
+/** Long enough that one checkpoint or pause makes no figure jump, and short enough to show a surge. */
 const WINDOW_SECONDS = 10;
 
 /** Over less, one tick more or fewer would show. */

@@ -41,7 +41,7 @@ test("the demo", async (t) => {
     await page.locator("#events small", { hasText: /\w/ }).first().waitFor();
   });
 
-  await t.test("brings a crowd, moves the hotspot, kills a matcher, and heals", async () => {
+  await t.test("brings a surge, moves the hotspot, kills a matcher, and heals", async () => {
     const { hotspot } = await get("/demo");
     await page.click("[data-press=surge]");
     await page.locator("[data-press=surge]:disabled").waitFor();

@@ -39,6 +39,7 @@ import picocli.CommandLine.Spec;
       "Exits with 0 if the gate passed, 1 if it failed, and 2 if the run could not be made."
     })
 public final class BenchCommand implements Callable<Integer> {
+  /** A start further from now is a mistake, such as a time in milliseconds. */
   private static final long START_AT_SLACK_SECONDS = 3_600;
 
   @Option(

@@ -10,7 +10,7 @@ public final class Atlas {
   private static final double HOTSPOT_LON_SIGMA = 0.2;
   private static final double WAVE_TROUGH = 0.1;
 
-  private record City(Place center, double lonStretch, double sigmaDegrees) {}
+  private record City(Location center, double lonStretch, double sigmaDegrees) {}
 
   private final WorkloadOptions options;
   private final City[] cities;
@@ -21,7 +21,7 @@ public final class Atlas {
     popularity = new ZipfTable(options.cities, 0);
     cities = new City[options.cities];
     for (int i = 0; i < cities.length; i++) {
-      Place center = anywhere(new Dice(options.seed, Dice.Purpose.CITY, i));
+      Location center = anywhere(new Dice(options.seed, Dice.Purpose.CITY, i));
       double sigmaMeters = options.citySpread * (3_000 + 12_000 / Math.sqrt(i + 1.0));
       double lonStretch = 1 / StrictMath.cos(Math.toRadians(center.lat()));
       cities[i] = new City(center, lonStretch, sigmaMeters / METERS_PER_DEGREE);
@@ -29,7 +29,7 @@ public final class Atlas {
   }
 
   /** Returns the centre of a city; city 0 is the largest. */
-  public Place center(int city) {
+  public Location center(int city) {
     return cities[city].center();
   }
 
@@ -43,7 +43,7 @@ public final class Atlas {
 
   /** Tells whether a point is within two standard deviations of a hotspot on {@code city}. */
   public boolean inHotspot(int city, int latE7, int lonE7) {
-    Place center = center(city);
+    Location center = center(city);
     double north = (latE7 / 1e7 - center.lat()) / HOTSPOT_LAT_SIGMA;
     double east = (lonE7 / 1e7 - center.lon()) / HOTSPOT_LON_SIGMA;
     return north * north + east * east <= 4 * options.hotspotSpread * options.hotspotSpread;
@@ -83,7 +83,7 @@ public final class Atlas {
     return WAVE_TROUGH + (1 - WAVE_TROUGH) * crest * crest;
   }
 
-  Place inCity(int city, Dice dice) {
+  Location inCity(int city, Dice dice) {
     if (city == COUNTRYSIDE) {
       return anywhere(dice);
     }
@@ -96,26 +96,26 @@ public final class Atlas {
         dice);
   }
 
-  Place roundHotspot(int city, Dice dice) {
+  Location roundHotspot(int city, Dice dice) {
     double spread = options.hotspotSpread;
     return scatter(
         center(city), HOTSPOT_LAT_SIGMA * spread, HOTSPOT_LON_SIGMA * spread, true, dice);
   }
 
-  Place inCrowd(int city, Dice dice) {
+  Location inCrowd(int city, Dice dice) {
     double degrees = options.surgeMeters / METERS_PER_DEGREE;
     return scatter(center(city), degrees, degrees * cities[city].lonStretch(), false, dice);
   }
 
-  private Place anywhere(Dice dice) {
-    return Place.ofDegrees(
+  private Location anywhere(Dice dice) {
+    return Location.ofDegrees(
         options.south + dice.unit() * (options.north - options.south),
         options.west + dice.unit() * (options.east - options.west));
   }
 
   /** Draws from a disc, and for a Gaussian stretches that by Marsaglia's polar method. */
-  static Place scatter(
-      Place center, double latScale, double lonScale, boolean gaussian, Dice dice) {
+  static Location scatter(
+      Location center, double latScale, double lonScale, boolean gaussian, Dice dice) {
     double north;
     double east;
     double square;
@@ -125,7 +125,7 @@ public final class Atlas {
       square = north * north + east * east;
     } while (square >= 1 || square == 0);
     double stretch = gaussian ? Math.sqrt(-2 * StrictMath.log(square) / square) : 1;
-    return Place.ofDegrees(
+    return Location.ofDegrees(
         center.lat() + north * stretch * latScale, center.lon() + east * stretch * lonScale);
   }
 }

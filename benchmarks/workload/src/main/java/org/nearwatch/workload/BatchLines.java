@@ -33,7 +33,7 @@ public final class BatchLines {
   /** Adds a post, with its words as {@code text} and some {@code data}. */
   public BatchLines post(Post post) {
     begin("post").ascii(",\"id\":\"").ascii(prefix).ascii("p").digits(post.number(), 1).ascii("\"");
-    place(post.latE7(), post.lonE7()).text(post);
+    location(post.latE7(), post.lonE7()).text(post);
     return ascii(",\"data\":").data(post.number()).ascii("}\n");
   }
 
@@ -44,7 +44,7 @@ public final class BatchLines {
 
   private BatchLines subscribe(String nameField, Subscription subscription) {
     begin("subscribe").name(nameField, "s", subscription.number());
-    place(subscription.latE7(), subscription.lonE7()).ascii(",\"keywords\":[");
+    location(subscription.latE7(), subscription.lonE7()).ascii(",\"keywords\":[");
     int[][] phrases = subscription.phrases();
     for (int i = 0; i < phrases.length; i++) {
       ascii(i == 0 ? "\"" : ",\"").words(phrases[i], " ").ascii("\"");
@@ -59,7 +59,7 @@ public final class BatchLines {
 
   BatchLines postWithKeywords(Post post) {
     begin("post").name("id", "p", post.number());
-    place(post.latE7(), post.lonE7());
+    location(post.latE7(), post.lonE7());
     return (post.isPlain() ? keywords(post.words()) : text(post)).ascii("}\n");
   }
 
@@ -135,7 +135,7 @@ public final class BatchLines {
     return ascii("\",\"photo\":\"/i/").digits(dice.bits() >>> 12, 16).ascii(".jpg\"}");
   }
 
-  private BatchLines place(int latE7, int lonE7) {
+  private BatchLines location(int latE7, int lonE7) {
     return ascii(",\"lat\":").degrees(latE7).ascii(",\"lon\":").degrees(lonE7);
   }
 

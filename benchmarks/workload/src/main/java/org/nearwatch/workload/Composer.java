@@ -42,7 +42,7 @@ final class Composer {
   }
 
   /** Words a post, which opens with {@code first} unless that is {@link Vocabulary#NO_WORD}. */
-  Post post(long number, Place place, int first, int city, double seconds, Dice dice) {
+  Post post(long number, Location location, int first, int city, double seconds, Dice dice) {
     boolean huge = dice.chance(traits.hugePostShare());
     boolean isLong = huge || traits.maxPostChars() > 0;
     int limit = isLong ? drawChars(huge, dice) : HUGE_MAX_CHARS;
@@ -62,7 +62,7 @@ final class Composer {
     if (ending != null) {
       draft.append(ending, limit);
     }
-    var post = new Post(number, place.latE7(), place.lonE7(), draft.words(), draft.marks());
+    var post = new Post(number, location.latE7(), location.lonE7(), draft.words(), draft.marks());
     if (wording.phrasesAsWords) {
       post = Compounds.in(post, phrasebook);
     }

@@ -56,13 +56,13 @@ public final class Tidewell {
     var dice = diceOf(Dice.Purpose.POST, number);
     boolean hot = dice.chance(options.hotspotShare);
     int city = hot ? atlas.hotspotCity(seconds) : atlas.drawCity(dice, seconds);
-    Place place = hot ? atlas.roundHotspot(city, dice) : atlas.inCity(city, dice);
+    Location location = hot ? atlas.roundHotspot(city, dice) : atlas.inCity(city, dice);
     if (composer != null) {
-      return composer.post(number, place, imposedWord(seconds, dice), city, seconds, dice);
+      return composer.post(number, location, imposedWord(seconds, dice), city, seconds, dice);
     }
     int count = dice.between(options.minPostWords, options.maxPostWords);
     int[] words = vocabulary.draw(count, imposedWord(seconds, dice), city, seconds, dice);
-    return new Post(number, place.latE7(), place.lonE7(), words, Post.NO_MARKS);
+    return new Post(number, location.latE7(), location.lonE7(), words, Post.NO_MARKS);
   }
 
   /** The round goes above the bits that seeds use in practice, so that it is no other seed's. */
@@ -86,11 +86,11 @@ public final class Tidewell {
     }
     double seconds = schedule.secondsOfSubscription(number);
     int city = atlas.drawCity(dice, seconds);
-    Place place = atlas.inCity(city, dice);
+    Location location = atlas.inCity(city, dice);
     int count = dice.between(1, options.maxKeywords);
     int[] words = vocabulary.draw(count, vocabulary.maybeDormant(dice), city, seconds, dice);
     int[][] keywords = composer == null ? singly(words) : composer.keywords(words, dice);
-    return new Subscription(number, place.latE7(), place.lonE7(), keywords, k);
+    return new Subscription(number, location.latE7(), location.lonE7(), keywords, k);
   }
 
   /** Returns the surge's {@code index}-th subscription, from 0. */
@@ -102,9 +102,9 @@ public final class Tidewell {
     int crowd = (int) ((number - Schedule.FIRST_SURGE_SUBSCRIPTION) % options.surgeCrowds);
     int city = atlas.crowdCity(crowd);
     boolean pinned = options.surgeShape == WorkloadOptions.SurgeShape.PIN;
-    Place place = pinned ? atlas.center(city) : atlas.inCrowd(city, dice);
+    Location location = pinned ? atlas.center(city) : atlas.inCrowd(city, dice);
     int[] words = pinned ? new int[] {Vocabulary.BUSIEST_WORD} : vocabulary.drawForCrowd(dice);
-    return new Subscription(number, place.latE7(), place.lonE7(), singly(words), k);
+    return new Subscription(number, location.latE7(), location.lonE7(), singly(words), k);
   }
 
   private static int[][] singly(int[] words) {

@@ -145,7 +145,7 @@ class TidewellTest {
   @Test
   void crowdsStandCloseTogetherOnTheBusiestWords() {
     Tidewell spot = with(_ -> {});
-    Place center = spot.atlas().center(spot.atlas().crowdCity(0));
+    Location center = spot.atlas().center(spot.atlas().crowdCity(0));
     for (int i = 0; i < 1000; i++) {
       Subscription member = spot.surgeSubscription(i);
       assertThat(Math.abs(member.latE7() - center.latE7()) / 1e7 * 111_195).isLessThan(301);

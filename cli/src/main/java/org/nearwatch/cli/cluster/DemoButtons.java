@@ -13,9 +13,12 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.http.DemoControls;
 
-/** What the demo's buttons do. There is one crowd and one dead matcher at a time. */
+/** What the demo's buttons do. There is one surge and one dead matcher at a time. */
 final class DemoButtons implements DemoControls {
+  /** Long enough for a viewer to see the dead matcher's copies replaced before it returns. */
   private static final int DEAD_SECONDS = 25;
+
+  /** A subscription may have no more keywords. */
   private static final int SUGGESTED_WORDS = 5;
 
   private record State(
@@ -23,7 +26,7 @@ final class DemoButtons implements DemoControls {
       List<String> words,
       City hotspot,
       @Nullable City stadium,
-      int crowd,
+      int fans,
       @Nullable String killed) {}
 
   private final DemoTraffic traffic;
@@ -45,7 +48,7 @@ final class DemoButtons implements DemoControls {
             Marketplace.THINGS.subList(0, SUGGESTED_WORDS),
             traffic.hotspot(),
             traffic.stadium(),
-            DemoTraffic.CROWD,
+            DemoTraffic.FANS,
             killed);
     return Json.MAPPER.valueToTree(state) + "\n";
   }
@@ -64,7 +67,7 @@ final class DemoButtons implements DemoControls {
 
   private void surge() {
     if (traffic.stadium() != null) {
-      throw new Problem(409, "the last crowd has not left yet");
+      throw new Problem(409, "the last surge has not ended yet");
     }
     traffic.startSurge(anotherCity());
   }

@@ -28,6 +28,7 @@ import picocli.CommandLine.Option;
       "Ctrl-C stops it and deletes its data."
     })
 public final class DemoCommand implements Callable<Integer> {
+  /** Enough to show load moving when one is killed, and few enough for a laptop's memory. */
   private static final int MATCHERS = 5;
 
   /** Scaled to the traffic, so that the planner has work to do and the log stays small. */

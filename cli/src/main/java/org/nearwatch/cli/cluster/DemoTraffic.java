@@ -17,19 +17,34 @@ import org.nearwatch.client.Watch;
  * backlog. One thread runs it, and any may steer it.
  */
 final class DemoTraffic {
-  static final int CROWD = 9_000;
+  /** The size of a surge. It is near half of all subscriptions, so that its load shows. */
+  static final int FANS = 9_000;
 
+  /** Steps are short, so that the page's lists change smoothly. */
   private static final int STEP_MILLIS = 50;
+
+  /** That is 400 posts a second: a new pin fills while one looks, and a laptop keeps up. */
   private static final int POSTS_A_STEP = 20;
+
+  /** Few enough to load in seconds, and to fit the demo's small heaps. */
   private static final int SUBSCRIPTIONS = 20_000;
+
+  /** The first load takes five seconds. */
   private static final int LOADED_A_STEP = 200;
+
+  /** Old results seldom change, so a few newcomers keep something to watch. */
   private static final int REPLACED_A_STEP = 1;
+
+  /** The fans arrive within six seconds, and leave as fast. */
   private static final int FANS_A_STEP = 75;
+
+  /** Half a minute, so that a viewer sees a surge both come and go. */
   private static final int STEPS_OF_A_STAY = 600;
 
   /** Freshness is measured only on results that someone watches. */
   private static final int WATCHED = 100;
 
+  /** The watch turns to the newest every five seconds, since young results change most. */
   private static final int STEPS_OF_A_WATCH = 100;
 
   private final Marketplace market = new Marketplace();
@@ -54,12 +69,12 @@ final class DemoTraffic {
     hotspot = city;
   }
 
-  /** Where a crowd is, until its last member has left. */
+  /** Where a surge is, until its last fan has left. */
   @Nullable City stadium() {
     return stadium;
   }
 
-  /** Only while there is no crowd. */
+  /** Only while there is no surge. */
   void startSurge(City city) {
     stadium = city;
   }
@@ -68,7 +83,7 @@ final class DemoTraffic {
     for (long step = 1; ; step++) {
       for (int i = 0; i < POSTS_A_STEP; i++) {
         Marketplace.Listing listing = market.listing(items++, hotspot);
-        client.post(Post.of(listing.place().lat(), listing.place().lon(), listing.text()));
+        client.post(Post.of(listing.location().lat(), listing.location().lon(), listing.text()));
       }
       int newcomers = regulars.size() < SUBSCRIPTIONS ? LOADED_A_STEP : REPLACED_A_STEP;
       for (int i = 0; i < newcomers; i++) {
@@ -88,7 +103,7 @@ final class DemoTraffic {
     if (city == null) {
       return;
     }
-    if (surgeSteps++ < CROWD / FANS_A_STEP) {
+    if (surgeSteps++ < FANS / FANS_A_STEP) {
       for (int i = 0; i < FANS_A_STEP; i++) {
         fans.add(subscribe(market.fan(items++, city)));
       }
@@ -103,7 +118,8 @@ final class DemoTraffic {
 
   private CompletableFuture<Receipt> subscribe(Marketplace.Wish wish) throws InterruptedException {
     return client.subscribe(
-        new Subscription(null, wish.place().lat(), wish.place().lon(), wish.keywords(), wish.k()));
+        new Subscription(
+            null, wish.location().lat(), wish.location().lon(), wish.keywords(), wish.k()));
   }
 
   private void dismiss(Deque<CompletableFuture<Receipt>> users, int count)

@@ -19,6 +19,7 @@ import org.nearwatch.gateway.access.Tokens;
 
 /** Starts the nodes of one machine, which stop when this process does. */
 final class Machine {
+  /** Longer than an ordinary start, which should print no complaint. */
   private static final Duration COMPLAIN_AFTER = Duration.ofSeconds(30);
 
   /** The content of {@code cluster.json}. */
@@ -125,7 +126,10 @@ final class Machine {
     try {
       client.call("GET", "/readyz");
       JsonNode cluster = client.call("GET", "/v1/cluster");
-      return cluster.path("healthy").asBoolean() ? null : cluster.path("problems").toString();
+      return cluster.path("healthy").asBoolean()
+          ? null
+          : String.join(
+              "; ", cluster.path("problems").valueStream().map(JsonNode::asText).toList());
     } catch (NearwatchException e) {
       return String.valueOf(e.getMessage());
     }

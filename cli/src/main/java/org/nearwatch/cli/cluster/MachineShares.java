@@ -8,6 +8,7 @@ record MachineShares(List<Role> sharers, long memoryMib, int cores) {
   /** The rest is for the JVMs themselves, for sockets, and for the page cache that holds bodies. */
   private static final double HEAPS = 0.7;
 
+  /** Even a small share must hold a node's fixed buffers. It is only a limit. */
   private static final long LEAST_HEAP_MIB = 512;
 
   long heapMib(Role role) {

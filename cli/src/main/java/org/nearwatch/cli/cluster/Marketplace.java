@@ -6,16 +6,16 @@ import java.util.stream.IntStream;
 
 /** The demo's traffic: second-hand listings round real cities. Each is a function of its number. */
 final class Marketplace {
-  record Place(double lat, double lon) {}
+  record Location(double lat, double lon) {}
 
   /** A city, named as on a map. */
   record City(String name, double lat, double lon) {}
 
   /** A post. */
-  record Listing(Place place, String text) {}
+  record Listing(Location location, String text) {}
 
   /** A subscription. */
-  record Wish(Place place, List<String> keywords, int k) {}
+  record Wish(Location location, List<String> keywords, int k) {}
 
   /** The busiest first. */
   static final List<City> CITIES =
@@ -66,9 +66,16 @@ final class Marketplace {
           """);
   private static final List<String> MATCH_DAY = List.of("ticket", "scarf");
 
+  /** Large enough that moving the hotspot shows on the page. */
   private static final double HOTSPOT_SHARE = 0.3;
+
+  /** About 17 km, the size of a large city. */
   private static final double TOWN_DEGREES = 0.15;
+
+  /** About 70 km, so that a pin outside a city finds something too. */
   private static final double REGION_DEGREES = 0.6;
+
+  /** About 300 m, a stadium and its grounds. */
   private static final double STADIUM_DEGREES = 0.003;
 
   /** Returns a post, as it is while the hotspot is on a city. */
@@ -89,7 +96,7 @@ final class Marketplace {
     return new Wish(near(popular(CITIES, dice), dice), keywords, dice.nextInt(1, 21));
   }
 
-  /** Returns the subscription of one of a crowd in a stadium. */
+  /** Returns the subscription of a fan in a stadium. */
   Wish fan(long number, City city) {
     var dice = new SplittableRandom(3 * number + 2);
     return new Wish(scatter(city, STADIUM_DEGREES, dice), MATCH_DAY, dice.nextInt(1, 21));
@@ -99,13 +106,13 @@ final class Marketplace {
     return popular(THINGS, dice);
   }
 
-  private static Place near(City city, SplittableRandom dice) {
+  private static Location near(City city, SplittableRandom dice) {
     return scatter(city, dice.nextBoolean() ? TOWN_DEGREES : REGION_DEGREES, dice);
   }
 
-  private static Place scatter(City city, double degrees, SplittableRandom dice) {
+  private static Location scatter(City city, double degrees, SplittableRandom dice) {
     double lonDegrees = degrees / StrictMath.cos(Math.toRadians(city.lat()));
-    return new Place(
+    return new Location(
         dice.nextGaussian(city.lat(), degrees), dice.nextGaussian(city.lon(), lonDegrees));
   }
 

@@ -30,6 +30,7 @@ import picocli.CommandLine.Option;
       "A node that is not in the file joins with --role and --address."
     })
 public final class NodeCommand implements Callable<Integer> {
+  /** The usual status for an internal error, {@code EX_SOFTWARE}. */
   private static final int BROKEN_INVARIANT = 70;
 
   @Option(names = "--name", required = true, description = "This node's name.")

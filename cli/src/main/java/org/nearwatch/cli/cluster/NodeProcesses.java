@@ -17,6 +17,7 @@ import org.nearwatch.runtime.ProcessFigures;
 
 /** The processes of one machine's nodes, each a JVM like this one. */
 final class NodeProcesses {
+  /** Then a node is killed, which is safe: it must survive a crash at any moment. */
   private static final Duration STOP_WAIT = Duration.ofSeconds(10);
 
   /** A node's entry in {@code cluster.json}. */

@@ -100,11 +100,11 @@ final class Columns {
   /**
    * Gives each column its field.
    *
-   * @param isPlaced the row's place comes from elsewhere, as from a GeoJSON point
+   * @param isLocated the row's location comes from elsewhere, as from a GeoJSON point
    * @throws IllegalArgumentException if two columns claim one field
    * @throws IOException if the whole file must be refused
    */
-  Layout of(long line, List<String> names, boolean isPlaced) throws IOException {
+  Layout of(long line, List<String> names, boolean isLocated) throws IOException {
     refuseSavedSearches(line, names);
     Set<String> seen = new HashSet<>();
     for (String name : names) {
@@ -115,7 +115,7 @@ final class Columns {
     Map<String, List<Integer>> sources = new HashMap<>();
     List<String> fields = new ArrayList<>(Collections.nCopies(names.size(), OTHER));
     for (String field : kind.fields()) {
-      boolean ignored = isPlaced && (field.equals("lat") || field.equals("lon"));
+      boolean ignored = isLocated && (field.equals("lat") || field.equals("lon"));
       List<Integer> columns = ignored ? List.of() : sources(field, names);
       if (columns.size() > 1 && !chosen.containsKey(field) && !isMadeText(field, names)) {
         throw new IllegalArgumentException(
@@ -153,7 +153,7 @@ final class Columns {
         && !called("k", names).isEmpty()) {
       throw failure(
           line,
-          "keywords and k make this a saved search, and posting it would publish its place for"
+          "keywords and k make this a saved search, and posting it would publish its location for"
               + " good; use `nearwatch subscribe`, or if these are posts, add --column keywords="
               + names.get(sources("keywords", names).getFirst()));
     }

@@ -18,6 +18,7 @@ import org.apache.commons.csv.CSVRecord;
  * longitude column, and it also shows which delimiter is in use.
  */
 final class CsvRows implements Rows {
+  /** Room for an export's titles, without reading all of a file that has no header. */
   private static final int HEADER_WITHIN_LINES = 30;
 
   private final BufferedReader in;

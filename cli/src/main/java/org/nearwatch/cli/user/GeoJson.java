@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.nearwatch.cli.user.JsonSyntax.Members;
 
-/** GeoJSON's features as rows: the point is the place, and the properties are the columns. */
+/** GeoJSON's features as rows: the point is the location, and the properties are the columns. */
 final class GeoJson {
   /** The names of longitude and latitude on WGS 84, the only system that RFC 7946 allows. */
   private static final Pattern DEGREES = Pattern.compile("CRS:?84|\\b4326\\b");
@@ -45,7 +45,7 @@ final class GeoJson {
     if (!crs.isBlank() && !DEGREES.matcher(crs.text()).find()) {
       throw new IOException(
           Typed.printable(
-              "the places must be longitude and latitude; export them as EPSG:4326, got the crs "
+              "the locations must be longitude and latitude; export them as EPSG:4326, got the crs "
                   + crs.text()));
     }
   }
@@ -61,8 +61,8 @@ final class GeoJson {
     return columns;
   }
 
-  /** Gives a row the place of its feature's point, which has the longitude first. */
-  static void place(Members feature, Rows.Row row) {
+  /** Gives a row the location of its feature's point, which has the longitude first. */
+  static void locate(Members feature, Rows.Row row) {
     Members geometry = JsonSyntax.members(feature.get("geometry"));
     Cell type = geometry.get("type");
     if (!type.text().equals("Point")) {

@@ -194,7 +194,7 @@ final class JsonRows implements Rows {
     }
     Row row = layout.read(line, members.cells());
     if (isFeature) {
-      GeoJson.place(object, row);
+      GeoJson.locate(object, row);
     }
     return row;
   }

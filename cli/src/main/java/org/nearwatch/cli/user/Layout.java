@@ -90,8 +90,8 @@ record Layout(
       List<String> keywords = Typed.keywords(cell.text());
       if (keywords.stream().anyMatch(keyword -> keyword.contains(","))) {
         columns.note(
-            "a comma inside a number, as in 2,5, does not part keywords; one with a space after it"
-                + " does");
+            "a comma inside a number, as in 2,5, stays in its keyword; to separate two keywords,"
+                + " put a space after it");
       }
       return keywords;
     }

@@ -14,7 +14,10 @@ import org.nearwatch.client.Receipt;
 
 /** Reports what became of a file's rows, in the file's order, with progress and a tally. */
 final class Outcomes {
+  /** Three of the client's batches, so that the next is full when one is answered. */
   private static final int MOST_UNSETTLED = 15_000;
+
+  /** A small file then prints no progress, and a large one does not flood the terminal. */
   private static final long PROGRESS_NANOS = 2_000_000_000L;
 
   /** The token or the certificate is refused, so no other row would fare better. */

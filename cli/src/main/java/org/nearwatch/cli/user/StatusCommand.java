@@ -20,6 +20,7 @@ import picocli.CommandLine.Spec;
       "Exits with 1 unless the cluster is healthy."
     })
 public final class StatusCommand implements Callable<Integer> {
+  /** They leave room on one screen for the nodes above them. */
   private static final int EVENTS_SHOWN = 10;
 
   @Spec CommandSpec spec;

@@ -83,7 +83,7 @@ public final class Typed {
     return Integer.parseInt(parts.group(1));
   }
 
-  /** A comma between digits parts keywords only where it would part a post's words. */
+  /** A comma between digits separates keywords only where it would separate a post's words. */
   static List<String> keywords(String text) {
     return Arrays.stream(BETWEEN_KEYWORDS.split(text))
         .flatMap(part -> part.contains(",") ? withListsParted(part).lines() : Stream.of(part))

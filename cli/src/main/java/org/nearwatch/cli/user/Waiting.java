@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
 
 /** Waits for a state of {@code /v1/cluster}, and says what it is waiting for. */
 final class Waiting {
+  /** Nodes report twice a second, so asking more often would show nothing new. */
   private static final Duration POLL = Duration.ofMillis(500);
 
   /** A node that has just stopped still looks well, so a state counts only once it has lasted. */

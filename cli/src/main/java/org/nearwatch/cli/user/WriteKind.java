@@ -22,7 +22,7 @@ enum WriteKind {
     return this == POST ? "id" : "key";
   }
 
-  /** Besides the place, a table needs one column from each of these lists. */
+  /** Besides the location, a table needs one column from each of these lists. */
   List<List<String>> neededColumns() {
     return this == POST
         ? List.of(List.of("text", "keywords"))

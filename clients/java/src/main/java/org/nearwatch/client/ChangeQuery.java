@@ -25,6 +25,7 @@ public record ChangeQuery(OptionalLong after, int part, int parts, Duration ever
     return new ChangeQuery(after, index, count, every);
   }
 
+  /** Lets changes within this time, at most an hour, come as one. That sends fewer of them. */
   public ChangeQuery mergedWithin(Duration time) {
     return new ChangeQuery(after, part, parts, time);
   }

@@ -5,7 +5,10 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** The waits between the tries of one call: growing, jittered, and limited in all. */
 final class Patience {
+  /** Short, since the next gateway usually answers at once. */
   private static final long FIRST_MILLIS = 50;
+
+  /** It bounds how long a client stays away from a cluster that has recovered. */
   private static final long LONGEST_MILLIS = 2000;
 
   private final long startNanos = System.nanoTime();

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The lines of a streamed body, read with a time limit and a bounded lead. */
 final class StreamLines implements Flow.Subscriber<String>, AutoCloseable {
+  /**
+   * Enough to keep the reader busy. Past it, a slow listener slows the sender and fills no heap.
+   */
   private static final int LEAD = 256;
 
   private final BlockingQueue<Optional<String>> lines = new LinkedBlockingQueue<>();

@@ -15,9 +15,13 @@ import java.util.concurrent.TimeUnit;
  * Sends whatever has gathered as one batch, one batch at a time, so that writes keep their order.
  */
 final class WriteBatcher {
+  /** Four batches: the sender always has a full one, and a fast caller cannot fill the heap. */
   private static final int QUEUED_LINES = 20_000;
+
+  /** Half of what a gateway takes in one batch. Long lines reach {@link #BATCH_BYTES} first. */
   private static final int BATCH_LINES = 5000;
 
+  /** Far over the 16 KiB that a gateway takes. It only keeps one line from sinking its batch. */
   private static final int LINE_BYTES = 64 << 10;
 
   /** With one more line, a batch is still under the 1 MiB that nginx lets through. */

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
@@ -48,5 +49,14 @@ class ChangesTest {
     assertThat(seen).hasSize(2);
     assertThat(seen.get(0).order()).containsExactly(11L, 3L);
     assertThat(seen.get(0).added()).map(Match::position).containsExactly(11L);
+  }
+
+  @Test
+  void theTimeToMergeWithinOutlastsAResumeAndLeavesTheRestOfTheQuery() {
+    ChangeQuery query = ChangeQuery.after(7).inPart(1, 4).mergedWithin(Duration.ofMinutes(2));
+
+    assertThat(query.path()).isEqualTo("/v1/changes?part=1/4&every_ms=120000&after=7");
+    assertThat(query.inPart(2, 4).resumed(9).path())
+        .isEqualTo("/v1/changes?part=2/4&every_ms=120000&after=9");
   }
 }

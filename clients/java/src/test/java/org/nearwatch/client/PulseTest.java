@@ -39,9 +39,9 @@ class PulseTest {
     assertThat(secondsToLeave(pulse, 7)).isBetween(128, 193);
     assertThat(secondsToLeave(pulse, 7)).isBetween(128, 193);
     assertThat(secondsToLeave(pulse, 8)).isBetween(32, 49);
-    IntStream crowd =
+    IntStream waits =
         IntStream.range(0, 1000).map(n -> secondsToLeave(new Pulse(Duration.ofSeconds(8)), 7));
-    assertThat(crowd.distinct().count()).isGreaterThan(10);
+    assertThat(waits.distinct().count()).isGreaterThan(10);
   }
 
   private static int secondsToLeave(Pulse pulse, long firstProgress) {

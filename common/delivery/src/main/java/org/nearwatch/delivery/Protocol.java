@@ -3,9 +3,14 @@ package org.nearwatch.delivery;
 import org.nearwatch.core.wire.Format;
 
 /**
- * The messages between a gateway and a matcher. Each is a run of entries: a kind byte, then
- * varints. The gateway names each request with an id that it never uses again on that link, and the
- * matcher names each copy with such a serial, so a late message can never be misread.
+ * The messages between a gateway and a matcher. They share one link, the trunk, on which each of
+ * the gateway's threads has a channel. A message of the trunk is a run of {@link Parcels}, each
+ * with a channel's number and one of its messages. The gateway opens a channel by using a new
+ * number.
+ *
+ * <p>A channel's message is a run of entries: a kind byte, then varints. The gateway names each
+ * request with an id that it never uses again on that channel, and the matcher names each copy with
+ * such a serial, so a late message can never be misread.
  *
  * <pre>
  * to the matcher
@@ -39,7 +44,7 @@ import org.nearwatch.core.wire.Format;
  * to {@code sent}, of each watch that has been answered, was either sent or announced by a HOLD.
  */
 public final class Protocol {
-  public static final Format SERVICE = new Format("nearwatch-delivery", 3);
+  public static final Format SERVICE = new Format("nearwatch-delivery", 4);
 
   public static final int WATCH = 1;
   public static final int READ = 3;
@@ -82,9 +87,6 @@ public final class Protocol {
 
   /** The credit of a link until a PACE says more: one frame on its way, and one being read. */
   public static final int LEAST_CREDIT_BYTES = 2 * FRAME_BYTES;
-
-  /** Every copy stops at the ticks whose numbers are multiples of this, however far behind. */
-  public static final int LONGEST_STRIDE = 32;
 
   private Protocol() {}
 }

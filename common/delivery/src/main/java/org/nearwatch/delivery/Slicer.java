@@ -8,7 +8,10 @@ import org.nearwatch.core.io.Loop;
  * ms, or half as long as it had to wait for its turn, so a busy loop cannot starve the queue.
  */
 public final class Slicer {
+  /** A tenth of a tick, which is all that a slice adds to the wait of a link. */
   private static final long SHORTEST_NANOS = 2_000_000;
+
+  /** Half a heartbeat, so that a long slice never makes the node seem silent. */
   private static final long LONGEST_NANOS = 50_000_000;
 
   /** Ends a slice where time stands still, as in a simulation. */

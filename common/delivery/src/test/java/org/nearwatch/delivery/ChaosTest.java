@@ -50,6 +50,8 @@ class ChaosTest {
     for (int n = 0; n < 20; n++) {
       subscribe();
     }
+    // These few streams then linger for about as long as a tick takes.
+    rig.client.loopWasBusy(seed % 3 == 0 ? 1 : 0);
     rig.traffic = this::traffic;
     for (int n = 0; n < 150; n++) {
       use();

@@ -21,6 +21,7 @@ final class CheckedSink implements EventSink {
   long position;
   long progress;
   int results;
+  int writes;
   boolean finished;
   String refusal;
 
@@ -118,7 +119,9 @@ final class CheckedSink implements EventSink {
   }
 
   @Override
-  public void flush() {}
+  public void flush() {
+    writes++;
+  }
 
   @Override
   public boolean isWritable() {

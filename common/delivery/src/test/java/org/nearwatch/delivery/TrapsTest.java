@@ -58,6 +58,33 @@ class TrapsTest {
     }
   }
 
+  /** The first and the second group change copies in turn, so that one is always being asked. */
+  @Test
+  void watchesThatAreAskedAgainInTurnDoNotPutProgressOffForEver() {
+    Rig rig = new Rig(6, 5);
+    CheckedSink sink =
+        rig.watch(List.of(rig.subscribe(1, 2), rig.subscribe(3, 2), rig.subscribe(5, 2)));
+    rig.awaitFresh(sink, 200);
+    rig.delayRequests(150);
+    rig.traffic =
+        () -> {
+          rig.postNearer(5);
+          int tick = rig.feed.ticks.size();
+          if (tick % 7 == 0) {
+            int group = tick % 14 == 0 ? 1 : 3;
+            List<String> holders = rig.feed.plan().groups().get(group).matchers();
+            String next = "m" + (Integer.parseInt(holders.getLast().substring(1)) + 1) % 6;
+            rig.change(
+                0,
+                new Step.AddCopy(group, next, "test"),
+                new Step.DropCopy(group, holders.getFirst(), true));
+          }
+        };
+    for (int n = 0; n < 20; n++) {
+      rig.awaitFresh(sink, 1000);
+    }
+  }
+
   @Test
   void aMatchersPauseDelaysOnlyItsOwnResults() {
     Rig rig = new Rig(4, 3);

@@ -12,6 +12,7 @@ import java.util.function.IntConsumer;
 final class AddressTable {
   static final int ABSENT = -1;
 
+  /** Small, so that an idle engine is tiny. A search needs one slot to stay vacant. */
   private static final int MIN_SLOTS = 4;
 
   /** A search, above all for a key that is absent, often runs on into the next cache line. */
@@ -21,7 +22,7 @@ final class AddressTable {
   private int size;
 
   @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
-  private long warmed;
+  private double warmed;
 
   AddressTable(int expected) {
     slots = new long[Math.max(MIN_SLOTS, expected + expected / 2 + 1)];
@@ -37,10 +38,11 @@ final class AddressTable {
 
   /** Does for the keys' slots what {@link Blocks#warm} does for blocks. */
   void warm(int[] keys, int count) {
-    long sum = 0;
+    double sum = 1;
     for (int i = 0; i < count; i++) {
       int home = home(keys[i]);
-      sum += slots[home] + slots[Math.min(home + WARMED_SLOTS, slots.length - 1)];
+      sum += Double.longBitsToDouble(slots[home]);
+      sum += Double.longBitsToDouble(slots[Math.min(home + WARMED_SLOTS, slots.length - 1)]);
     }
     warmed = sum;
   }

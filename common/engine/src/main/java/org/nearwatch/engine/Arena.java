@@ -14,8 +14,9 @@ import org.nearwatch.core.wire.Bytes;
  */
 final class Arena extends Blocks {
   /** The most bytes that can be warmed, which are readable from the start of any block. */
-  static final int WARM_BYTES = 321;
+  static final int WARM_BYTES = 324;
 
+  /** As many as an address has bits for, which makes 8 GiB. */
   private static final int MAX_PAGES = 1 << 15;
 
   /** Small, so that an idle engine is tiny. */
@@ -63,17 +64,27 @@ final class Arena extends Blocks {
 
   @Override
   void warm(int[] blocks, int count, int bytes) {
-    int sum = 0;
+    int last = (bytes - 1) & -Float.BYTES;
+    float sum = 1;
     for (int i = 0; i < count; i++) {
       byte[] page = page(blocks[i]);
       int at = at(blocks[i]);
-      sum += page[at] + page[at + bytes - 1];
-      sum += bytes > 65 ? page[at + 64] : 0;
-      sum += bytes > 129 ? page[at + 128] : 0;
-      sum += bytes > 193 ? page[at + 192] : 0;
-      sum += bytes > 257 ? page[at + 256] : 0;
+      sum = sum + asFloat(page, at) + asFloat(page, at + last);
+      if (last > 64) {
+        sum += asFloat(page, at + 64);
+      }
+      if (last > 128) {
+        sum += asFloat(page, at + 128);
+      }
+      if (last > 192) {
+        sum = sum + asFloat(page, at + 192) + asFloat(page, at + 256);
+      }
     }
     warmed = sum;
+  }
+
+  private static float asFloat(byte[] page, int at) {
+    return Float.intBitsToFloat(Bytes.getInt(page, at));
   }
 
   @Override

@@ -16,7 +16,7 @@ abstract sealed class Blocks permits Arena, Slab {
   private long usedUnits;
 
   @SuppressWarnings("unused") // Written so that the compiler keeps the loads.
-  int warmed;
+  float warmed;
 
   abstract int get(int address);
 
@@ -26,6 +26,11 @@ abstract sealed class Blocks permits Arena, Slab {
    * Pulls the first bytes of the blocks into the cache. Java has no prefetch, but no branch here
    * waits for a load, so many are under way at once: 10 ns a line instead of 200. The fewer
    * instructions lie between the loads, the more of them the processor sees.
+   *
+   * <p>The loads are added up as floats, although they are none. Each addition waits for its load
+   * in a queue of the processor, and the queue for floats is the longer one and is otherwise idle.
+   * That makes the whole engine 5 to 7% faster; see journal/matcher-cold-blocks.md. The sum starts
+   * at 1 because some processors are slow to produce a subnormal number.
    */
   abstract void warm(int[] blocks, int count, int bytes);
 

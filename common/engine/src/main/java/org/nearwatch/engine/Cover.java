@@ -67,6 +67,12 @@ final class Cover {
         : root;
   }
 
+  /** The code of about the widest ball of a list, found without reading a record. */
+  int widestCode(int list) {
+    int leaf = widestLeaf(list);
+    return Balls.code(store.index.slab.ints[Leaves.cell(leaf, leaves.widest(leaf))]);
+  }
+
   long of(int list) {
     box = Box.EMPTY;
     inner = Box.EMPTY;

@@ -9,7 +9,11 @@ package org.nearwatch.engine;
  * found by binary search even in a crowd on a single pin.
  */
 final class Curve {
+
+  /** Two bits each, and as many as fit in a key beside the face and the record. */
   private static final int LEVELS = 17;
+
+  /** An address has 31 bits, of which a key leaves out the low four. */
   private static final int RECORD_BITS = 27;
 
   private Curve() {}

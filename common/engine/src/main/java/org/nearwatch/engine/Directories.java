@@ -68,6 +68,11 @@ final class Directories {
     return scan.touching(slab.ints, at, capacity(directory), width, x, y, z, 0);
   }
 
+  /** Warms all that a scan reads, and the links that it leads to. */
+  void warm(int directory) {
+    slab.warmStretch(column(directory, X), column(directory, FENCE));
+  }
+
   /** The index of the leaf with the widest ball. */
   int widest(int directory) {
     return Balls.widest(slab.ints, column(directory, Z), count(directory));

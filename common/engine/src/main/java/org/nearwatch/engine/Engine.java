@@ -58,25 +58,35 @@ public final class Engine {
   }
 
   /**
+   * Does the work on a batch that all engines of this thread share, which the first of them would
+   * otherwise do. It is cheapest just after records were added, while they are in the cache.
+   */
+  public static void prepare(RecordBatch batch) {
+    Queues.ofThisThread().words.follow(batch);
+  }
+
+  /**
    * Applies some records of a batch, which may span any number of ticks. Calls {@link
    * RecordBatch#keep} for each post that a result now holds, and for some that one held on the way.
    * An unsubscribe of an unknown subscription does nothing.
    *
-   * @throws IllegalStateException unless positions rise, within the call and from the last one
+   * @throws IllegalStateException unless positions rise, within the batch and from the last call
    */
   public void apply(RecordBatch batch, Picks picks) {
-    int count = picks.size();
+    if (picks.size() == 0) {
+      return;
+    }
+    advance(batch, picks);
+    postsProbed += picks.postCount();
     // Subscribes and unsubscribes go first. That changes no result: the judge keeps earlier posts
     // from a newcomer, and nobody can read the result of one that has left.
     boolean departures = false;
-    for (int i = 0, warmed = 0; i < count; i++) {
-      int pick = picks.record(i);
-      if (i >= warmed && batch.kind(pick) != Records.POST) {
+    for (int i = 0, warmed = 0; i < picks.changeCount(); i++) {
+      int pick = picks.change(i);
+      if (i == warmed) {
         warmed = Queues.ofThisThread().lookahead.warm(store, batch, picks, i);
       }
-      advanceTo(batch.position(pick));
       switch (batch.kind(pick)) {
-        case Records.POST -> postsProbed++;
         case Records.SUBSCRIBE -> subscribe(batch, pick);
         case Records.UNSUBSCRIBE ->
             departures |= unsubscribe(Records.target(batch.array(pick), batch.offset(pick)));
@@ -86,10 +96,9 @@ public final class Engine {
     if (departures && store.isWasteful()) {
       compact();
     }
-    if (count == 0 || store.size() == 0) {
-      return;
+    if (picks.termCount() > 0 && store.size() > 0) {
+      new Push(batch, store, judge, summaries, tuning).run(picks);
     }
-    new Push(batch, store, judge, summaries, tuning).run(picks);
   }
 
   /** Applies the records {@code picks[0]} to {@code picks[count - 1]}, with all their words. */
@@ -102,12 +111,15 @@ public final class Engine {
     apply(batch, IntStream.range(0, batch.size()).toArray(), batch.size());
   }
 
-  private void advanceTo(long position) {
-    if (position <= lastPosition || position >= Results.POSITION_LIMIT) {
+  private void advance(RecordBatch batch, Picks picks) {
+    long first = batch.position(picks.first());
+    long last = batch.position(picks.last());
+    if (!batch.positionsRise() || first <= lastPosition || last >= Results.POSITION_LIMIT) {
       throw new IllegalStateException(
-          "an engine got position %d after %d".formatted(position, lastPosition));
+          "an engine got positions %d to %d after %d, or got them out of order"
+              .formatted(first, last, lastPosition));
     }
-    lastPosition = position;
+    lastPosition = last;
   }
 
   private void subscribe(RecordBatch batch, int pick) {
@@ -229,6 +241,14 @@ public final class Engine {
   /** The same, but the rest are left for later once {@code hasTime} says no. */
   public void drainNarrowings(SummarySink sink, BooleanSupplier hasTime) {
     summaries.drain(store, sink, hasTime);
+  }
+
+  /**
+   * Like {@link #summarize}, for a caller that has boxes already, from another engine with the same
+   * subscriptions. The terms of those after {@code since} are narrowed again once that pays.
+   */
+  public void resumeSummaries(long since) {
+    summaries.resume(store, since);
   }
 
   /** Ends the noting of terms that {@link #summarize} began. */

@@ -29,7 +29,7 @@ final class Judge {
    */
   int offer(byte[] page, int at, RecordBatch batch, int post, boolean hasListWord) {
     candidates++;
-    double[] vector = batch.vector(post);
+    double[] vector = batch.vectors();
     double rank =
         Sphere.rank(
             Subscriptions.part(page, at, 0) - vector[3 * post],

@@ -19,7 +19,10 @@ final class Labels {
   private static final int LENGTH_MASK = 0xffff;
   private static final int WIDEST_SHIFT = 16;
   private static final int PROBES_SHIFT = 24;
+
+  /** All that its six bits hold, which is above the highest price of a box. */
   private static final int MOST_PROBES = 63;
+
   private static final int STALE = 1 << 30;
   private static final int DIRECTORY = 1 << 31;
 

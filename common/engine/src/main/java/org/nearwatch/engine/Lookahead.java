@@ -9,7 +9,9 @@ import org.nearwatch.core.record.Records;
  * and changes nothing, so it need not be exact.
  */
 final class Lookahead {
+  /** At three terms each, this makes a queue about as long as those of a {@link Push}. */
   private static final int CHANGES = 48;
+
   private static final int ENTRIES = CHANGES * Records.MAX_SPELLINGS;
 
   private final int[] leaving = new int[CHANGES];
@@ -22,14 +24,14 @@ final class Lookahead {
 
   private int entries;
 
-  /** Warms for the picks from {@code from} onward, and returns where it stopped. */
+  /** Warms for the changes from {@code from} onward, and returns where it stopped. */
   int warm(Store store, RecordBatch batch, Picks picks, int from) {
     int arrivals = 0;
     int departures = 0;
     entries = 0;
     int next = from;
-    for (; next < picks.size() && arrivals + departures < CHANGES; next++) {
-      int pick = picks.record(next);
+    for (; next < picks.changeCount() && arrivals + departures < CHANGES; next++) {
+      int pick = picks.change(next);
       if (batch.kind(pick) == Records.SUBSCRIBE) {
         arriving[arrivals++] = Subscriptions.hash(batch.position(pick));
         addArrival(batch, pick);
@@ -45,7 +47,7 @@ final class Lookahead {
   }
 
   private void addArrival(RecordBatch batch, int pick) {
-    double[] vector = batch.vector(pick);
+    double[] vector = batch.vectors();
     long key =
         Curve.key(
             Balls.coordinate(vector[3 * pick]),

@@ -54,7 +54,7 @@ final class Nearest {
     for (int i = 0; i < count; i++) {
       int post = probes.get(i).post();
       for (int axis = 0; axis < 3; axis++) {
-        int value = Balls.coordinate(batch.vector(post)[3 * post + axis]);
+        int value = Balls.coordinate(batch.vectors()[3 * post + axis]);
         balls[axis * count + i] = axis == 2 ? Balls.withCode(value, 0) : value;
       }
     }
@@ -102,7 +102,7 @@ final class Nearest {
     long[] keys = new long[count];
     for (int i = 0; i < count; i++) {
       int post = probes.get(i).post();
-      double[] vector = batch.vector(post);
+      double[] vector = batch.vectors();
       double distance =
           distanceFromPivot(vector[3 * post], vector[3 * post + 1], vector[3 * post + 2]);
       float least = Math.max(0, Math.nextDown((float) distance));

@@ -39,10 +39,10 @@ final class Push {
     // A batch that threw may have left hits behind.
     q.visits.clear();
     q.candidates.clear();
-    Words words = q.words;
-    words.sort(batch, picks);
-    for (int word = 0; word < words.size(); word++) {
-      addProbe(word);
+    q.words.follow(batch);
+    int[] sorted = q.words.sort(picks);
+    for (int i = 0; i < picks.termCount(); i++) {
+      addProbe(sorted[i]);
     }
     runProbes();
     crowdLeaves = Integer.MAX_VALUE;
@@ -90,13 +90,12 @@ final class Push {
 
   private void describe(int count) {
     for (int probe = 0; probe < count; probe++) {
-      int post = q.words.post(q.word[probe]);
-      double[] vector = batch.vector(post);
-      q.post[probe] = post;
-      q.point[3 * probe] = Balls.coordinate(vector[3 * post]);
-      q.point[3 * probe + 1] = Balls.coordinate(vector[3 * post + 1]);
-      q.point[3 * probe + 2] = Balls.coordinate(vector[3 * post + 2]);
-      q.hasListWord[probe] = q.words.isKeptBy(index.labels, q.list[probe], batch, q.word[probe]);
+      int word = q.word[probe];
+      q.post[probe] = q.words.post(word);
+      q.point[3 * probe] = q.words.x(word);
+      q.point[3 * probe + 1] = q.words.y(word);
+      q.point[3 * probe + 2] = q.words.z(word);
+      q.hasListWord[probe] = q.words.isKeptBy(index.labels, q.list[probe], batch, word);
     }
   }
 
@@ -107,6 +106,10 @@ final class Push {
     int blocks = (count + Scan.WIDTH - 1) / Scan.WIDTH;
     if (blocks > q.touched.length) {
       q.touched = new long[2 * blocks];
+    }
+    // A word's probes come together. Warming directories of one block too measured 1% slower.
+    if (blocks > 1 && (probe == 0 || q.list[probe] != q.list[probe - 1])) {
+      directories.warm(directory);
     }
     int x = q.point[3 * probe];
     int y = q.point[3 * probe + 1];
@@ -134,7 +137,8 @@ final class Push {
   private void runVisits() {
     int count = q.visits.take(q.visitor, q.link);
     findLeaves(count);
-    index.slab.warm(q.leaf, count, Leaves.SCANNED_BYTES);
+    // More than the scan reads, so that most candidates' addresses come with it.
+    index.slab.warm(q.leaf, count, Slab.WARM_BYTES);
     for (int visit = 0; visit < count; ) {
       visit = scanLeaves(visit, count);
       candidates.run();

@@ -15,7 +15,7 @@ final class Queues {
   final Words words = new Words();
   final Lookahead lookahead = new Lookahead();
 
-  // For each probe. Its word is an index of the sorted words.
+  // For each probe. Its word is one of the words.
   final int[] word = new int[PROBES];
   final int[] term = new int[PROBES];
   final int[] list = new int[PROBES];

@@ -15,7 +15,9 @@ final class Slab extends Blocks {
   /** The most bytes that can be warmed. */
   static final int WARM_BYTES = 193;
 
+  /** The ints in a cache line. */
   private static final int LINE = 16;
+
   private static final int[] EMPTY = {};
 
   /** Valid until the next {@link #allocate}. */
@@ -54,10 +56,22 @@ final class Slab extends Blocks {
   void warm(int[] blocks, int count, int bytes) {
     int[] memory = ints;
     int last = (bytes - 1) / 4;
-    int sum = 0;
+    float sum = 1;
     for (int i = 0; i < count; i++) {
       int at = blocks[i];
-      sum += memory[at] + memory[at + 2 * LINE] + memory[at + LINE] + memory[at + last];
+      sum += Float.intBitsToFloat(memory[at]);
+      sum += Float.intBitsToFloat(memory[at + 2 * LINE]);
+      sum += Float.intBitsToFloat(memory[at + LINE]);
+      sum += Float.intBitsToFloat(memory[at + last]);
+    }
+    warmed = sum;
+  }
+
+  /** Does for all the ints between two addresses what {@link #warm} does for blocks. */
+  void warmStretch(int from, int to) {
+    float sum = 1;
+    for (int at = from; at < to + LINE; at += LINE) {
+      sum += Float.intBitsToFloat(ints[at]);
     }
     warmed = sum;
   }

@@ -73,7 +73,7 @@ final class Store {
     int spelledBytes = spelled ? Records.wordsTo(data, offset) - words : 0;
     SubscriptionKey key = Records.key(data, offset, batch.position(i));
     int k = Records.k(data, offset);
-    int record = subscriptions.add(key, k, batch.vector(i), 3 * i, termCount, spelledBytes);
+    int record = subscriptions.add(key, k, batch.vectors(), 3 * i, termCount, spelledBytes);
     byte[] page = subscriptions.arena.page(record);
     int at = Arena.at(record);
     Subscriptions.spell(page, at, data, words, spelledBytes);

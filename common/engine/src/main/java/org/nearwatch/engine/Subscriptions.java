@@ -44,8 +44,11 @@ final class Subscriptions {
   static final int RESULTS = 44;
   static final int HEAD_BYTES = RESULTS + Results.MARK_BYTES;
 
-  /** All that it takes to place a post. */
-  static final int PLACING_BYTES = RESULTS + Records.MAX_K * Results.MARK_BYTES;
+  /**
+   * All that it takes to place a post, and one line more, which often has the slot that it goes to.
+   * That line gains 1 to 2%, whereas warming the whole record loses 4%.
+   */
+  static final int PLACING_BYTES = RESULTS + Records.MAX_K * Results.MARK_BYTES + 64;
 
   // From the end of the results.
   private static final int ANCHOR = 0;

@@ -130,6 +130,39 @@ final class Summaries {
     }
   }
 
+  /**
+   * Begins noting for readers that have their boxes from another copy. Those of subscriptions after
+   * {@code since} may be far too wide, so they count as stale. It works out no box.
+   */
+  void resume(Store store, long since) {
+    TermIndex index = store.index;
+    if (!published) {
+      published = true;
+      Cover cover = new Cover(store);
+      index.lists.forEachWarmed(
+          index.slab,
+          Slab.WARM_BYTES,
+          0,
+          index.lists.size(),
+          list -> index.labels.setWidest(list, cover.widestCode(list)));
+    }
+    Subscriptions all = store.subscriptions;
+    all.byPosition.forEachWarmed(
+        all.arena,
+        Subscriptions.HEAD_BYTES,
+        0,
+        store.size(),
+        record -> {
+          byte[] page = all.arena.page(record);
+          int at = Arena.at(record);
+          int terms =
+              Subscriptions.position(page, at) > since ? Subscriptions.termCount(page, at) : 0;
+          for (int i = 0; i < terms; i++) {
+            index.labels.setStale(index.lists.get(Subscriptions.term(page, at, i)), true);
+          }
+        });
+  }
+
   void drain(Store store, SummarySink sink, BooleanSupplier hasTime) {
     price = sink.price();
     if (!published) {

@@ -28,6 +28,8 @@ public record Trail(long[] entries, List<SubscriptionKey> departed) {
 
   /** Gathers one trail after another. */
   static final class Recorder {
+
+    /** Room for an ordinary step's insertions, so that a surge leaves nothing large behind. */
     private static final int KEPT_CAPACITY = 1024;
 
     private final LongArrayList entries = new LongArrayList();

@@ -9,7 +9,11 @@ import java.util.function.LongSupplier;
  * load that compiler's queue is long, so a node runs the scans hot before it takes any work.
  */
 public final class WarmUp {
+
+  /** Enough that a compiled round takes far longer than reading the clock does. */
   private static final int CALLS_A_ROUND = 500;
+
+  /** It takes about 0.7 s. A machine too slow ever to look hot must still start. */
   private static final long GIVE_UP_NANOS = 5_000_000_000L;
 
   /** Compiled, a few scans take tens of nanoseconds; before that, several microseconds. */

@@ -1,85 +1,127 @@
 package org.nearwatch.engine;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
 
 /**
- * The picked words of a batch's posts, roughly by term and then by position, so that a busy word's
- * list is fetched from memory once for all its posts. It keeps the room of the largest batch.
- *
- * <p>Each word comes with all that a probe needs, since going back to the batch in this order would
- * miss the cache.
+ * All that a probe needs to know of each word of a batch's posts, in half a cache line. It is
+ * worked out once for all the engines that apply the batch; in the batch itself it lies on six
+ * lines. A word is named by the index of its term there. This keeps the room of the largest batch.
  */
 final class Words {
-  // For each word: its term and length, its index in the batch and its post's, and its first chunk.
-  private static final int TERM = 0;
-  private static final int SOURCE = 1;
-  private static final int CHUNK = 2;
-  private static final int STRIDE = 3;
+  // For each word: its term and length, its first chunk, and its post's point and index.
+  private static final int TERM_LENGTH = 0;
+  private static final int CHUNK = 1;
+  private static final int X_Y = 2;
+  private static final int Z_POST = 3;
+  private static final int STRIDE = 4;
 
-  private long[] sorted = {};
+  private long[] words = {};
+  private @Nullable Object filling;
+  private int records;
+
   private int[] starts = {};
-  private int size;
+  private int[] sorted = {};
 
-  /** One pass of a counting sort, with about as many buckets as there are words. */
-  void sort(RecordBatch batch, Picks picks) {
-    long[] sources = picks.terms();
-    size = picks.termCount();
+  /** Takes in those of a batch's posts that it does not have yet. */
+  void follow(RecordBatch batch) {
+    if (!batch.filling().equals(filling)) {
+      filling = batch.filling();
+      records = 0;
+    }
+    if (records < batch.size()) {
+      read(batch);
+    }
+  }
+
+  private void read(RecordBatch batch) {
+    int room = STRIDE * batch.firstTerm(batch.size());
+    if (room > words.length) {
+      words = Arrays.copyOf(words, room + room / 2);
+    }
+    double[] vectors = batch.vectors();
+    for (int post = records; post < batch.size(); post++) {
+      if (batch.kind(post) != Records.POST) {
+        continue;
+      }
+      long xy = pair(Balls.coordinate(vectors[3 * post]), Balls.coordinate(vectors[3 * post + 1]));
+      long zPost = pair(Balls.coordinate(vectors[3 * post + 2]), post);
+      for (int word = batch.firstTerm(post); word < batch.firstTerm(post + 1); word++) {
+        int from = batch.termFrom(word);
+        int length = batch.termTo(word) - from;
+        words[STRIDE * word + TERM_LENGTH] = pair(batch.term(word), length);
+        words[STRIDE * word + CHUNK] = Labels.chunk(batch.array(post), from, length);
+        words[STRIDE * word + X_Y] = xy;
+        words[STRIDE * word + Z_POST] = zPost;
+      }
+    }
+    records = batch.size();
+  }
+
+  /**
+   * An array that starts with the picked words, roughly by term and then by position, so that a
+   * busy word's list is fetched from memory once for all its posts. It takes one pass of a counting
+   * sort, with about as many buckets as there are words.
+   */
+  int[] sort(Picks picks) {
+    int size = picks.termCount();
     int buckets = Integer.highestOneBit(2 * size | 2);
     int shift = Integer.numberOfLeadingZeros(buckets - 1);
     if (buckets > starts.length) {
       starts = new int[buckets];
-      sorted = new long[STRIDE * buckets];
+      sorted = new int[buckets];
     }
     Arrays.fill(starts, 0, buckets, 0);
     for (int i = 0; i < size; i++) {
-      starts[batch.term((int) (sources[i] >>> 32)) >>> shift]++;
+      starts[term(picks.term(i)) >>> shift]++;
     }
     for (int bucket = 0, start = 0; bucket < buckets; bucket++) {
       int inBucket = starts[bucket];
       starts[bucket] = start;
       start += inBucket;
     }
-    place(batch, sources, shift);
-  }
-
-  private void place(RecordBatch batch, long[] sources, int shift) {
     for (int i = 0; i < size; i++) {
-      int word = (int) (sources[i] >>> 32);
-      int term = batch.term(word);
-      int from = batch.termFrom(word);
-      int length = batch.termTo(word) - from;
-      int at = STRIDE * starts[term >>> shift]++;
-      sorted[at + TERM] = (long) term << 32 | length;
-      sorted[at + SOURCE] = sources[i];
-      sorted[at + CHUNK] = Labels.chunk(batch.array((int) sources[i]), from, length);
+      int word = picks.term(i);
+      sorted[starts[term(word) >>> shift]++] = word;
     }
+    return sorted;
   }
 
-  int size() {
-    return size;
+  int term(int word) {
+    return high(words[STRIDE * word + TERM_LENGTH]);
   }
 
-  int term(int i) {
-    return (int) (sorted[STRIDE * i + TERM] >>> 32);
+  int post(int word) {
+    return (int) words[STRIDE * word + Z_POST];
   }
 
-  int post(int i) {
-    return (int) sorted[STRIDE * i + SOURCE];
+  int x(int word) {
+    return high(words[STRIDE * word + X_Y]);
+  }
+
+  int y(int word) {
+    return (int) words[STRIDE * word + X_Y];
+  }
+
+  int z(int word) {
+    return high(words[STRIDE * word + Z_POST]);
   }
 
   /** Whether a list keeps this very word. */
-  boolean isKeptBy(Labels labels, int list, RecordBatch batch, int i) {
-    return length(i) <= Long.BYTES
-        ? labels.startsWith(list, length(i), sorted[STRIDE * i + CHUNK])
-        : labels.keeps(list, batch.array(post(i)), from(batch, i), length(i));
+  boolean isKeptBy(Labels labels, int list, RecordBatch batch, int word) {
+    int length = (int) words[STRIDE * word + TERM_LENGTH];
+    return length <= Long.BYTES
+        ? labels.startsWith(list, length, words[STRIDE * word + CHUNK])
+        : labels.keeps(list, batch.array(post(word)), batch.termFrom(word), length);
   }
 
-  private int length(int i) {
-    return (int) sorted[STRIDE * i + TERM];
+  private static long pair(int high, int low) {
+    return (long) high << Integer.SIZE | Integer.toUnsignedLong(low);
   }
 
-  private int from(RecordBatch batch, int i) {
-    return batch.termFrom((int) (sorted[STRIDE * i + SOURCE] >>> 32));
+  private static int high(long pair) {
+    return (int) (pair >>> Integer.SIZE);
   }
 }

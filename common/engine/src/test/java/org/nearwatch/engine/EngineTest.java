@@ -1,5 +1,6 @@
 package org.nearwatch.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.nearwatch.engine.BruteForce.resultOf;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.engine.Event.Place;
 import org.nearwatch.engine.Event.Post;
@@ -90,6 +92,35 @@ class EngineTest {
     assertThat(resultOf(engine, 1)).containsExactly(4L);
     assertThat(resultOf(engine, 2)).isEmpty();
     assertThat(resultOf(engine, 3)).containsExactly(5L);
+  }
+
+  @Test
+  void aBatchThatGrowsOrIsFilledAgainIsReadAsItNowIs() {
+    apply(subscribe(1, 5, "bike"), subscribe(2, 5, "sofa"));
+    RecordBatch batch = new RecordBatch();
+    batch.add(3, postRecord("bike"));
+    Engine.prepare(batch);
+    batch.add(4, postRecord("sofa"));
+    engine.apply(batch);
+    batch.clear();
+    batch.add(5, postRecord("sofa"));
+    batch.add(6, postRecord("lamp"));
+    engine.apply(batch);
+    assertThat(resultOf(engine, 1)).containsExactly(3L);
+    assertThat(resultOf(engine, 2)).containsExactly(4L, 5L);
+  }
+
+  private static byte[] postRecord(String word) {
+    return Records.post(HOME.latE7(), HOME.lonE7(), word.getBytes(UTF_8), new byte[0]);
+  }
+
+  @Test
+  void recordsOrPicksOutOfOrderAreRefused() {
+    assertThatIllegalStateException()
+        .isThrownBy(() -> apply(post(1, HOME, "a"), post(3, HOME, "b"), post(3, HOME, "c")));
+    RecordBatch batch = decoder.batch(List.of(subscribe(4, 1, "a"), post(5, HOME, "a")));
+    assertThatIllegalStateException().isThrownBy(() -> engine.apply(batch, new int[] {1, 0}, 2));
+    assertThatIllegalStateException().isThrownBy(() -> engine.apply(batch, new int[] {0, 0}, 2));
   }
 
   @Test

@@ -29,6 +29,7 @@ public final class FeedReader {
   /** In place of a position: begin with the next tick or heartbeat, wherever the feed stands. */
   public static final long NEWEST = -1;
 
+  /** Four of an idle log's heartbeats, and as long as a follower waits for its leader. */
   public static final long SILENCE_MILLIS = 300;
 
   /**
@@ -36,9 +37,15 @@ public final class FeedReader {
    */
   private static final long PATIENCE_MILLIS = 3000;
 
+  /** Rare enough that a first source which is still away costs little to try. */
   private static final long RETURN_MILLIS = 3000;
+
+  /** Adds under a tenth to the silence that it looks for. */
   private static final long WATCH_MILLIS = 25;
+
+  /** Early enough that the source's window stays open, with few messages. */
   private static final int REPORT_BYTES = ReadProtocol.WINDOW_BYTES / 8;
+
   private static final Reply[] REPLIES = Reply.values();
 
   /** Hears the feed. It may pause or close the reader. */

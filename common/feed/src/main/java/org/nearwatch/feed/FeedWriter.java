@@ -35,12 +35,16 @@ public final class FeedWriter {
    * only after the last was answered: that is why its positions rise whatever is lost or resent.
    */
 
+  /** Room for an election and a second one, with the resending after each. */
   public static final long GIVE_UP_MILLIS = 4000;
 
   /** What a barrier gets when no leader answered in time. */
   public static final long NO_ANSWER = -1;
 
+  /** Several seconds of one gateway's share of the full load, so a failover refuses nothing. */
   private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+  /** Half of what the leader may have proposed. The rest waits here, where it can be refused. */
   private static final long MAX_SENT_BYTES = 4 << 20;
 
   /**
@@ -50,7 +54,15 @@ public final class FeedWriter {
    */
   private static final long MOST_WAIT_MILLIS = GIVE_UP_MILLIS / 2;
 
+  /**
+   * Barriers leave at most this often, which is twice a tick. Each default read needs one, and a
+   * message for each would be most of what the leader receives.
+   */
+  private static final long BARRIER_MILLIS = 10;
+
+  /** How late a request may be given up, and how long a busy leader is left alone. */
   private static final long SWEEP_MILLIS = 50;
+
   private static final Reply[] REPLIES = Reply.values();
   private static final Verdict[] VERDICTS = Verdict.values();
 
@@ -66,6 +78,7 @@ public final class FeedWriter {
   private long leaderTerm;
   private long leaderHeardAtMillis;
   private boolean leaderBusy;
+  private long nextBarrierAtMillis;
   private long nextId;
   private long nextWrite;
   private Closed closed = new Closed(List.of(), "");
@@ -75,6 +88,7 @@ public final class FeedWriter {
 
   public FeedWriter(Env env, List<Address> logs) {
     loop = env.loop();
+    nextBarrierAtMillis = loop.nowMillis();
     nextWrite = loop.random().nextLong();
     ownKeyCheck = Fingerprint.check(loop.random().nextInt(1 << 16), 0);
     for (Address log : logs) {
@@ -90,20 +104,21 @@ public final class FeedWriter {
    * @return false, with nothing sent and no callback to come, if too much is waiting already
    */
   public boolean append(List<Write> writes, Consumer<List<Outcome>> done) {
-    return append(writes, null, done);
-  }
-
-  /**
-   * The same, but given a {@code refusal} it stores no subscribe: a retry of a stored one is still
-   * a duplicate, and any other is {@link Status#REFUSED} for that reason.
-   */
-  public boolean append(
-      List<Write> writes, @Nullable String refusal, Consumer<List<Outcome>> done) {
     if (isFull()) {
       return false;
     }
-    begin(List.copyOf(writes), refusal, batch -> done.accept(batch.outcomes));
+    appendAdmitted(writes, null, done);
     return true;
+  }
+
+  /**
+   * The same, for a caller that has just asked {@link #isFull}. It does not ask again, since the
+   * answer changes with the clock. Given a {@code refusal} it stores no subscribe: a retry of a
+   * stored one is still a duplicate, and any other is {@link Status#REFUSED} for that reason.
+   */
+  public void appendAdmitted(
+      List<Write> writes, @Nullable String refusal, Consumer<List<Outcome>> done) {
+    begin(List.copyOf(writes), refusal, batch -> done.accept(batch.outcomes));
   }
 
   /**
@@ -125,11 +140,11 @@ public final class FeedWriter {
 
   /**
    * Gives a position at or past everything committed before this call, or {@link #NO_ANSWER}. It is
-   * the end of a tick. Calls made in one turn of the loop share a message.
+   * the end of a tick. Calls that come close together share a message.
    */
   public void barrier(LongConsumer done) {
     if (barriers.isEmpty()) {
-      loop.schedule(0, this::sendBarrier);
+      loop.schedule(Math.max(0, nextBarrierAtMillis - loop.nowMillis()), this::sendBarrier);
     }
     barriers.add(done);
   }
@@ -171,6 +186,7 @@ public final class FeedWriter {
   private void sendBarrier() {
     List<LongConsumer> waiting = barriers;
     barriers = new ArrayList<>();
+    nextBarrierAtMillis = loop.nowMillis() + BARRIER_MILLIS;
     begin(List.of(), null, batch -> waiting.forEach(each -> each.accept(batch.end)));
   }
 
@@ -270,14 +286,22 @@ public final class FeedWriter {
     pump();
   }
 
-  private void done(WireReader in) {
-    long id = in.varlong();
+  private void hearAnswers(Link link, WireReader in) {
+    long end = in.varlong();
+    // A callback may close this writer.
+    while (in.hasMore() && link.isOpen()) {
+      long id = in.varlong();
+      int length = in.varint();
+      done(id, end, new WireReader(in.array(), in.skip(length), length));
+    }
+  }
+
+  private void done(long id, long end, WireReader in) {
     Request request = sent.containsKey(id) ? sent.get(id) : unsent.get(id);
     if (request == null) {
       return;
     }
     Batch batch = request.batch;
-    long end = in.varlong();
     List<Outcome> outcomes = new ArrayList<>();
     for (Write write : batch.writes.subList(batch.outcomes.size(), request.to)) {
       outcomes.add(readOutcome(in, write, request.sends > 1, batch));
@@ -379,7 +403,7 @@ public final class FeedWriter {
           }
         }
         case NOT_LEADING -> lost(link);
-        case DONE -> done(in);
+        case DONE -> hearAnswers(link, in);
         case BUSY -> {
           Request request = take(in.varlong());
           if (request != null) {

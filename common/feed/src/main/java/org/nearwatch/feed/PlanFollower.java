@@ -19,8 +19,10 @@ import org.nearwatch.core.wire.WireWriter;
 
 /** Keeps the latest plan and the key that seals ids, from any log node. Confined to its loop. */
 public final class PlanFollower {
+  /** 256 bits. */
   public static final int SEAL_KEY_BYTES = 32;
 
+  /** Three of a log node's confirmations. */
   private static final long SILENCE_MILLIS = 1000;
 
   /** Many followers can make a whole plan slow to arrive, and redialling would add to that. */

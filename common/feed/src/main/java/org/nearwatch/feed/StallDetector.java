@@ -12,6 +12,7 @@ public final class StallDetector {
   /** Less than the time between two reports, and more than a round trip. */
   private static final long PATIENCE_MILLIS = 200;
 
+  /** Time for a new link to shake hands and carry what was resent. */
   private static final long REST_MILLIS = 1000;
 
   private long lastSent = NONE;

@@ -22,7 +22,9 @@ import org.nearwatch.feed.ReadProtocol.Reply;
  * that the outline gave. Confined to its loop.
  */
 public final class TickFetcher {
+  /** Short beside the silence that it looks for. */
   private static final long WATCH_MILLIS = 50;
+
   private static final Reply[] REPLIES = Reply.values();
 
   /** Hears one outcome for each fetch. */

@@ -11,7 +11,8 @@ import org.nearwatch.core.wire.Format;
  *                  a byte of 2 and some groups, if those that fall into one are to be rejected
  *   LEADING        term: send here, and send again whatever has no answer
  *   NOT_LEADING
- *   DONE           id, the feed's end, then for each write: verdict, position[, anchor, lane]
+ *   DONE           the feed's end, then for each of the writer's requests in one entry: id, length,
+ *                  and for each write: verdict, position[, anchor, lane]
  *   BUSY           id
  *   DISK_FULL      id
  *   ALIVE          four times a second: the id of the link's last request, or -1
@@ -20,7 +21,7 @@ import org.nearwatch.core.wire.Format;
  * <p>A request with no writes is a barrier. Anchor and lane follow a subscribe that is in the feed.
  */
 public final class WriteProtocol {
-  public static final Format SERVICE = new Format("feed-write", 2);
+  public static final Format SERVICE = new Format("feed-write", 3);
 
   /** Often enough that a writer gives up a dead link well before its writes time out. */
   public static final long ALIVE_MILLIS = 250;

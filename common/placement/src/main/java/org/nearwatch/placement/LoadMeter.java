@@ -28,7 +28,10 @@ public final class LoadMeter {
   /** What only the matcher knows about its copies. */
   public interface Copies extends CopyStates {}
 
+  /** Many ticks, so that a report is steady, and still prompt when a hotspot jumps. */
   private static final long INTERVAL_MILLIS = 1000;
+
+  /** Small beside an interval, so that each ends about on time. */
   private static final long LOOK_MILLIS = 100;
 
   /** Requests past this many are dropped, and the planner asks again. */
@@ -76,6 +79,16 @@ public final class LoadMeter {
       long feedMillis,
       long engineNanos) {
     meter.observe(group, batch, picks, endPosition, feedMillis, engineNanos);
+  }
+
+  /** See {@link MatcherMeter#ran}. */
+  public void ran(long cpuNanos, long nanos) {
+    meter.ran(cpuNanos, nanos);
+  }
+
+  /** See {@link LoadReport#core}. */
+  public double core() {
+    return meter.core();
   }
 
   /** The cores that the cost model expects the matcher's loop to need. */

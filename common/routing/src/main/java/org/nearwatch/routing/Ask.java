@@ -21,11 +21,22 @@ final class Ask {
   /** The routers that have declined it since all last did. */
   final List<RouterLink> declined = new ArrayList<>(0);
 
+  /** How often all have declined it, and for how many more reviews it rests. */
+  int refusals;
+
+  int restingReviews;
+
   /** For how long its tick has existed while that router had it. */
   long waitedMillis;
 
   /** How often it has been taken from a router that was late. */
   int moves;
+
+  /** Whether its router has been told to give it up. */
+  boolean recalled;
+
+  /** False only on its first way to the router whose turn it is. */
+  boolean standsIn;
 
   Ask(long id, long tick, List<ClientRoute> routes) {
     this.id = id;
@@ -37,12 +48,12 @@ final class Ask {
     return routes.stream().anyMatch(route -> route.open);
   }
 
-  /** The least position of the copies that still wait for it. */
-  long position() {
-    return routes.stream()
-        .filter(route -> route.open)
-        .mapToLong(route -> route.position)
-        .min()
-        .orElse(0);
+  /** The hindmost of the copies that still wait for it, or any if none does. */
+  ClientRoute rear() {
+    ClientRoute rear = routes.getFirst();
+    for (ClientRoute route : routes) {
+      rear = route.open && (!rear.open || route.position < rear.position) ? route : rear;
+    }
+    return rear;
   }
 }

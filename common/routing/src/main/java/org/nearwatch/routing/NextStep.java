@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.Tick;
 
 /**
  * The tick messages that some copies take in one step.
@@ -15,11 +16,6 @@ import org.jspecify.annotations.Nullable;
  * and the gateway finds positions at which it knows every result.
  */
 record NextStep(List<ClientRoute> routes, List<TickMessage> tickMessages) {
-
-  /**
-   * A power of two, so that every copy stops at its multiples and gateways find common positions.
-   */
-  static final int MAX_TICKS = 32;
 
   /** The tick message that the route needs next, if it has come. */
   static @Nullable TickMessage next(ClientRoute route) {
@@ -61,7 +57,9 @@ record NextStep(List<ClientRoute> routes, List<TickMessage> tickMessages) {
         roundest = Long.numberOfTrailingZeros(tickMessage.tick);
         length = tickMessages.size();
       }
-      if (!tickMessage.steps.isEmpty() || tickMessages.size() == MAX_TICKS || !awaited.hasNext()) {
+      if (!tickMessage.steps.isEmpty()
+          || tickMessages.size() == Tick.LONGEST_STRIDE
+          || !awaited.hasNext()) {
         break;
       }
       ask = awaited.next().ask();

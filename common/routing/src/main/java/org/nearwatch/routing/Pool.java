@@ -16,10 +16,12 @@ import org.nearwatch.core.io.Address;
  * disagree only cause it to be routed twice.
  *
  * <p>An ask passes to the next in its order if its router declines it, falls silent, or is late.
- * Late is judged only against the other routers. If all are slow nothing moves, so overload does
- * not feed on itself; and a slow router keeps its turns, so it gives what it can.
+ * Silent and late are judged against the typical router, since among many one is always quick. If
+ * most are slow nothing moves, so overload does not feed on itself; and a slow router keeps its
+ * turns, so it gives what it can.
  */
 final class Pool {
+  /** One tick, which is the finest that a wait needs to be known. */
   static final long REVIEW_MILLIS = 20;
 
   /** Longer than a router takes for its largest tick, with a pause of its collector. */
@@ -34,10 +36,33 @@ final class Pool {
   /** A router that gets no tick to route is still kept up to date this often. */
   private static final long FLUSH_MILLIS = 200;
 
+  /** An ask that all routers keep declining goes round five times a second in the end. */
+  private static final int MOST_RESTING_REVIEWS = 9;
+
+  /**
+   * An ask that is <em>seized</em>, without waiting for its router to give it up, may be delivered
+   * twice. One a second is 2% of a busy feed's ticks.
+   */
+  private static final long MILLIS_A_SEIZURE = 1000;
+
+  /** Enough for what one of several routers owes after a pause. */
+  private static final long MOST_SPARE_MILLIS = 4 * MILLIS_A_SEIZURE;
+
+  /**
+   * Silent for this much longer, a router loses every ask. Streams are then under a second late.
+   */
+  private static final long LOST_MILLIS = 300;
+
   private final Function<Address, RouterLink> dial;
   private final List<RouterLink> links = new ArrayList<>();
   private final Long2ObjectLinkedOpenHashMap<Ask> unanswered = new Long2ObjectLinkedOpenHashMap<>();
   private long dealtAgain;
+
+  /** The time that has been saved up for seizures. */
+  private long spareMillis = MOST_SPARE_MILLIS;
+
+  /** How much longer any router may be silent, since the typical one is slow. */
+  private double graceMillis;
 
   Pool(Function<Address, RouterLink> dial) {
     this.dial = dial;
@@ -71,7 +96,22 @@ final class Pool {
 
   /** Whether any router is passing on the feed. */
   boolean isServed() {
-    return links.stream().anyMatch(RouterLink::isHeard);
+    return links.stream().anyMatch(link -> link.isHeard(0));
+  }
+
+  private boolean isHeard(RouterLink link) {
+    return link.isHeard(graceMillis);
+  }
+
+  /** The median of the longest recent waits for the routers that speak, but for one. */
+  private double typicalWait(int kind, @Nullable RouterLink but) {
+    double[] waits =
+        links.stream()
+            .filter(link -> !link.equals(but) && link.isHeard(0))
+            .mapToDouble(link -> link.usualWaitMillis[kind])
+            .sorted()
+            .toArray();
+    return waits.length == 0 ? 0 : waits[(waits.length - 1) / 2];
   }
 
   /** How many asks have been taken from a router that was late, silent or lost. */
@@ -97,6 +137,7 @@ final class Pool {
     Ask ask = unanswered.get(id);
     if (ask != null && link.equals(ask.link)) {
       ask.declined.add(link);
+      ask.moves += ask.recalled ? 1 : 0;
       place(ask);
     }
   }
@@ -112,14 +153,17 @@ final class Pool {
   }
 
   private void place(Ask ask) {
-    RouterLink link = first(ask, RouterLink::isHeard);
+    RouterLink link = first(ask, this::isHeard);
     give(ask, link != null || isServed() ? link : first(ask, RouterLink::isOpen));
   }
 
-  private static void give(Ask ask, @Nullable RouterLink link) {
+  private void give(Ask ask, @Nullable RouterLink link) {
     ask.link = link;
     ask.waitedMillis = 0;
+    ask.recalled = false;
     if (link != null) {
+      ask.standsIn =
+          ask.refusals > 0 || !link.equals(links.get(Math.floorMod(ask.tick, links.size())));
       link.ask(ask);
     }
   }
@@ -170,8 +214,7 @@ final class Pool {
           link.cancel(ask);
         }
       } else if (link == null) {
-        ask.declined.clear();
-        place(ask);
+        retry(ask);
       } else if (ask.tick <= newest) {
         ask.waitedMillis += REVIEW_MILLIS;
         int cell = cell(link, ask, newest);
@@ -182,13 +225,28 @@ final class Pool {
       double[] usual = links.get(cell / 2).usualWaitMillis;
       usual[cell % 2] = Math.max((double) longest[cell], FADING * usual[cell % 2]);
     }
-    unanswered.values().forEach(ask -> moveIfLate(ask, newest, longest));
+    // Replays wait long by design, so their waits count only while the matcher has nothing newer.
+    boolean isLive = unanswered.values().stream().anyMatch(ask -> kind(ask, newest) == 0);
+    graceMillis = 2 * typicalWait(isLive ? 0 : 1, null);
+    spareMillis = Math.min(spareMillis + REVIEW_MILLIS, MOST_SPARE_MILLIS);
+    long spare = spareMillis;
+    unanswered.values().forEach(ask -> moveIfLate(ask, newest, longest, spare));
     for (RouterLink link : links) {
-      link.age(REVIEW_MILLIS);
+      link.age(REVIEW_MILLIS, graceMillis);
       link.unflushedMillis += link.hasUnflushed() ? REVIEW_MILLIS : 0;
       if (link.unflushedMillis >= FLUSH_MILLIS) {
         link.flush();
       }
+    }
+  }
+
+  /** Routers that all decline are taking in summaries, and each round of asks delays that. */
+  private void retry(Ask ask) {
+    if (--ask.restingReviews < 0) {
+      ask.restingReviews =
+          ask.declined.isEmpty() ? 0 : Math.min(ask.refusals++, MOST_RESTING_REVIEWS);
+      ask.declined.clear();
+      place(ask);
     }
   }
 
@@ -200,33 +258,48 @@ final class Pool {
     return ask.tick < newest - RouteProtocol.LIVE_TICKS ? 1 : 0;
   }
 
-  /** All that a late router owes moves at once, so it starts afresh and wastes one tick at most. */
-  private void moveIfLate(Ask ask, long newest, long[] longest) {
+  /**
+   * All that a late router owes is recalled at once, so that it starts afresh. It declines what it
+   * has not sent. If its network is the limit, the rest is on its way, and to seize that only adds
+   * to the load.
+   */
+  private void moveIfLate(Ask ask, long newest, long[] longest, long spare) {
     RouterLink from = ask.link;
-    if (from == null || (ask.tick > newest && from.isHeard())) {
+    if (from == null || (ask.tick > newest && isHeard(from))) {
       return;
     }
     long waited = longest[cell(from, ask, newest)];
     // Patience doubles with each move, so that an ask gets its answer however slow all are.
     long patience = PATIENCE_MILLIS << Math.min(ask.moves, 8);
+    int kind = kind(ask, newest);
     RouterLink to = null;
-    if (!from.isHeard() && (ask.moves == 0 || ask.tick > newest)) {
-      to = first(ask, RouterLink::isHeard);
-    } else if (waited > patience) {
+    if (!isHeard(from) && (ask.moves == 0 || ask.tick > newest)) {
+      to = first(ask, this::isHeard);
+    } else if (waited > patience && waited > patience + 2 * typicalWait(kind, from)) {
       to =
           first(
               ask,
               other ->
-                  other.isHeard()
+                  isHeard(other)
                       && other.newestTick >= ask.tick
-                      && waited > patience + 2 * other.usualWaitMillis[kind(ask, newest)]);
+                      && waited > patience + other.usualWaitMillis[kind]);
     }
-    if (to != null) {
-      from.cancel(ask);
-      ask.moves += ask.tick <= newest ? 1 : 0;
-      dealtAgain++;
-      give(ask, to);
+    if (to == null) {
+      return;
+    }
+    boolean mayBeSent = ask.tick <= newest;
+    boolean isLost = !from.isHeard(graceMillis + LOST_MILLIS);
+    boolean seizes = !mayBeSent || isLost || spare > 0;
+    if (!ask.recalled) {
+      ask.recalled = true;
+      seizes |= from.cancel(ask);
       from.unflushedMillis = FLUSH_MILLIS;
+      dealtAgain++;
+    }
+    if (seizes) {
+      spareMillis -= mayBeSent && !isLost ? MILLIS_A_SEIZURE : 0;
+      ask.moves += mayBeSent ? 1 : 0;
+      give(ask, to);
     }
   }
 }

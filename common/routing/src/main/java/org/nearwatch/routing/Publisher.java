@@ -11,9 +11,20 @@ final class Publisher {
   /** A part holds a router's loop for under a millisecond. */
   private static final int SUMMARY_PART_TERMS = 4096;
 
-  private record Order(RouterLink link, ClientRoute route, long source, long leastStamp) {
+  /**
+   * A former source may have owed boxes to subscriptions this far before its last stamp. That is
+   * some seconds of a bulk load, and a few dozen subscriptions of a group otherwise.
+   */
+  private static final long OWED_POSITIONS = 1_000_000;
+
+  private record Order(
+      RouterLink link, ClientRoute route, long source, long leastStamp, boolean whole) {
     boolean isDue() {
-      return route.position >= leastStamp && link.isWritable();
+      return route.position >= leastStamp && (!whole || link.isWritable());
+    }
+
+    boolean canShare() {
+      return route.position >= leastStamp && (!whole || link.canShare());
     }
   }
 
@@ -27,9 +38,9 @@ final class Publisher {
     budget = new NarrowingBudget(loop);
   }
 
-  void order(RouterLink link, ClientRoute route, long source, long leastStamp) {
+  void order(RouterLink link, ClientRoute route, long source, long leastStamp, boolean whole) {
     relieve(link, route);
-    orders.add(new Order(link, route, source, leastStamp));
+    orders.add(new Order(link, route, source, leastStamp, whole));
   }
 
   void relieve(RouterLink link, ClientRoute route) {
@@ -40,20 +51,42 @@ final class Publisher {
   }
 
   /**
-   * Sends one group's summary, to all the routers that wait for it. Making one holds the loop for
-   * up to 20 ms, so the caller lets the feed in between.
+   * Makes one copy the source of all the routers that wait for it. A summary holds the loop for up
+   * to 20 ms, so the caller lets the feed in between.
    *
-   * @return whether it sent one
+   * @return whether any order was due
    */
-  boolean sendNextSummary() {
-    ClientRoute route =
-        orders.stream().filter(Order::isDue).map(Order::route).findFirst().orElse(null);
-    if (route == null) {
+  boolean serveNextOrder() {
+    Order first = orders.stream().filter(Order::isDue).findFirst().orElse(null);
+    if (first == null) {
       return false;
     }
+    ClientRoute route = first.route();
     List<Order> due =
-        orders.stream().filter(order -> order.route().equals(route) && order.isDue()).toList();
+        orders.stream()
+            .filter(order -> order.route().equals(route))
+            .filter(order -> first.whole() ? order.canShare() : order.isDue())
+            .toList();
     orders.removeAll(due);
+    List<Order> whole = due.stream().filter(Order::whole).toList();
+    if (!whole.isEmpty()) {
+      summarize(route, whole);
+    }
+    due.stream()
+        .filter(order -> !order.whole())
+        .mapToLong(order -> order.leastStamp() - OWED_POSITIONS)
+        .min()
+        .ifPresent(route.engine::resumeSummaries);
+    due.forEach(order -> route.audience.put(order.link(), order.source()));
+    if (whole.size() < due.size()) {
+      // Even with no box to narrow, a router must hear how many terms there are.
+      boxes.clear();
+      queue(route);
+    }
+    return true;
+  }
+
+  private void summarize(ClientRoute route, List<Order> due) {
     route.engine.summarize(boxes.clear());
     List<byte[]> phrases = new ArrayList<>();
     route.engine.forEachPhrase(phrases::add);
@@ -67,9 +100,7 @@ final class Publisher {
           phrase -> link.request(Request.SUMMARY_PHRASE).varint(order.source()).bytes(phrase));
       link.request(Request.SUMMARY_END).varint(order.source()).varint(route.position);
       link.flush();
-      route.audience.put(link, order.source());
     }
-    return true;
   }
 
   /** Queues what has become narrower in copies that have just taken a step. */
@@ -83,18 +114,19 @@ final class Publisher {
     int others = sources.size();
     for (ClientRoute route : sources) {
       budget.drain(route.engine, --others, boxes.clear());
-      queue(route);
+      if (boxes.size() > 0) {
+        queue(route);
+      }
     }
   }
 
   private void queue(ClientRoute route) {
-    if (boxes.size() > 0) {
-      boxesSent += boxes.size();
-      boxes.write(encoded.clear().varint(route.position), 0, boxes.size());
-      route.audience.forEach(
-          (link, source) ->
-              link.request(Request.NARROW).varint(source).raw(encoded.array(), 0, encoded.size()));
-    }
+    boxesSent += boxes.size();
+    encoded.clear().varint(route.position).varint(route.engine.termCount());
+    boxes.write(encoded, 0, boxes.size());
+    route.audience.forEach(
+        (link, source) ->
+            link.request(Request.NARROW).varint(source).raw(encoded.array(), 0, encoded.size()));
   }
 
   /** How many boxes it has narrowed, each counted once however many routers got it. */

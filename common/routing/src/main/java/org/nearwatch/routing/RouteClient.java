@@ -14,6 +14,7 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.routing.RouteProtocol.Request;
@@ -41,6 +42,11 @@ public final class RouteClient {
 
     /** The log has no feed that goes on from the copy's position, and its route is closed. */
     void onTrimmed(int group);
+
+    /** No step is taken while this is true. The routes stay open, and their windows fill. */
+    default boolean isHeld() {
+      return false;
+    }
   }
 
   /** However busy a matcher is, routes that are behind take this many ticks to the others' one. */
@@ -52,11 +58,13 @@ public final class RouteClient {
    */
   private static final int LIVE_STEP_PICKS = 200_000;
 
+  /** Some milliseconds of work, beside which the fixed cost of a step is small. */
   private static final int LEAST_STEP_PICKS = 10_000;
 
   /** A route counts as caught up from the first of these lags, and no longer from the second. */
   private static final int CAUGHT_UP_TICKS = 8;
 
+  /** Far above the first, so that a brief lag takes no copy out of service. */
   private static final int FALLEN_BEHIND_TICKS = 200;
 
   /** Nor does it once it has taken no step for this long, though the feed is past it. */
@@ -70,6 +78,10 @@ public final class RouteClient {
   private final Publisher publisher;
   private final SortedMap<Integer, ClientRoute> routes = new TreeMap<>();
   private final RouteStep step = new RouteStep();
+
+  /** Makes this matcher's ranks unlike the others', so that each narrows half its groups. */
+  private final long salt;
+
   private boolean awake;
   private long recordsReceived;
   private long lagMillis;
@@ -77,6 +89,7 @@ public final class RouteClient {
   public RouteClient(Env env, ClusterSpec cluster, Listener listener) {
     this.listener = listener;
     loop = env.loop();
+    salt = loop.random().nextLong();
     listedRouters = cluster.withRole(Role.ROUTER);
     Replies replies = new Replies();
     pool = new Pool(router -> new RouterLink(env, router, replies));
@@ -115,9 +128,14 @@ public final class RouteClient {
       throw new IllegalStateException("group " + group + " already has a route");
     }
     for (RouterLink link : pool.links()) {
-      link.request(Request.OPEN).varint(group).varint(position);
+      announce(route, link);
       link.flush();
     }
+  }
+
+  private void announce(ClientRoute route, RouterLink link) {
+    int rank = (int) Terms.mix(salt + route.group);
+    link.request(Request.OPEN).varint(route.group).varint(route.position).i32(rank);
   }
 
   /** Closes the group's route, if it has one. */
@@ -181,7 +199,7 @@ public final class RouteClient {
     takeSteps();
     window.fill(routes.values());
     pool.flush(window.ticks());
-    if (publisher.sendNextSummary() || leader(Long.MAX_VALUE, /* front= */ true) != null) {
+    if (publisher.serveNextOrder() || leader(Long.MAX_VALUE, /* front= */ true) != null) {
       wake();
     }
   }
@@ -217,7 +235,7 @@ public final class RouteClient {
         best = route;
       }
     }
-    return best;
+    return best == null || listener.isHeld() ? null : best;
   }
 
   /** Returns the number of ticks taken, at least 1. */
@@ -280,9 +298,7 @@ public final class RouteClient {
   private final class Replies implements RouterLink.Listener {
     @Override
     public void onOpen(RouterLink link) {
-      routes
-          .values()
-          .forEach(route -> link.request(Request.OPEN).varint(route.group).varint(route.position));
+      routes.values().forEach(route -> announce(route, link));
       link.flush();
     }
 
@@ -344,10 +360,10 @@ public final class RouteClient {
     }
 
     @Override
-    public void onSummarize(RouterLink link, int group, long source, long leastStamp) {
+    public void onChosen(RouterLink link, boolean whole, int group, long source, long leastStamp) {
       ClientRoute route = routes.get(group);
       if (route != null) {
-        publisher.order(link, route, source, leastStamp);
+        publisher.order(link, route, source, leastStamp, whole);
         wake();
       }
     }

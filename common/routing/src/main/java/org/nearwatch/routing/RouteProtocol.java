@@ -7,7 +7,7 @@ import org.nearwatch.core.wire.Format;
  * kind. A matcher's message is any number of requests, and a router's is one reply.
  */
 public final class RouteProtocol {
-  public static final Format SERVICE = new Format("routes", 4);
+  public static final Format SERVICE = new Format("routes", 5);
 
   /** The most ticks that a matcher asks for ahead of a copy. It covers a router's worst turn. */
   public static final int WINDOW_TICKS = 64;
@@ -18,18 +18,27 @@ public final class RouteProtocol {
    */
   public static final int LIVE_TICKS = 256;
 
-  /** A router that hears the feed says so about this often, by a tick message or a beat. */
-  public static final long BEAT_MILLIS = 70;
+  /**
+   * A router that hears the feed says so at least about this often, by a tick message or a beat. Up
+   * to eight routers that take turns at ticks of 20 ms thus send no beats.
+   */
+  public static final long BEAT_MILLIS = 170;
 
   /** From the matcher. */
   public enum Request {
-    /** Group, position: it has a copy there. The router answers LOCATED or TRIMMED. */
+    /**
+     * Group, position, rank: it has a copy there. The router answers LOCATED or TRIMMED. Of the
+     * copies that keep up, every router takes the one of the highest rank as the source.
+     */
     OPEN,
     /** Group. */
     CLOSE,
-    /** The copies' least position, their groups, and pairs of an id and a tick's number. */
+    /**
+     * The copies' least position and tick, their groups, and for each ask: an id, a tick's number,
+     * and whether the router stands in for another.
+     */
     ASK,
-    /** Id of an ask that has gone to another router. */
+    /** Id of an ask that is to go to another router. It is declined unless it has been sent. */
     CANCEL,
     /** Source, terms, boxes: a part of a summary. */
     SUMMARY_BOXES,
@@ -38,7 +47,7 @@ public final class RouteProtocol {
     /** Source, stamp: the summary is complete, and was true at that position. */
     SUMMARY_END,
     /**
-     * Source, stamp, terms, boxes: all that has changed since the last stamp and is worth saying.
+     * Source, stamp, the group's count of terms, terms, boxes: the changes that are worth saying.
      */
     NARROW
   }
@@ -47,7 +56,7 @@ public final class RouteProtocol {
   public enum Reply {
     /** A {@link TickMessage}. */
     DELIVERY,
-    /** Id of an ask that it cannot serve yet. */
+    /** Ids, to the end of the message, of asks that it cannot serve yet. */
     DECLINED,
     /** Id of an ask for a tick that the log no longer has. */
     GONE,
@@ -59,8 +68,12 @@ public final class RouteProtocol {
     TRIMMED,
     /** Group, source, least stamp: send its summary and then its narrowings, under that number. */
     SUMMARIZE,
+    /** Group, source, least stamp: the router has its summary, so send only narrowings. */
+    TAKE_OVER,
     /** Group: another copy narrows it from now on. */
     RELIEVED,
+    /** The first on a link: a number that differs each time that the router starts. */
+    HELLO,
     /** In place of beats: it runs, but does not hear the feed, or is busy taking in summaries. */
     DEAF
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Picks;
 
 /**
@@ -37,6 +38,7 @@ public final class RouteStep {
   /** Takes the tick message that each of the routes awaits next, and moves them to its end. */
   void add(TickMessage tickMessage) {
     int[] placed = tickMessage.addRecordsTo(batch);
+    Engine.prepare(batch);
     for (int copy = 0; copy < routes.size(); copy++) {
       ClientRoute route = routes.get(copy);
       int share = route.awaited.removeFirst().share();

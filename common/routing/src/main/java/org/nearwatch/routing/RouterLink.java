@@ -17,10 +17,15 @@ import org.nearwatch.routing.RouteProtocol.Request;
  * router gets one message for each tick that it routes, however many routers there are.
  */
 final class RouterLink implements LinkHandler {
-  /** A router has missed four beats by then. */
+  /** A router has missed two beats by then. */
   private static final long SILENCE_MILLIS = 400;
 
+  /** A summary goes in messages of about this size, so that a router serves other links between. */
   private static final int MESSAGE_BYTES = 64 << 10;
+
+  /** Ten large summaries, by which routers that fill together may drift apart. */
+  private static final int OVERRUN_BYTES = 4 << 20;
+
   private static final Reply[] REPLIES = Reply.values();
 
   /** Hears the replies. */
@@ -41,7 +46,8 @@ final class RouterLink implements LinkHandler {
 
     void onTrimmed(int group, long position);
 
-    void onSummarize(RouterLink link, int group, long source, long leastStamp);
+    /** The copy is to narrow for the router, after a whole summary if {@code whole}. */
+    void onChosen(RouterLink link, boolean whole, int group, long source, long leastStamp);
 
     void onRelieved(RouterLink link, int group);
   }
@@ -66,6 +72,9 @@ final class RouterLink implements LinkHandler {
   private final List<Ask> unsent = new ArrayList<>();
   private WireWriter out = new WireWriter();
 
+  /** What has been sent since the link was last found writable. */
+  private long overrunBytes;
+
   RouterLink(Env env, Address address, Listener listener) {
     this.address = address;
     this.listener = listener;
@@ -81,15 +90,20 @@ final class RouterLink implements LinkHandler {
     return link.isWritable();
   }
 
-  /** Whether the router has lately shown that it hears the feed. */
-  boolean isHeard() {
-    return isOpen() && newestTick >= 0 && silentMillis < SILENCE_MILLIS;
+  /** Whether it can take a summary that is being made for another router anyway. */
+  boolean canShare() {
+    return isWritable() || (isOpen() && overrunBytes < OVERRUN_BYTES);
+  }
+
+  /** Whether the router has lately shown that it hears the feed, allowing for so long a delay. */
+  boolean isHeard(double graceMillis) {
+    return isOpen() && newestTick >= 0 && (double) silentMillis < SILENCE_MILLIS + graceMillis;
   }
 
   /** Lets time pass, and dials again if the link has outlived its router's process. */
-  void age(long millis) {
+  void age(long millis, double graceMillis) {
     silentMillis += millis;
-    if (isOpen() && probe.findsDead(millis)) {
+    if (isOpen() && probe.findsDead(millis, graceMillis)) {
       link.redial();
       forget();
     }
@@ -107,10 +121,13 @@ final class RouterLink implements LinkHandler {
     unsent.add(ask);
   }
 
-  void cancel(Ask ask) {
-    if (!unsent.remove(ask)) {
+  /** Returns whether the router had never heard of it. */
+  boolean cancel(Ask ask) {
+    boolean unheard = unsent.remove(ask);
+    if (!unheard) {
       request(Request.CANCEL).varint(ask.id);
     }
+    return unheard;
   }
 
   /** Whether an ask for this tick or an earlier one has yet to be sent. */
@@ -134,9 +151,12 @@ final class RouterLink implements LinkHandler {
       while (end < unsent.size() && unsent.get(end).routes.equals(ask.routes)) {
         end++;
       }
-      request(Request.ASK).varint(ask.position());
+      ClientRoute rear = ask.rear();
+      request(Request.ASK).varint(rear.position).varint(rear.tick);
       out.list(ask.routes, (route, to) -> to.varint(route.group));
-      out.list(unsent.subList(first, end), (each, to) -> to.varint(each.id).varint(each.tick));
+      out.list(
+          unsent.subList(first, end),
+          (each, to) -> to.varint(each.id).varint(each.tick).bool(each.standsIn));
     }
     unsent.clear();
     unflushedMillis = 0;
@@ -145,6 +165,7 @@ final class RouterLink implements LinkHandler {
 
   private void send() {
     if (out.size() > 0) {
+      overrunBytes = isWritable() ? 0 : overrunBytes + out.size();
       link.send(out);
       out = out.size() > 2 * MESSAGE_BYTES ? new WireWriter() : out.clear();
     }
@@ -166,12 +187,18 @@ final class RouterLink implements LinkHandler {
         listener.onDelivery(tickMessage);
       }
       case BEAT -> hear(in.varlong());
+      case HELLO -> probe.greeted(in.i64());
       case DEAF -> {}
-      case DECLINED -> listener.onDeclined(this, in.varlong());
+      case DECLINED -> {
+        while (in.hasMore()) {
+          listener.onDeclined(this, in.varlong());
+        }
+      }
       case GONE -> listener.onGone(in.varlong());
       case LOCATED -> listener.onLocated(in.varint(), in.varlong(), in.varlong(), in.i32());
       case TRIMMED -> listener.onTrimmed(in.varint(), in.varlong());
-      case SUMMARIZE -> listener.onSummarize(this, in.varint(), in.varlong(), in.varlong());
+      case SUMMARIZE -> listener.onChosen(this, true, in.varint(), in.varlong(), in.varlong());
+      case TAKE_OVER -> listener.onChosen(this, false, in.varint(), in.varlong(), in.varlong());
       case RELIEVED -> listener.onRelieved(this, in.varint());
     }
   }

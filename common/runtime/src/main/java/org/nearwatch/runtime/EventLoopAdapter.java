@@ -22,7 +22,9 @@ final class EventLoopAdapter implements Loop {
   /** They mostly wait, and a networked disk gives its full rate only to many reads at once. */
   private static final int DISK_THREADS = 16;
 
+  /** Few, since chores share a core with the loop; but a long one must not hold up all others. */
   private static final int CHORE_THREADS = 3;
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final EventLoop loop;

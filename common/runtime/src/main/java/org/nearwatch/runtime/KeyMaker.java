@@ -36,7 +36,9 @@ import org.nearwatch.core.cluster.Keys;
 
 /** Makes a cluster's {@link Keys}. The authority's own key is never stored, so it cannot leak. */
 public final class KeyMaker {
+  /** Long, since nothing renews certificates, and an expired one would stop the cluster. */
   private static final Duration LIFE = Duration.ofDays(3650);
+
   private static final X500Name AUTHORITY = new X500Name("CN=Nearwatch cluster authority");
 
   private final SecureRandom random = new SecureRandom();

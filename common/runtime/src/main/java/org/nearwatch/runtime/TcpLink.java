@@ -26,9 +26,12 @@ import org.slf4j.LoggerFactory;
  * string: empty to accept, or the reason for refusing. An empty frame only keeps the link alive.
  */
 final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link {
+  /** Several fit in the silence that closes a link, so one late pulse is harmless. */
   static final int PULSE_MILLIS = 1000;
 
+  /** A name or a refusal fits, and a stranger cannot make this node allocate more. */
   private static final int GREETING_BYTES = 512;
+
   private static final Logger LOG = LoggerFactory.getLogger(TcpLink.class);
   private static final LinkHandler DEAF = (_, _) -> {};
 

@@ -13,7 +13,10 @@ import org.nearwatch.feed.FeedWriter;
 
 /** Reads stretches of the feed for operators. A barrier tells where a page must end. */
 final class FeedPages {
+  /** With {@link #PAGE_BYTES}, it bounds the heap that operators' reads take. */
   private static final int MAX_OPEN = 16;
+
+  /** A page is held whole in the heap, so it ends here whatever its limit. */
   private static final int PAGE_BYTES = 2 << 20;
 
   private final Env env;

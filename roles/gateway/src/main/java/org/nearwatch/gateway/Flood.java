@@ -14,6 +14,7 @@ final class Flood {
   /** A backlog under this is no more than the time that the feed takes to arrive. */
   static final int SLIGHT = 50_000;
 
+  /** Growth is measured only above this, clear of the backlog that a healthy cluster has. */
   private static final int WATCHED = 100_000;
 
   /**
@@ -24,6 +25,7 @@ final class Flood {
   /** A flood's backlog grows, while that of a stall appears at once and shrinks. */
   private static final int GROWTH = 75_000;
 
+  /** Several reviews, so that one stale report refuses no write. */
   private static final int PROOF_MILLIS = 200;
 
   private long least = Long.MAX_VALUE;

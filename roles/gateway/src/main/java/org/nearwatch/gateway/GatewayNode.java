@@ -30,6 +30,7 @@ import org.nearwatch.core.record.Tick;
 import org.nearwatch.delivery.Limits;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.client.DeliveryClient;
+import org.nearwatch.delivery.client.Trunks;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.PlanFollower;
@@ -48,17 +49,21 @@ public final class GatewayNode implements Node {
 
   static final String NO_LEADER = "the log has no leader just now";
 
+  /** Twice for each review of the copies' lag, so that a valve opens in small steps. */
   private static final long THROTTLE_MILLIS = 50;
 
   /** Twice as often as the roster changes. */
   private static final long ROSTER_MILLIS = 250;
 
+  private final Problem logRefusal =
+      Problem.busy("too many writes are waiting for the log; nothing was stored");
   private final Loop loop;
   private final NodeSpec self;
   private final FeedWriter writer;
   private final int seat;
   private final Limits limits;
   private final AtomicInteger watches = new AtomicInteger();
+  private final Trunks trunks;
   private final List<Streamer> streamers = new ArrayList<>();
   private final Supplier<DeliveryClient> newDelivery;
   private final EventTimes eventTimes = new EventTimes();
@@ -79,6 +84,7 @@ public final class GatewayNode implements Node {
   private DeliveryClient delivery;
 
   private volatile @Nullable Seal seal;
+  private volatile boolean logIsBehind;
 
   /** Starts a gateway whose reads and watches may fill part of this process's heap. */
   public GatewayNode(Env env, ClusterSpec cluster, NodeSpec self) {
@@ -92,7 +98,8 @@ public final class GatewayNode implements Node {
     writer = new FeedWriter(env, cluster.logAddresses());
     this.limits = limits;
     seat = listed >= 0 ? listed : loop.random().nextInt(1 << 16);
-    newDelivery = () -> new DeliveryClient(env, seat, limits, watches);
+    trunks = new Trunks(env);
+    newDelivery = () -> new DeliveryClient(trunks.own(), seat, limits, watches);
     delivery = newDelivery.get();
     plans = new PlanFollower(env, cluster.logAddresses(), this::follow, this::startOver);
     roster = new RosterClient(env, cluster);
@@ -146,8 +153,9 @@ public final class GatewayNode implements Node {
       loop.execute(() -> done.accept(Collections.nCopies(writes.size(), rejected)));
       return null;
     }
-    if (writer.isFull()) {
-      return Problem.busy("too many writes are waiting for the log; nothing was stored");
+    logIsBehind = writer.isFull();
+    if (logIsBehind) {
+      return logRefusal;
     }
     int subscribes = count(writes, Records.SUBSCRIBE);
     RoomGate.Price price = RoomGate.Price.of(writes);
@@ -166,15 +174,15 @@ public final class GatewayNode implements Node {
 
   /** What {@link #write} would refuse for lag just now. Safe on any thread. */
   public Refusals refusals() {
-    return throttle.refusals();
+    return logIsBehind ? new Refusals(logRefusal, logRefusal, 0) : throttle.refusals();
   }
 
   /** Given a reason, it stores no subscribe, but the log still answers retries of stored ones. */
   private void send(List<Write> writes, @Nullable String refusal, Consumer<List<Outcome>> done) {
     if (refusal == null && writes.size() == 1) {
       singles.add(writes.getFirst(), done);
-    } else if (!writer.append(writes, refusal, done)) {
-      throw new IllegalStateException("the feed's writer had room, yet refused");
+    } else {
+      writer.appendAdmitted(writes, refusal, done);
     }
   }
 
@@ -194,12 +202,13 @@ public final class GatewayNode implements Node {
    * @param threads how many share the gateway's memory
    */
   public Streamer addStreamer(Env env, int threads) {
+    Env channels = trunks.lendTo(env);
     Streamer streamer =
         new Streamer(
             env.loop(),
             loop,
             this::barrier,
-            () -> new DeliveryClient(env, seat, limits.sharedBy(threads), watches),
+            () -> new DeliveryClient(channels, seat, limits.sharedBy(threads), watches),
             new ChangeClient(env, changeStreams, Runtime.getRuntime().maxMemory()));
     loop.execute(
         () -> {
@@ -281,6 +290,8 @@ public final class GatewayNode implements Node {
     Map<String, Long> counts = delivery.counts();
     streamers.forEach(each -> each.counts().forEach((name, n) -> counts.merge(name, n, Long::sum)));
     counts.forEach(status::figure);
+    status.figure(
+        "linger_millis", streamers.stream().mapToInt(Streamer::lingerMillis).max().orElse(0));
     room.report(status);
     parts.forEach(part -> part.report(status));
     status.figure("write_queue_bytes", writer.queuedBytes());
@@ -303,6 +314,7 @@ public final class GatewayNode implements Node {
   }
 
   private void reviewLag() {
+    logIsBehind = writer.isFull();
     delivery.committed(writer.position());
     throttle.review(
         delivery.slowestCopy(),

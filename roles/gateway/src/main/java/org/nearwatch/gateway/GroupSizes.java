@@ -8,36 +8,41 @@ import java.util.HashSet;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 
 /**
- * How much heap a copy of each group needs. A copy that is down, loading or behind will grow to
- * what the group's largest live copy is now, so a group counts as that, wherever it stands.
+ * How much heap, or disk, a copy of each group needs. A copy that is down, loading or behind will
+ * grow to what the group's largest live copy is now, so a group counts as that, wherever it stands.
  */
 final class GroupSizes {
-  static final GroupSizes NONE = new GroupSizes();
-
   private record Count(double bytes, long position) {
     Count max(Count other) {
       return new Count(Math.max(bytes, other.bytes), Math.max(position, other.position));
     }
   }
 
+  private final Room room;
   private final Map<Integer, Double> bytes = new HashMap<>();
   private final Set<Integer> uncounted = new HashSet<>();
   private final LongSummaryStatistics positions = new LongSummaryStatistics();
   private double meanBytes;
 
-  private GroupSizes() {}
+  /** It knows of no group yet. */
+  GroupSizes(Room room) {
+    this.room = room;
+  }
 
   /** The sizes by these statuses. A group with no live copy keeps the size that it has here. */
   GroupSizes next(Plan plan, Collection<NodeStatus> matchers) {
     Map<Integer, Count> live = new HashMap<>();
     for (NodeStatus status : matchers) {
+      int[] sizes = room == Room.HEAP ? status.liveBytes() : status.liveDiskBytes();
       for (int i = 0; i < status.liveGroups().length; i++) {
-        Count count = new Count(status.liveBytes()[i], status.position());
+        Count count = new Count(sizes[i], status.position());
         live.merge(status.liveGroups()[i], count, Count::max);
       }
     }
@@ -45,7 +50,7 @@ final class GroupSizes {
     for (Group group : plan.groups().values()) {
       group.parents().forEach(parent -> heirs.merge(parent, 1, Integer::sum));
     }
-    GroupSizes next = new GroupSizes();
+    GroupSizes next = new GroupSizes(room);
     for (Group group : plan.groups().values()) {
       Count count = live.get(group.id());
       // A status may be a moment older than the plan, so live parents stand in for their heirs.
@@ -78,6 +83,15 @@ final class GroupSizes {
   /** That of a group which this gateway has never seen live is taken to be the mean. */
   double bytes(Group group) {
     return bytes.getOrDefault(group.id(), meanBytes);
+  }
+
+  /** What each matcher of some group needs once it has caught up with them all, by name. */
+  Map<String, Double> held(Plan plan) {
+    Map<String, Double> held = new TreeMap<>();
+    for (Group group : plan.groups().values()) {
+      group.matchers().forEach(name -> held.merge(name, bytes(group), Double::sum));
+    }
+    return held;
   }
 
   /** The groups with no live copy, whose growth nobody counts. */

@@ -14,6 +14,7 @@ import org.nearwatch.feed.PlanFollower;
 
 /** Proposes an operator's change, again and again while the planner's changes overtake it. */
 final class PlanChanger {
+  /** A little over a tick, in which the change that came first can arrive. */
   private static final long RETRY_MILLIS = 30;
 
   private final Loop loop;

@@ -2,6 +2,7 @@ package org.nearwatch.gateway;
 
 /** Why a request, or one line of a batch, is refused. Its message is meant for the caller. */
 public final class Problem extends RuntimeException {
+  /** Enough to recognise a value, without sending a huge one back. */
   private static final int SHOWN_CHARS = 60;
 
   private final int status;

@@ -73,7 +73,8 @@ final class RoomGate {
   /** Empty until a survey includes all that this gateway may have admitted before it restarted. */
   private List<Limit> limits = List.of();
 
-  private GroupSizes sizes = GroupSizes.NONE;
+  private GroupSizes sizes = new GroupSizes(Room.HEAP);
+  private GroupSizes diskSizes = new GroupSizes(Room.DISK);
   private long firstFeedEnd;
   private int gateways = 1;
   private double used;
@@ -94,13 +95,15 @@ final class RoomGate {
     if (nowMillis - refusedAtMillis > REFUSAL_MILLIS) {
       refused = Price.NOTHING;
     }
-    sizes = sizes.next(plan, RoomSurvey.matchers(plan, roster).values());
+    var matchers = RoomSurvey.matchers(plan, roster).values();
+    sizes = sizes.next(plan, matchers);
+    diskSizes = diskSizes.next(plan, matchers);
     // While most groups have no live copy, too little is known of the matchers' room.
     boolean blind = 2 * sizes.uncounted().size() >= plan.groups().size();
     if (blind || firstFeedEnd == 0 || sizes.position() < firstFeedEnd) {
       return;
     }
-    RoomSurvey survey = RoomSurvey.of(plan, roster, sizes);
+    RoomSurvey survey = RoomSurvey.of(plan, roster, sizes, diskSizes);
     used = survey.used();
     limits = List.of(tightest(survey, Room.HEAP), tightest(survey, Room.DISK));
     // Any subscribe may have gone to a group that takes them although nobody counts it.

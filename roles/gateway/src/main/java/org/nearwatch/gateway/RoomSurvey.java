@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.summingDouble;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,7 +13,6 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Roster;
-import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 
@@ -48,14 +46,14 @@ record RoomSurvey(double used, List<Limit> limits) {
   }
 
   /** Some matcher must be up. */
-  static RoomSurvey of(Plan plan, Roster roster, GroupSizes sizes) {
+  static RoomSurvey of(Plan plan, Roster roster, GroupSizes sizes, GroupSizes diskSizes) {
     Map<String, NodeStatus> matchers = matchers(plan, roster);
     List<Limit> limits = new ArrayList<>(heaps(plan, roster, matchers, sizes));
-    limits.addAll(disks(matchers));
+    limits.addAll(disks(plan, roster, matchers, diskSizes));
     double heapNeed = plan.groups().values().stream().mapToDouble(sizes::bytes).sum();
     double used = 0;
     for (Room room : Room.values()) {
-      // Groups share their bodies, so a group's disk is known only in proportion to its heap.
+      // The disks' total goes by the heaps', since each group's largest copy has the most garbage.
       double need =
           heapNeed
               * sum(matchers, room.needFigure())
@@ -75,15 +73,11 @@ record RoomSurvey(double used, List<Limit> limits) {
    */
   private static List<Limit> heaps(
       Plan plan, Roster roster, Map<String, NodeStatus> matchers, GroupSizes sizes) {
-    Map<String, Double> held = new HashMap<>();
-    for (Group group : plan.groups().values()) {
-      group.matchers().forEach(name -> held.merge(name, sizes.bytes(group), Double::sum));
-    }
+    Map<String, Double> held = sizes.held(plan);
     double meanRoom = sum(matchers, Room.HEAP.roomFigure()) / matchers.size();
     List<Limit> limits = new ArrayList<>();
     for (String name : plan.members().keySet()) {
-      Roster.Sighting sighting = roster.get(name);
-      Map<String, Double> said = sighting == null ? Map.of() : sighting.status().figures();
+      Map<String, Double> said = lastSaid(roster, name);
       String cause = "the heap of " + name + " is full";
       if (roster.isUp(name) && said.containsKey(Room.LEFT)) {
         limits.add(new Limit(Room.HEAP, said.get(Room.LEFT), cause));
@@ -97,21 +91,31 @@ record RoomSurvey(double used, List<Limit> limits) {
   }
 
   /**
-   * A matcher outlives a full disk. So one that has failed, or that other files have left with far
-   * less room than the rest, is a lost machine and does not hold the others back.
+   * The same for disks. But a matcher outlives a full disk, so one that has failed, or that other
+   * files have left with far less room than the rest, is a lost machine and does not hold the
+   * others back.
    */
-  private static List<Limit> disks(Map<String, NodeStatus> matchers) {
+  private static List<Limit> disks(
+      Plan plan, Roster roster, Map<String, NodeStatus> matchers, GroupSizes sizes) {
+    Map<String, Double> held = sizes.held(plan);
     double mean = sum(matchers, Room.DISK.roomFigure()) / matchers.size();
     List<Limit> limits = new ArrayList<>();
-    matchers.forEach(
-        (name, status) -> {
-          double room = figure(status, Room.DISK.roomFigure());
-          if (figure(status, "disk_failing") == 0 && room >= mean / 2) {
-            double left = room - figure(status, Room.DISK.needFigure());
-            limits.add(new Limit(Room.DISK, left, "the disk of " + name + " is full"));
-          }
-        });
+    for (Member member : plan.withRole(Role.MATCHER)) {
+      String name = member.name();
+      Map<String, Double> said = lastSaid(roster, name);
+      double room = said.getOrDefault(Room.DISK.roomFigure(), mean);
+      if (said.getOrDefault("disk_failing", 0.0) == 0 && room >= mean / 2) {
+        double now = roster.isUp(name) ? said.getOrDefault(Room.DISK.needFigure(), 0.0) : 0;
+        double left = room - Math.max(now, held.getOrDefault(name, 0.0));
+        limits.add(new Limit(Room.DISK, left, "the disk of " + name + " is full"));
+      }
+    }
     return limits;
+  }
+
+  private static Map<String, Double> lastSaid(Roster roster, String name) {
+    Roster.Sighting sighting = roster.get(name);
+    return sighting == null ? Map.of() : sighting.status().figures();
   }
 
   private static double sum(Map<String, NodeStatus> matchers, String figure) {

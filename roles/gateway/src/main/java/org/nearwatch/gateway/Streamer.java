@@ -16,8 +16,8 @@ import org.nearwatch.delivery.client.WatchStream;
 import org.nearwatch.feed.FeedWriter;
 
 /**
- * Serves the streams of one of a gateway's threads, over links of its own to the matchers. No event
- * passes another thread. The node's loop only tells it of the plan and the feed's end.
+ * Serves the streams of one of a gateway's threads, over channels of its own to the matchers. The
+ * node's loop hands it their frames unread, and tells it of the plan and the feed's end.
  *
  * <p>Call the public methods on that thread's loop, and the others on the node's.
  */
@@ -32,6 +32,7 @@ public final class Streamer {
   private final ChangeClient changes;
   private DeliveryClient client;
   private volatile long served;
+  private volatile int lingerMillis;
   private volatile Map<String, Long> counts = Map.of();
 
   /** {@code barrier} asks the log where the feed ends, and is called on the node's loop. */
@@ -81,6 +82,16 @@ public final class Streamer {
     findEnd(
         end -> changes.open(Math.max(1, end), /* isPresent= */ true, part, everyMillis, sink),
         () -> sink.refused(GatewayNode.NO_LEADER + "; after needs none"));
+  }
+
+  /** Notes for what share of its time this thread has lately had work, from 0 to 1. */
+  public void wasBusy(double share) {
+    client.loopWasBusy(share);
+    lingerMillis = client.lingerMillis();
+  }
+
+  int lingerMillis() {
+    return lingerMillis;
   }
 
   /** The position through which it has shown its results, to every reader that keeps up. */

@@ -27,6 +27,7 @@ final class Throttle {
    */
   private static final int OVERLOAD_MILLIS = 10_000;
 
+  /** Lag that passes within this time came from a stall, and refuses no write. */
   private static final int OVERLOAD_PROOF_MILLIS = 2000;
 
   /** An overload is over at this lag. */

@@ -17,6 +17,7 @@ final class WriteCoalescer {
   /** This halved the loop's cost for single posts; see journal/gateway-parsing-and-rendering.md. */
   private static final long GATHER_MILLIS = 2;
 
+  /** By then a request's own cost is small, and gathering more would only add waiting. */
   private static final int MOST_BYTES = 64 << 10;
 
   private final Loop loop;

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
@@ -138,6 +140,22 @@ class RoomGateTest {
     assertThat(gate.whyRefuse(ONE)).contains("the heap of matcher-0 is full");
   }
 
+  /** All groups take the same heap, and the cluster as a whole has room. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, Roster.DOWN_AFTER_MILLIS})
+  void aMatcherThatIsBehindOrDownMustHaveDiskForWhatItsGroupsHaveGrownTo(long ageMillis) {
+    cluster(6, i -> "host-" + i, 1);
+    report(100, MB, AMPLE, MB, 100 * MB);
+    hear(holding(1, 99 * MB, 200 * MB), 0);
+    hear(holding(0, MB, 100 * MB), ageMillis);
+    review();
+    assertThat(gate.whyRefuse(ONE)).isNull();
+
+    hear(holding(1, 100 * MB, 200 * MB), 0);
+    review();
+    assertThat(gate.whyRefuse(ONE)).contains("the disk of matcher-0 is full");
+  }
+
   @Test
   void subscribesStayChargedWhileAGroupThatTakesThemHasNoLiveCopy() {
     cluster(6, i -> "host-" + i, 1);
@@ -177,13 +195,25 @@ class RoomGateTest {
   private void report(long position, long heapNeed, long heapRoom, long diskNeed, long diskRoom) {
     for (int i = 0; i < matchers.size(); i++) {
       NodeStatus.Builder status = new NodeStatus.Builder(matchers.get(i)).position(position);
-      status.liveGroups(new int[] {1 + i / 2}, new int[] {(int) heapNeed});
+      status.liveGroups(
+          new int[] {1 + i / 2}, new int[] {(int) heapNeed}, new int[] {(int) diskNeed});
       status.figure(Room.HEAP.needFigure(), heapNeed).figure(Room.HEAP.roomFigure(), heapRoom);
       status.figure(Room.DISK.needFigure(), diskNeed).figure(Room.DISK.roomFigure(), diskRoom);
       status.figure(Room.LEFT, heapRoom - heapNeed);
       hear(status, 0);
     }
     review();
+  }
+
+  private NodeStatus.Builder holding(int matcher, long diskNeed, long diskRoom) {
+    return new NodeStatus.Builder(matchers.get(matcher))
+        .position(100)
+        .liveGroups(new int[] {1 + matcher / 2}, new int[] {(int) MB}, new int[] {(int) diskNeed})
+        .figure(Room.HEAP.needFigure(), MB)
+        .figure(Room.HEAP.roomFigure(), AMPLE)
+        .figure(Room.DISK.needFigure(), diskNeed)
+        .figure(Room.DISK.roomFigure(), diskRoom)
+        .figure(Room.LEFT, AMPLE - MB);
   }
 
   /** It has loaded an old checkpoint of a small group, and is yet to catch up. */

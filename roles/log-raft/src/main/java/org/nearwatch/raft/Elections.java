@@ -46,7 +46,11 @@ final class Elections implements PortGuard.Listener {
   /** Shorter time-outs made elections out of mere stalls; see journal/log-write-pauses.md. */
   private static final long SILENCE_MILLIS = 300;
 
+  /** How late it may act. It looks this often only from {@link #CALM_MILLIS} of silence on. */
   private static final long POLL_MILLIS = 10;
+
+  /** Nothing is due before this much silence. Looking all the time took 7 ms a second. */
+  private static final long CALM_MILLIS = SILENCE_MILLIS / 2;
 
   /**
    * How long a leader waits for a follower that is only slow: longer than a busy machine pauses.
@@ -70,7 +74,14 @@ final class Elections implements PortGuard.Listener {
   private final AtomicReference<?> leadership;
   private final AtomicReference<?> election;
   private final Field electionThread;
+  private final Thread watcher =
+      Thread.ofPlatform()
+          .daemon()
+          .group(RatisThreads.GROUP)
+          .name("raft-elections")
+          .unstarted(this::run);
   private volatile boolean stopped;
+  private long alertUntilMillis = nowMillis();
   private @Nullable Thread canvassing;
   private long waitUntilMillis = nowMillis();
   private long abandonedTerm = -1;
@@ -81,25 +92,22 @@ final class Elections implements PortGuard.Listener {
     info = division.getInfo();
     try {
       Class<?> server = division.getClass();
-      changeToCandidate = server.getDeclaredMethod("changeToCandidate", boolean.class);
-      changeToCandidate.setAccessible(true);
+      changeToCandidate = Reach.method(server, "changeToCandidate", boolean.class);
       Object role = Reach.get(division, "role");
       election = (AtomicReference<?>) Reach.get(role, "leaderElection");
       electionThread =
           Reach.field(Class.forName(server.getPackageName() + ".LeaderElection"), "daemon");
       leadership = (AtomicReference<?>) Reach.get(role, "leaderState");
       Class<?> leader = Class.forName(server.getPackageName() + ".LeaderStateImpl");
-      keepBusy = leader.getDeclaredMethod("submitUpdateCommitEvent");
-      keepBusy.setAccessible(true);
-      checkLeadership = leader.getMethod("checkLeadership");
-      checkLeadership.setAccessible(true);
+      keepBusy = Reach.method(leader, "submitUpdateCommitEvent");
+      checkLeadership = Reach.method(leader, "checkLeadership");
     } catch (ReflectiveOperationException e) {
       throw Reach.changed(e);
     }
   }
 
   void start() {
-    Thread.ofPlatform().daemon().group(RatisThreads.GROUP).name("raft-elections").start(this::run);
+    watcher.start();
   }
 
   void stop() {
@@ -110,6 +118,7 @@ final class Elections implements PortGuard.Listener {
   public boolean admits(RequestVoteRequestProto request) {
     synchronized (division) {
       noteElection();
+      alert();
       if (!request.getPreVote() || !isRunning() || !division.getRaftLog().isOpened()) {
         return true;
       }
@@ -138,25 +147,49 @@ final class Elections implements PortGuard.Listener {
     synchronized (division) {
       if (term == info.getCurrentTerm() && term != abandonedTerm) {
         abandonedTerm = term;
+        alert();
         waitUntilMillis = Math.max(waitUntilMillis, nowMillis() + HANG_UP_MILLIS);
       }
     }
   }
 
+  /** An election is in the air, whatever the silence says. */
+  private void alert() {
+    alertUntilMillis = nowMillis() + PATIENCE_MILLIS;
+    LockSupport.unpark(watcher);
+  }
+
   private void run() {
-    for (long last = nowMillis(); !stopped; ) {
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS));
+    for (long due = nowMillis(); !stopped; ) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(due - nowMillis()));
       synchronized (division) {
         long now = nowMillis();
-        if (now - last > PAUSE_MILLIS) {
+        if (now - due > PAUSE_MILLIS - POLL_MILLIS) {
           waitUntilMillis = Math.max(waitUntilMillis, now + PAUSE_MILLIS);
         }
-        last = now;
+        due = now + POLL_MILLIS;
         if (isRunning()) {
           look(now);
+          due = now < alertUntilMillis ? due : Math.max(due, now + CALM_MILLIS - silenceMillis());
         }
       }
     }
+  }
+
+  /** Since a follower heard its leader, or a leader any follower. A candidate is never calm. */
+  private long silenceMillis() {
+    RoleInfoProto role = info.getRoleInfoProto();
+    return switch (role.getRole()) {
+      case LEADER -> Math.min(silences(role).getMin(), CALM_MILLIS);
+      case FOLLOWER -> role.getFollowerInfo().getLeaderInfo().getLastRpcElapsedTimeMs();
+      default -> CALM_MILLIS;
+    };
+  }
+
+  private static LongSummaryStatistics silences(RoleInfoProto role) {
+    return role.getLeaderInfo().getFollowerInfoList().stream()
+        .mapToLong(ServerRpcProto::getLastRpcElapsedTimeMs)
+        .summaryStatistics();
   }
 
   private boolean isRunning() {
@@ -182,11 +215,8 @@ final class Elections implements PortGuard.Listener {
 
   private void lookAtFollowers(Object leader) {
     RoleInfoProto role = info.getRoleInfoProto();
-    LongSummaryStatistics silences =
-        role.getLeaderInfo().getFollowerInfoList().stream()
-            .mapToLong(ServerRpcProto::getLastRpcElapsedTimeMs)
-            .summaryStatistics();
-    if (silences.getCount() == 0 || silences.getMin() < SILENCE_MILLIS / 2) {
+    LongSummaryStatistics silences = silences(role);
+    if (silences.getCount() == 0 || silences.getMin() < CALM_MILLIS) {
       return;
     }
     if (!shouldGiveUp(role.getRoleElapsedTimeMs(), silences.getMin(), silences.getMax())) {

@@ -17,6 +17,7 @@ final class Heirs {
   /** An heir has all that this node had so long ago. Indexes would depend on the load. */
   static final long NEAR_MILLIS = 200;
 
+  /** Four questions in a row have then gone unanswered. */
   private static final long LONGEST_SILENCE_MILLIS = 1000;
 
   private record Mark(long atMillis, long endIndex, long appliedIndex) {}

@@ -28,6 +28,8 @@ import org.nearwatch.log.LogPoint;
  */
 final class Members {
   private static final Format SERVICE = new Format("log-members", 2);
+
+  /** A running node asks four times in this time. */
   private static final long RECENT_MILLIS = 1000;
 
   /** A leader swaps in a starved asker that is no member yet. */

@@ -19,7 +19,9 @@ final class Packing {
    */
   static final int LEAST_BYTES = 400_000;
 
+  /** It nearly halves an entry at 250 MB a second, which one thread needs to keep up. */
   private static final int LEVEL = 1;
+
   private static final int FRAME_MAGIC = 0xFD2FB528;
 
   private Packing() {}

@@ -35,10 +35,20 @@ import org.slf4j.LoggerFactory;
  */
 final class RaftConsensus implements Consensus {
   private static final Logger LOG = LoggerFactory.getLogger(RaftConsensus.class);
+
+  /** A fifth of the time for which a leader's disk may hold up the log. */
   private static final long POLL_MILLIS = 50;
+
+  /** So that a leader which must leave at once has fresh answers to pick an heir by. */
   private static final long ASK_RUNNING_MILLIS = 250;
+
+  /** As often as the disk is probed. */
   private static final long RETRY_MILLIS = 1000;
+
+  /** A node may wait at the gate for hours, and must not flood its output. */
   private static final long COMPLAIN_MILLIS = 10_000;
+
+  /** Time for a node that is up to be dialled and to answer. */
   private static final long GONE_AFTER_MILLIS = 3000;
 
   /** Under load this is up to a second, or half of what a result may be late. */
@@ -109,6 +119,13 @@ final class RaftConsensus implements Consensus {
   public void propose(byte[] entry) {
     if (running != null) {
       running.propose(entry, this::proposalsLost);
+    }
+  }
+
+  @Override
+  public void noteCommitted(LogPoint point) {
+    if (running != null) {
+      running.ratis().commits().hear(point);
     }
   }
 
@@ -312,6 +329,10 @@ final class RaftConsensus implements Consensus {
       restart(run, failure);
       return;
     }
+    if (replica.hasGoneBack()) {
+      restart(run, "this node must apply its entries again, to decide between two that differ");
+      return;
+    }
     if (noteLeadership()) {
       replica.leadershipChanged();
     }
@@ -321,6 +342,8 @@ final class RaftConsensus implements Consensus {
       handOverNow(run, "this node's disk is holding up the log");
     } else if (leadingTerm > 0 && !isFit()) {
       handOverNow(run, "this node's disk is failing or nearly full");
+    } else if (leadingTerm > 0 && replica.hasSlowed()) {
+      handOverNow(run, "this node answers late at a rate that it used to carry");
     } else if (leadingTerm > 0 && replica.isDraining(self.name())) {
       run.handOverAtLeisure("this node is draining", undrainedAnswers());
     }

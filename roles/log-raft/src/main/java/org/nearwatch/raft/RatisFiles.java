@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
@@ -98,8 +99,8 @@ final class RatisFiles {
    */
   Path syncNewSegment() throws IOException {
     List<LogSegmentPath> all = segments();
-    if (all.isEmpty()) {
-      throw new NoSuchFileException(current.toString());
+    if (all.isEmpty() || !isOpen(all.getLast())) {
+      throw new NoSuchFileException(current.toString(), null, "the open segment is gone");
     }
     if (all.size() > 1) {
       sync(all.get(all.size() - 2).getPath());
@@ -196,9 +197,12 @@ final class RatisFiles {
     }
   }
 
-  /** The last entry that is older than so many bytes of the log, or than that moment; or -1. */
+  /**
+   * The last entry that is older than so many bytes of closed segments, or than that moment; or -1.
+   * It may be called while Ratis writes.
+   */
   long lastBeyond(long bytes, Instant since) throws IOException {
-    List<LogSegmentPath> all = segments();
+    List<LogSegmentPath> all = segments(path -> !isOpen(path));
     long newer = 0;
     for (int at = all.size() - 1; at > 0; at--) {
       newer += Files.size(all.get(at).getPath());
@@ -230,12 +234,21 @@ final class RatisFiles {
     sync(current);
   }
 
+  /**
+   * Not while another thread may write: Ratis deletes an open segment that it is asked about and
+   * finds empty, as one is that has just been begun. See journal/log-vanished-segment.md.
+   */
   private List<LogSegmentPath> segments() throws IOException {
+    return segments(_ -> true);
+  }
+
+  private List<LogSegmentPath> segments(Predicate<Path> wanted) throws IOException {
     if (!Files.isDirectory(current)) {
       return List.of();
     }
     try (Stream<Path> files = Files.list(current)) {
       return files
+          .filter(wanted)
           .map(LogSegmentPath::matchLogSegment)
           .filter(Objects::nonNull)
           .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
@@ -252,7 +265,11 @@ final class RatisFiles {
   }
 
   private static boolean isOpen(LogSegmentPath segment) {
-    return nameOf(segment).startsWith("log_inprogress_");
+    return isOpen(segment.getPath());
+  }
+
+  private static boolean isOpen(Path segment) {
+    return segment.getFileName().toString().startsWith("log_inprogress_");
   }
 
   private static long firstIndex(LogSegmentPath segment) {

@@ -15,6 +15,7 @@ import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
@@ -29,6 +30,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.netty.util.ResourceLeakDetector;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.Setting;
@@ -40,7 +42,10 @@ import org.nearwatch.log.LogPoint;
  * block and belong to one thread; the rest only look, and any thread may make them.
  */
 final class RatisRun {
+  /** Nothing waits for a purge but the next one, so this can be long. */
   private static final long SNAPSHOT_TIMEOUT_MILLIS = 10_000;
+
+  /** Ratis takes no writes meanwhile, and they must resume within a second. */
   private static final long HAND_OVER_MILLIS = 500;
 
   /** A node that was away for less than this, its own start included, need not copy the feed. */
@@ -56,6 +61,7 @@ final class RatisRun {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final Elections elections;
+  private final Commits commits;
   private final ClientId client = ClientId.randomId();
   private long calls;
 
@@ -67,6 +73,8 @@ final class RatisRun {
       @Nullable Keys keys,
       Supplier<LogPoint> floor)
       throws IOException {
+    // Ratis's own copy of Netty would take a stack trace for one buffer in 128. None are ours.
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     Packing.load(store.ratisFiles().root());
     keptBytes = Math.min(MOST_KEPT_BYTES, settings.get(Setting.RETENTION_BYTES));
     this.peer = peer;
@@ -74,6 +82,8 @@ final class RatisRun {
     this.store = store;
     Parameters parameters = new Parameters();
     parameters.put(Sender.Transport.SYNCS, relay.data(), Syncs.class);
+    commits = new Commits(relay.data());
+    parameters.put(Sender.Transport.COMMITS, commits, Commits.class);
     PortGuard guard = new PortGuard(peer, floor);
     GrpcConfigKeys.Server.setServicesCustomizer(parameters, (port, _) -> port.intercept(guard));
     if (keys != null) {
@@ -93,6 +103,7 @@ final class RatisRun {
     server.start();
     division = server.getDivision(RatisSettings.GROUP);
     relay.data().attach(division.getRaftLog());
+    commits.attach(division);
     elections = new Elections(division);
     guard.tell(elections);
     elections.start();
@@ -104,6 +115,10 @@ final class RatisRun {
 
   Relay relay() {
     return relay;
+  }
+
+  Commits commits() {
+    return commits;
   }
 
   /** Why it must be restarted, if it must. Ratis closes itself after a long pause or a failure. */
@@ -198,9 +213,12 @@ final class RatisRun {
         .toList();
   }
 
-  /** Straight into the server: Ratis's own client takes seconds to leave a frozen leader. */
+  /**
+   * Straight into the division: Ratis's own client takes seconds to leave a frozen leader, and its
+   * server would pass the entry to another thread and wait for that.
+   */
   CompletableFuture<RaftClientReply> propose(byte[] entry) throws IOException {
-    return server.submitClientRequestAsync(
+    RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(client)
             .setServerId(peer.raftId())
@@ -208,7 +226,13 @@ final class RatisRun {
             .setCallId(++calls)
             .setType(RaftClientRequest.writeRequestType())
             .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(Packing.pack(entry))))
-            .build());
+            .build();
+    try {
+      return ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
+    } catch (RuntimeException e) {
+      // As Ratis's server would. The division may lose the lead or close in the middle of the call.
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   /** Puts a peer in the place of any other of its name. Ratis fills it before it counts. */

@@ -64,7 +64,7 @@ final class RatisSettings {
     Log.setAppendEntriesComposeEnabled(properties, false);
     Log.setQueueElementLimit(properties, Integer.MAX_VALUE);
 
-    // A note of each commit in the log would double the syncs. The Sender tells the followers.
+    // A note of each commit in the log would double the syncs. See Commits.
     Log.setLogMetadataEnabled(properties, false);
 
     // Preallocation writes filler first, so a large step would double the disk's work.

@@ -2,6 +2,7 @@ package org.nearwatch.raft;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,16 @@ final class Reach {
       field.setAccessible(true);
       return field;
     } catch (NoSuchFieldException e) {
+      throw changed(e);
+    }
+  }
+
+  static Method method(Class<?> owner, String name, Class<?>... parameters) {
+    try {
+      Method method = owner.getDeclaredMethod(name, parameters);
+      method.setAccessible(true);
+      return method;
+    } catch (NoSuchMethodException e) {
       throw changed(e);
     }
   }

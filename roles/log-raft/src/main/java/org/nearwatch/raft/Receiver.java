@@ -41,16 +41,18 @@ final class Receiver implements Reach.Around {
   private final RaftServer server;
   private final Syncs syncs;
   private final Object turn = new Object();
+  private final Runnable synced;
   private final Semaphore room = new Semaphore(MOST_UNSYNCED_BYTES);
 
-  private Receiver(RaftServer server, Syncs syncs) {
+  private Receiver(RaftServer server, Syncs syncs, Runnable synced) {
+    this.synced = synced;
     this.server = server;
     this.syncs = syncs;
   }
 
-  /** The server as the transport must see it. */
-  static RaftServer before(RaftServer server, Syncs syncs) {
-    return Reach.wrap(RaftServer.class, server, new Receiver(server, syncs));
+  /** The server as the transport must see it. {@code synced} runs before each success leaves. */
+  static RaftServer before(RaftServer server, Syncs syncs, Runnable synced) {
+    return Reach.wrap(RaftServer.class, server, new Receiver(server, syncs, synced));
   }
 
   @Override
@@ -103,6 +105,7 @@ final class Receiver implements Reach.Around {
     }
     return syncs
         .whenSynced(reply.getMatchIndex())
+        .thenRun(synced)
         .thenApply(_ -> info.getCurrentTerm())
         .thenApply(term -> term == leaderTerm ? reply : refusal(reply, term));
   }

@@ -33,7 +33,10 @@ import org.nearwatch.log.LogPoint;
  * "snapshot" is only the point through which the replica is durable.
  */
 final class Relay extends BaseStateMachine {
+  /** Keeps the loop busy while a node catches up, and bounds the unpacked entries in the heap. */
   private static final int QUEUE_ENTRIES = 16;
+
+  /** One tick. */
   private static final long RETRY_MILLIS = 20;
 
   /** Ratis takes up a copy only if the leader that asked for it asks again. */

@@ -22,17 +22,31 @@ final class Running {
   /** Readers would leave by themselves only after 300 ms of silence; see journal/log-faults.md. */
   private static final long SLOW_MILLIS = 200;
 
+  /** With the hand-over that follows, writes resume within a second. */
   private static final long STUCK_MILLIS = 250;
 
   /** The 2 s that a result may be behind. */
   private static final long STALLED_MILLIS = 2000;
 
+  /** Two polls. A longer gap was this node's own pause. */
   private static final long LONGEST_POLL_MILLIS = 100;
+
+  /** A try stops writes for up to 500 ms, so tries that fail cost at most a tenth. */
   private static final long HAND_OVER_EVERY_MILLIS = 5000;
+
+  /** Half of the second within which writes must resume. */
   private static final long PAUSE_MILLIS = 500;
+
+  /** Four good answers in a row. */
   private static final long STEADY_MILLIS = 1000;
+
+  /** A channel that has closed is soon open again, at one small call for each peer. */
   private static final long KNOCK_MILLIS = 3000;
+
+  /** About one sync of a sound disk. */
   private static final long SYNC_POLL_MILLIS = 2;
+
+  /** The asker has asked again long before, so older answers need not pile up. */
   private static final long SYNC_PATIENCE_MILLIS = 2000;
 
   private interface Call {

@@ -37,6 +37,8 @@ final class Sender extends GrpcLogAppender {
     /** The parameter that holds the run's {@link Syncs}. */
     static final String SYNCS = Syncs.class.getName();
 
+    static final String COMMITS = Commits.class.getName();
+
     @Override
     public String name() {
       return Transport.class.getName();
@@ -45,10 +47,11 @@ final class Sender extends GrpcLogAppender {
     @Override
     public RpcFactory newFactory(Parameters parameters) {
       Syncs syncs = parameters.getNonNull(SYNCS, Syncs.class);
+      Commits commits = parameters.getNonNull(COMMITS, Commits.class);
       return new GrpcFactory(parameters) {
         @Override
         public GrpcServices newRaftServerRpc(RaftServer server) {
-          return super.newRaftServerRpc(Receiver.before(server, syncs));
+          return super.newRaftServerRpc(Receiver.before(server, syncs, commits::advance));
         }
 
         @Override
@@ -82,7 +85,6 @@ final class Sender extends GrpcLogAppender {
   private final Syncs syncs;
 
   // For the sender's own thread.
-  private long toldCommit = -1;
   private Timestamp noticedAt = Timestamp.currentTime().addTimeMs(-COPY_NOTICE_MILLIS);
 
   Sender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
@@ -105,12 +107,8 @@ final class Sender extends GrpcLogAppender {
     try {
       boolean withheld = heartbeat || withholdsEntries();
       var request = withheld ? null : super.newAppendEntriesRequest(callId, false);
-      if (request == null && (getHeartbeatWaitTimeMs() <= 0 || hasCommitToTell())) {
+      if (request == null && getHeartbeatWaitTimeMs() <= 0) {
         request = super.newAppendEntriesRequest(callId, /* heartbeat= */ true);
-      }
-      if (request != null && request.hasPreviousLog()) {
-        long through = request.getPreviousLog().getIndex() + request.getEntriesCount();
-        toldCommit = Math.min(request.getLeaderCommit(), through);
       }
       return request;
     } catch (IllegalStateException e) {
@@ -135,16 +133,12 @@ final class Sender extends GrpcLogAppender {
         || getFollower().getLastRpcResponseTime().elapsedTimeMs() > Elections.PATIENCE_MILLIS;
   }
 
-  /**
-   * An answer to a write waits until a follower has applied it, so a commit cannot wait for the
-   * next entry to carry it. While entries are on their way a heartbeat would name none, and say
-   * nothing.
-   */
-  private boolean hasCommitToTell() {
-    long match = getFollower().getMatchIndex();
-    return !hasPendingDataRequests()
-        && match == getFollower().getNextIndex() - 1
-        && Math.min(getRaftLog().getLastCommittedIndex(), match) > toldCommit;
+  /** Ratis would wake the sender at each answer and each commit too, with nothing to send. */
+  @Override
+  public void notifyLogAppender() {
+    if (!getRaftLog().isOpened() || super.hasAppendEntries() || getHeartbeatWaitTimeMs() <= 0) {
+      super.notifyLogAppender();
+    }
   }
 
   /** Ratis would tell a follower to copy the feed thousands of times a second, until it has. */

@@ -141,6 +141,7 @@ final class Syncs implements StateMachine.DataApi {
     if (segment == null || out != stream) {
       segment = files.syncNewSegment();
       stream = out;
+      Reach.set(out, "checksum", new FastChecksum());
     }
     // A file that has been deleted can still be written and synced.
     if (!Files.exists(segment)) {

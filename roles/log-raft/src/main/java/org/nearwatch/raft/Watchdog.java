@@ -22,18 +22,25 @@ final class Watchdog {
    * longer than TCP's back-off after a short cut, and twice as long after each try.
    */
 
+  /** Longer than an election, in which nobody applies anything. */
   static final long STARVED_MILLIS = 1000;
 
   /** Cures after 2 s and 5 s did harm under packet loss; see journal/log-stuck-ratis.md. */
   static final long HAND_OVER_MILLIS = 11_000;
 
+  /** Leaves the leader's cure, which harms less, time to work first. */
   static final long RESTART_MILLIS = 19_000;
 
   /** Longer than a member that restarts in vain looks well. */
   private static final long CURED_MILLIS = 30_000;
 
+  /** So that a cure is still tried every few minutes. */
   private static final int MOST_DOUBLINGS = 4;
+
+  /** Two polls. A longer gap was this node's own pause. */
   private static final long LONGEST_POLL_MILLIS = 100;
+
+  /** Questions come every 250 ms. A longer gap was a pause, and blames nobody. */
   private static final long LONGEST_QUESTION_MILLIS = 400;
 
   private final Spell idle = new Spell(LONGEST_POLL_MILLIS);

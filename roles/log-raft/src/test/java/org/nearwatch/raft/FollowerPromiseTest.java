@@ -100,6 +100,42 @@ class FollowerPromiseTest {
     }
   }
 
+  @Test
+  void whatAnotherNodeHasAppliedIsCommittedOnceSyncedHere() throws Exception {
+    try (PlayedLeader leader = connect(TERM)) {
+      assertSuccess(leader.append(start, 2), start.index() + 2);
+      assertThat(innards.hearApplied(pastStart(TERM, 1))).isEqualTo(start.index() + 1);
+      CompletableFuture<AppendEntriesReplyProto> reply;
+      try (var _ = new HeldSyncs(innards)) {
+        reply = leader.append(innards.end(), 3);
+        assertThat(innards.hearApplied(pastStart(TERM, 4))).isEqualTo(start.index() + 2);
+      }
+      assertSuccess(reply, start.index() + 5);
+      assertThat(innards.committedIndex()).isEqualTo(start.index() + 4);
+    }
+  }
+
+  @Test
+  void trapADeposedLeadersEntriesAreNotCommittedForThoseThatReplaceThem() throws Exception {
+    try (PlayedLeader deposed = connect(TERM);
+        PlayedLeader next = connect(TERM + 1)) {
+      assertSuccess(deposed.append(start, 10), start.index() + 10);
+      long before = innards.committedIndex();
+      assertThat(innards.hearApplied(pastStart(TERM + 1, 2))).isEqualTo(before);
+      CompletableFuture<AppendEntriesReplyProto> replacing;
+      try (var _ = new HeldSyncs(innards)) {
+        replacing = next.append(start, 3);
+        assertThat(innards.hearApplied(pastStart(TERM + 1, 2))).isEqualTo(before);
+      }
+      assertSuccess(replacing, start.index() + 3);
+      assertThat(innards.committedIndex()).isEqualTo(start.index() + 2);
+    }
+  }
+
+  private LogPoint pastStart(long term, int entries) {
+    return new LogPoint(term, start.index() + entries);
+  }
+
   private void sendAndReset(HeldSyncs syncs, LogPoint after, int count) {
     try (PlayedLeader lost = connect(TERM)) {
       var reply = lost.append(after, count);

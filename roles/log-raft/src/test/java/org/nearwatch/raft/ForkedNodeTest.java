@@ -3,7 +3,9 @@ package org.nearwatch.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +26,7 @@ import org.nearwatch.runtime.NodeRuntime;
 class ForkedNodeTest {
   private static final Duration STALL = Duration.ofMillis(150);
   private static final long RESET_EVERY_MILLIS = 300;
+  private static final String CHECKPOINT = "files/feed.checkpoint";
   private static final List<Write> EARLY = List.of(Samples.post("early"));
 
   @TempDir Path root;
@@ -84,22 +87,33 @@ class ForkedNodeTest {
   }
 
   @Test
+  void aThirdWhoseFilesAreDamagedTakesTheEntriesAgainAndDecides() throws Exception {
+    try (RealLog log = new RealLog(root)) {
+      startWithNodeOneForgetful(log);
+      log.await("a checkpoint", () -> Forks.listsKeys(log.folder(2).resolve(CHECKPOINT)));
+      log.host(2).mishaps.blockCopies(log.spec.logAddresses());
+      Path ticks = log.folder(2).resolve("files/ticks-" + "0".repeat(16));
+      Files.write(ticks, new byte[8], StandardOpenOption.WRITE);
+      var _ = log.onClient(env -> new Tail(env, List.of(log.spec.logAddresses().get(2)), 0));
+      log.await("the damage", () -> log.figure(2, "feed_damaged_files_total") > 0);
+      awaitDispute(log);
+
+      // The keys were forgotten in node 1's checkpoint itself, so a copy of that would fork too.
+      log.host(2).mishaps.blockCopies(List.of(log.spec.logAddresses().get(1)));
+      log.await("the verdict", () -> log.figure(1, "feed_forks_total") > 0);
+      log.awaitReady(0, 1, 2);
+      assertThat(log.write(1)).isEqualTo(2);
+      log.assertNothingLost(0, 0, 1, 2);
+    }
+  }
+
+  @Test
   void withNoThirdNodeToDecideAnOperatorChoosesOneFeed() throws Exception {
     try (RealLog log = new RealLog(root)) {
-      log.start(0, 1, 2);
-      log.awaitReady(0, 1, 2);
-      log.await("a write", () -> log.tryWrite(EARLY).getFirst().isInFeed());
-      forgetRetryKeys(log, 1);
-      log.start(1);
-      log.awaitReady(0, 1, 2);
+      startWithNodeOneForgetful(log);
       log.stop(2);
       log.write(20);
-      log.await(
-          "the dispute",
-          () -> {
-            assertThat(log.tryWrite(EARLY).getFirst().status()).isEqualTo(Outcome.Status.UNKNOWN);
-            return log.figure(0, "feed_differs") > 0 && log.figure(1, "feed_differs") > 0;
-          });
+      awaitDispute(log);
 
       log.stop(0, 1);
       log.wipe(1);
@@ -112,8 +126,18 @@ class ForkedNodeTest {
     }
   }
 
+  /** Retries a post that node 0 remembers and node 1 does not. */
+  private static void awaitDispute(RealLog log) {
+    log.await(
+        "the dispute",
+        () -> {
+          assertThat(log.tryWrite(EARLY).getFirst().status()).isEqualTo(Outcome.Status.UNKNOWN);
+          return log.figure(0, "feed_differs") > 0 && log.figure(1, "feed_differs") > 0;
+        });
+  }
+
   private static void forgetRetryKeys(RealLog log, int node) throws IOException {
-    Path checkpoint = log.folder(node).resolve("files/feed.checkpoint");
+    Path checkpoint = log.folder(node).resolve(CHECKPOINT);
     log.await("a checkpoint", () -> Forks.listsKeys(checkpoint));
     log.stop(node);
     try (NodeRuntime runtime = new NodeRuntime(log.folder(node), null, _ -> {})) {
@@ -140,5 +164,14 @@ class ForkedNodeTest {
         };
     var _ = storm.scheduleWithFixedDelay(reset, 0, RESET_EVERY_MILLIS, TimeUnit.MILLISECONDS);
     return storm;
+  }
+
+  private static void startWithNodeOneForgetful(RealLog log) throws Exception {
+    log.start(0, 1, 2);
+    log.awaitReady(0, 1, 2);
+    log.await("a write", () -> log.tryWrite(EARLY).getFirst().isInFeed());
+    forgetRetryKeys(log, 1);
+    log.start(1);
+    log.awaitReady(0, 1, 2);
   }
 }

@@ -7,6 +7,7 @@ import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -16,6 +17,7 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
 import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
 import org.apache.ratis.util.Timestamp;
 import org.nearwatch.log.LogPoint;
@@ -25,8 +27,10 @@ final class Innards {
   private final RatisRun run;
   private final RaftServer.Division division;
   private final Elections elections;
+  private final LogHost host;
 
   Innards(LogHost host) throws ReflectiveOperationException {
+    this.host = host;
     run = (RatisRun) follow(host, "node consensus running ratis");
     division = (RaftServer.Division) follow(run, "division");
     elections = (Elections) follow(run, "elections");
@@ -153,6 +157,28 @@ final class Innards {
     beforeEachSync(() -> LockSupport.parkNanos(delay.toNanos()));
   }
 
+  /** Has each proposal wait at least this long for Ratis, for as long as this node leads. */
+  void delayProposals(Duration delay) throws ReflectiveOperationException {
+    Executor control = (Executor) follow(host, "node consensus control");
+    control.execute(
+        new Runnable() {
+          @Override
+          public void run() {
+            if (run.isLeading()) {
+              control.execute(this);
+              Uninterruptibles.sleepUninterruptibly(delay);
+            }
+          }
+        });
+  }
+
+  /** Has a leader believe that it has long carried more than any test can send. */
+  void rememberBetterTimes() throws ReflectiveOperationException {
+    Object pace = follow(host, "node node gatherer pace");
+    field(pace, "usualRate").set(pace, 1e100);
+    field(pace, "usualWindows").set(pace, field(pace, "USUAL_WINDOWS").get(null));
+  }
+
   /** Makes the next sync of the Raft log fail, by closing the file under it. */
   void failNextSync() throws ReflectiveOperationException {
     beforeEachSync(
@@ -164,6 +190,16 @@ final class Innards {
             throw new AssertionError(e);
           }
         });
+  }
+
+  /** As if another node had said that it has applied so much. Returns what is now committed. */
+  long hearApplied(LogPoint point) {
+    run.commits().hear(point);
+    return committedIndex();
+  }
+
+  long committedIndex() {
+    return division.getRaftLog().getLastCommittedIndex();
   }
 
   LogPoint end() {

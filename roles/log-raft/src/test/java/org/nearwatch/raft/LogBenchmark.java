@@ -37,7 +37,8 @@ import org.nearwatch.runtime.NodeRuntime;
  * s later with nothing in the page cache; {@code blackout} restarts all three so, at once. The step
  * {@code crowd} adds 1,000 matchers that report and follow a plan of 10,000 groups, which then
  * changes twice a second, and 20 askers of the roster. After it, {@code refollow} moves 330
- * followers that have missed a change to other nodes.
+ * followers that have missed a change to other nodes. {@code starve} leaves the leader a tenth of
+ * its time for the next 30 s, in slices too short for an election.
  *
  * <p>System properties give each node's {@code cores} (1), the busy {@code rivals} that share them
  * from the step {@code rivals} on (0), whether there is {@code tls}, and more {@code jvm} options.
@@ -122,6 +123,8 @@ final class LogBenchmark {
       if (!FAULTS.contains(step)) {
         if (step.equals("crowd")) {
           addCrowd();
+        } else if (step.equals("starve")) {
+          starve(leader);
         } else if (step.equals("refollow")) {
           crowdHost.start(env -> CROWD.follow(env, log.spec.logAddresses(), 330, planVersion - 1));
         }
@@ -145,6 +148,12 @@ final class LogBenchmark {
           "%tT %-8s %s  term %d  %s%n",
           System.currentTimeMillis(), step, figures, log.figure(0, "raft_term"), note);
     }
+  }
+
+  private void starve(int node) throws IOException {
+    String turn = "kill -STOP $0; sleep 0.11; kill -CONT $0; sleep 0.01";
+    String script = "for turn in $(seq 240); do " + turn + "; done";
+    new ProcessBuilder("sh", "-c", script, Long.toString(log.process(node).pid())).start();
   }
 
   private void addCrowd() {

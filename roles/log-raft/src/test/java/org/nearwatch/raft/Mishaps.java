@@ -7,6 +7,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -26,6 +27,7 @@ final class Mishaps {
   private final Map<Link, LinkHandler> dialled = new HashMap<>();
   private final AtomicBoolean failsSync = new AtomicBoolean();
   private volatile Duration syncDelay = Duration.ZERO;
+  private volatile List<Address> blockedSources = List.of();
   private volatile Loop loop;
 
   Env wrap(Env env) {
@@ -53,6 +55,11 @@ final class Mishaps {
   /** The next sync of the feed's ticks loses what it should have saved, and says so just once. */
   void failNextSync() {
     failsSync.set(true);
+  }
+
+  /** From now on the node cannot fetch the feed from these nodes, and can from any other. */
+  void blockCopies(List<Address> sources) {
+    blockedSources = sources;
   }
 
   /** Breaks every link that the node has dialled. */
@@ -119,7 +126,8 @@ final class Mishaps {
 
     @Override
     public Link connect(Address address, Format service, LinkHandler handler) {
-      Link link = network.connect(address, service, handler);
+      boolean blocked = blockedSources.contains(address) && service.name().equals("feed-copy");
+      Link link = network.connect(address, blocked ? new Format("unserved", 1) : service, handler);
       dialled.put(link, handler);
       return link;
     }

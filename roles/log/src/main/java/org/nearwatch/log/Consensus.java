@@ -33,6 +33,12 @@ public interface Consensus {
     /** Forgets all state, durably. Calls to {@link #reach} that are unanswered stay so. */
     void reset(Runnable done);
 
+    /**
+     * Whether its state has gone back to before entries that it had taken. It then takes none until
+     * the next call to {@link #reach}, with which the consensus starts over.
+     */
+    boolean hasGoneBack();
+
     /** This node has gained or lost the lead, or some of its proposals may have been dropped. */
     void leadershipChanged();
 
@@ -44,6 +50,9 @@ public interface Consensus {
 
     /** Whether this node's disk is nearly full, so that another had better lead. */
     boolean isShortOfRoom();
+
+    /** Whether this leader answers late at a rate that it used to carry on time. */
+    boolean hasSlowed();
   }
 
   /** The term in which this node leads, or 0. It may have been deposed without knowing. */
@@ -51,6 +60,9 @@ public interface Consensus {
 
   /** Offers an entry of less than 4 MiB. Those that are committed keep their order. */
   void propose(byte[] entry);
+
+  /** Another node has applied the entries through this point, so they are committed. */
+  void noteCommitted(LogPoint point);
 
   /** The replica is durable through this point, so entries up to it may be dropped. */
   void release(LogPoint point);

@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
 final class DiskSpace {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
   private static final String SHORT_FIGURE = "feed_disk_short";
+
+  /** The heaviest feed writes a tenth of the default reserve in this time. */
   private static final long MEASURE_MILLIS = 250;
 
   private final Env env;

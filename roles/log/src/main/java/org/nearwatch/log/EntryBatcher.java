@@ -40,21 +40,42 @@ final class EntryBatcher {
   /** An idle leader still commits, so readers and the watchdog can tell rest from a stall. */
   private static final long HEARTBEAT_MILLIS = 75;
 
-  private static final int ENTRY_BYTES = 1 << 20;
+  /**
+   * At most a tick's writes at 540,000 posts a second. Up to there they make one entry, since every
+   * router and matcher pays for each. It also stays under half a region of G1, which is at least a
+   * 2048th of the heap: larger arrays tripled the collector's pauses. See journal/log-cost.md.
+   */
+  private static final int ENTRY_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 4096, 1 << 20, 3 << 19);
+
+  /** 160 ms at 360,000 posts a second, which is several round trips with their syncs. */
   private static final long MAX_PROPOSED_BYTES = 8 << 20;
+
+  /** Over a second of ticks. It bounds what a deposed leader leaves to be truncated. */
   private static final int MAX_PROPOSED_ENTRIES = 64;
+
+  /** A second at 360,000 posts, so what is taken is answered before its writer gives up. */
   private static final long MAX_WAITING_BYTES = 48 << 20;
+
+  /** About the heap of a request's objects, so that barriers count too. */
   private static final int REQUEST_OVERHEAD_BYTES = 128;
 
   /** A request's count and writes are the range {@code from} to {@code to} of {@code data}. */
   private record Request(
-      Link link, long id, byte[] head, byte[] data, int from, int to, WireWriter verdicts) {
+      Link link,
+      long atMillis,
+      long id,
+      byte[] head,
+      byte[] data,
+      int from,
+      int to,
+      WireWriter verdicts) {
     int cost() {
       return head.length + to - from + REQUEST_OVERHEAD_BYTES;
     }
   }
 
-  private record Proposal(long id, List<Request> requests, int bytes) {}
+  private record Proposal(long id, long sinceMillis, List<Request> requests, int bytes) {}
 
   private final Loop loop;
   private final Consensus consensus;
@@ -69,6 +90,7 @@ final class EntryBatcher {
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
   private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
   private Loop.@Nullable Timer timer;
+  private Pace pace;
   private long term;
   private long nextId;
   private long waitingBytes;
@@ -89,6 +111,7 @@ final class EntryBatcher {
     rules = Rules.proposed(settings);
     this.needsSealKey = needsSealKey;
     this.diskIsFull = diskIsFull;
+    pace = new Pace(loop.nowMillis());
     nextId = loop.random().nextLong();
     proposedAtMillis = loop.nowMillis() - HEARTBEAT_MILLIS;
     env.network().serve(WriteProtocol.SERVICE, _ -> new Writer());
@@ -101,6 +124,7 @@ final class EntryBatcher {
     proposed.clear();
     waitingBytes = 0;
     proposedBytes = 0;
+    pace = term == consensus.leadingTerm() ? pace : new Pace(loop.nowMillis());
     term = consensus.leadingTerm();
     writers.keySet().forEach(this::announce);
     arm();
@@ -127,15 +151,24 @@ final class EntryBatcher {
     boolean wasBlocked = !hasRoom();
     proposed.removeFirst();
     proposedBytes -= oldest.bytes();
+    pace.answered(oldest.bytes(), loop.nowMillis() - oldest.sinceMillis(), loop.nowMillis());
+    Map<Link, WireWriter> answers = new LinkedHashMap<>();
     for (Request request : oldest.requests()) {
       WireWriter verdicts = request.verdicts();
-      WireWriter done = new WireWriter(verdicts.size() + 32).u8(Reply.DONE.ordinal());
-      done.varint(request.id()).varint(endPosition).raw(verdicts.array(), 0, verdicts.size());
-      request.link().send(done);
+      answers
+          .computeIfAbsent(
+              request.link(), _ -> new WireWriter().u8(Reply.DONE.ordinal()).varint(endPosition))
+          .varint(request.id())
+          .bytes(verdicts.array(), 0, verdicts.size());
     }
+    answers.forEach(Link::send);
     if (wasBlocked) {
       arm();
     }
+  }
+
+  boolean hasSlowed() {
+    return pace.hasSlowed(loop.nowMillis());
   }
 
   long waitingBytes() {
@@ -186,7 +219,9 @@ final class EntryBatcher {
   private void propose() {
     List<Request> requests = new ArrayList<>();
     int bytes = 0;
-    while (!waiting.isEmpty() && (bytes == 0 || bytes + waiting.getFirst().cost() <= ENTRY_BYTES)) {
+    // Routers take ticks in turn, so what needs several entries is split evenly.
+    long share = waitingBytes / Math.max(1, Math.ceilDiv(waitingBytes, ENTRY_BYTES));
+    while (bytes < share && (bytes == 0 || bytes + waiting.getFirst().cost() <= ENTRY_BYTES)) {
       bytes += waiting.getFirst().cost();
       requests.add(waiting.removeFirst());
     }
@@ -201,7 +236,8 @@ final class EntryBatcher {
       entry.raw(request.head(), 0, request.head().length);
       entry.raw(request.data(), request.from(), request.to() - request.from());
     }
-    proposed.addLast(new Proposal(nextId++, requests, bytes));
+    long sinceMillis = requests.isEmpty() ? loop.nowMillis() : requests.getFirst().atMillis();
+    proposed.addLast(new Proposal(nextId++, sinceMillis, requests, bytes));
     proposedBytes += bytes;
     consensus.propose(entry.toBytes());
   }
@@ -274,7 +310,8 @@ final class EntryBatcher {
         refusedBusy++;
         link.send(new WireWriter().u8(Reply.BUSY.ordinal()).varint(id));
       } else {
-        waiting.addLast(new Request(link, id, head, in.array(), from, to, new WireWriter()));
+        waiting.addLast(
+            new Request(link, loop.nowMillis(), id, head, in.array(), from, to, new WireWriter()));
         waitingBytes += waiting.getLast().cost();
         if (waiting.size() == 1) {
           arm();

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
@@ -19,11 +20,14 @@ import org.slf4j.LoggerFactory;
  */
 final class Escrow {
   private static final Logger LOG = LoggerFactory.getLogger(Escrow.class);
+
+  /** As often as the other nodes repeat their digests. */
   private static final long WATCH_MILLIS = 100;
 
   /** The third node takes milliseconds to settle a dispute, if it can. */
   private static final long COMPLAIN_AFTER_MILLIS = 2000;
 
+  /** A dispute may last until an operator comes, and must not flood the output. */
   private static final long COMPLAIN_EVERY_MILLIS = 30_000;
 
   /**
@@ -55,11 +59,26 @@ final class Escrow {
   private boolean mending;
   private long forks;
 
-  /** {@code alone} says whether this node is the log's only member. */
-  Escrow(Env env, List<Address> peers, Keeper keeper, BooleanSupplier alone) {
+  /**
+   * @param alone says whether this node is the log's only member
+   * @param appliedElsewhere hears how far another node has come
+   */
+  Escrow(
+      Env env,
+      List<Address> peers,
+      Keeper keeper,
+      BooleanSupplier alone,
+      Consumer<LogPoint> appliedElsewhere) {
     this.keeper = keeper;
     this.alone = alone;
-    witnesses = new Witnesses(env, peers, this::settle);
+    witnesses =
+        new Witnesses(
+            env,
+            peers,
+            point -> {
+              appliedElsewhere.accept(point);
+              settle();
+            });
     env.loop().every(WATCH_MILLIS, this::watch);
   }
 

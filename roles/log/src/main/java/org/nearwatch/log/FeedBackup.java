@@ -53,6 +53,7 @@ public final class FeedBackup {
             env,
             logs.get(source),
             keptIndex,
+            keptIndex,
             failures >= logs.size(),
             this::withoutOldTicks,
             copied -> {

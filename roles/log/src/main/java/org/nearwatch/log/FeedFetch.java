@@ -31,6 +31,7 @@ final class FeedFetch implements LinkHandler {
 
   private final Env env;
   private final long leastIndex;
+  private final long leastInDispute;
   private final boolean evenFromLeader;
   private final UnaryOperator<Checkpoint> wanted;
   private final Consumer<@Nullable Checkpoint> done;
@@ -42,6 +43,7 @@ final class FeedFetch implements LinkHandler {
   private boolean broken;
 
   /**
+   * @param leastInDispute stands for {@code leastIndex} at a source that is in dispute
    * @param wanted may leave files out of each checkpoint that the source describes
    * @param done gets the checkpoint whose files are now here, unchecked, or null on failure
    */
@@ -49,11 +51,13 @@ final class FeedFetch implements LinkHandler {
       Env env,
       Address source,
       long leastIndex,
+      long leastInDispute,
       boolean evenFromLeader,
       UnaryOperator<Checkpoint> wanted,
       Consumer<@Nullable Checkpoint> done) {
     this.env = env;
     this.leastIndex = leastIndex;
+    this.leastInDispute = leastInDispute;
     this.evenFromLeader = evenFromLeader;
     this.wanted = wanted;
     this.done = done;
@@ -90,8 +94,8 @@ final class FeedFetch implements LinkHandler {
   private void describe() {
     checkpoint = null;
     roundBytes = 0;
-    link.send(
-        new WireWriter().u8(Request.DESCRIBE.ordinal()).varint(leastIndex).bool(evenFromLeader));
+    WireWriter request = new WireWriter().u8(Request.DESCRIBE.ordinal()).varint(leastIndex);
+    link.send(request.varint(leastInDispute + 1).bool(evenFromLeader));
   }
 
   private List<Lack> findLacks(Checkpoint described) throws IOException {

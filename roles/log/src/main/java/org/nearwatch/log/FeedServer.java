@@ -18,6 +18,7 @@ import org.nearwatch.feed.ReadProtocol.Reply;
  * as it is published; one that does not is a cursor into the source, and costs no queue.
  */
 public final class FeedServer {
+  /** Enough to pay for a trip to the disk's thread, and half of what a link queues. */
   private static final int READ_BYTES = 512 << 10;
 
   /** Longer than a reader that has another source waits for an answer. */

@@ -181,6 +181,9 @@ final class FeedState {
       WireWriter state = new WireWriter();
       writeFeed(state);
       trail = Bytes.checksum(state.array(), 0, state.size());
+      if (next.renewAllowances()) {
+        admission.renewAllowances();
+      }
     }
     keys.resize(next.retryWindow());
     rules = next;
@@ -193,14 +196,19 @@ final class FeedState {
       @Nullable WireWriter verdicts,
       Effects effects) {
     byte[] data = in.array();
+    boolean fresh = !mayKnowAny(new WireReader(data, in.offset(), in.remaining()));
     boolean spent =
-        wasApplied(new WireReader(data, in.offset(), in.remaining())) && rules.applyRequestsOnce();
+        !fresh
+            && rules.applyRequestsOnce()
+            && wasApplied(new WireReader(data, in.offset(), in.remaining()));
+    // Nearly every request is fresh. Its writes can then only repeat each other.
+    long searchedAfter = fresh ? ordinal : RetryKeys.ABSENT;
     for (int left = in.varint(); left > 0; left--) {
       long key = in.i64();
       long check = in.i64();
       int length = in.varint();
       int at = in.skip(length);
-      long found = keys.find(key, check);
+      long found = keys.find(key, check, searchedAfter);
       Verdict verdict;
       if (found == RetryKeys.ABSENT && !admits && Records.kind(data, at) == Records.SUBSCRIBE) {
         verdict = Verdict.REFUSED;
@@ -231,15 +239,11 @@ final class FeedState {
   /**
    * Whether an earlier sending of this request stored any write that is still remembered. Its other
    * writes were then turned away or have been forgotten, and to store them now would put them after
-   * those that they precede. This also brings the request's keys into the cache.
+   * those that they precede.
    */
   private boolean wasApplied(WireReader writes) {
     boolean any = false;
-    for (int left = writes.varint(), fetched = 0; left > 0; left--, fetched--) {
-      if (fetched == 0) {
-        fetched = Math.min(left, RetryKeys.BATCH);
-        fetchKeys(new WireReader(writes.array(), writes.offset(), writes.remaining()), fetched);
-      }
+    for (int left = writes.varint(); left > 0; left--) {
       long key = writes.i64();
       long check = writes.i64();
       writes.skip(writes.varint());
@@ -249,12 +253,18 @@ final class FeedState {
     return any;
   }
 
-  private void fetchKeys(WireReader writes, int count) {
-    for (int i = 0; i < count; i++) {
-      keys.expect(i, Bytes.getLong(writes.array(), writes.skip(Fingerprint.BYTES)));
-      writes.skip(writes.varint());
+  /** Whether any key of this request may be remembered. It also brings them into the cache. */
+  private boolean mayKnowAny(WireReader writes) {
+    boolean any = false;
+    for (int left = writes.varint(); left > 0; left -= RetryKeys.BATCH) {
+      int count = Math.min(left, RetryKeys.BATCH);
+      for (int i = 0; i < count; i++) {
+        keys.expect(i, Bytes.getLong(writes.array(), writes.skip(Fingerprint.BYTES)));
+        writes.skip(writes.varint());
+      }
+      any |= keys.fetch(count);
     }
-    keys.fetch(count);
+    return any;
   }
 
   private boolean store(

@@ -12,7 +12,8 @@ import org.nearwatch.core.wire.WireWriter;
  * serve, and the other side asks one thing at a time.
  *
  * <pre>
- *   DESCRIBE  least index, whether a leader should answer   gets a checkpoint of this moment
+ *   DESCRIBE  least index, the same for a node in dispute plus 1,
+ *             whether a leader should answer                gets a checkpoint of this moment
  *   READ      name, offset, length                          gets those bytes of a segment
  * </pre>
  *
@@ -21,7 +22,9 @@ import org.nearwatch.core.wire.WireWriter;
  * the entries itself.
  */
 final class FetchServer {
-  static final Format SERVICE = new Format("feed-copy", 1);
+  static final Format SERVICE = new Format("feed-copy", 2);
+
+  /** As much as a link queues before its sender must pause. */
   static final int PIECE_BYTES = 1 << 20;
 
   enum Request {
@@ -49,15 +52,17 @@ final class FetchServer {
       return;
     }
     switch (in.oneOf(Request.values())) {
-      case DESCRIBE -> describe(link, open, in.varlong(), in.bool());
+      case DESCRIBE -> describe(link, open, in.varlong(), in.varlong() - 1, in.bool());
       case READ -> read(link, open, in.string(), in.varlong(), in.varint());
     }
   }
 
-  private void describe(Link link, Ledger open, long leastIndex, boolean evenIfLeading) {
+  private void describe(
+      Link link, Ledger open, long leastIndex, long leastInDispute, boolean evenIfLeading) {
     boolean disputed = escrow.isDisputed();
     LogPoint point = disputed ? open.lastSynced().point() : open.state().applied();
-    if (point.index() < leastIndex || (leading.getAsBoolean() && !evenIfLeading)) {
+    if (point.index() < (disputed ? leastInDispute : leastIndex)
+        || (leading.getAsBoolean() && !evenIfLeading)) {
       link.close();
       return;
     }

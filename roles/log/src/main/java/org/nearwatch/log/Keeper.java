@@ -23,9 +23,17 @@ import org.slf4j.LoggerFactory;
  */
 final class Keeper {
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+
+  /** About a megabyte of the full load, so that appends are few and large. */
   private static final long STEP_MILLIS = 100;
+
+  /** A start replays little, and no sync is so large that it holds up the Raft log's. */
   private static final long CHECKPOINT_MILLIS = 1000;
+
+  /** Only empty entries are at stake, and they cost nothing to replay. */
   private static final long IDLE_CHECKPOINT_MILLIS = 10_000;
+
+  /** A heavy feed is written out at this size, without waiting for the next step. */
   private static final long WRITE_BYTES = 1 << 20;
 
   /**
@@ -62,7 +70,14 @@ final class Keeper {
   private List<Checkpoint.Listed> trusted = List.of();
 
   private LogPoint durable = LogPoint.NONE;
+
+  /** The consensus cannot offer the entries through this one. */
   private long neededIndex = -1;
+
+  /** It has offered those through this one, and would have to start over to do so again. */
+  private long takenIndex = -1;
+
+  private boolean goneBack;
   private boolean toldWhatIsNeeded;
   private boolean triedDisk;
   private boolean damaged;
@@ -92,9 +107,21 @@ final class Keeper {
    */
   @Nullable Ledger ledger() {
     boolean usable = toldWhatIsNeeded && ledger != null && !damaged && resets.isEmpty();
-    return usable && ledger != null && ledger.state().applied().index() >= neededIndex
+    return usable && ledger != null && ledger.state().applied().index() >= wantedIndex()
         ? ledger
         : null;
+  }
+
+  private long wantedIndex() {
+    return Math.max(neededIndex, takenIndex);
+  }
+
+  /**
+   * Whether the ledger is a copy from before entries that were taken. Two nodes in dispute give no
+   * later one, and only this node can decide between them.
+   */
+  boolean hasGoneBack() {
+    return goneBack;
   }
 
   /** The ledger, unless the disk refuses its ticks or has too many of them still to take. */
@@ -130,6 +157,9 @@ final class Keeper {
   }
 
   void reach(long index, Consumer<LogPoint> done) {
+    if (goneBack) {
+      startOver();
+    }
     neededIndex = Math.max(neededIndex, index);
     toldWhatIsNeeded = true;
     waiters.add(new Waiter(index, done));
@@ -139,8 +169,14 @@ final class Keeper {
   void reset(Runnable done) {
     waiters.clear();
     neededIndex = -1;
+    startOver();
     resets.add(done);
     env.loop().execute(this::step);
+  }
+
+  private void startOver() {
+    takenIndex = -1;
+    goneBack = false;
   }
 
   /** A read of an open ledger's segment has failed. */
@@ -165,10 +201,9 @@ final class Keeper {
     damages++;
   }
 
-  /** The consensus offers no entry twice, so only a state that is as far on can take its place. */
   private void setAside(Ledger open) {
     if (resets.isEmpty()) {
-      neededIndex = Math.max(neededIndex, open.state().applied().index());
+      takenIndex = Math.max(takenIndex, open.state().applied().index());
     }
     damaged = true;
   }
@@ -183,7 +218,7 @@ final class Keeper {
 
   private void step() {
     writeOut();
-    if (busy) {
+    if (busy || goneBack) {
       return;
     }
     if (!resets.isEmpty()) {
@@ -201,7 +236,7 @@ final class Keeper {
     } else if (ledger() != null) {
       answerWaiters();
       checkpointIfDue();
-    } else if (neededIndex >= 0) {
+    } else if (wantedIndex() >= 0) {
       copy();
     } else if (toldWhatIsNeeded) {
       // The consensus log is whole, and will build the state again from its first entry.
@@ -235,7 +270,7 @@ final class Keeper {
   /** Followers are asked first, since the leader's network is the busiest. */
   private void copy() {
     if (copyAttempts == 0) {
-      LOG.info("fetching the feed from another log node, to reach entry {}", neededIndex);
+      LOG.info("fetching the feed from another log node, to reach entry {}", wantedIndex());
     }
     busy = true;
     if (ledger != null) {
@@ -250,6 +285,7 @@ final class Keeper {
         new FeedFetch(
             env,
             source,
+            wantedIndex(),
             neededIndex,
             evenFromLeader,
             UnaryOperator.identity(),
@@ -257,10 +293,14 @@ final class Keeper {
               busy = false;
               if (checkpoint != null) {
                 replace(
-                    () -> Ledger.open(env.disk(), settings, salt, checkpoint, known),
-                    () -> copies++);
+                    () -> Ledger.open(env.disk(), settings, salt, checkpoint, known), this::copied);
               }
             });
+  }
+
+  private void copied() {
+    copies++;
+    goneBack = durable.index() >= neededIndex && durable.index() < takenIndex;
   }
 
   private void replace(Loop.Work<Ledger> work, Runnable then) {

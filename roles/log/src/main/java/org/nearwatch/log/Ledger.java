@@ -24,7 +24,10 @@ import org.nearwatch.core.wire.WireWriter;
  * replay all that follows a checkpoint.
  */
 final class Ledger {
+  /** The default retention is then 32 files, and one is soon checked or fetched. */
   private static final long LARGEST_SEGMENT_BYTES = 32 << 20;
+
+  /** One page, which is the least that a file takes. */
   private static final long SMALLEST_SEGMENT_BYTES = 4 << 10;
 
   private final Disk disk;

@@ -23,6 +23,7 @@ import org.nearwatch.core.wire.WireWriter;
  * {@link Escrow}.
  */
 public final class LogNode implements Node {
+  /** Longer than an election, so that losing the leader leaves the others ready. */
   private static final long QUIET_MILLIS = 1000;
 
   private final Env env;
@@ -52,7 +53,7 @@ public final class LogNode implements Node {
     backlog = new RaftRetention(spec.settings());
     trimming = new Trimming(env.loop(), board);
     keeper = new Keeper(env, spec.settings(), peers, new Housekeeping());
-    escrow = new Escrow(env, peers, keeper, this::isAlone);
+    escrow = new Escrow(env, peers, keeper, this::isAlone, this::noteCommitted);
     stored = new StoredTicks(env.loop(), keeper, escrow);
     readers = new FeedServer(env, stored);
     plans = new PlanServer(env);
@@ -116,6 +117,10 @@ public final class LogNode implements Node {
 
   private boolean isAlone() {
     return consensus.isAlone();
+  }
+
+  private void noteCommitted(LogPoint point) {
+    consensus.noteCommitted(point);
   }
 
   private boolean needsSealKey() {
@@ -207,6 +212,11 @@ public final class LogNode implements Node {
     }
 
     @Override
+    public boolean hasGoneBack() {
+      return keeper.hasGoneBack();
+    }
+
+    @Override
     public void leadershipChanged() {
       gatherer.restart();
     }
@@ -226,6 +236,11 @@ public final class LogNode implements Node {
     @Override
     public boolean isShortOfRoom() {
       return space.isShortHere();
+    }
+
+    @Override
+    public boolean hasSlowed() {
+      return gatherer.hasSlowed();
     }
   }
 

@@ -23,11 +23,22 @@ final class PlanServer {
    * node gets only the changes that it missed, and whole plans leave at a set pace.
    */
 
+  /** A fifth of a small machine's link. */
   static final int WHOLE_BYTES_A_MILLI = 20_000;
+
+  /** Longer than between an idle log's entries, at which whole plans are sent. */
   private static final long WHOLE_BURST_MILLIS = 100;
+
+  /** Three times within a follower's patience. */
   private static final long SAME_MILLIS = 300;
+
+  /** A turn then holds up the feed for about a millisecond. */
   private static final int FOLLOWERS_A_TURN = 32;
+
+  /** Two minutes at two changes a second, where a follower is away for seconds. */
   private static final int KEPT_CHANGES = 256;
+
+  /** Several whole plans. A follower that missed more is better served with one. */
   private static final int KEPT_BYTES = 4 << 20;
 
   private final Loop loop;

@@ -11,7 +11,10 @@ import org.nearwatch.core.cluster.Settings;
  * all of it twice.
  */
 final class RaftRetention {
+  /** As long as a running node keeps entries for one that is away. */
   private static final long KEEP_MILLIS = 120_000;
+
+  /** Reading this much costs a start about 0.2 s; see journal/log-failover.md. */
   private static final long MOST_BYTES = 16 << 20;
 
   private record Mark(LogPoint point, long atMillis, long appliedBytes) {}

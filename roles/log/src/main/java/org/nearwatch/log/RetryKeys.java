@@ -28,6 +28,8 @@ final class RetryKeys {
    */
 
   static final long ABSENT = 0;
+
+  /** Its keys would take 7 GB of heap, so a larger window is a mistake. */
   static final int LARGEST_WINDOW = 1 << 28;
 
   /** So many keys are fetched at once. Their cache lines fit into the first-level cache. */
@@ -52,6 +54,7 @@ final class RetryKeys {
 
   private final long salt;
   private final long[] fetching = new long[BATCH];
+  private final long[] expected = new long[BATCH];
   private int window;
 
   /** By number, modulo a power of two. */
@@ -98,24 +101,31 @@ final class RetryKeys {
 
   /** Says that the {@code at}th key of a batch is about to be looked for. See {@link #fetch}. */
   void expect(int at, long key) {
-    fetching[at] = bucket(key);
+    expected[at] = key;
   }
 
   /**
-   * Brings all that a batch's searches will read into the cache, and changes no answer. One search
-   * waits for memory twice in a row. These loops have no branch that depends on memory, so the
-   * processor waits for many keys at once.
+   * Whether any key of the batch may be remembered. False is certain. One search waits for memory
+   * twice in a row, and guesses wrong where its chain ends. These loops have no branch that depends
+   * on memory, so the processor waits for many keys at once, and leaves their rows in the cache.
    */
-  void fetch(int count) {
+  boolean fetch(int count) {
     long[] ordinals = fetching;
     for (int i = 0; i < count; i++) {
-      ordinals[i] = newestIn((int) ordinals[i]);
+      ordinals[i] = newestIn(bucket(expected[i]));
     }
+    long equal = 0;
     for (int left = keepRemembered(count); left > 0; left = keepRemembered(left)) {
       for (int i = 0; i < left; i++) {
-        ordinals[i] -= Bytes.getInt(chunk(ordinals[i]), offset(ordinals[i]) + DISTANCE);
+        byte[] rows = chunk(ordinals[i]);
+        int at = offset(ordinals[i]);
+        long difference = Bytes.getLong(rows, at) ^ expected[i];
+        // The top bit is set only for a difference of zero.
+        equal |= (difference - 1) & ~difference;
+        ordinals[i] -= Bytes.getInt(rows, at + DISTANCE);
       }
     }
+    return equal < 0;
   }
 
   private int keepRemembered(int count) {
@@ -124,6 +134,7 @@ final class RetryKeys {
     for (int i = 0; i < count; i++) {
       long ordinal = fetching[i];
       fetching[kept] = ordinal;
+      expected[kept] = expected[i];
       kept += (int) ((forgotten - ordinal) >>> 63);
     }
     return kept;
@@ -131,12 +142,16 @@ final class RetryKeys {
 
   /** The ordinal of the record with this key among the last {@code window}, or {@link #ABSENT}. */
   long find(long key, long check) {
-    long oldest = oldest();
+    return find(key, check, ABSENT);
+  }
+
+  /** The same, among the records past the ordinal {@code after}. */
+  long find(long key, long check, long after) {
+    long oldest = Math.max(oldest(), after + 1);
     long ordinal = newestIn(bucket(key));
     while (ordinal >= oldest) {
       byte[] rows = chunk(ordinal);
       int at = offset(ordinal);
-      // The check comes first since it mostly shares the distance's cache line, which was fetched.
       if (Fingerprint.sameKeyBits(Bytes.getLong(rows, at + CHECK), check)
           && Bytes.getLong(rows, at) == key) {
         return ordinal;

@@ -15,11 +15,12 @@ import org.nearwatch.core.wire.WireWriter;
  * the surge rule, must raise {@link #VERSION}, and keep the old way for the versions before.
  *
  * @param version 1 has no checksum, and its entries name no rules; 2 has both; with 3 the mark of a
- *     leap says where that began; with 4 a request that has stored something stores no more
+ *     leap says where that began; with 4 a request that has stored something stores no more; with 5
+ *     each surge has an allowance of its own
  * @param retryWindow for how many records a retry key is remembered
  */
 record Rules(int version, int retryWindow) {
-  static final int VERSION = 4;
+  static final int VERSION = 5;
 
   private static final Format KNOWN = new Format("feed-rules", VERSION);
 
@@ -39,6 +40,10 @@ record Rules(int version, int retryWindow) {
 
   boolean applyRequestsOnce() {
     return version > 3;
+  }
+
+  boolean renewAllowances() {
+    return version > 4;
   }
 
   void write(WireWriter out) {

@@ -31,7 +31,11 @@ import org.nearwatch.core.wire.WireReader;
  */
 final class Segment {
   private static final int HEADER_BYTES = 24;
+
+  /** A read takes at most this much too many, and a gigabyte needs 256 KiB of marks. */
   private static final int MARK_EVERY_BYTES = 64 << 10;
+
+  /** As much as one call of the system reads. */
   private static final int SCAN_BYTES = 1 << 20;
 
   /** Hears frames in order. The payload's array is the hearer's to keep. */

@@ -23,7 +23,11 @@ final class Shedding {
   static final long HOLD_MILLIS = 5000;
 
   private static final String FIGURE = "feed_shedding_readers";
+
+  /** As often as the consensus times its disk. */
   private static final long WATCH_MILLIS = 50;
+
+  /** Fifty ticks, so that one large batch does not move the readers. */
   private static final long WEIGH_MILLIS = 1000;
 
   private final Loop loop;

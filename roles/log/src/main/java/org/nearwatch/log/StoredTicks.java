@@ -14,7 +14,10 @@ import org.nearwatch.core.record.Tick;
  * still mend it.
  */
 final class StoredTicks implements TickSource {
+  /** With the bytes below, a megabyte a second, which no disk notices. */
   private static final long SCRUB_MILLIS = 500;
+
+  /** One read, of the size that a reader's is. */
   private static final int SCRUB_BYTES = 512 << 10;
 
   private final Loop loop;

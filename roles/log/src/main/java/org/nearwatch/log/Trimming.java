@@ -30,9 +30,12 @@ final class Trimming {
    * durable position only while the other half may be somewhere.
    */
 
+  /** Time for a matcher that has just started to report all that its disk holds. */
   static final long ALL_HEARD_MILLIS = 60_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(Trimming.class);
+
+  /** It lasts until an operator comes, and must not flood the output. */
   private static final long COMPLAIN_MILLIS = 60_000;
 
   private record Round(long atMillis, long leastDurable) {}

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
@@ -29,6 +30,7 @@ import org.nearwatch.core.wire.WireWriter;
 final class Witnesses {
   static final Format SERVICE = new Format("feed-digests", 1);
 
+  /** Keeps the link heard while no entry comes, as in an election. */
   private static final long REPEAT_MILLIS = 100;
 
   /** A machine that lost power closes no link, and may be back long before one times out. */
@@ -38,14 +40,14 @@ final class Witnesses {
   private static final int KEPT_DIGESTS = 1024;
 
   private final Loop loop;
-  private final Runnable heard;
+  private final Consumer<LogPoint> heard;
   private final List<Witness> others = new ArrayList<>();
   private final Set<Link> listeners = new LinkedHashSet<>();
   private final NavigableMap<LogPoint, Long> own = new TreeMap<>();
   private long agreedIndex = -1;
 
-  /** {@code heard} runs after each word from another node. */
-  Witnesses(Env env, List<Address> peers, Runnable heard) {
+  /** {@code heard} runs after each word from another node, with the last entry that it applied. */
+  Witnesses(Env env, List<Address> peers, Consumer<LogPoint> heard) {
     loop = env.loop();
     this.heard = heard;
     peers.forEach(peer -> others.add(new Witness(env, peer)));
@@ -183,7 +185,7 @@ final class Witnesses {
       }
       keep(digests, point, digest);
       compare(point);
-      heard.run();
+      heard.accept(point);
     }
 
     private void forget() {

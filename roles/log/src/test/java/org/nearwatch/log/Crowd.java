@@ -53,7 +53,7 @@ public record Crowd(int matchers, int groups) {
                   status -> {
                     long now = env.loop().nowMillis();
                     status.ready(true).position(now).durablePosition(1L << 32);
-                    status.liveGroups(live, bytes);
+                    status.liveGroups(live, bytes, bytes);
                     for (int n = 10; n < 48; n++) {
                       status.figure("figure_" + n + "_total", n < 17 ? now / 7.0 : now << (n % 12));
                     }

@@ -36,7 +36,8 @@ class CrowdTest {
     double before = log.figure(leader, ROSTER_BYTES);
     world.runFor(5000);
 
-    assertThat((log.figure(leader, ROSTER_BYTES) - before) / 10 / 200).isLessThan(160);
+    // Each of a matcher's 20 copies takes two bytes each for its id, its heap and its disk.
+    assertThat((log.figure(leader, ROSTER_BYTES) - before) / 10 / 200).isLessThan(80 + 20 * 6);
     Roster roster = asker.roster();
     assertThat(roster.sightings().values()).hasSize(203).allMatch(Roster.Sighting::up);
     NodeStatus status = roster.get("matcher-7").status();

@@ -119,6 +119,28 @@ class ForkTest {
     assertThat(log.append(List.of(post("b0"))).getFirst().position()).isEqualTo(4);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aThirdWhoseFilesAreDamagedGoesBackToBeforeTheDisputeAndDecides(boolean leads)
+      throws IOException {
+    NodeSpec victim = leads ? leader : followers.getFirst();
+    NodeSpec third = followers.getLast();
+    log.append(posts("a", 3));
+    world.runFor(3000);
+    machine(third).disk().flipBit(TICKS, 50, 3);
+    Tail tail = tail(third);
+    world.await("the damage", 1000, () -> log.figure(third, "feed_damaged_files_total") > 0);
+    machine(third).setPaused(true);
+    log.consensus().hideNextWrites(victim.address());
+    assertThat(log.append(posts("b", 3)).getFirst().status()).isEqualTo(Outcome.Status.UNKNOWN);
+
+    machine(third).setPaused(false);
+    assertMended(victim);
+    assertThat(log.figure(third, "feed_copies_total")).isOne();
+    world.await("the reader", 5000, () -> tail.position == 6);
+    assertThat(tail.records.get(4L)).isEqualTo(post("b0").record());
+  }
+
   @Test
   void aCopyKeepsNothingOfAForkThatWasNeverNoticed() throws IOException {
     SimWorld elsewhere = new SimWorld(6);

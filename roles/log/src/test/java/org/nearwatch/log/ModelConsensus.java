@@ -179,6 +179,10 @@ public final class ModelConsensus {
       if (leader != this && believedTerm > 0) {
         believe(0);
       }
+      if (replica.hasGoneBack()) {
+        applied = -1;
+        reach(firstIndex - 1);
+      }
       if (!reaching && applied + 1 < firstIndex) {
         reach(firstIndex - 1);
       }
@@ -225,6 +229,10 @@ public final class ModelConsensus {
         firstIndex = majority + 1;
       }
     }
+
+    /** The model tells every member of each commit by itself. */
+    @Override
+    public void noteCommitted(LogPoint point) {}
 
     @Override
     public boolean hasJoined() {

@@ -3,6 +3,7 @@ package org.nearwatch.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.io.Address;
@@ -13,6 +14,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.FeedWriter;
+import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.feed.WriteProtocol;
 import org.nearwatch.feed.WriteProtocol.Reply;
@@ -41,6 +43,25 @@ class OverloadTest {
     assertThat(stored).isGreaterThan(380);
   }
 
+  /** A gateway asks whether the writer is full, and the clock may move before it appends. */
+  @Test
+  void aWriteThatWasAdmittedIsAnsweredThoughTheWriterHasSinceBecomeFull() {
+    Address address = new Address("leader", 1);
+    world.node(address).boot().network().serve(WriteProtocol.SERVICE, _ -> new SlowLeader());
+    Env client = world.node(new Address("client", 1)).boot();
+    FeedWriter writer = new FeedWriter(client, List.of(address));
+    var large = List.of(new Write(Records.post(1, 2, new byte[] {'a'}, new byte[200_000]), null));
+    List<Outcome> outcomes = new ArrayList<>();
+    client.loop().every(10, () -> writer.append(large, _ -> {}));
+    world.runFor(3000);
+    assertThat(writer.isFull()).isTrue();
+
+    client.loop().execute(() -> writer.appendAdmitted(large, null, outcomes::addAll));
+
+    world.runFor(30_000);
+    assertThat(outcomes).hasSize(1);
+  }
+
   private final class SlowLeader implements LinkHandler {
     @Override
     public void onOpen(Link link) {
@@ -49,8 +70,8 @@ class OverloadTest {
 
     @Override
     public void onMessage(Link link, WireReader in) {
-      WireWriter done = new WireWriter().u8(Reply.DONE.ordinal()).varint(in.varlong()).varint(1);
-      done.u8(WriteProtocol.Verdict.STORED.ordinal()).varint(1);
+      WireWriter done = new WireWriter().u8(Reply.DONE.ordinal()).varint(1).varint(in.varlong());
+      done.bytes(new WireWriter().u8(WriteProtocol.Verdict.STORED.ordinal()).varint(1).toBytes());
       answers.add(
           () -> {
             answers.remove();

@@ -37,8 +37,11 @@ class RetryKeysTest {
       long stored = plain.getOrDefault(name, RetryKeys.ABSENT);
       long expected = stored > last - window ? stored : RetryKeys.ABSENT;
 
-      keys.expect(0, name >> 1);
-      keys.fetch(1);
+      keys.expect(i % 2, name >> 1);
+      keys.expect(1 - i % 2, -1 - name);
+      boolean twinIsKnown =
+          plain.getOrDefault(name ^ 1, RetryKeys.ABSENT) > Math.max(0, last - window);
+      assertThat(keys.fetch(2)).isEqualTo(expected != RetryKeys.ABSENT || twinIsKnown);
       long found = keys.find(name >> 1, check);
       assertThat(found).isEqualTo(expected);
       if (found == RetryKeys.ABSENT) {
@@ -47,6 +50,8 @@ class RetryKeysTest {
       } else {
         assertThat(keys.anchor(found)).isEqualTo((int) -name);
         assertThat(keys.lane(found)).isEqualTo((int) name & 0xffff);
+        assertThat(keys.find(name >> 1, check, found - 1)).isEqualTo(found);
+        assertThat(keys.find(name >> 1, check, found)).isEqualTo(RetryKeys.ABSENT);
         hits++;
       }
     }

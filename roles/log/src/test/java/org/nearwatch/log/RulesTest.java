@@ -75,7 +75,7 @@ class RulesTest {
 
     assertThatThrownBy(() -> replay.apply(entry))
         .isInstanceOf(Format.UnknownVersionException.class)
-        .hasMessage("feed-rules version 5 is unknown: this release reads version 4");
+        .hasMessage("feed-rules version 6 is unknown: this release reads version 5");
   }
 
   private static byte[] naming(Rules rules) {

@@ -95,7 +95,7 @@ class WritingTest {
     Write leave = new Write(Records.unsubscribe(made.key()), null);
     List<Outcome> outcomes = new ArrayList<>();
     log.writer()
-        .append(
+        .appendAdmitted(
             List.of(subscribe("s", 5), subscribe("t", 5), post("p"), leave),
             "no room",
             outcomes::addAll);

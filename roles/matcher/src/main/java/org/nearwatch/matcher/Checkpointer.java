@@ -2,22 +2,20 @@ package org.nearwatch.matcher;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.WireWriter;
-import org.nearwatch.matcher.store.Checkpoint;
 import org.nearwatch.matcher.store.Storage;
 
 /**
- * Decides when each copy is checkpointed, and when bodies are compacted.
+ * Decides when each copy is checkpointed.
  *
  * <p>One checkpoint is under way at a time, since taking its snapshot holds the loop. A live copy
  * with none of its own goes first, and then a stranded half of a merge. The others take turns at an
- * even pace, oldest first, so that the work never comes in a wave. For the same reason each matcher
- * compacts at its own time. A disk that has refused a write is tried again even while the feed
- * rests, since only that shows it mended.
+ * even pace, oldest first, so that the work never comes in a wave. While the {@link Reclaimer} is
+ * behind, all copies go without waiting, even inexact ones and halves. A disk that has refused a
+ * write is tried again even while the feed rests, since only that shows it mended.
  */
 final class Checkpointer {
   /**
@@ -28,7 +26,10 @@ final class Checkpointer {
   /** Makes up for a slow write or a late timer, but not for a long stall all at once. */
   private static final int MOST_TURNS_SAVED = 8;
 
+  /** A new copy waits this long for its first checkpoint, and a held feed for the first of all. */
   private static final long LONGEST_POLL_MILLIS = 100;
+
+  /** Each try holds the loop for a snapshot, which a full disk then throws away. */
   private static final long RETRY_MILLIS = 1000;
 
   /** Lets the feed in between one snapshot and the next. */
@@ -39,8 +40,7 @@ final class Checkpointer {
   private final Copies copies;
   private final long periodMillis;
   private final LongSupplier planVersion;
-  private final LongSupplier durablePosition;
-  private final Consumer<Checkpoint> incomplete;
+  private final Reclaimer reclaimer;
   private final WireWriter buffer = new WireWriter();
   private boolean saving;
 
@@ -49,8 +49,7 @@ final class Checkpointer {
 
   private long pacedAtMillis;
   private long pacedAtPosition;
-  private long compactedAtMillis;
-  private long changesCompacted = -1;
+  private long pacedAtBytes;
 
   Checkpointer(
       Loop loop,
@@ -58,23 +57,20 @@ final class Checkpointer {
       Copies copies,
       long periodMillis,
       LongSupplier planVersion,
-      LongSupplier durablePosition,
-      Consumer<Checkpoint> incomplete) {
+      Reclaimer reclaimer) {
     this.loop = loop;
     this.storage = storage;
     this.copies = copies;
     this.periodMillis = periodMillis;
     this.planVersion = planVersion;
-    this.durablePosition = durablePosition;
-    this.incomplete = incomplete;
+    this.reclaimer = reclaimer;
     pacedAtMillis = loop.nowMillis();
-    compactedAtMillis = pacedAtMillis - loop.random().nextLong(periodMillis);
-    loop.every(
-        Math.min(periodMillis, LONGEST_POLL_MILLIS),
-        () -> {
-          saveNext();
-          compactIfDue();
-        });
+    loop.every(Math.min(periodMillis, LONGEST_POLL_MILLIS), this::review);
+  }
+
+  private void review() {
+    saveNext();
+    reclaimer.review();
   }
 
   private void saveNext() {
@@ -83,11 +79,12 @@ final class Checkpointer {
       return;
     }
     saving = true;
+    long stored = storage.bodies().storedBytes();
     storage.save(
         copy.snapshot(buffer),
         planVersion.getAsLong(),
         checkpoint -> {
-          copies.rebase(copy, checkpoint);
+          copies.rebase(copy, checkpoint, stored);
           resumeAfter(BREATH_MILLIS);
         },
         () -> resumeAfter(RETRY_MILLIS));
@@ -98,13 +95,15 @@ final class Checkpointer {
         millis,
         () -> {
           saving = false;
-          saveNext();
+          review();
         });
   }
 
   private @Nullable Copy due() {
     List<Copy> running =
-        copies.all().stream().filter(copy -> copy.isRunning() && copy.isExact()).toList();
+        copies.all().stream()
+            .filter(copy -> copy.isRunning() && (copy.isExact() || storage.isFailing()))
+            .toList();
     for (Copy copy : running) {
       if (copy.caughtUp && !copy.hasOwnCheckpoint) {
         return copy;
@@ -115,12 +114,19 @@ final class Checkpointer {
         return copy;
       }
     }
+    if (reclaimer.isBehind()) {
+      return copies.aheadOfBasis().stream()
+          .filter(copy -> copy.engine != null)
+          .min(Comparator.comparingLong(copy -> copy.storedAtBasis))
+          .orElse(null);
+    }
     long position = running.stream().mapToLong(copy -> copy.position).max().orElse(0);
-    turns +=
-        running.size()
-            * Math.max(
-                (double) (loop.nowMillis() - pacedAtMillis) / (double) periodMillis,
-                (double) (position - pacedAtPosition) / MAX_REPLAY_POSITIONS);
+    long stored = storage.bodies().storedBytes();
+    double byTime = (double) (loop.nowMillis() - pacedAtMillis) / (double) periodMillis;
+    double byFeed = (double) (position - pacedAtPosition) / MAX_REPLAY_POSITIONS;
+    double byBytes = (double) (stored - pacedAtBytes) / (double) reclaimer.periodBytes();
+    turns += running.size() * Math.max(byTime, Math.max(byFeed, byBytes));
+    pacedAtBytes = stored;
     turns = Math.min(turns, Math.min(running.size(), MOST_TURNS_SAVED));
     pacedAtMillis = loop.nowMillis();
     pacedAtPosition = position;
@@ -132,18 +138,5 @@ final class Checkpointer {
         .filter(copy -> storage.isFailing() || copy.position > copy.durablePosition)
         .min(Comparator.comparingLong(copy -> copy.durablePosition))
         .orElse(null);
-  }
-
-  private void compactIfDue() {
-    long now = loop.nowMillis();
-    long waited = now - compactedAtMillis;
-    boolean due =
-        storage.isFailing()
-            ? waited >= Math.min(periodMillis, 10 * RETRY_MILLIS)
-            : waited >= periodMillis && copies.changes() != changesCompacted;
-    if (due && storage.compact(durablePosition.getAsLong(), incomplete)) {
-      compactedAtMillis = now;
-      changesCompacted = copies.changes();
-    }
   }
 }

@@ -87,7 +87,7 @@ final class Copies {
    * Makes a new checkpoint the basis of its copy, or deletes it if the copy has gone. That of a
    * half is of one parent, and so is no basis for a copy that has become whole meanwhile.
    */
-  void rebase(Copy copy, Checkpoint checkpoint) {
+  void rebase(Copy copy, Checkpoint checkpoint, long storedBytes) {
     boolean own = checkpoint.group() == copy.group;
     if (!own && !copy.isHalf()) {
       release(List.of(checkpoint));
@@ -96,6 +96,8 @@ final class Copies {
     List<Checkpoint> old = copy.basis;
     copy.basis = List.of(checkpoint);
     copy.hasOwnCheckpoint = own;
+    copy.replaceable &= !copy.caughtUp;
+    copy.storedAtBasis = storedBytes;
     copy.durablePosition = checkpoint.position();
     release(contains(copy) ? old : copy.basis);
   }
@@ -107,6 +109,10 @@ final class Copies {
         .mapToLong(copy -> copy.durablePosition)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  List<Copy> aheadOfBasis() {
+    return byGroup.values().stream().filter(Copy::isAheadOfBasis).toList();
   }
 
   /** Rises whenever bodies may have become garbage. */

@@ -69,6 +69,9 @@ final class Copy {
   /** The position from which such a restart would replay. */
   long durablePosition;
 
+  /** How many bytes of bodies the matcher had stored when this copy last stood at its basis. */
+  long storedAtBasis;
+
   /** Whether its basis is a checkpoint of this very copy. */
   boolean hasOwnCheckpoint;
 
@@ -87,6 +90,12 @@ final class Copy {
   /** While it is made from its parents it has no engine to count, and weighs what they did. */
   Weight inherited = Weight.NOTHING;
 
+  /**
+   * The disk was full, perhaps of what its group has long dropped. So it goes on only until a
+   * fetched copy takes its place, or it is live and has been checkpointed.
+   */
+  boolean replaceable;
+
   /** If it was unloaded for want of heap, how much it needed then. */
   long unloadedBytes;
 
@@ -102,6 +111,7 @@ final class Copy {
     long position = checkpoint.position();
     Copy copy = new Copy(checkpoint.group(), State.STORED, position, List.of(checkpoint), position);
     copy.hasOwnCheckpoint = true;
+    copy.exactAt = checkpoint.exactAt();
     return copy;
   }
 
@@ -118,6 +128,8 @@ final class Copy {
   Copy heir(int child, State initial) {
     Copy heir = new Copy(child, initial, position, basis, durablePosition);
     heir.caughtUp = caughtUp;
+    heir.replaceable = replaceable;
+    heir.storedAtBasis = storedAtBasis;
     return heir;
   }
 
@@ -150,12 +162,21 @@ final class Copy {
     return state != State.BROKEN && state != State.STRANDED;
   }
 
+  boolean isReplaceable() {
+    return replaceable && isUsable() && !isHalf();
+  }
+
   boolean isHalf() {
     return state == State.HALF || state == State.STRANDED;
   }
 
   boolean isStranded() {
     return state == State.STRANDED;
+  }
+
+  /** Whether it may name bodies that its basis does not. The tick of a merge has none. */
+  boolean isAheadOfBasis() {
+    return !isBroken() && position - (isHalf() ? 1 : 0) > durablePosition;
   }
 
   /** Whether it is a stranded half that a restart would find as it is, but for the merge's tick. */
@@ -174,14 +195,11 @@ final class Copy {
 
   /** Holds the loop for one pass over the subscriptions. The snapshot lives in {@code out}. */
   Snapshot snapshot(WireWriter out) {
-    if (!isExact()) {
-      throw new IllegalStateException("group " + group + " is not exact before " + exactAt);
-    }
     long[] bodies = engine().write(out.clear());
     // A merge is a tick of its own, so a half is its parent as of the position before. Whoever
     // follows the feed from there meets the merge, and the parent cannot outlive it.
     return isHalf()
-        ? new Snapshot(firstParent, position - 1, out.array(), out.size(), bodies)
-        : new Snapshot(group, position, out.array(), out.size(), bodies);
+        ? new Snapshot(firstParent, position - 1, 0, out.array(), out.size(), bodies)
+        : new Snapshot(group, position, isExact() ? 0 : exactAt, out.array(), out.size(), bodies);
   }
 }

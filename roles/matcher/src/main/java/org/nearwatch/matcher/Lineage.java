@@ -74,6 +74,7 @@ final class Lineage {
       heir.state = Copy.State.FORMING;
       heir.basis = Stream.concat(heir.basis.stream(), parent.basis.stream()).distinct().toList();
       heir.durablePosition = Math.min(heir.durablePosition, parent.durablePosition);
+      heir.storedAtBasis = Math.min(heir.storedAtBasis, parent.storedAtBasis);
       heir.caughtUp &= parent.caughtUp;
       form(List.of(heir), () -> List.of(Engine.merge(other, engine)));
     }

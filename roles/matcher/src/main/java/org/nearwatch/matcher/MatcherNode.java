@@ -45,7 +45,9 @@ public final class MatcherNode implements Node {
     private final String self;
     private final Storage storage;
     private final Copies copies;
+    private final DiskMeter disk;
     private final RoomMeter room;
+    private final Reclaimer reclaimer;
     private final Matching matching;
     private final Reconciler reconciler;
     private final PlanFollower plans;
@@ -63,18 +65,17 @@ public final class MatcherNode implements Node {
       this.env = env;
       logs = cluster.logAddresses();
       copies = new Copies(storage);
-      room = new RoomMeter(env, spec, heap, storage, copies);
+      disk = new DiskMeter(env, spec, storage);
+      room = new RoomMeter(heap, disk, storage, copies);
       matching = new Matching(env, cluster, self, storage, copies, room, this::onChange);
       reconciler = new Reconciler(env, cluster.logAddresses(), spec, storage, copies, matching);
       room.countRebuilds(reconciler.rebuilder()::weight);
+      long period = cluster.settings().get(Setting.CHECKPOINT_MILLIS);
+      reclaimer =
+          new Reclaimer(env.loop(), storage, disk, copies, reconciler, period, this::onIncomplete);
+      matching.holdWhile(reclaimer::isBehind);
       new Checkpointer(
-          env.loop(),
-          storage,
-          copies,
-          cluster.settings().get(Setting.CHECKPOINT_MILLIS),
-          () -> reconciler.plan().version(),
-          reconciler::durablePosition,
-          this::onIncomplete);
+          env.loop(), storage, copies, period, () -> reconciler.plan().version(), reclaimer);
       new Stranding(env, cluster.logAddresses(), self, copies, reconciler::plan);
       new TransferServer(
           env, storage.bodies(), new Peers(self, copies, matching.bodies(), reconciler));
@@ -87,7 +88,7 @@ public final class MatcherNode implements Node {
       storage.mark().require(Objects.requireNonNull(plans.sealKey()));
       FeedMark.Point mark = storage.feedMark().atStart();
       if (mark == null || vouched) {
-        room.follow(plan);
+        disk.follow(plan);
         reconciler.onPlan(plan);
       } else if (check == null) {
         check = new HistoryCheck(env, logs, mark, this::onVouched);
@@ -116,6 +117,7 @@ public final class MatcherNode implements Node {
       storage.report(status);
       matching.report(status);
       room.report(status);
+      reclaimer.report(status);
       if (storage.isFailing() && copies.all().stream().anyMatch(Copy::isRunning)) {
         status.trouble(
             Trouble.Harm.AT_RISK,
@@ -135,7 +137,10 @@ public final class MatcherNode implements Node {
           .ready(matching.keepsUp())
           .position(live.stream().mapToLong(copy -> copy.position).min().orElse(planPosition))
           .durablePosition(reconciler.durablePosition())
-          .liveGroups(live.stream().mapToInt(copy -> copy.group).toArray(), room.shares(live))
+          .liveGroups(
+              live.stream().mapToInt(copy -> copy.group).toArray(),
+              room.heapShares(live),
+              room.diskShares(live))
           .comingGroups(reconciler.comingGroups())
           .figure("copies_lacking", lacking.size())
           .figure("copies_rebuilt_total", reconciler.rebuilder().rebuiltCount())

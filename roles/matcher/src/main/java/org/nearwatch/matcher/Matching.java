@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.nearwatch.changes.matcher.ChangeServer;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
 final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private static final Logger LOG = LoggerFactory.getLogger(Matching.class);
 
+  /** A copy that has caught up is served this much later at most: small beside the 2 s promised. */
   private static final long REVIEW_MILLIS = 50;
 
   /** A live copy whose route has been behind for this long makes the matcher not ready. */
@@ -52,8 +54,8 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private final Unloader unloader;
 
   /**
-   * With this much waiting for the disk the routes close, until half of it is written. Nothing is
-   * lost: the log keeps the feed from the last checkpoint, and watchers turn to the other copies.
+   * With this much waiting for the disk no step is taken. Nothing is lost: the log keeps the feed
+   * from the last checkpoint, and watchers turn to the other copies.
    */
   private final long maxUnwrittenBytes;
 
@@ -61,7 +63,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private final Int2ObjectMap<Copy> started = new Int2ObjectOpenHashMap<>();
 
   private long planPosition;
-  private boolean paused;
+  private BooleanSupplier shortOfDisk = () -> false;
   private long postsReceived;
   private long candidates;
   private long insertions;
@@ -111,9 +113,10 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     copy.currentAtMillis = loop.nowMillis();
     meter.add(copy.group, engine);
     offerIfDue(copy);
-    if (!paused) {
-      routes.open(copy.group, copy.position, copy.exactAt, engine);
+    if (!copy.isAheadOfBasis()) {
+      copy.storedAtBasis = bodies.storedBytes();
     }
+    routes.open(copy.group, copy.position, copy.exactAt, engine);
     unloader.makeRoom();
     changed.run();
   }
@@ -168,9 +171,14 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     }
   }
 
-  /** Whether so much waits for the disk that no more bodies should be stored. */
-  boolean isPaused() {
-    return paused;
+  void holdWhile(BooleanSupplier condition) {
+    shortOfDisk = condition;
+  }
+
+  /** Whether the disk must catch up before more bodies are stored. */
+  @Override
+  public boolean isHeld() {
+    return bodies.unwrittenBytes() > maxUnwrittenBytes || shortOfDisk.getAsBoolean();
   }
 
   /** The processor's clock is a system call, so a step's time is shared out by the other clock. */
@@ -183,6 +191,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       endNanos[i + 1] = loop.nowNanos();
     }
     cpuNanos += loop.cpuNanos();
+    meter.ran(cpuNanos, endNanos[step.copies()] - endNanos[0]);
     double share = (double) cpuNanos / (double) Math.max(1, endNanos[step.copies()] - endNanos[0]);
     for (int i = 0; i < step.copies(); i++) {
       meter.observe(
@@ -253,21 +262,12 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
 
   /** It runs on a timer, since a route can catch up with a resting feed and take no step. */
   private void review() {
-    List<Copy> running = running();
-    for (Copy copy : running) {
+    for (Copy copy : running()) {
       if (routes.isServed() && routes.isCaughtUp(copy.group)) {
         copy.currentAtMillis = loop.nowMillis();
         copy.caughtUp = true;
       }
       offerIfDue(copy);
-    }
-    if (!paused && bodies.unwrittenBytes() > maxUnwrittenBytes) {
-      LOG.warn("the disk is not taking new bodies, so matching waits until it does");
-      paused = true;
-      running.forEach(copy -> routes.close(copy.group));
-    } else if (paused && bodies.unwrittenBytes() <= maxUnwrittenBytes / 2) {
-      paused = false;
-      running.forEach(copy -> routes.open(copy.group, copy.position, copy.exactAt, copy.engine()));
     }
   }
 
@@ -303,9 +303,8 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   /** Whether the feed is arriving, and no live copy has fallen far behind it. */
   boolean keepsUp() {
     long now = loop.nowMillis();
-    return !paused
-        && running().stream()
-            .allMatch(copy -> !copy.caughtUp || now - copy.currentAtMillis < LAG_MILLIS);
+    return running().stream()
+        .allMatch(copy -> !copy.caughtUp || now - copy.currentAtMillis < LAG_MILLIS);
   }
 
   @Override
@@ -345,6 +344,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
         .figure("candidates_total", candidates)
         .figure("insertions_total", insertions)
         .figure("work_seconds_total", meter.countedWork())
+        .figure("core_share", meter.core())
         .figure("expected_load", meter.expectedLoad())
         .figure("measured_load", meter.measuredLoad());
     unloader.report(status);

@@ -2,6 +2,7 @@ package org.nearwatch.matcher;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -84,13 +85,21 @@ final class Rebuilder {
     return passesByOrigin.values().stream().flatMap(pass -> pass.parts.keySet().stream()).toList();
   }
 
-  /** The position after which it needs the feed and its bodies; the greatest long if none. */
+  /** The position after which it needs the feed; the greatest long if none. */
   long floor() {
     return passesByOrigin.values().stream()
         .filter(pass -> !pass.parts.isEmpty())
         .mapToLong(pass -> pass.origin)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** The bodies that its engines name. It holds the loop, but rebuilds are rare. */
+  long[] named() {
+    return passesByOrigin.values().stream()
+        .flatMap(pass -> pass.parts.values().stream())
+        .flatMapToLong(part -> Arrays.stream(part.engine().referencedPositions()))
+        .toArray();
   }
 
   Copy.Weight weight() {
@@ -141,7 +150,7 @@ final class Rebuilder {
       }
       if (parts.isEmpty()) {
         end();
-      } else if (matching.isPaused()) {
+      } else if (matching.isHeld()) {
         reader.pause();
         awaitDisk();
       }
@@ -191,7 +200,7 @@ final class Rebuilder {
     }
 
     private void awaitDisk() {
-      if (matching.isPaused()) {
+      if (matching.isHeld()) {
         env.loop().schedule(DISK_POLL_MILLIS, this::awaitDisk);
       } else {
         reader.resume();

@@ -2,6 +2,8 @@ package org.nearwatch.matcher;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.io.Address;
@@ -12,6 +14,7 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.matcher.store.Checkpoint;
+import org.nearwatch.matcher.store.Claims;
 import org.nearwatch.matcher.store.Storage;
 import org.nearwatch.matcher.transfer.Fetcher;
 import org.nearwatch.matcher.transfer.Handover;
@@ -33,7 +36,11 @@ import org.slf4j.LoggerFactory;
  */
 final class Reconciler implements Fetcher.Listener, Handover.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
+
+  /** As often as a matcher reports, so a pass that finds something is soon known. */
   private static final long PASS_MILLIS = 500;
+
+  /** Few, since each load holds a whole checkpoint in the heap beside the copy that it makes. */
   private static final int MAX_LOADS = 2;
 
   /** A spare copy on disk is loaded only if no holder has spoken for its group in this time. */
@@ -47,12 +54,16 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
   private final Fetcher fetcher;
   private final Rebuilder rebuilder;
   private final Handover handover;
+  private final Forebears forebears;
 
   /** A plan older than one known before the restart comes from a log node that is behind. */
   private final long leastPlanVersion;
 
   /** Unless the feed has leapt to here since, and so may have lost the plan that was known. */
   private final long nextLeap;
+
+  /** The groups that are fetched although they, or an ancestor, are here. */
+  private final SortedSet<Integer> replacing = new TreeSet<>();
 
   private Plan plan = Plan.EMPTY;
   private boolean hasPlan;
@@ -75,6 +86,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
     this.matching = matching;
     fetcher = new Fetcher(env, self.name(), storage, this);
     rebuilder = new Rebuilder(env, logs, matching, this::onRebuilt);
+    forebears = new Forebears(self.name(), copies);
     handover = new Handover(env, self, this);
     leastPlanVersion =
         storage.checkpoints().stream().mapToLong(Checkpoint::planVersion).max().orElse(0);
@@ -90,6 +102,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
       nextOfferAtMillis = now;
       hasPlan = true;
       plan = latest;
+      forebears.follow(latest);
       matching.follow(latest);
       passSoon();
     }
@@ -111,7 +124,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
     return rebuilder;
   }
 
-  /** The least position after which a copy or a rebuild needs the feed, and the bodies in it. */
+  /** The least position after which a copy or a rebuild needs the feed. */
   long durablePosition() {
     return Math.min(copies.durablePosition(), rebuilder.floor());
   }
@@ -123,6 +136,36 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
             .filter(copy -> copy.needsFeed() && !copy.isLive())
             .map(copy -> copy.group);
     return Stream.concat(here, rebuilder.underWay().stream()).mapToInt(id -> id).toArray();
+  }
+
+  /** The bodies that copies and rebuilds need beyond those that checkpoints name. */
+  Claims claims() {
+    return new Claims(
+        copies.aheadOfBasis().stream()
+            .map(copy -> new Claims.Span(copy.durablePosition, copy.position))
+            .toList(),
+        rebuilder.named());
+  }
+
+  /** Takes all copies back to their checkpoints, as a restart would, so that none has a claim. */
+  void fallBack() {
+    rebuilder.keepOnly(plan, List.of());
+    for (Copy copy : copies.aheadOfBasis()) {
+      matching.stop(copy);
+      copies.revert(copy);
+    }
+    storage.dropUnwritten();
+  }
+
+  /** Has each copy fetched anew, in a race with the one that is here. */
+  void replaceAll() {
+    copies.all().forEach(copy -> copy.replaceable = true);
+    passSoon();
+  }
+
+  @Override
+  public boolean isReplacing(int group) {
+    return replacing.contains(group);
   }
 
   /** Asks for a pass, after the task that is running. */
@@ -141,7 +184,16 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
     if (!hasPlan) {
       return;
     }
+    forebears.needless().forEach(this::drop);
     List<Group> spares = new ArrayList<>();
+    replacing.clear();
+    for (Group heir : forebears.awaitedHeirs()) {
+      if (heir.holder(self) == null && copies.get(heir.id()) == null) {
+        spares.add(heir);
+      } else if (heir.holder(self) != null && !copies.hasUsable(heir.id())) {
+        replacing.add(heir.id());
+      }
+    }
     for (Copy copy : copies.all()) {
       Group group = plan.groups().get(copy.group);
       boolean known = copy.group < plan.nextGroupId();
@@ -152,6 +204,9 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
         if (alone && group == null) {
           matching.abandon(copy, "the other parent of its merge is not here");
         }
+      }
+      if (mine && copy.isReplaceable()) {
+        replacing.add(copy.group);
       }
       if (copy.isBroken() && known && !mine) {
         copies.remove(copy);
@@ -173,7 +228,8 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
             .map(Group::id)
             .toList();
     rebuilder.keepOnly(plan, wanted);
-    fetcher.want(plan, wanted);
+    replacing.removeAll(wanted);
+    fetcher.want(plan, Stream.concat(wanted.stream(), replacing.stream()).toList());
   }
 
   private boolean isInGrace() {
@@ -221,7 +277,12 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
 
   @Override
   public void onFetched(Engine engine, Checkpoint checkpoint) {
-    if (copies.hasUsable(checkpoint.group()) || copies.halfFrom(checkpoint.group()) != null) {
+    Copy old = copies.get(checkpoint.group());
+    // The log keeps the feed only from the old copy's basis.
+    if (old != null && old.isReplaceable() && checkpoint.position() >= old.durablePosition) {
+      matching.stop(old);
+    } else if (copies.hasUsable(checkpoint.group())
+        || copies.halfFrom(checkpoint.group()) != null) {
       storage.delete(checkpoint);
       return;
     }
@@ -234,7 +295,9 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
   /** The fetcher goes on looking meanwhile, and whichever of the two ends first gives the copy. */
   @Override
   public void onNoSource(Group group) {
-    rebuilder.ask(group);
+    if (!isReplacing(group.id())) {
+      rebuilder.ask(group);
+    }
   }
 
   private void onRebuilt(Group group, Engine engine) {
@@ -260,10 +323,17 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
   @Override
   public void onSafeElsewhere(int group, long planVersion) {
     Copy copy = copies.get(group);
-    if (copy != null && planVersion == plan.version()) {
-      LOG.debug("dropping group {}", group);
-      matching.stop(copy);
-      copies.remove(copy);
+    if (planVersion == plan.version()) {
+      forebears.onSafeElsewhere(group);
+      if (copy != null) {
+        drop(copy);
+      }
     }
+  }
+
+  private void drop(Copy copy) {
+    LOG.debug("dropping group {}", copy.group);
+    matching.stop(copy);
+    copies.remove(copy);
   }
 }

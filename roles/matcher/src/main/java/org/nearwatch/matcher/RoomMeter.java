@@ -1,14 +1,13 @@
 package org.nearwatch.matcher;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
-import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
-import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Room;
-import org.nearwatch.core.io.Env;
-import org.nearwatch.core.plan.Plan;
+import org.nearwatch.matcher.store.Checkpoint;
 import org.nearwatch.matcher.store.Storage;
 
 /**
@@ -38,30 +37,23 @@ final class RoomMeter {
   /** The most that the above come to for each byte of an engine, which is with k = 20. */
   private static final double HEAP_AN_ENGINE_BYTE = 1.3;
 
+  /** The same for the disk. */
   private static final double DISK_AN_ENGINE_BYTE = 5.4;
-
-  private static final long DISK_MILLIS = 500;
 
   private record Need(long engines, long heap, long disk) {}
 
-  private final Env env;
-  private final NodeSpec self;
+  private final DiskMeter disk;
   private final HeapShares heap;
   private final Storage storage;
   private final Copies copies;
   private IntSupplier requests = () -> 0;
   private Supplier<Copy.Weight> rebuilding = () -> Copy.Weight.NOTHING;
-  private long freeBytes;
-  private long sharers = 1;
 
-  RoomMeter(Env env, NodeSpec self, HeapShares heap, Storage storage, Copies copies) {
-    this.env = env;
-    this.self = self;
+  RoomMeter(HeapShares heap, DiskMeter disk, Storage storage, Copies copies) {
+    this.disk = disk;
     this.heap = heap;
     this.storage = storage;
     this.copies = copies;
-    freeBytes = storage.freeBytesAtStart();
-    measureLater();
   }
 
   HeapShares heap() {
@@ -74,14 +66,6 @@ final class RoomMeter {
 
   void countRebuilds(Supplier<Copy.Weight> underWay) {
     rebuilding = underWay;
-  }
-
-  /** Matchers that listen on one machine are taken to share its disk. */
-  void follow(Plan plan) {
-    sharers =
-        plan.withRole(Role.MATCHER).stream()
-            .filter(each -> each.node().address().host().equals(self.address().host()))
-            .count();
   }
 
   /** How many bytes of engines fit here, those that are here included: the planner's unit. */
@@ -120,11 +104,34 @@ final class RoomMeter {
   }
 
   /** Divides all of the heap that is needed among the copies, and gives the shares of these. */
-  int[] shares(List<Copy> some) {
+  int[] heapShares(List<Copy> some) {
     double scale = need().heap() / (double) Math.max(1, heapBytes(weight()));
     return some.stream()
         .mapToInt(copy -> (int) (scale * (double) heapBytes(copy.weight())))
         .toArray();
+  }
+
+  /** The same for the disk. Bodies differ in length, so a copy's heap says little of its share. */
+  int[] diskShares(List<Copy> some) {
+    List<Copy> all = copies.all();
+    Map<String, Integer> heirs = new HashMap<>();
+    all.forEach(copy -> copy.basis.forEach(each -> heirs.merge(each.file(), 1, Integer::sum)));
+    double total = all.stream().mapToDouble(copy -> diskBytes(copy, heirs)).sum();
+    double scale = need().disk() / Math.max(1, total);
+    return some.stream().mapToInt(copy -> (int) (scale * diskBytes(copy, heirs))).toArray();
+  }
+
+  /** What its checkpoints take with their bodies, or what full results would, if that is more. */
+  private double diskBytes(Copy copy, Map<String, Integer> heirs) {
+    double stored = 0;
+    for (Checkpoint each : copy.basis) {
+      stored += (double) storage.bytesWithBodies(each) / heirs.getOrDefault(each.file(), 1);
+    }
+    Copy.Weight weight = copy.weight();
+    return Math.max(
+        stored,
+        CHECKPOINT_SHARE * (double) weight.bytes()
+            + BODY_DISK_BYTES * BODIES_A_PLACE * (double) weight.places());
   }
 
   private Copy.Weight weight() {
@@ -148,19 +155,14 @@ final class RoomMeter {
             + BODY_DISK_BYTES * toCome);
   }
 
+  /**
+   * Whether the files alone are past the disk's room, so that their garbage keeps subscribes out.
+   */
+  static boolean isPastRoom(DiskMeter disk) {
+    return (double) disk.freeBytes() < (1 - DISK_SHARE) * (double) disk.capacityBytes();
+  }
+
   private long diskRoomBytes() {
-    return (long) (DISK_SHARE * (double) (storage.diskBytes() + freeBytes / Math.max(1, sharers)));
-  }
-
-  private void measureLater() {
-    env.loop()
-        .schedule(
-            DISK_MILLIS,
-            () -> env.loop().offload(env.disk()::freeBytes, this::measured, _ -> measured(0)));
-  }
-
-  private void measured(long free) {
-    freeBytes = free;
-    measureLater();
+    return (long) (DISK_SHARE * (double) disk.capacityBytes());
   }
 }

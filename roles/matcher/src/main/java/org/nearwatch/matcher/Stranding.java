@@ -29,6 +29,8 @@ final class Stranding {
    */
 
   private static final Logger LOG = LoggerFactory.getLogger(Stranding.class);
+
+  /** Stranding is rare, and only delays trimming, which is in no hurry. */
   private static final long PERIOD_MILLIS = 5000;
 
   private final Env env;

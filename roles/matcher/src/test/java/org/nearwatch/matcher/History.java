@@ -37,6 +37,7 @@ final class History {
   private final Map<SubscriptionKey, Wish> wishes = new HashMap<>();
   private final List<SubscriptionKey> standing = new ArrayList<>();
   private final List<SubscriptionKey> passing = new ArrayList<>();
+  private final List<SubscriptionKey> hoarded = new ArrayList<>();
   private Predicate<SubscriptionKey> lost = _ -> false;
   private int pending;
 
@@ -58,13 +59,29 @@ final class History {
 
   /** A standing subscription is never ended. */
   void subscribe(boolean stands) {
+    subscribe(stands ? standing : passing, 8);
+  }
+
+  /** Adds a subscription with a long body, which stays until {@link #release}. */
+  void hoard(int bytes) {
+    subscribe(hoarded, bytes);
+  }
+
+  /** Ends the oldest of those, until only so many are left. */
+  void release(int left) {
+    while (hoarded.size() > left) {
+      append(Records.unsubscribe(hoarded.removeFirst()), _ -> {});
+    }
+  }
+
+  private void subscribe(List<SubscriptionKey> into, int bodyBytes) {
     Wish wish = new Wish(word(), 1 + random.nextInt(5));
     byte[] keyword = wish.word().getBytes(UTF_8);
     append(
-        Records.subscribe(coordinate(), coordinate(), wish.k(), keyword, new byte[8]),
+        Records.subscribe(coordinate(), coordinate(), wish.k(), keyword, new byte[bodyBytes]),
         at -> {
           wishes.put(at.key(), wish);
-          (stands ? standing : passing).add(at.key());
+          into.add(at.key());
         });
   }
 
@@ -103,6 +120,7 @@ final class History {
   List<SubscriptionKey> subscriptions() {
     List<SubscriptionKey> all = new ArrayList<>(standing);
     all.addAll(passing);
+    all.addAll(hoarded);
     return all;
   }
 

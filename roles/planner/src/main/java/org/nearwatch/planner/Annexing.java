@@ -15,7 +15,8 @@ import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
 
 /**
- * Empties the lanes into the {@link Annex} once a surge is over, and sorts that by place.
+ * Sorts by location what {@link Closing} has put into the {@link Annex}, at the {@link Pace} that
+ * watchers can bear.
  *
  * <p>A lane that holds several towns is sent the posts of all that lies between them, and so is
  * every other lane. So the annex's first tree is taken as the <em>pattern</em>, and every group
@@ -29,11 +30,11 @@ final class Annexing {
   private static final int LEVELS = 3;
 
   private final LoadBook book;
-  private long dealtBefore;
-  private long grownAt;
+  private final Closing closing;
 
   Annexing(LoadBook book) {
     this.book = book;
+    closing = new Closing(book);
   }
 
   /** Whether the annex has no guests left, so that its groups are like those at home. */
@@ -49,54 +50,18 @@ final class Annexing {
   }
 
   void run(Layout layout, long now) {
-    List<PlannedGroup> lanes = layout.groups.stream().filter(group -> group.lane > 0).toList();
-    long dealt = lanes.stream().mapToLong(PlannedGroup::size).sum();
-    grownAt = dealt > dealtBefore ? now : grownAt;
-    dealtBefore = dealt;
     Annex annex = layout.plan.annex();
+    boolean due = closing.isDue(layout, now);
     if (annex != null && !isSorted(annex)) {
-      sort(layout, annex);
-    } else if (now - grownAt >= layout.rules.coldMillis() / 2
-        && dealt > Math.min(Splitting.SMALL, layout.rules.largestGroup() / 4)
-        && lanes.stream().allMatch(Annexing::isReady)) {
-      close(layout, lanes);
+      sort(layout, annex, new Pace(layout));
+    } else {
+      closing.run(layout, due);
     }
   }
 
-  /** Splits each lane's past from its future, all at one position. */
-  private void close(Layout layout, List<PlannedGroup> lanes) {
-    Annex annex = layout.plan.annex();
-    long reached =
-        lanes.stream()
-            .flatMap(group -> group.copies.stream())
-            .mapToLong(PlannedGroup.Copy::position)
-            .max()
-            .orElse(0);
-    long before = Math.max(reached, layout.plan.position()) + 1;
-    if (annex != null && before <= annex.before()) {
-      return;
-    }
-    for (PlannedGroup group : lanes) {
-      Branch.Leaf past = new Branch.Leaf(layout.newGroupId());
-      Branch.Leaf future = new Branch.Leaf(layout.newGroupId());
-      book.bequeath(past.group(), group.estimate.part(1, 1));
-      book.bequeath(future.group(), group.estimate.part(0, 0));
-      group.touched = true;
-      Branch into = new Branch.Fork(new Split.Since(before), past, future);
-      layout.steps.add(new Step.SplitGroup(group.id(), into, "the surge in its lane is over"));
-    }
-    layout.steps.add(new Step.CloseLanes(before));
-  }
-
-  private void sort(Layout layout, Annex annex) {
+  private void sort(Layout layout, Annex annex, Pace pace) {
     Map<Integer, PlannedGroup> byId = new HashMap<>();
-    Set<PlannedMatcher> busy = new HashSet<>();
-    for (PlannedGroup group : layout.groups) {
-      byId.put(group.id(), group);
-      group.copies.stream()
-          .filter(copy -> group.isHeir(copy) && !copy.isDurable())
-          .forEach(copy -> busy.add(copy.matcher()));
-    }
+    layout.groups.forEach(group -> byId.put(group.id(), group));
     Branch pattern = pattern(annex.tree());
     Map<Branch, Set<Integer>> guestsAt = new LinkedHashMap<>();
     findGuests(annex.tree(), pattern, guestsAt);
@@ -109,7 +74,7 @@ final class Annexing {
           }
           ids.stream().filter(seen::add).map(byId::get).forEach(waiting::add);
           if (layout.hasRoomForSteps()) {
-            settle(layout, at, waiting, busy);
+            settle(layout, at, waiting, pace);
           }
         });
   }
@@ -134,8 +99,7 @@ final class Annexing {
   }
 
   /** One round for the guests at one branch, after its own group if it is a leaf. */
-  private void settle(
-      Layout layout, Branch at, List<PlannedGroup> waiting, Set<PlannedMatcher> busy) {
+  private void settle(Layout layout, Branch at, List<PlannedGroup> waiting, Pace pace) {
     List<PlannedGroup> alone = new ArrayList<>();
     boolean paired = false;
     while (!waiting.isEmpty()) {
@@ -150,36 +114,41 @@ final class Annexing {
         alone.add(one);
       } else {
         waiting.remove(other);
-        join(layout, one, other, busy);
+        join(layout, one, other, pace);
         paired = true;
       }
     }
     if (!paired && at instanceof Branch.Fork) {
-      alone.forEach(guest -> cut(layout, guest, at, busy));
+      alone.forEach(guest -> cut(layout, guest, at, pace));
     }
   }
 
   /** The pattern's own group takes any guest until it is large enough to be split. */
   private static boolean fit(Layout layout, PlannedGroup one, PlannedGroup other) {
-    return one.size() + (one.guest ? other.size() : 0) <= layout.rules.largestGroup();
+    return one.size() + (one.guest ? other.size() : 0) <= layout.rules.largestGroup()
+        && one.watched() + (one.guest ? other.watched() : 0) <= layout.rules.mostWatched();
   }
 
-  private void join(Layout layout, PlannedGroup one, PlannedGroup other, Set<PlannedMatcher> busy) {
-    if (!isReady(one) || !isReady(other)) {
+  private void join(Layout layout, PlannedGroup one, PlannedGroup other, Pace pace) {
+    if (!Pace.isReady(one) || !Pace.isReady(other)) {
       return;
     }
     if (Merging.areTogether(one, other)) {
-      if (occupy(one, busy)) {
+      if (pace.pause(List.of(one, other))) {
         Merging.merge(layout, book, one, other, "both were dealt into lanes from the same area");
       }
       return;
     }
     // Towards the emptier matchers, or every merge would end on the first guest's.
     boolean first = heldAfter(one, other) <= heldAfter(other, one);
-    String reason = "to merge with what other lanes were dealt from the same area";
-    if (!Merging.gather(layout, first ? other : one, first ? one : other, reason)) {
-      Merging.gather(layout, first ? one : other, first ? other : one, reason);
+    if (!gather(layout, first ? other : one, first ? one : other, pace)) {
+      gather(layout, first ? one : other, first ? other : one, pace);
     }
+  }
+
+  private static boolean gather(Layout layout, PlannedGroup guest, PlannedGroup host, Pace pace) {
+    String reason = "to merge with what other lanes were dealt from the same area";
+    return pace.move(guest, () -> Merging.gather(layout, guest, host, reason));
   }
 
   private static long heldAfter(PlannedGroup host, PlannedGroup guest) {
@@ -189,14 +158,14 @@ final class Annexing {
         .orElse(0);
   }
 
-  private void cut(Layout layout, PlannedGroup guest, Branch at, Set<PlannedMatcher> busy) {
-    if (isReady(guest) && occupy(guest, busy)) {
+  private void cut(Layout layout, PlannedGroup guest, Branch at, Pace pace) {
+    if (Pace.isReady(guest) && pace.pause(List.of(guest))) {
       Branch into = copy(at, LEVELS, layout);
       List<Integer> children = into.groups();
       double share = 1.0 / children.size();
       children.forEach(child -> book.bequeath(child, guest.estimate.part(share, share)));
       guest.touched = true;
-      layout.steps.add(new Step.SplitGroup(guest.id(), into, "to sort a past surge by place"));
+      layout.steps.add(new Step.SplitGroup(guest.id(), into, "to sort a past surge by location"));
     }
   }
 
@@ -204,14 +173,5 @@ final class Annexing {
     return levels > 0 && branch instanceof Branch.Fork(Split split, Branch low, Branch high)
         ? new Branch.Fork(split, copy(low, levels - 1, layout), copy(high, levels - 1, layout))
         : new Branch.Leaf(layout.newGroupId());
-  }
-
-  private static boolean isReady(PlannedGroup group) {
-    return group.isSettled() && group.isCalm();
-  }
-
-  /** A split or a merge pauses its groups, so a matcher does one at a time. */
-  private static boolean occupy(PlannedGroup group, Set<PlannedMatcher> busy) {
-    return group.matchers.stream().noneMatch(busy::contains) && busy.addAll(group.matchers);
   }
 }

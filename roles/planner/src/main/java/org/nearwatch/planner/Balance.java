@@ -31,6 +31,13 @@ final class Balance {
   /** A copy that came less than this long ago has not shown its load yet. */
   private static final long REST_MILLIS = 30_000;
 
+  /**
+   * Every new copy catches up through the routers, which all matchers share. With no such limit,
+   * 300 matchers began 1,600 steps in 10 s. This many still part a load's towns in its first
+   * minutes.
+   */
+  private static final int MOST_FETCHES_FOR_A_PARTING = 32;
+
   private record Move(PlannedGroup group, PlannedMatcher to, double merit) {}
 
   private final Troubles troubles = new Troubles();
@@ -77,7 +84,8 @@ final class Balance {
     boolean splitting = overloaded && from.groups.stream().anyMatch(tooHeavy);
     Move best = null;
     for (PlannedGroup group : from.groups) {
-      double crowding = from.outgoing == 0 ? Score.crowding(layout, group, from) : 0;
+      boolean turn = from.outgoing == 0 && layout.fetches < MOST_FETCHES_FOR_A_PARTING;
+      double crowding = turn ? Score.crowding(layout, group, from) : 0;
       if (!(overloaded || giving || crowding > 0) || group.size() == 0 || !group.restsOn(from)) {
         continue;
       }
@@ -85,7 +93,10 @@ final class Balance {
       int liked = layout.liking(group, from);
       for (PlannedMatcher to : receivers(layout, group, from, crowding > 0)) {
         // A move costs both ends time. While anyone is drowning, all there is to spare is theirs.
-        boolean lagging = !to.isCalm() || (layout.rescuing && !from.behind);
+        boolean lagging =
+            (from.drowning && to.congested)
+                ? to.drowning
+                : !to.isCalm() || (layout.rescuing && !from.behind);
         int tolls = (lagging ? 1 : 0) + (resting ? 1 : 0) + (splitting ? 1 : 0);
         int liking = layout.liking(group, to);
         // Nobody waits for a parting, so it takes its turn. Hundreds at once would stall a load.
@@ -126,7 +137,7 @@ final class Balance {
     for (PlannedMatcher to : layout.receiving) {
       if (willDo.test(to)) {
         receivers.add(to);
-        if ((to.isCalm() || to.congested)
+        if ((to.isCalm() || (to.congested && !to.drowning))
             && Score.isRoomy(layout, to, group)
             && !(parting && (to.incoming > 0 || layout.liking(group, to) < 0))) {
           break;

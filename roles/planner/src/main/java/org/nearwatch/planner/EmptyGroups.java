@@ -14,6 +14,7 @@ import org.nearwatch.core.plan.Step;
  * region is loaded first should start out on as many machines as it can.
  */
 final class EmptyGroups {
+  /** More would hardly lighten a surge, and each adds to its posts' fan-out. */
   private static final int MAX_LANES = 96;
 
   /** With the next, the latitudes of the inhabited world. */

@@ -16,6 +16,7 @@ import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Hosts;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.placement.cost.Cause;
 import org.nearwatch.placement.cost.CostModel;
@@ -75,8 +76,17 @@ final class Layout {
   /** Whether a surge is being dealt out. Its load will be gone before a move could finish. */
   boolean surging;
 
+  /**
+   * Whether nearly all matchers are far behind. Spreading the load would then gain nothing, and
+   * each new group or copy is more work for the routers, which may be the cause.
+   */
+  final boolean stalled;
+
   /** Whether some matcher is drowning. */
   final boolean rescuing;
+
+  /** How many copies are on their way to a matcher. */
+  int fetches;
 
   final double meanSize;
 
@@ -102,6 +112,7 @@ final class Layout {
     this.book = book;
     this.moves = moves;
     nextGroupId = plan.nextGroupId();
+    stalled = lag.isStalled();
     addMatchers(liveness, lag);
     // A drain never costs a copy: with too few matchers left, it waits for another to join.
     long staying = matchers.stream().filter(matcher -> !matcher.draining).count();
@@ -143,11 +154,12 @@ final class Layout {
       matcher.dead = liveness.isDead(matcher.name);
       matcher.behind = lag.isBehind(matcher.name);
       matcher.congested = lag.isCongested();
-      matcher.drowning = lag.isFarBehind(matcher.name) && !matcher.congested;
+      matcher.drowning = lag.isFarBehind(matcher.name);
       if (report != null && liveness.isUp(matcher.name)) {
         matcher.reporting = true;
         matcher.sharing = report.sharing();
         matcher.slowness = book.handicap(matcher.name);
+        matcher.core = report.core();
         matcher.roomBytes = report.roomBytes();
       }
       matchers.add(matcher);
@@ -182,7 +194,9 @@ final class Layout {
   }
 
   private static void findLowSiblings(Branch branch, Set<Integer> lows) {
-    if (branch instanceof Branch.Fork(_, Branch.Leaf(int low), Branch.Leaf _)) {
+    // A split by position is a lane that is being closed, and must stand.
+    if (branch instanceof Branch.Fork(Split split, Branch.Leaf(int low), Branch.Leaf _)
+        && !(split instanceof Split.Since)) {
       lows.add(low);
     } else if (branch instanceof Branch.Fork fork) {
       findLowSiblings(fork.low(), lows);
@@ -212,6 +226,7 @@ final class Layout {
         copy.matcher().outgoing += group.bulk();
       } else if (!copy.isDurable() && !group.isHeir(copy)) {
         copy.matcher().expect(group);
+        fetches++;
       }
       if (copy.isCatchingUp() && moves.millisSinceSent(group, copy.matcher()) > CATCH_UP_MILLIS) {
         copy.matcher().behind = true;
@@ -305,6 +320,7 @@ final class Layout {
     group.matchers.add(to);
     to.groups.add(group);
     to.expect(group);
+    fetches++;
     charge(to, group, 1);
     moves.record(group, from, to);
     steps.add(new Step.AddCopy(group.id(), to.name, reason));

@@ -27,15 +27,26 @@ final class LoadBook {
   /**
    * What is believed of a group.
    *
+   * @param watched the share of its subscriptions that are watched
    * @param metered false for a guess that a new group inherited
    */
-  record Estimate(Work forecast, double noise, int size, long bytes, boolean metered) {
-    static final Estimate UNKNOWN = new Estimate(new Work(), 0, 0, 0, false);
+  record Estimate(
+      Work forecast, double noise, int size, long bytes, double watched, boolean metered) {
+    static final Estimate UNKNOWN = new Estimate(new Work(), 0, 0, 0, 0, false);
 
     /** A guess at a piece that has these shares of the load and of the size. */
     Estimate part(double ofLoad, double ofSize) {
       Work work = forecast.times(ofLoad).set(Cause.COPY, 1);
-      return new Estimate(work, noise, (int) (size * ofSize), (long) (bytes * ofSize), false);
+      return new Estimate(
+          work, noise, (int) (size * ofSize), (long) (bytes * ofSize), watched, false);
+    }
+
+    /** A guess at what this and another merge into. */
+    Estimate plus(Estimate other) {
+      Work work = forecast.times(1).add(other.forecast, 1).set(Cause.COPY, 1);
+      int both = size + other.size;
+      double watches = watched * size + other.watched * other.size;
+      return new Estimate(work, 0, both, bytes + other.bytes, watches / Math.max(1, both), false);
     }
 
     /** Whether it is metered or inherited. Every such forecast counts the copy itself. */
@@ -80,22 +91,26 @@ final class LoadBook {
     estimates.keySet().removeIf((int group) -> !plan.groups().containsKey(group));
     for (Group group : plan.groups().values()) {
       CopyReport best = null;
+      int watches = 0;
       for (Group.Holder holder : group.holders()) {
         CopyReport copy = copy(group, holder);
+        watches += copy == null ? 0 : copy.watches();
         if (copy != null && (best == null || copy.observedSeconds() > best.observedSeconds() + 1)) {
           best = copy;
         }
       }
       if (best != null) {
-        estimates.put(group.id(), revised(estimate(group.id()), best));
+        estimates.put(group.id(), revised(estimate(group.id()), best, watches));
       }
     }
   }
 
-  private static Estimate revised(Estimate old, CopyReport copy) {
+  private static Estimate revised(Estimate old, CopyReport copy, int watches) {
+    double watched = Math.min(1, watches / Math.max(1.0, copy.size()));
     return copy.observedSeconds() >= TRUSTED_SECONDS
-        ? new Estimate(copy.forecast(), copy.noise(), copy.size(), copy.bytes(), true)
-        : new Estimate(old.forecast(), old.noise(), copy.size(), copy.bytes(), old.metered());
+        ? new Estimate(copy.forecast(), copy.noise(), copy.size(), copy.bytes(), watched, true)
+        : new Estimate(
+            old.forecast(), old.noise(), copy.size(), copy.bytes(), old.watched(), old.metered());
   }
 
   /** Gives a group that is about to be made a first estimate. */

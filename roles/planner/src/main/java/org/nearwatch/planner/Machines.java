@@ -15,6 +15,10 @@ import org.nearwatch.core.cluster.Roster;
  * <p>The planner can move only matching. What gateways, routers and log nodes take of a machine is
  * measured, and the matching is poured on top of it until the machines are level. Level machines
  * have the most left over for the work of one that is lost.
+ *
+ * <p>A machine may be fuller than its nodes' figures say, by the kernel's work or what its host
+ * withholds. So no share is more than its matcher's loop has time for, and when time is short
+ * everywhere, all loops are busy for the same part of theirs.
  */
 final class Machines {
   /** Other roles' use is averaged over this long, so that a surge or a restart moves nothing. */
@@ -26,7 +30,7 @@ final class Machines {
   /** No share is further than this from the mean, since groups bring their bytes with them. */
   private static final double SKEW = 0.5;
 
-  /** A matcher has one thread, and with this much of a core it has no time left to catch up. */
+  /** A matcher has one thread, and if that is this busy it has no time left to catch up. */
   private static final double SATURATED = 0.8;
 
   /** A running total of processor time, and its growth of late. */
@@ -98,8 +102,11 @@ final class Machines {
     double[] others = new double[working.size()];
     // A survivor's loop must have room for its part of a lost machine's copies.
     double room = SATURATED * (counts.size() - 1) / Math.max(1, counts.size());
+    double busiest =
+        Math.max(
+            room, mean / working.stream().mapToDouble(matcher -> matcher.core).average().orElse(1));
     double least = (1 - SKEW) * mean;
-    double most = Math.clamp(room, mean, (1 + SKEW) * mean);
+    double[] most = new double[working.size()];
     double high = 0;
     for (int i = 0; i < cores.length; i++) {
       String host = working.get(i).member.node().host();
@@ -107,7 +114,8 @@ final class Machines {
       int count = counts.getOrDefault(host, 1);
       cores[i] = machine.cores() > 0 ? machine.cores() / count : 1;
       others[i] = counts.size() > 1 && !idle ? machine.others() / overhead / count : 0;
-      high = Math.max(high, (most + others[i]) / cores[i]);
+      most[i] = Math.clamp(busiest * working.get(i).core, least, (1 + SKEW) * mean);
+      high = Math.max(high, (most[i] + others[i]) / cores[i]);
       working.get(i).variance += NOISE * others[i] * NOISE * others[i];
     }
     double low = 0;
@@ -115,7 +123,7 @@ final class Machines {
       double level = (low + high) / 2;
       double sum = 0;
       for (int i = 0; i < cores.length; i++) {
-        working.get(i).share = Math.clamp(level * cores[i] - others[i], least, most);
+        working.get(i).share = Math.clamp(level * cores[i] - others[i], least, most[i]);
         sum += working.get(i).share;
       }
       low = sum < mean * cores.length ? level : low;

@@ -4,8 +4,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.nearwatch.core.plan.Step;
-import org.nearwatch.placement.cost.Cause;
-import org.nearwatch.planner.LoadBook.Estimate;
 
 /**
  * Merges siblings that have long been cold and small.
@@ -74,7 +72,8 @@ final class Merging {
     return low.estimate.metered()
         && high.estimate.metered()
         && low.load + high.load <= COLD * Splitting.PIECE * layout.unit
-        && low.size() + high.size() <= COLD * Splitting.pieceSize(layout);
+        && low.size() + high.size() <= COLD * Splitting.pieceSize(layout)
+        && low.watched() + high.watched() <= layout.rules.mostWatched();
   }
 
   static boolean areTogether(PlannedGroup one, PlannedGroup other) {
@@ -84,15 +83,7 @@ final class Merging {
   static void merge(
       Layout layout, LoadBook book, PlannedGroup low, PlannedGroup high, String reason) {
     int merged = layout.newGroupId();
-    int size = low.size() + high.size();
-    book.bequeath(
-        merged,
-        new Estimate(
-            low.estimate.forecast().times(1).add(high.estimate.forecast(), 1).set(Cause.COPY, 1),
-            0,
-            size,
-            low.bytes() + high.bytes(),
-            false));
+    book.bequeath(merged, low.estimate.plus(high.estimate));
     low.touched = true;
     high.touched = true;
     layout.steps.add(new Step.MergeGroups(low.id(), high.id(), merged, reason));

@@ -15,6 +15,7 @@ import org.nearwatch.planner.PlannedGroup.Copy;
  * must not be sent back to. Losing this memory, as a planner that takes over does, is harmless.
  */
 final class Moves {
+  /** Longer than a hotspot usually stays, so that a group does not go to and fro. */
   private static final long REMEMBER_MILLIS = 300_000;
 
   /** A new copy that is not durable after this long is given up, and made somewhere else. */

@@ -23,6 +23,7 @@ final class NodeLag {
    */
   private static final long BEHIND_MILLIS = 1_000;
 
+  /** Past the 2 s that results may be behind, which no ordinary pause reaches. */
   private static final long FAR_BEHIND_MILLIS = 2_500;
 
   /** A node that has only just caught up has nothing to spare. */
@@ -37,6 +38,8 @@ final class NodeLag {
   private final Map<String, Long> lags = new HashMap<>();
   private final Map<String, Long> lastBehind = new HashMap<>();
   private boolean congested;
+  private long usualMillis;
+  private boolean stalled;
   private long now;
 
   void observe(Plan plan, Roster roster, long nowMillis) {
@@ -59,6 +62,15 @@ final class NodeLag {
       reachedAt.pollFirstEntry();
     }
     lastBehind.values().removeIf(at -> now - at > RECOVERY_MILLIS);
+    long[] sorted =
+        plan.withRole(Role.MATCHER).stream()
+            .map(Member::name)
+            .filter(roster::isUp)
+            .mapToLong(this::millis)
+            .sorted()
+            .toArray();
+    usualMillis = sorted.length == 0 ? 0 : Math.max(0, sorted[(sorted.length - 1) / 2]);
+    stalled = sorted.length > 0 && sorted[(sorted.length - 1) / 10] >= FAR_BEHIND_MILLIS;
     congested =
         areMostBehind(plan, roster, Role.MATCHER) || areMostBehind(plan, roster, Role.ROUTER);
   }
@@ -77,12 +89,18 @@ final class NodeLag {
     return lags.getOrDefault(node, 0L);
   }
 
-  boolean isFarBehind(String node) {
-    return millis(node) >= FAR_BEHIND_MILLIS;
+  /** Whether it is far behind the median matcher, so that the cause is its own. */
+  boolean isFarBehind(String matcher) {
+    return millis(matcher) - usualMillis >= FAR_BEHIND_MILLIS;
   }
 
   boolean isBehind(String node) {
     return lastBehind.containsKey(node);
+  }
+
+  /** Whether nine matchers in ten are far behind, so that none has time for another's work. */
+  boolean isStalled() {
+    return stalled;
   }
 
   /** Whether most matchers, or most routers, are behind: the cause is then no one matcher. */

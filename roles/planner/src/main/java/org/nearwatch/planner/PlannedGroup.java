@@ -89,9 +89,14 @@ final class PlannedGroup {
     return estimate.bytes();
   }
 
+  /** How many of its subscriptions are watched. Any step makes gateways ask for them again. */
+  int watched() {
+    return (int) Math.round(estimate.watched() * size());
+  }
+
   /** The price of moving it, in subscriptions. */
   int bulk() {
-    return size() + FIXED_BULK;
+    return size() + watched() + FIXED_BULK;
   }
 
   /** Whether no copy is loading, moving or silent. Only then may the group be retired. */

@@ -20,6 +20,7 @@ final class PlannedMatcher {
    */
   private static final int INCOMING_BULK = 100_000;
 
+  /** A busy matcher also pays for sending its groups, so only a few leave at a time. */
   private static final int OUTGOING_BULK = 150_000;
 
   final int index;
@@ -44,13 +45,16 @@ final class PlannedMatcher {
   /** Most of the cluster is behind the feed, so no one matcher is the cause. */
   boolean congested;
 
-  /** It is seconds behind, while most of the cluster keeps up. */
+  /** It is seconds further behind than most matchers. */
   boolean drowning;
 
   double sharing = 1;
 
   /** How much longer work takes here than on the others: about 1. */
   double slowness = 1;
+
+  /** The part of a core that its loop gets while it has work. */
+  double core = 1;
 
   long roomBytes = Long.MAX_VALUE;
   double load;

@@ -24,6 +24,7 @@ public final class Planner {
   /** How long the first plan waits for the listed nodes that are missing. */
   private static final long FOUNDING_MILLIS = 20_000;
 
+  /** Short, since two planners at once are harmless: the log takes only one change to each plan. */
   private static final long TAKE_OVER_MILLIS = 1_000;
 
   /** Tuning waits while a surge is dealt out, and a little after, but no longer than this. */
@@ -32,6 +33,7 @@ public final class Planner {
   /** Subscriptions that grow by a tenth are a bulk load, and not a surge. */
   private static final double GROWTH = 1.1;
 
+  /** A bulk load comes in fits, and a pause should not end it. */
   private static final long GROWING_MILLIS = 45_000;
 
   /** A request to one matcher. */
@@ -181,9 +183,9 @@ public final class Planner {
     } else if (!plan.paused()) {
       balance.run(layout, group -> splitting.isTooHeavy(layout, group), now);
       asks = splitting.run(layout, _ -> true, matcher -> balance.needsSplits(matcher, now), now);
+      EmptyGroups.addMissing(layout);
       annexing.run(layout, now);
       merging.run(layout, now);
-      EmptyGroups.addMissing(layout);
     }
     boolean loaded = layout.meanLoad > 0 && !layout.lightestFirst.isEmpty();
     imbalance = loaded ? 1 + layout.lightestFirst.last().excess() / layout.meanLoad : 1;
@@ -206,7 +208,7 @@ public final class Planner {
 
   /**
    * A surge's load is gone before a move could finish, and moving would only add to it. An import
-   * that is sorted by place looks the same, but goes on filling its home groups.
+   * that is sorted by location looks the same, but goes on filling its home groups.
    */
   private boolean isRidingOutSurge(boolean crowding, long now) {
     if (!crowding) {

@@ -42,7 +42,10 @@ import org.slf4j.LoggerFactory;
 public final class PlannerNode implements Node {
   private static final Logger LOG = LoggerFactory.getLogger(PlannerNode.class);
 
+  /** Small beside the second between load reports, so that each is acted on promptly. */
   private static final long ROUND_MILLIS = 200;
+
+  /** Prices drift slowly, and each sending goes to every matcher. */
   private static final long PRICES_MILLIS = 3_000;
 
   /** After a longer gap between rounds, messages that have waited may be old news. */

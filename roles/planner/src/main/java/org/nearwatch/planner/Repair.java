@@ -21,6 +21,7 @@ final class Repair {
   /** Past this share of its room a matcher is a last resort, and past the second it is none. */
   private static final double TIGHT = 0.9;
 
+  /** All of a matcher's room. A repair must not make a second matcher fail. */
   private static final double BURSTING = 1;
 
   private final Layout layout;

@@ -36,4 +36,13 @@ public record Rules(
         0.0022,
         true);
   }
+
+  /**
+   * How many watched subscriptions a step that could wait should pause. It is 10,000 by default.
+   * With up to 120,000, watchers waited up to 2.9 s on one-core matchers; see
+   * journal/placement-watches.md.
+   */
+  int mostWatched() {
+    return Math.ceilDiv(largestGroup, 6);
+  }
 }

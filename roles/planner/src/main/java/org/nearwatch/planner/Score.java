@@ -15,6 +15,7 @@ final class Score {
    */
   private static final double BULKY = 1.2;
 
+  /** Uneven memory is only untidy, so work can still outweigh it. */
   private static final double BULKY_WEIGHT = 3;
 
   /** A matcher may hold any multiple of the mean in this share of its room. */
@@ -23,6 +24,7 @@ final class Score {
   /** From this share of its room on, each twentieth weighs like twice the work. */
   private static final double FULL = 0.85;
 
+  /** A full matcher stops subscribes, so this soon outweighs any imbalance of work. */
   private static final double FULL_WEIGHT = 20;
 
   /** A move is scored as if its group were this much larger, so that no error makes it a loss. */

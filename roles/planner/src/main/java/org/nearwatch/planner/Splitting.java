@@ -31,6 +31,7 @@ final class Splitting {
    */
   private static final double TOO_MUCH = 0.25;
 
+  /** Pieces this small can be packed to within the imbalance that is tolerated. */
   static final double PIECE = 0.1;
 
   /** From this many matchers on, a piece has at most this share of all subscriptions. */
@@ -68,7 +69,10 @@ final class Splitting {
   /** How many subscriptions one matcher may have in splits that are not yet durable. */
   private static final int SPLITTING_BULK = 100_000;
 
+  /** A few load reports. An answer that has not come by then is lost. */
   private static final long ANSWER_MILLIS = 3_000;
+
+  /** Pricing a split costs its holder time, and the answer seldom changes sooner. */
   private static final long REFUSAL_MILLIS = 30_000;
 
   private record Asked(SplitAsk ask, long atMillis) {}
@@ -116,7 +120,15 @@ final class Splitting {
 
   private static boolean isTooLarge(Layout layout, PlannedGroup group) {
     return group.size() > layout.rules.largestGroup()
-        || (group.lane == 0 && group.size() > Math.max(SMALL, TOO_MUCH * sizeUnit(layout)));
+        || isTooWatched(layout, group)
+        || (group.lane == 0
+            && !layout.stalled
+            && group.size() > Math.max(SMALL, TOO_MUCH * sizeUnit(layout)));
+  }
+
+  /** The annex's own groups are paused by every guest that they take in. */
+  private static boolean isTooWatched(Layout layout, PlannedGroup group) {
+    return group.lane == PlannedGroup.UNSORTED && group.watched() > layout.rules.mostWatched();
   }
 
   /** Records the splits that are ready, and returns the prices to ask for. */
@@ -194,6 +206,9 @@ final class Splitting {
     int most = Math.min(group.size(), swamped.isEmpty() ? MOST_FOR_LOAD : MOST_IF_SWAMPED);
     double forLoad = heavy || chip ? Math.min(most, group.load / aim) : 0;
     double forSize = large ? group.size() / pieceSize(layout) : 0;
+    if (isTooWatched(layout, group)) {
+      forSize = Math.max(forSize, 2.0 * group.watched() / layout.rules.mostWatched());
+    }
     int pieces =
         Math.clamp(
             Math.round(Math.max(forLoad, forSize)),

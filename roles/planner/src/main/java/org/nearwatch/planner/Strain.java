@@ -8,12 +8,13 @@ import java.util.Map;
  *
  * <p>A saturated loop measures only the part of a core that it gets, and on a slow or shared
  * machine that can look like the mean. Lag is the plain evidence. The mark-up rises in steps until
- * the matcher gains on the feed, and fades slowly, so that its load does not come straight back.
+ * the matcher gains on the feed, and then fades.
  */
 final class Strain {
   /** A step takes the load to this many units above its share. */
   private static final double STEP = 0.2;
 
+  /** It bounds what a matcher loses if its lag has another cause than load. */
   private static final double MOST = 2.5;
 
   /** Long enough for the last step's moves to have finished. */
@@ -25,8 +26,11 @@ final class Strain {
   /** A restart or a long pause leaves a lag too, so the first step waits to see it last. */
   private static final long FIRST_REVIEW_MILLIS = 2_000;
 
-  /** Slow, so that the load that a matcher has shed does not come straight back. */
-  private static final double FADING_MILLIS = 900_000;
+  /**
+   * As long as the measures of its speed take to show a lasting cause. Over 900 s, matchers that
+   * had lagged at the cold start of a load were left with half their share for all of it.
+   */
+  private static final double FADING_MILLIS = 60_000;
 
   private record Review(long dueMillis, long lagMillis) {}
 
@@ -43,7 +47,7 @@ final class Strain {
   void review(Layout layout, NodeLag lag, long now) {
     double kept = StrictMath.exp((lastMillis - now) / FADING_MILLIS);
     lastMillis = now;
-    markUps.replaceAll((_, markUp) -> 1 + (markUp - 1) * kept);
+    markUps.replaceAll((name, markUp) -> lag.isFarBehind(name) ? markUp : 1 + (markUp - 1) * kept);
     markUps.keySet().retainAll(layout.plan.members().keySet());
     Map<String, Review> next = new HashMap<>();
     for (PlannedMatcher matcher : layout.matchers) {

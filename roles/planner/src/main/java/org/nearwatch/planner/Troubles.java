@@ -1,6 +1,7 @@
 package org.nearwatch.planner;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -36,20 +37,27 @@ final class Troubles {
   private double peak;
   private long lastMillis;
 
-  void judge(Layout layout, Iterable<PlannedMatcher> matchers, long now) {
+  void judge(Layout layout, List<PlannedMatcher> matchers, long now) {
     double total = layout.meanLoad * layout.working;
     peak = Math.max(total, peak * StrictMath.exp(Math.min(0, lastMillis - now) / EBB_MILLIS));
     double ebb = (peak - total) / layout.working;
     double band = layout.idle && !layout.growing ? IDLE_BAND : layout.rules.deadBand();
+    // A fast machine may lack the memory for its share. All others are then above theirs, at the
+    // edge of the band, and would pass groups round for ever. So the band begins at the median.
+    double median = matchers.isEmpty() ? 0 : matchers.get(matchers.size() / 2).excess();
+    double usual = Math.clamp(median, 0, layout.rules.deadBand() * layout.unit);
     Map<String, Trouble> next = new HashMap<>();
     for (PlannedMatcher matcher : matchers) {
       double doubt = matcher.drowning ? 0 : ebb + 2 * Math.sqrt(matcher.variance);
-      double work = (matcher.excess() - doubt) / layout.unit;
+      double work = (matcher.excess() - doubt - (matcher.drowning ? 0 : usual)) / layout.unit;
       // Relative to its share and not to the unit, so that a light load is spread too.
       double want = matcher.share > 0 ? 1 - 2 * (matcher.load + ebb) / matcher.share : 0;
+      // Or it is two bands short, which the others must make up for.
+      want = Math.max(want, (-matcher.excess() - doubt) / layout.unit - band);
       double memory = Score.memory(layout, matcher, 0);
-      double over = Math.max(work > band && !layout.surging ? work : 0, memory);
-      double worst = layout.surging ? over : Math.max(over, want);
+      boolean waits = layout.surging || (layout.stalled && !matcher.drowning);
+      double over = Math.max(work > band && !waits ? work : 0, memory);
+      double worst = waits ? over : Math.max(over, want);
       Trouble last = troubles.get(matcher.name);
       if (last != null && last.sum() >= PATIENCE && isMending(layout, matcher, last.starved())) {
         next.put(matcher.name, last);

@@ -7,9 +7,11 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.plan.Step;
 
 class AnnexingTest {
@@ -67,6 +69,48 @@ class AnnexingTest {
     rig.await(120, "a merge", () -> !rig.steps(Step.MergeGroups.class).isEmpty());
 
     rig.down.add("p0");
+
+    awaitSorted(rig);
+  }
+
+  @Test
+  void crowdsThatAreStillWatchingAreSortedInSmallStepsAndFewAtOnce() {
+    Rig rig = new Rig(30, 30, 6);
+    IntStream.range(0, 8).forEach(i -> rig.join("g" + i, Role.GATEWAY, "g" + i));
+    rig.loadOfBlock = _ -> 0.25 / 200;
+    rig.run(60);
+    rig.watching = true;
+
+    surge(rig, 3000, turn -> turn / 15 % 5 * 150 + turn / 75);
+    awaitSorted(rig);
+
+    assertThat(rig.mostPausedByAStep).as("no more than a lane had").isLessThanOrEqualTo(20_000);
+    assertThat(rig.mostPausedAtOnce).isLessThanOrEqualTo(100_000);
+  }
+
+  @Test
+  void aPlannerThatTakesOverFinishesTheClosing() {
+    Rig rig = Rig.settled(12);
+    rig.watching = true;
+    surge(rig, 600, turn -> turn / 7);
+    rig.await(120, "a split", () -> !rig.steps(Step.SplitGroup.class).isEmpty());
+    assertThat(rig.plan.annex()).isNull();
+
+    rig.down.add("p0");
+
+    awaitSorted(rig);
+  }
+
+  @Test
+  void lanesAreLeftAloneUntilTheyAreSentMuch() {
+    Rig rig = Rig.settled(12);
+    rig.watching = true;
+    rig.receipts = group -> rig.watched(group) > 0 ? 1 : 10;
+    surge(rig, 600, turn -> turn / 7);
+    rig.run(300);
+    assertThat(rig.steps).isEmpty();
+
+    rig.receipts = group -> rig.watched(group) > 0 ? 100 : 10;
 
     awaitSorted(rig);
   }

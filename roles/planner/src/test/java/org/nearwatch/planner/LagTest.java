@@ -72,6 +72,17 @@ class LagTest {
   }
 
   @Test
+  void aMatcherThatWasLongBehindGetsWorkAgainOnceItKeepsUp() {
+    Rig rig = Rig.settled(12);
+    rig.behind.add("m3");
+    rig.await(120, "much relief", () -> rig.load("m3") < 0.55 * rig.meanLoad());
+
+    rig.behind.clear();
+
+    rig.await(180, "more work", () -> rig.load("m3") > 0.7 * rig.meanLoad());
+  }
+
+  @Test
   void aBulkLoadIsSplitAndSpreadThoughEveryoneIsBehind() {
     Rig rig = new Rig(6, 6, 3);
     rig.behind.addAll(List.of("r0", "r1", "r2", "m0", "m1", "m2", "m3", "m4", "m5"));
@@ -99,6 +110,34 @@ class LagTest {
 
     assertThat(rig.steps(Step.AddCopy.class)).isNotEmpty();
     assertThat(rig.matchers()).allMatch(name -> rig.groupsOn(name).size() < 25);
+  }
+
+  @Test
+  void aMatcherThatIsFurtherBehindThanTheRestShedsThoughAllAreBehind() {
+    Rig rig = lagging(12);
+
+    rig.furtherBehind.add("m3");
+
+    rig.await(60, "relief", () -> rig.load("m3") < 0.8 * rig.meanLoad());
+    assertThat(rig.steps(Step.AddCopy.class)).allMatch(move -> move.reason().startsWith("m3 "));
+  }
+
+  @Test
+  void aYoungLoadIsNotCutFinerWhileEveryoneIsFarBehind() {
+    Rig rig = new Rig(60, 60, 6);
+    rig.blockSize = 0;
+    rig.run(3);
+    rig.behind.addAll(rig.matchers());
+    rig.run(10);
+    rig.steps.clear();
+    rig.blockSize = 4;
+    rig.loadOfBlock = _ -> EVEN;
+    rig.run(60);
+    assertThat(rig.steps).isEmpty();
+
+    rig.behind.clear();
+
+    rig.await(120, "an even load", () -> rig.imbalance() < 1.3);
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.nearwatch.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.DoubleSummaryStatistics;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,36 @@ class MachinesTest {
     rig.run(300);
 
     assertThat(busiestOverMean(rig)).isLessThan(1.12);
+  }
+
+  /** Its nodes' figures are like the others', but its loops have time for only 0.36 cores. */
+  @Test
+  void aMachineThatItsHostStarvesGetsOnlyWhatItsMatchersHaveTimeFor() {
+    Rig rig = eightMachines(24, 0.4);
+    IntStream.of(7, 15, 23).forEach(i -> rig.core.put("m" + i, 0.36));
+
+    rig.run(180);
+
+    assertThat(List.of("m7", "m15", "m23")).allMatch(name -> rig.load(name) < 0.32);
+  }
+
+  @Test
+  void aFastMachineThatLacksTheMemoryForItsShareDoesNotSetTheOthersPassingGroupsRound() {
+    Rig rig = eightMachines(24, 0.4);
+    rig.blockSize = 5_000;
+    rig.roomBytes = 1500 << 20;
+    IntStream.of(6, 7, 14, 15, 22, 23).forEach(i -> rig.slowness.put("m" + i, 0.5));
+    rig.run(600);
+    rig.steps.clear();
+
+    for (int turn = 0; turn < 6; turn++) {
+      IntStream.range(0, 6).forEach(i -> rig.slowness.remove("m" + i));
+      rig.slowness.put("m" + turn, 1.04);
+      rig.run(90);
+    }
+
+    assertThat(rig.steps(Step.AddCopy.class))
+        .allMatch(move -> rig.slowness.getOrDefault(move.matcher(), 1.0) == 0.5);
   }
 
   @Test

@@ -8,11 +8,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -52,7 +54,9 @@ final class Rig {
   final Set<String> neverDurable = new HashSet<>();
   final Set<String> neverLive = new HashSet<>();
   final Set<String> behind = new HashSet<>();
+  final Set<String> furtherBehind = new HashSet<>();
   final Map<String, Double> slowness = new HashMap<>();
+  final Map<String, Double> core = new HashMap<>();
 
   /** The cores of each host, and those that each node other than a matcher uses. */
   final Map<String, Double> cores = new HashMap<>();
@@ -65,7 +69,16 @@ final class Rig {
 
   final int blocks;
   IntToDoubleFunction loadOfBlock = _ -> 0;
+  ToDoubleFunction<Group> receipts = _ -> 0;
   boolean crowding;
+
+  /** Whether all that was dealt is watched. */
+  boolean watching;
+
+  /** The most watched subscriptions that one step has paused, and that one change has. */
+  long mostPausedByAStep;
+
+  long mostPausedAtOnce;
   Rules rules = Rules.of(Settings.DEFAULTS);
   int blockSize = 100;
   long roomBytes = Long.MAX_VALUE / 2;
@@ -144,7 +157,7 @@ final class Rig {
                   "cpu_seconds_total",
                   cpuSeconds.merge(node.name(), use(node) * ROUND_MILLIS / 1e3, Double::sum))
               .leader(node.name().equals("log0"))
-              .position(Math.max(0, now - (behind.contains(node.name()) ? 5_000 : 0)))
+              .position(Math.max(0, now - lagMillis(node.name())))
               .liveGroups(node.role() == Role.MATCHER ? new int[] {1} : new int[0])
               .build();
       long age = down.contains(node.name()) ? Roster.DOWN_AFTER_MILLIS : 0;
@@ -165,6 +178,10 @@ final class Rig {
         });
   }
 
+  private long lagMillis(String node) {
+    return furtherBehind.contains(node) ? 12_000 : behind.contains(node) ? 5_000 : 0;
+  }
+
   private Map<String, LoadReport> reports() {
     Map<String, List<CopyReport>> copies = new TreeMap<>();
     matchers().forEach(name -> copies.put(name, new ArrayList<>()));
@@ -173,13 +190,17 @@ final class Rig {
       work.set(Cause.COPY, 1);
       int size = blockSize * blocksOf(group.id()).size();
       long bytes = (long) BYTES_A_SUBSCRIPTION * size;
+      work.set(Cause.RECEIPT, receipts.applyAsDouble(group));
+      int watches = (int) (watched(group) / group.holders().size());
       for (String name : group.matchers()) {
         if (copies.containsKey(name)) {
           boolean durable = isDurable(name, group.id());
           boolean live = !neverLive.contains(name);
           copies
               .get(name)
-              .add(new CopyReport(group.id(), live, durable, 1, size, bytes, 9, work, 0, crowding));
+              .add(
+                  new CopyReport(
+                      group.id(), live, durable, 1, size, bytes, watches, 9, work, 0, crowding));
         }
       }
     }
@@ -189,7 +210,16 @@ final class Rig {
         (name, held) -> {
           double slow = slowness.getOrDefault(name, 1.0);
           reports.put(
-              name, new LoadReport(plan.position(), roomBytes, 1, slow, held, List.of(), second));
+              name,
+              new LoadReport(
+                  plan.position(),
+                  roomBytes,
+                  1,
+                  slow,
+                  core.getOrDefault(name, 1.0),
+                  held,
+                  List.of(),
+                  second));
         });
     return reports;
   }
@@ -199,7 +229,26 @@ final class Rig {
         && durableAt.getOrDefault(new Copy(matcher, group), Long.MAX_VALUE) <= now;
   }
 
+  long watched(Group group) {
+    return watching
+        ? blockSize * blocksOf(group.id()).stream().filter(b -> b >= blocks).count()
+        : 0;
+  }
+
+  private long paused(Step step) {
+    return switch (step) {
+      case Step.SplitGroup split -> watched(plan.groups().get(split.group()));
+      case Step.MergeGroups(int low, int high, _, _) ->
+          watched(plan.groups().get(low)) + watched(plan.groups().get(high));
+      default -> 0;
+    };
+  }
+
   private void apply(PlanChange change) {
+    LongSummaryStatistics paused =
+        change.steps().stream().mapToLong(this::paused).summaryStatistics();
+    mostPausedByAStep = Math.max(mostPausedByAStep, paused.getMax());
+    mostPausedAtOnce = Math.max(mostPausedAtOnce, paused.getSum());
     try {
       plan = plan.apply(change, plan.position() + 1);
     } catch (Plan.RejectedException e) {

@@ -27,7 +27,10 @@ final class BoxList {
 
   private static final int COLUMNS = 5;
   private static final int SHORTS_IN_A_LINE = 32;
+
+  /** Touching more of one list would push the other lists out of the cache. */
   private static final int TOUCHED_SHORTS = 40 * SHORTS_IN_A_LINE;
+
   static final VectorSpecies<Short> SPECIES =
       ShortVector.SPECIES_PREFERRED.length() <= BLOCK
           ? ShortVector.SPECIES_PREFERRED
@@ -158,9 +161,13 @@ final class BoxList {
     list[1 + 3 * capacity + place] = (short) Box.width(box);
   }
 
+  static short[] withRoomFor(short[] list, int size) {
+    return size <= capacity(list) ? list : resized(list, size);
+  }
+
   static short[] add(short[] list, int slot, long box) {
     int size = size(list);
-    short[] roomy = size < capacity(list) ? list : resized(list, size + 1);
+    short[] roomy = withRoomFor(list, size + 1);
     set(roomy, size, box);
     roomy[1 + 4 * capacity(roomy) + size] = (short) slot;
     roomy[0]++;

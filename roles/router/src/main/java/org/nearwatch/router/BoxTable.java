@@ -19,6 +19,7 @@ import org.nearwatch.core.geo.Box;
  * <em>sweep</em> over all terms, and only then are their numbers used again.
  */
 final class BoxTable {
+  /** A list holds each slot in a short. */
   static final int MAX_SLOTS = 0xffff;
 
   /**
@@ -32,9 +33,18 @@ final class BoxTable {
   /** So many changes' cache misses overlap. */
   private static final int QUEUED_CHANGES = 128;
 
+  /**
+   * Some sixty summaries of a large cluster, which give each term about ten boxes. It takes 55 MB.
+   */
+  private static final int GATHERED_CHANGES = 1 << 21;
+
+  /** A shorter run of one term's changes says too little about how many slots will have it. */
+  private static final int TELLING_RUN = 8;
+
   /** A slice of a sweep looks at about a millisecond's worth of boxes. */
   private static final int SWEEP_SLICE_BOXES = 500_000;
 
+  /** Finding a term's list misses the cache, which costs as much as scanning many boxes. */
   private static final int BOXES_WORTH_A_TERM = 100;
 
   /** A sweep waits no longer once one slot in so many is released. */
@@ -48,6 +58,7 @@ final class BoxTable {
   private final Entries entries = new Entries();
   private final IntConsumer termGone;
   private final BitSet taken = new BitSet();
+  private final BitSet begun = new BitSet();
   private final BitSet released = new BitSet();
   private final BitSet leaving = new BitSet();
 
@@ -58,12 +69,15 @@ final class BoxTable {
   private int swept;
   private long sweepsPutOff;
   private long boxes;
+  private final int[] boxesBySlot = new int[MAX_SLOTS];
 
-  private final int[] queuedSlots = new int[QUEUED_CHANGES];
-  private final int[] queuedTerms = new int[QUEUED_CHANGES];
-  private final long[] queuedBoxes = new long[QUEUED_CHANGES];
-  private final boolean[] queuedAsNew = new boolean[QUEUED_CHANGES];
-  private int queued;
+  private final ChangeQueue queue = new ChangeQueue(QUEUED_CHANGES);
+  private int queueLimit = QUEUED_CHANGES;
+
+  /** For the runs of one term's changes that are made together: their terms, and their bounds. */
+  private final int[] runTerms = new int[QUEUED_CHANGES];
+
+  private final int[] runStarts = new int[QUEUED_CHANGES + 1];
 
   /** {@code termGone} hears of each term that has lost its last box. */
   BoxTable(IntConsumer termGone) {
@@ -81,6 +95,7 @@ final class BoxTable {
     }
     int slot = taken.nextClearBit(0);
     taken.set(slot);
+    boxesBySlot[slot] = 0;
     homes.vacate(slot);
     return slot;
   }
@@ -98,6 +113,10 @@ final class BoxTable {
   /** Looks up the entries of some terms, and loads their heads. */
   Object[] fetch(int[] terms, int count) {
     flush();
+    return lookUp(terms, count);
+  }
+
+  private Object[] lookUp(int[] terms, int count) {
     // A new array, since the collector makes each store into an old one wait for all earlier ones.
     Object[] out = new Object[count];
     int sum = 0;
@@ -119,62 +138,100 @@ final class BoxTable {
     return entries.containsKey(term);
   }
 
-  /** Like {@link #put}, with no search, for a term that the slot does not have. */
-  void add(int slot, int term, long box) {
-    queue(slot, term, box, true);
-  }
-
   void put(int slot, int term, long box) {
-    queue(slot, term, box, false);
-  }
-
-  private void queue(int slot, int term, long box, boolean isNew) {
-    queuedSlots[queued] = slot;
-    queuedTerms[queued] = term;
-    queuedBoxes[queued] = box;
-    queuedAsNew[queued] = isNew;
-    if (++queued == QUEUED_CHANGES) {
+    begun.set(slot);
+    queue.add(slot, term, box);
+    if (queue.size() >= queueLimit) {
       flush();
     }
   }
 
-  /** Makes the queued changes in order, having fetched in stages what they will need. */
-  void flush() {
-    int count = queued;
-    if (count == 0) {
-      return;
+  /**
+   * Says whether many summaries are coming. Then far more changes wait, so that an entry is fetched
+   * once for a run of them.
+   */
+  void gather(boolean on) {
+    queueLimit = on ? GATHERED_CHANGES : QUEUED_CHANGES;
+    if (!on) {
+      flush();
+      queue.trim();
     }
-    queued = 0;
-    Object[] fetched = fetch(queuedTerms, count);
+  }
+
+  /** Makes the queued changes. */
+  void flush() {
+    queue.sort();
+    // The summaries that have yet to begin are likely to have the terms that the others have.
+    double growth =
+        queue.size() > QUEUED_CHANGES ? (double) taken.cardinality() / begun.cardinality() : 1;
+    for (int next = 0, end = queue.size(); next < end; ) {
+      int runs = 0;
+      for (; runs < QUEUED_CHANGES && next < end; runs++) {
+        runTerms[runs] = queue.term(next);
+        runStarts[runs] = next;
+        next = queue.endOfRun(next);
+      }
+      runStarts[runs] = next;
+      change(runs, growth);
+    }
+    queue.clear();
+  }
+
+  /** Makes some runs of changes in order, having fetched in stages what they will need. */
+  private void change(int runs, double growth) {
+    Object[] fetched = lookUp(runTerms, runs);
     int sum = 0;
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < runs; i++) {
       sum +=
           fetched[i] instanceof byte[] roll
-              ? BoxRoll.touch(roll, queuedSlots[i])
+              ? BoxRoll.touch(roll, queue.slot(runStarts[i]))
               : BoxList.touchSlots((short[]) fetched[i]);
     }
     touched = sum;
     // A bit for the low bits of each term whose entry has moved since it was fetched.
     long moved = 0;
-    for (int i = 0; i < count; i++) {
-      long bit = 1L << queuedTerms[i];
-      Object entry = (moved & bit) == 0 ? fetched[i] : entries.get(queuedTerms[i]);
+    for (int i = 0; i < runs; i++) {
+      long bit = 1L << runTerms[i];
+      Object entry = (moved & bit) == 0 ? fetched[i] : entries.get(runTerms[i]);
       int before = size(entry);
+      int run = runStarts[i + 1] - runStarts[i];
       Object after =
-          entry instanceof byte[] roll
-              ? change(roll, queuedSlots[i], queuedBoxes[i])
-              : change((short[]) entry, queuedSlots[i], queuedBoxes[i], queuedAsNew[i]);
-      replace(queuedTerms[i], entry, before, after);
+          run >= TELLING_RUN && growth > 1 && entry instanceof short[] list
+              ? withRoomFor(list, (int) Math.min(homes.limit(), growth * (before + run)))
+              : entry;
+      for (int next = runStarts[i]; next < runStarts[i + 1]; next++) {
+        after = change(after, queue.slot(next), queue.box(next));
+      }
+      replace(runTerms[i], entry, before, after);
       moved |= after.equals(entry) ? 0 : bit;
     }
+  }
+
+  /** Growing there by steps would leave five times as much garbage, in memory that is new. */
+  private Object withRoomFor(short[] list, int size) {
+    return suitsRoll(size) ? toRoll(list) : BoxList.withRoomFor(list, size);
+  }
+
+  private boolean suitsRoll(int size) {
+    return size >= LEAST_ROLL && size * SLOTS_TO_A_BOX >= homes.limit();
+  }
+
+  private Object change(Object entry, int slot, long box) {
+    int before = size(entry);
+    Object after =
+        entry instanceof byte[] roll
+            ? changeRoll(roll, slot, box)
+            : changeList((short[]) entry, slot, box);
+    boxesBySlot[slot] += size(after) - before;
+    return after;
   }
 
   private static int size(Object entry) {
     return entry instanceof byte[] roll ? BoxRoll.size(roll) : BoxList.size((short[]) entry);
   }
 
-  private Object change(short[] list, int slot, long box, boolean isNew) {
-    int place = isNew ? -1 : BoxList.find(list, slot);
+  private Object changeList(short[] list, int slot, long box) {
+    int place = BoxList.find(list, slot);
     if (box == Box.EMPTY) {
       return place < 0 ? list : BoxList.remove(list, place);
     } else if (place >= 0) {
@@ -182,18 +239,17 @@ final class BoxTable {
       return list;
     }
     short[] longer = BoxList.add(list, slot, box);
-    int size = BoxList.size(longer);
-    return size >= LEAST_ROLL && size * SLOTS_TO_A_BOX >= homes.limit() ? toRoll(longer) : longer;
+    return suitsRoll(BoxList.size(longer)) ? toRoll(longer) : longer;
   }
 
-  private Object change(byte[] roll, int slot, long box) {
+  private Object changeRoll(byte[] roll, int slot, long box) {
     if (box == Box.EMPTY) {
       BoxRoll.remove(roll, slot);
       return fitting(roll);
     }
     byte[] roomy = slot < BoxRoll.capacity(roll) ? roll : BoxRoll.grown(roll, rollSlots());
     BoxRoll.put(roomy, slot, box, homes.reach(slot, box));
-    return fitting(roomy);
+    return roomy.length == roll.length ? roll : fitting(roomy);
   }
 
   /** With room to spare, since each new slot may make every roll grow. */
@@ -241,6 +297,7 @@ final class BoxTable {
       return true;
     }
     taken.andNot(leaving);
+    begun.andNot(leaving);
     leaving.clear();
     termsToSweep = new int[0];
     return false;
@@ -304,6 +361,11 @@ final class BoxTable {
   int terms() {
     flush();
     return entries.size();
+  }
+
+  int boxesOf(int slot) {
+    flush();
+    return boxesBySlot[slot];
   }
 
   long boxes() {

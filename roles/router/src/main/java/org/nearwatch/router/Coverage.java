@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import org.nearwatch.routing.RouteProtocol.Reply;
 
@@ -17,10 +18,12 @@ final class Coverage {
 
   /**
    * A look at a thousand groups takes a millisecond or two of cache misses, so a group that lacks
-   * nothing has one at one review in this many. That is well within the time by which a source must
-   * trail to be relieved.
+   * nothing has one at one review in this many. Only a matcher that lags needs them sooner.
    */
-  private static final int QUIET_REVIEWS = 16;
+  private static final int QUIET_REVIEWS = 32;
+
+  /** A lagging matcher's groups have a look as often as each router is sure to hear from it. */
+  private static final int LAGGING_REVIEWS = 4;
 
   final Sources sources;
   private final SummaryTable table;
@@ -36,7 +39,7 @@ final class Coverage {
   Coverage(SummaryTable table, Outline outline) {
     this.table = table;
     this.outline = outline;
-    sources = new Sources(table);
+    sources = new Sources(table, outline);
   }
 
   void open(Holder holder) {
@@ -64,7 +67,7 @@ final class Coverage {
       return false;
     }
     holder.located = true;
-    holder.asked = Math.max(holder.asked, stop.tick());
+    holder.tick = Math.max(holder.tick, stop.tick());
     holder.session.send(
         Session.reply(Reply.LOCATED)
             .varint(holder.group)
@@ -98,13 +101,18 @@ final class Coverage {
   }
 
   /** Sees to whatever is lacking, and returns whether every open group can be served. */
-  boolean review() {
+  boolean review(Collection<Session> sessions) {
     locateWaiting();
     sources.allowReplacement();
     long oldest = Long.MAX_VALUE;
     boolean complete = true;
     if (++reviews % QUIET_REVIEWS == 0) {
       unsettled.addAll(sources.groups());
+    }
+    if (reviews % LAGGING_REVIEWS == 0) {
+      sessions.stream()
+          .filter(session -> !sources.keepsUp(session.tick))
+          .forEach(session -> unsettled.addAll(session.groups()));
     }
     unsettled.retainAll(sources.groups());
     for (IntIterator groups = unsettled.iterator(); groups.hasNext(); ) {

@@ -8,7 +8,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.io.Address;
@@ -35,6 +37,14 @@ final class Dispatcher implements TickFetcher.Listener {
   /** Of the front, and of replays. That hides the way to the log, and holds a few megabytes. */
   private static final int TICKS_IN_HAND = 4;
 
+  /**
+   * Routing for one matcher costs a seventh to a third of routing for all, so it pays this often.
+   */
+  private static final int NARROW_ROUTINGS = 2;
+
+  /** Asks are few if they name less than one in so many of the table's groups. */
+  private static final int GROUPS_TO_AN_ASKED_ONE = 8;
+
   private final Loop loop;
   private final SummaryTable table;
   private final Outline outline;
@@ -47,6 +57,13 @@ final class Dispatcher implements TickFetcher.Listener {
   private final LongSet fetching = new LongOpenHashSet();
   private final NavigableMap<Long, Tick> fetched = new TreeMap<>();
   private final NavigableMap<Long, RoutedTick> kept = new TreeMap<>();
+
+  /** For ticks of the front, how often each has been routed for just a few asks. */
+  private final NavigableMap<Long, Integer> narrowRoutings = new TreeMap<>();
+
+  /** The newest ticks that it has left to a stand-in. */
+  private final NavigableSet<Long> passed = new TreeSet<>();
+
   private long keptBytes;
   private long highestRouted;
   private boolean awake;
@@ -92,7 +109,14 @@ final class Dispatcher implements TickFetcher.Listener {
   void pass(long tick) {
     if (tick <= outline.newestTick() && tick >= frontStart() && !kept.containsKey(tick)) {
       refuseAll(tick, Reply.DECLINED);
+      passed.add(tick);
+      passed.headSet(tick - RouteProtocol.LIVE_TICKS).clear();
     }
+  }
+
+  /** Whether the ask should follow the others to a stand-in. It is taken if it comes back. */
+  boolean hasPassed(Ask ask) {
+    return !ask.standsIn() && passed.contains(ask.tick()) && !kept.containsKey(ask.tick());
   }
 
   /** Notes that the outline has a new tick. */
@@ -201,7 +225,8 @@ final class Dispatcher implements TickFetcher.Listener {
     IntArrayList wanted = new IntArrayList();
     long number = tick.number();
     ticksRouted++;
-    if (number < frontStart() || kept.containsKey(number)) {
+    boolean isFront = number >= frontStart() && !kept.containsKey(number);
+    if (!isFront || isAskedByFew(number, asks)) {
       ticksReplayed++;
       asks.forEach(ask -> wanted.addElements(wanted.size(), ask.groups()));
       var _ = answer(table.routeOnly(tick, wanted), /* fresh= */ true);
@@ -214,6 +239,15 @@ final class Dispatcher implements TickFetcher.Listener {
     postsRouted += routed.posts;
     var _ = answer(routed, /* fresh= */ true);
     keep(routed);
+  }
+
+  /** Among hundreds of matchers, one or two often turn to a stand-in while the others do not. */
+  private boolean isAskedByFew(long tick, List<Ask> asks) {
+    narrowRoutings.headMap(Math.max(tick - RouteProtocol.LIVE_TICKS, frontStart())).clear();
+    long named = asks.stream().mapToLong(ask -> ask.groups().length).sum();
+    return asks.stream().allMatch(Ask::standsIn)
+        && named * GROUPS_TO_AN_ASKED_ONE < table.groupCount()
+        && narrowRoutings.merge(tick, 1, Integer::sum) <= NARROW_ROUTINGS;
   }
 
   /**
@@ -233,7 +267,7 @@ final class Dispatcher implements TickFetcher.Listener {
         WireWriter message = writer.write(routed, ask.id(), outline.newestTick(), ask.groups());
         deliveries += writer.posts();
         bytesSent += message.size();
-        session.told = true;
+        session.toldAtMillis = loop.nowMillis();
         remove(ask);
         session.answer(ask, message);
       } else if (fresh || !coverage.covers(ask, routed.tick.endPosition())) {

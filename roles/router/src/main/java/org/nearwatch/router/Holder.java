@@ -6,15 +6,19 @@ final class Holder {
   final int group;
   final long openedAt;
 
+  /** The same for every router, so that they all choose the same source. */
+  final int rank;
+
   /** Whether its position is known to lie in this router's feed. */
   boolean located;
 
-  /** The highest tick that it has asked for. */
-  long asked;
+  /** The highest tick that it is known to have applied. */
+  long tick;
 
-  Holder(Session session, int group, long openedAt) {
+  Holder(Session session, int group, long openedAt, int rank) {
     this.session = session;
     this.group = group;
     this.openedAt = openedAt;
+    this.rank = rank;
   }
 }

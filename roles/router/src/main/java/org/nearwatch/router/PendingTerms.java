@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * queues every one, so a word makes no object.
  */
 final class PendingTerms {
+  /** Small, since most summaries have few terms waiting. */
   private static final int LEAST_LONGS = 16;
 
   /** Room for so much is kept while it is empty, since a bulk load refills it at once. */

@@ -11,6 +11,7 @@ record RouterHeap(long bytes) {
   /** A term's place in the map and its shortest list; a phrase's bytes and its beginnings. */
   private static final int TERM_BYTES = 64;
 
+  /** Roughly a phrase's bytes, and the marks of its beginnings. */
   private static final int PHRASE_BYTES = 256;
 
   long keptTickBytes() {

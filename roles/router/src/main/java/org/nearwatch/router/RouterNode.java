@@ -16,7 +16,6 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.Tick;
-import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.routing.RouteProtocol;
 import org.nearwatch.routing.RouteProtocol.Reply;
 
@@ -25,7 +24,11 @@ import org.nearwatch.routing.RouteProtocol.Reply;
  * that matchers ask it for. It keeps nothing on disk, and starts wherever the feed stands.
  */
 public final class RouterNode implements Node {
+  /** A new group waits up to this long for its outline, and one stale summary is replaced in it. */
   private static final long REVIEW_MILLIS = 50;
+
+  /** Longer than the gap between two beats, and shorter than a matcher lets a link be mute. */
+  private static final long DEAF_MILLIS = 250;
 
   /** A sweep costs the same for one dropped summary as for many, so they are gathered this long. */
   private static final long SWEEP_MILLIS = 1000;
@@ -47,10 +50,9 @@ public final class RouterNode implements Node {
   private final List<Address> logs;
   private final long maxKeptBytes;
   private final Map<Link, Session> sessions = new LinkedHashMap<>();
+  private final long run;
   private Parts parts;
   private long heardAtMillis;
-  private long beatAtMillis;
-  private long deafAtMillis;
   private long completeAtMillis;
   private long progress;
   private long progressAtMillis;
@@ -60,12 +62,12 @@ public final class RouterNode implements Node {
   public RouterNode(Env env, ClusterSpec cluster, NodeSpec self) {
     this.env = env;
     loop = env.loop();
+    run = loop.random().nextLong();
     logs = new ArrayList<>(cluster.logAddresses());
     int index = cluster.withRole(Role.ROUTER).indexOf(self);
     Collections.rotate(logs, index < 0 ? self.name().hashCode() : index);
     maxKeptBytes = cluster.settings().get(Setting.ROUTER_RING_BYTES);
-    beatAtMillis = loop.nowMillis();
-    completeAtMillis = beatAtMillis;
+    completeAtMillis = loop.nowMillis();
     parts = new Parts();
     env.network().serve(RouteProtocol.SERVICE, this::accept);
     loop.every(REVIEW_MILLIS, this::review);
@@ -76,16 +78,22 @@ public final class RouterNode implements Node {
     Session session =
         new Session(link, parts.coverage, parts.dispatcher, () -> sessions.remove(link));
     sessions.put(link, session);
+    session.send(Session.reply(Reply.HELLO).i64(run));
     return session;
   }
 
   private void review() {
-    if (parts.coverage.review()) {
+    parts.table.gather(isFilling());
+    if (parts.coverage.review(sessions.values())) {
       completeAtMillis = loop.nowMillis();
     }
-    if (loop.nowMillis() - Math.max(beatAtMillis, deafAtMillis) >= 2 * RouteProtocol.BEAT_MILLIS) {
-      deafAtMillis = loop.nowMillis();
-      beat(Session.reply(Reply.DEAF));
+    long now = loop.nowMillis();
+    for (Session session : sessions.values()) {
+      if (Math.max(session.toldAtMillis, session.excusedAtMillis) <= now - DEAF_MILLIS
+          && session.isWritable()) {
+        session.excusedAtMillis = now;
+        session.send(Session.reply(Reply.DEAF));
+      }
     }
   }
 
@@ -116,13 +124,14 @@ public final class RouterNode implements Node {
     }
   }
 
-  /** Tells the matchers that have had no delivery lately whether it still hears the feed. */
-  private void beat(WireWriter message) {
+  /** Names the newest tick to the matchers that have had no delivery lately. */
+  private void beat(long newestTick) {
     for (Session session : sessions.values()) {
-      if (!session.told && session.isWritable()) {
-        session.send(message);
+      if (session.toldAtMillis <= heardAtMillis - RouteProtocol.BEAT_MILLIS
+          && session.isWritable()) {
+        session.toldAtMillis = heardAtMillis;
+        session.send(Session.reply(Reply.BEAT).varint(newestTick));
       }
-      session.told = false;
     }
   }
 
@@ -137,7 +146,7 @@ public final class RouterNode implements Node {
         .position(Math.max(0, parts.outline.position()))
         .figure("lag_millis", Math.max(lagMillis, silence))
         .figure("matchers", sessions.size())
-        .figure("route_groups", parts.table.groups().size())
+        .figure("route_groups", parts.table.groupCount())
         .figure("route_terms", parts.table.terms())
         .figure("route_phrases", parts.table.phrases())
         .figure("route_boxes", parts.table.boxes());
@@ -159,9 +168,8 @@ public final class RouterNode implements Node {
       coverage.locateWaiting();
       dispatcher.onNewest();
       // Without beats, a router is asked only by matchers that it already serves or no other does.
-      if (heardAtMillis - beatAtMillis >= RouteProtocol.BEAT_MILLIS && !isFilling()) {
-        beatAtMillis = heardAtMillis;
-        beat(Session.reply(Reply.BEAT).varint(outline.newestTick()));
+      if (!isFilling()) {
+        beat(outline.newestTick());
       }
     }
 

@@ -6,6 +6,7 @@ import org.nearwatch.engine.WarmUp;
 
 /** The {@link WarmUp} of a router's vector code. */
 public final class RouterWarmUp {
+  /** More than one vector's worth, so that each loop goes round. */
   private static final int SLOTS = 40;
 
   private RouterWarmUp() {}

@@ -1,6 +1,7 @@
 package org.nearwatch.router;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
@@ -20,10 +21,16 @@ final class Session implements LinkHandler {
   private static final Request[] REQUESTS = Request.values();
 
   /** One tick that the matcher waits for, for some of its groups. */
-  record Ask(Session session, long id, long tick, int[] groups) {}
+  record Ask(Session session, long id, long tick, boolean standsIn, int[] groups) {}
 
-  /** Whether anything that names the newest tick has been sent since this was last cleared. */
-  boolean told;
+  /** When it was last sent anything that names the newest tick. */
+  long toldAtMillis = Long.MIN_VALUE;
+
+  /** When it was last told that this router has nothing to tell. */
+  long excusedAtMillis = Long.MIN_VALUE;
+
+  /** The highest tick that any of its copies is known to have applied. */
+  long tick;
 
   private final Link link;
   private final Coverage coverage;
@@ -32,6 +39,9 @@ final class Session implements LinkHandler {
   private final Long2ObjectLinkedOpenHashMap<Ask> asks = new Long2ObjectLinkedOpenHashMap<>();
   private final Runnable closed;
   private final Boxes boxes = new Boxes();
+
+  /** One reply for all the asks of a message that cannot be served. */
+  private final WireWriter declined = new WireWriter();
 
   Session(Link link, Coverage coverage, Dispatcher dispatcher, Runnable closed) {
     this.link = link;
@@ -46,9 +56,10 @@ final class Session implements LinkHandler {
 
   @Override
   public void onMessage(Link from, WireReader in) {
+    declined.clear().u8(Reply.DECLINED.ordinal());
     while (in.hasMore()) {
       switch (in.oneOf(REQUESTS)) {
-        case OPEN -> open(in.varint(), in.varlong());
+        case OPEN -> open(in.varint(), in.varlong(), in.i32());
         case CLOSE -> close(holders.remove(in.varint()));
         case ASK -> takeAsks(in);
         case CANCEL -> pass(asks.remove(in.varlong()));
@@ -67,8 +78,12 @@ final class Session implements LinkHandler {
           }
         }
         case SUMMARY_END -> coverage.sources.complete(this, in.varlong(), position(in));
-        case NARROW -> coverage.sources.narrow(this, in.varlong(), position(in), boxes.read(in));
+        case NARROW ->
+            coverage.sources.narrow(this, in.varlong(), position(in), in.varint(), boxes.read(in));
       }
+    }
+    if (declined.size() > 1) {
+      send(declined);
     }
   }
 
@@ -80,11 +95,11 @@ final class Session implements LinkHandler {
     return position;
   }
 
-  private void open(int group, long position) {
+  private void open(int group, long position, int rank) {
     if (holders.containsKey(group) || position < 0 || holders.size() >= BoxTable.MAX_SLOTS) {
       throw new MalformedException("group " + group + " cannot be opened at " + position);
     }
-    holders.put(group, new Holder(this, group, position));
+    holders.put(group, new Holder(this, group, position, rank));
     coverage.open(holders.get(group));
   }
 
@@ -96,31 +111,31 @@ final class Session implements LinkHandler {
 
   private void takeAsks(WireReader in) {
     long position = position(in);
+    long applied = position(in);
+    tick = Math.max(tick, applied);
     int[] groups = new int[in.count(1)];
     for (int i = 0; i < groups.length; i++) {
       groups[i] = in.varint();
     }
-    long highest = 0;
     for (int left = in.count(2); left > 0; left--) {
-      Ask ask = new Ask(this, in.varlong(), position(in), groups);
+      Ask ask = new Ask(this, in.varlong(), position(in), in.bool(), groups);
       // A matcher that took an old refusal for this one's may ask again.
       cancel(asks.remove(ask.id()));
       if (asks.size() > RouteProtocol.WINDOW_TICKS * (1L + holders.size())) {
-        send(reply(Reply.DECLINED).varint(ask.id()));
+        declined.varint(ask.id());
         continue;
       }
-      highest = Math.max(highest, ask.tick());
-      if (coverage.canServe(ask, position)) {
+      if (!dispatcher.hasPassed(ask) && coverage.canServe(ask, position)) {
         asks.put(ask.id(), ask);
         dispatcher.add(ask);
       } else {
-        send(reply(Reply.DECLINED).varint(ask.id()));
+        declined.varint(ask.id());
       }
     }
     for (int group : groups) {
       Holder holder = holders.get(group);
       if (holder != null) {
-        holder.asked = Math.max(holder.asked, highest);
+        holder.tick = Math.max(holder.tick, applied);
       }
     }
   }
@@ -129,6 +144,7 @@ final class Session implements LinkHandler {
   private void pass(@Nullable Ask ask) {
     cancel(ask);
     if (ask != null && Arrays.stream(ask.groups()).anyMatch(this::holds)) {
+      declined.varint(ask.id());
       dispatcher.pass(ask.tick());
     }
   }
@@ -142,6 +158,10 @@ final class Session implements LinkHandler {
   /** An ask may name groups that have been closed since. They need nothing. */
   boolean holds(int group) {
     return holders.containsKey(group);
+  }
+
+  IntSet groups() {
+    return holders.keySet();
   }
 
   boolean isWritable() {

@@ -3,7 +3,6 @@ package org.nearwatch.router;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -17,18 +16,35 @@ import org.nearwatch.routing.RouteProtocol;
 import org.nearwatch.routing.RouteProtocol.Reply;
 
 /**
- * Keeps a router's summaries coming. For each group one copy is the <em>source</em>: it sends the
- * summary, and keeps it narrow. Each router chooses for itself, and any choice is right.
+ * Keeps a router's summaries coming. For each group one copy is the <em>source</em>, which keeps
+ * the summary narrow. A box is a fact about the group, whichever copy gives it, so any choice is
+ * right, and a new source sends a whole summary only if the router lacks one.
  *
  * <p>Each choice has a number of its own, so that what a former source still had on its way is
  * known and ignored.
  */
 final class Sources {
   /**
-   * A source that trails another copy by this much is relieved, since its newcomers cost that copy
-   * every post of their words. It is several windows, so that two copies never just take turns.
+   * A router's news of a copy can be 11 ticks old, so one that is this near is as good as current.
    */
-  private static final int TRAILING_TICKS = 5 * RouteProtocol.WINDOW_TICKS;
+  private static final int CURRENT_TICKS = 16;
+
+  /**
+   * A source that trails a current copy by more is relieved, since its newcomers cost both copies
+   * every post of their words. Less may be just one long step.
+   */
+  private static final int TRAILING_TICKS = CURRENT_TICKS + Tick.LONGEST_STRIDE;
+
+  /**
+   * A copy that lags itself must lead by that much more, up to five windows. Otherwise two busy
+   * copies take turns, which cost overloaded matchers 11% of their time.
+   */
+  private static final int MOST_TRAILING_TICKS = 5 * RouteProtocol.WINDOW_TICKS;
+
+  /**
+   * Taking over costs a copy some milliseconds, so a source that keeps up stays for half a minute.
+   */
+  private static final int TENURE_TICKS = 1500;
 
   /**
    * A group is widened for a tick if a copy is within this many. Otherwise the kept tick lacks it,
@@ -44,15 +60,24 @@ final class Sources {
     final long id;
     final Holder holder;
 
-    /** Null once the summary is complete. */
+    /** The newest tick when it was chosen. */
+    final long chosenAt;
+
+    /** Null once the router has the whole summary. */
     SummaryTable.@Nullable Draft draft;
 
     long stamp;
 
-    Source(long id, Holder holder, SummaryTable.Draft draft) {
+    /** It took over from another copy, and so may never free some of that one's boxes. */
+    boolean tookOver;
+
+    /** How many terms the group had at the stamp, if it has said. */
+    int terms = Integer.MAX_VALUE;
+
+    Source(long id, Holder holder, long chosenAt) {
       this.id = id;
       this.holder = holder;
-      this.draft = draft;
+      this.chosenAt = chosenAt;
     }
   }
 
@@ -62,12 +87,10 @@ final class Sources {
   }
 
   private final SummaryTable table;
+  private final Outline outline;
   private final Int2ObjectLinkedOpenHashMap<Copies> byGroup = new Int2ObjectLinkedOpenHashMap<>();
   private final Long2ObjectOpenHashMap<Source> byId = new Long2ObjectOpenHashMap<>();
   private Int2IntOpenHashMap idleSweeps = new Int2IntOpenHashMap();
-
-  /** The groups in the table that have a summary of their own, and not just their parents'. */
-  private final IntSet summarized = new IntOpenHashSet();
 
   private long lastId;
   private int awaited;
@@ -75,10 +98,12 @@ final class Sources {
   /** The one source whose summary is on its way to replace another that is merely stale. */
   private @Nullable Source replacing;
 
+  private long summariesAsked;
   private long summaries;
   private long narrowedBoxes;
 
-  Sources(SummaryTable table) {
+  Sources(SummaryTable table, Outline outline) {
+    this.outline = outline;
     this.table = table;
   }
 
@@ -114,7 +139,7 @@ final class Sources {
 
   /** Rises whenever a summary is asked for or arrives. */
   long progress() {
-    return lastId + summaries;
+    return summariesAsked + summaries;
   }
 
   /** Lets the next stale summary be replaced, unless the last is still on its way. */
@@ -124,39 +149,107 @@ final class Sources {
     }
   }
 
+  /** Whether a copy at this tick is at or near the newest. */
+  boolean keepsUp(long tick) {
+    return tick + CURRENT_TICKS >= outline.newestTick();
+  }
+
   /**
-   * Finds the group a source if it lacks one, and relieves one that is no longer of use. A stale
-   * summary is still right, and a new one costs the router as much as a tick, so they are replaced
-   * one at a time: when matchers lag, the router has no time to spare. A source that trails goes on
-   * until its turn, since late narrowings are better than none.
+   * Gives the group the best source that it can have. A stale summary is still right, and a new one
+   * costs the router as much as a tick, so those are replaced one at a time.
    *
-   * @return whether the group's summary is whole, and kept narrow by a copy that does not trail
+   * @return whether the group's summary is whole, and kept narrow by the copy that should
    */
   boolean choose(int group) {
     Copies copies = byGroup.get(group);
-    Holder best = null;
-    for (Holder holder : copies.holders) {
-      best = holder.located && (best == null || holder.asked > best.asked) ? holder : best;
+    if (copies.source != null && copies.source.draft == null && !isInTable(copies.source)) {
+      relieve(copies);
     }
     Source source = copies.source;
-    boolean replaces = summarized.contains(group) && table.readThrough(group) >= 0;
-    boolean mayAsk =
-        !table.isFull() && (!replaces || replacing == null || replacing.equals(source));
-    boolean trails =
-        source != null && best != null && best.asked > source.holder.asked + TRAILING_TICKS;
-    if (source != null && ((source.draft == null && !isInTable(source)) || (trails && mayAsk))) {
-      source.holder.session.send(Session.reply(Reply.RELIEVED).varint(group));
+    Holder best = best(copies);
+    if (best == null) {
+      return false;
+    }
+    boolean stays = source != null && best.equals(source.holder);
+    boolean littered =
+        source != null && source.tookOver && table.hasFarMoreBoxes(group, source.terms);
+    if (source != null && stays && !littered) {
+      return source.draft == null;
+    }
+    boolean replaces = table.hasOwnSummary(group);
+    // A stamp that is no position of this feed may be from a lost history, whose boxes must all go.
+    if (replaces && !stays && outline.at(table.stamp(group)) != null) {
+      Source next = appoint(copies, best, Reply.TAKE_OVER);
+      next.stamp = table.stamp(group);
+      next.tookOver = true;
+      return true;
+    }
+    boolean stampIsAhead = !stays && table.stamp(group) > outline.position();
+    if (!table.isFull()
+        && (!replaces || (!stampIsAhead && (replacing == null || replacing.equals(source))))) {
+      Source next = appoint(copies, best, Reply.SUMMARIZE);
+      next.draft = table.draft();
+      awaited++;
+      summariesAsked++;
+      replacing = replaces ? next : replacing;
+    }
+    return false;
+  }
+
+  /**
+   * The foremost copy relieves a source that trails. Routers may disagree about that, and then two
+   * copies do the work, so in quiet times they all return to the one of the highest rank.
+   */
+  private @Nullable Holder best(Copies copies) {
+    Holder foremost = null;
+    Holder preferred = null;
+    for (Holder holder : copies.holders) {
+      if (holder.located) {
+        foremost = foremost == null || holder.tick > foremost.tick ? holder : foremost;
+        boolean outranks = preferred == null || holder.rank > preferred.rank;
+        preferred = outranks && keepsUp(holder.tick) ? holder : preferred;
+      }
+    }
+    Source source = copies.source;
+    if (source != null && (foremost == null || !trails(source, foremost))) {
+      boolean served =
+          source.draft == null && outline.newestTick() > source.chosenAt + TENURE_TICKS;
+      boolean yields = served && preferred != null && preferred.rank > source.holder.rank;
+      return yields ? preferred : source.holder;
+    }
+    return source == null && preferred != null ? preferred : foremost;
+  }
+
+  /** A copy whose window has shrunk asks for nothing for a while, but its stamps still move. */
+  private boolean trails(Source source, Holder foremost) {
+    long ownLag = Math.max(0, outline.newestTick() - foremost.tick);
+    long least = foremost.tick - Math.min(TRAILING_TICKS + ownLag, MOST_TRAILING_TICKS);
+    if (source.holder.tick >= least) {
+      return false;
+    }
+    Outline.Stop stamped = outline.at(source.stamp);
+    return stamped == null || stamped.tick() < least;
+  }
+
+  private Source appoint(Copies copies, Holder holder, Reply order) {
+    relieve(copies);
+    Source source = new Source(++lastId, holder, outline.newestTick());
+    copies.source = source;
+    byId.put(source.id, source);
+    holder.session.send(
+        Session.reply(order)
+            .varint(holder.group)
+            .varint(source.id)
+            .varint(table.stamp(holder.group)));
+    return source;
+  }
+
+  private void relieve(Copies copies) {
+    if (copies.source != null) {
+      Holder holder = copies.source.holder;
+      holder.session.send(Session.reply(Reply.RELIEVED).varint(holder.group));
       dismiss(copies);
     }
-    if (copies.source == null && best != null && mayAsk) {
-      awaited++;
-      copies.source = new Source(++lastId, best, table.draft());
-      byId.put(lastId, copies.source);
-      replacing = replaces ? copies.source : replacing;
-      best.session.send(
-          Session.reply(Reply.SUMMARIZE).varint(group).varint(lastId).varint(table.stamp(group)));
-    }
-    return !trails && copies.source != null && copies.source.draft == null;
   }
 
   /** Adds the groups that a tick must widen, but for those whose copies are all far behind it. */
@@ -165,7 +258,7 @@ final class Sources {
       List<Holder> holders = holders(group);
       boolean near = holders.isEmpty();
       for (int i = 0; i < holders.size(); i++) {
-        near |= holders.get(i).asked >= tick.number() - NEAR_TICKS;
+        near |= holders.get(i).tick >= tick.number() - NEAR_TICKS;
       }
       if (near) {
         groups.add(group);
@@ -173,9 +266,7 @@ final class Sources {
     }
   }
 
-  /**
-   * Narrowings are right only for the very summary that they follow, which may have been dropped.
-   */
+  /** Whether the summary that it narrows is still there, and has not been dropped. */
   private boolean isInTable(Source source) {
     int group = source.holder.group;
     return table.readThrough(group) >= 0 && table.stamp(group) == source.stamp;
@@ -207,17 +298,17 @@ final class Sources {
       source.draft = null;
       awaited--;
       source.stamp = stamp;
-      summarized.add(source.holder.group);
       summaries++;
     }
   }
 
-  void narrow(Session from, long id, long stamp, Boxes boxes) {
+  void narrow(Session from, long id, long stamp, int terms, Boxes boxes) {
     Source source = find(from, id);
     if (source != null && source.draft == null && isInTable(source)) {
       requireRising(source, stamp);
       table.narrow(source.holder.group, stamp, boxes);
       source.stamp = stamp;
+      source.terms = terms;
       narrowedBoxes += boxes.size();
     }
   }
@@ -243,7 +334,6 @@ final class Sources {
     }
     idleSweeps = idle;
     table.forget(group -> idle.get(group) > IDLE_SWEEPS);
-    summarized.removeIf(group -> table.readThrough(group) < 0);
   }
 
   void report(NodeStatus.Builder status) {

@@ -62,7 +62,7 @@ final class Summary {
 
   /** Takes note of a keyword of a subscribe. They come in the order of the feed. */
   void arrive(long position, int term, byte @Nullable [] phrase) {
-    if (position > narrowedAhead.get(term)) {
+    if (narrowedAhead.isEmpty() || position > narrowedAhead.get(term)) {
       arrivals.add(position, term, phrase);
     } else {
       learnPhrase(term, phrase);
@@ -142,6 +142,11 @@ final class Summary {
     if (phrase != null && table.has(term)) {
       phrases.add(phrase);
     }
+  }
+
+  /** Its boxes, less any that subscribes since the stamp may have added. */
+  int leastBoxesAtStamp() {
+    return table.boxesOf(slot) - widenedAt.size();
   }
 
   boolean restsOn(Summary other) {

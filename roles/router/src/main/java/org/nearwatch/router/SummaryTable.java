@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,19 +40,11 @@ public final class SummaryTable {
   /** A summary that is still arriving. It must be installed or discarded. */
   public final class Draft {
     private final int slot = table.takeSlot();
-    private final IntOpenHashSet terms = new IntOpenHashSet();
 
     private Draft() {}
 
-    /** Adds some boxes. A term that it has already is left as it was. */
     public void add(Boxes boxes) {
-      terms.ensureCapacity(terms.size() + boxes.size());
-      boxes.forEach(
-          (term, box) -> {
-            if (terms.add(term)) {
-              table.add(slot, term, box);
-            }
-          });
+      boxes.forEach((term, box) -> table.put(slot, term, box));
     }
 
     /** Names one of the group's phrases, after its box. */
@@ -71,6 +62,11 @@ public final class SummaryTable {
   /** Whether there is no room for another summary until the next sweep has ended. */
   public boolean isFull() {
     return table.isFull();
+  }
+
+  /** Says whether many summaries are coming, which are cheaper to take in together. */
+  public void gather(boolean on) {
+    table.gather(on);
   }
 
   public Draft draft() {
@@ -109,6 +105,18 @@ public final class SummaryTable {
   public long stamp(int group) {
     Summary summary = byGroup.get(group);
     return summary == null ? 0 : summary.stamp;
+  }
+
+  /** Whether the group has a summary, and does not just rest on its parents'. */
+  boolean hasOwnSummary(int group) {
+    Summary summary = byGroup.get(group);
+    return summary != null && summary.parents.isEmpty();
+  }
+
+  /** Whether the group has an eighth more boxes than the terms that it had at its stamp. */
+  boolean hasFarMoreBoxes(int group, int terms) {
+    Summary summary = byGroup.get(group);
+    return summary != null && summary.leastBoxesAtStamp() - (long) terms > terms / 8;
   }
 
   /** The position through which ticks can be routed for the group; -1 if it has no summary. */
@@ -246,6 +254,10 @@ public final class SummaryTable {
   /** The groups that have a summary. */
   public IntList groups() {
     return new IntArrayList(byGroup.keySet());
+  }
+
+  int groupCount() {
+    return byGroup.size();
   }
 
   /** Drops the summaries of some groups, and of any heir that still rests on them. */

@@ -44,11 +44,8 @@ class BoxTableTest {
         assertThat(table.has(term)).isFalse();
         assertThat(known.add(term)).isTrue();
       }
-      if (plain.get(term).put(slot, box) == null && slot % 2 == 0) {
-        table.add(slot, term, box);
-      } else {
-        table.put(slot, term, box);
-      }
+      plain.get(term).put(slot, box);
+      table.put(slot, term, box);
     }
 
     void release(int index) {
@@ -133,6 +130,28 @@ class BoxTableTest {
     assertThat(mostSlots < 150 || pair.layouts.size() == 2).as("both layouts were used").isTrue();
   }
 
+  @Property(tries = 30)
+  void changesThatAreGatheredGiveTheSameBoxes(
+      @ForAll long seed, @ForAll @IntRange(min = 1, max = 400) int slots) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int row = random.nextInt(TOP_ROW);
+    Pair pair = new Pair();
+    pair.table.gather(true);
+    IntStream.range(0, slots).forEach(_ -> pair.slots.add(pair.table.takeSlot()));
+    // This slot keeps every term alive, since the test's own look at a new term makes the changes.
+    int keeper = pair.table.takeSlot();
+    IntStream.rangeClosed(1, TERMS).forEach(term -> pair.put(keeper, term, Box.EVERYWHERE));
+    pair.slots.add(keeper);
+    for (int step = 0, steps = 30 * slots; step < steps; step++) {
+      long box = box(random, row, 0);
+      int slot = pair.slots.get(random.nextInt(1 + slots * step / steps));
+      pair.put(slot, 1 + random.nextInt(TERMS), random.nextInt(20) == 0 ? Box.EMPTY : box);
+      if (random.nextInt(500) == 0 || step == steps - 1) {
+        pair.check(box, _ -> true);
+      }
+    }
+  }
+
   @Property(tries = 2000)
   void aBoxReachesTheRingOfEachOfItsCells(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
@@ -172,7 +191,7 @@ class BoxTableTest {
     BoxTable table = new BoxTable(_ -> {});
     for (int i = 0; i < 100; i++) {
       int slot = table.takeSlot();
-      IntStream.rangeClosed(1, 11_000).forEach(term -> table.add(slot, term, Box.EVERYWHERE));
+      IntStream.rangeClosed(1, 11_000).forEach(term -> table.put(slot, term, Box.EVERYWHERE));
     }
 
     table.release(0);

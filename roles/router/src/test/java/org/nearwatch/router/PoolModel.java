@@ -116,7 +116,9 @@ final class PoolModel {
         move(copy);
       } else if (dice < 467 || router.table.readThrough(copy.group) < 0) {
         summarize(router, copy);
-      } else if (dice < 490) {
+      } else if (dice < 480) {
+        takeOver(router, copy);
+      } else if (dice < 500) {
         router.table.sweep();
       } else {
         step(router, copy);
@@ -156,6 +158,16 @@ final class PoolModel {
     router.sources.add(new Source(copy, new ArrayDeque<>()));
     for (int tick = copy.taken; tick < router.read; tick++) {
       router.table.read(position(tick), feed.ticks.get(tick).outline());
+    }
+  }
+
+  /** Another copy narrows the summary from now on, and what the last had on its way is lost. */
+  private void takeOver(Router router, Copy copy) {
+    long stamp = router.table.stamp(copy.group);
+    if (router.table.hasOwnSummary(copy.group) && position(copy.taken) >= stamp) {
+      copy.engine.resumeSummaries(stamp);
+      router.sources.removeIf(source -> source.copy().group == copy.group);
+      router.sources.add(new Source(copy, new ArrayDeque<>()));
     }
   }
 

@@ -114,6 +114,46 @@ class PoolTest {
   }
 
   @Test
+  void oneQuickRouterAmongManySlowOnesIsNotGivenTheirTicks() {
+    RoutingCluster cluster = new RoutingCluster(5, 4);
+    List<Matcher> matchers = warmUp(cluster);
+    List<NodeSpec> slow = cluster.routers.subList(1, 5);
+    long dealtAgain = 0;
+    for (int turn = 0; turn < 20; turn++) {
+      dealtAgain = turn == 6 ? matchers.getFirst().dealtAgain() : dealtAgain;
+      slow.forEach(router -> cluster.node(router).setPaused(true));
+      cluster.play(30);
+      slow.forEach(router -> cluster.node(router).setPaused(false));
+      cluster.play(2);
+    }
+    cluster.awaitExact();
+    assertThat(matchers.getFirst().dealtAgain()).isEqualTo(dealtAgain);
+  }
+
+  @Test
+  void routersWhoseNetworksAreTheLimitSendLittleTwiceAndKeepTheirLinks() {
+    int groups = 30;
+    RoutingCluster cluster = new RoutingCluster(14, groups, 1L << 30);
+    List<NarrowUplink> uplinks = new ArrayList<>();
+    for (NodeSpec router : cluster.routers) {
+      cluster.node(router).kill();
+      uplinks.add(new NarrowUplink(cluster.node(router).boot()));
+      cluster.start(router, uplinks.getLast().env());
+    }
+    IntStream.rangeClosed(1, groups).forEach(cluster::matcher);
+    cluster.awaitExact();
+    cluster.play(100);
+    long summaries = cluster.total("summaries_total");
+    // They carry 40 ticks a second between them, of the feed's 100.
+    uplinks.forEach(uplink -> uplink.deliveriesASecond = 40.0 * groups / uplinks.size());
+    cluster.play(1000);
+    cluster.awaitExact();
+    assertThat(uplinks.stream().mapToLong(uplink -> uplink.deliveries).sum())
+        .isLessThan(cluster.newestTick() * groups * 6 / 5);
+    assertThat(cluster.total("summaries_total")).isEqualTo(summaries);
+  }
+
+  @Test
   void routersAreAddedDrainedAndRemovedUnderLoad() throws Plan.RejectedException {
     RoutingCluster cluster = new RoutingCluster(2, 4);
     List<Matcher> matchers = warmUp(cluster);

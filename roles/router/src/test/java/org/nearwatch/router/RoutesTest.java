@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.router.RoutingCluster.Matcher;
@@ -41,6 +42,63 @@ class RoutesTest {
     assertThat(cluster.total("deliveries_total")).isBetween(1L, (long) RouteProtocol.WINDOW_TICKS);
     cluster.node(frozen.spec).setPaused(false);
     cluster.awaitExact();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aCopyThatLagsLeavesItsNewcomersToTheOtherWithNoNewSummary(int lagging) {
+    List<Matcher> matchers = List.of(caughtUp(1), caughtUp(1));
+    playPosts(400, 0);
+    long summaries = cluster.total("summaries_total");
+    cluster.node(matchers.get(lagging).spec).setPaused(true);
+    cluster.feed.truth.needed(1).add(writes.subscribe(1, 0, 0, 1, "bike"));
+    playPosts(1, 0);
+    playPosts(150, 100_000_000);
+    long deliveries = cluster.total("deliveries_total");
+    playPosts(50, 100_000_000);
+    assertThat(cluster.total("deliveries_total")).isEqualTo(deliveries);
+
+    cluster.node(matchers.get(lagging).spec).setPaused(false);
+    playPosts(500, 0);
+    cluster.awaitExact();
+    assertThat(cluster.total("summaries_total")).isEqualTo(summaries);
+  }
+
+  @Test
+  void routersAgreeOnOneSourceAfterALag() {
+    List<Matcher> matchers = List.of(caughtUp(1), caughtUp(1));
+    for (Matcher lagging : matchers) {
+      cluster.node(lagging.spec).setPaused(true);
+      playPosts(150, 0);
+      cluster.node(lagging.spec).setPaused(false);
+    }
+    NodeSpec restarted = cluster.routers.getFirst();
+    cluster.node(restarted).kill();
+    cluster.start(restarted);
+    playPosts(1800, 0);
+    cluster.feed.truth.needed(1).add(writes.subscribe(1, 0, 0, 1, "bike"));
+    playPosts(20, 0);
+    assertThat(matchers.stream().map(Matcher::boxesSent)).containsExactlyInAnyOrder(0L, 1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void boxesThatAFormerSourceNeverFreedAreNotKept(int lagging) {
+    List<Matcher> matchers = List.of(caughtUp(1), caughtUp(1));
+    long leaving = writes.subscribe(1, 0, 0, 1, "bike");
+    playPosts(500, 0);
+    assertThat(cluster.total("route_boxes")).isEqualTo(3);
+    cluster.node(matchers.get(lagging).spec).setPaused(true);
+    writes.unsubscribe(1, leaving);
+    playPosts(600, 0);
+    assertThat(cluster.total("route_boxes")).isZero();
+  }
+
+  private void playPosts(int ticks, int latE7) {
+    for (int tick = 0; tick < ticks; tick++) {
+      writes.post(latE7, 0, "bike");
+      cluster.publish(writes.tick());
+    }
   }
 
   @Test

@@ -234,6 +234,10 @@ final class RoutingCluster {
       }
     }
 
+    long boxesSent() {
+      return figure(spec, client::report, "narrowed_boxes_total");
+    }
+
     long dealtAgain() {
       return figure(spec, client::report, "ticks_dealt_again_total");
     }

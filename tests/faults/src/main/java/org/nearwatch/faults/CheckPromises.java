@@ -155,6 +155,7 @@ public final class CheckPromises implements Callable<Integer> {
       }
       System.out.println("load begins at " + recorder.history().timeOfDay(System.nanoTime()));
       var _ = recorder.followChanges(parts, Json.parse(greeting.body()).path("position").asLong());
+      urls.forEach(recorder::askHealth);
       recorder.start(rate, surge);
       long start = System.nanoTime();
       if (kills != null && machine != null) {

@@ -18,6 +18,12 @@ final class LinksTarget implements Target {
   private static final List<String> TRUSTING =
       List.of("org.nearwatch.feed.FeedReader", "org.nearwatch.feed.PlanFollower");
 
+  /**
+   * A replay keeps whole milliseconds, and its timers drift from the recording's. Questions are
+   * recorded with this delay, so that no answer is replayed before its question is asked.
+   */
+  private static final int SLACK_MILLIS = 4;
+
   private final List<NodeSpec> cast;
 
   LinksTarget(Role role) {
@@ -39,6 +45,11 @@ final class LinksTarget implements Target {
             recorders.add(new Recorder(env));
             return new Env(env.loop(), recorders.getLast(), env.disk());
           });
+    }
+    for (NodeSpec asker : cast) {
+      for (NodeSpec peer : Stage.NODES) {
+        stage.world.network().delayOneWay(asker.address(), peer.address(), SLACK_MILLIS);
+      }
     }
     List<byte[]> seeds = new ArrayList<>();
     for (int half = 0; half < 2; half++) {

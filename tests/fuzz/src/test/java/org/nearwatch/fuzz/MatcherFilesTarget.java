@@ -9,6 +9,7 @@ import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.matcher.store.Checkpoint;
+import org.nearwatch.matcher.store.Claims;
 import org.nearwatch.matcher.store.Snapshot;
 import org.nearwatch.matcher.store.Storage;
 import org.nearwatch.testkit.SimWorld;
@@ -33,7 +34,7 @@ final class MatcherFilesTarget implements Target {
             storage.bodies().put(++position, record, 0, record.length);
           }
           var snapshot =
-              new Snapshot(1, position, state, state.length, engine.referencedPositions());
+              new Snapshot(1, position, 0, state, state.length, engine.referencedPositions());
           storage.save(snapshot, 1, _ -> {}, () -> {});
         });
     world.await("a checkpoint", 1000, () -> world.node(MATCHER).disk().list().equals(FILES));
@@ -70,7 +71,7 @@ final class MatcherFilesTarget implements Target {
         storage.bodies().readInBulk(positions, 0, 1 << 10, _ -> {});
       }
     }
-    storage.compact(3, _ -> {});
+    storage.compact(Claims.after(3), false, 0, _ -> {}, () -> {});
   }
 
   private static byte[] resealed(byte[] file, int frames) {

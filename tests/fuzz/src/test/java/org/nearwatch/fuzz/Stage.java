@@ -85,7 +85,7 @@ final class Stage {
     brief.ready(status.ready()).leader(status.leader()).position(status.position());
     brief
         .durablePosition(status.durablePosition())
-        .liveGroups(status.liveGroups(), status.liveBytes());
+        .liveGroups(status.liveGroups(), status.liveBytes(), status.liveDiskBytes());
     for (Room room : Room.values()) {
       Stream.of(room.needFigure(), room.roomFigure(), Room.LEFT)
           .filter(status.figures()::containsKey)

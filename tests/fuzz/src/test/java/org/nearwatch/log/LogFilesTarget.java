@@ -95,7 +95,7 @@ public final class LogFilesTarget implements Target {
     Ledger ledger = keeper.ledger();
     if (ledger != null) {
       write(ledger, 7);
-      Escrow escrow = new Escrow(env, List.of(), keeper, () -> true);
+      Escrow escrow = new Escrow(env, List.of(), keeper, () -> true, _ -> {});
       escrow.hold(0, () -> {});
       StoredTicks stored = new StoredTicks(env.loop(), keeper, escrow);
       stored.read(stored.oldestPosition(), 1 << 10, _ -> {});

@@ -58,6 +58,7 @@ public abstract class RouteTap implements SimNetwork.Tap {
         case OPEN -> {
           opens(from.host(), (int) copyNumber(in, out));
           copyNumber(in, out);
+          out.i32(in.i32());
         }
         case CLOSE, CANCEL -> copyNumber(in, out);
         case ASK -> copyAsks(in, out);
@@ -69,7 +70,7 @@ public abstract class RouteTap implements SimNetwork.Tap {
           boxes.write(out, 0, boxes.size());
         }
         case NARROW -> {
-          out.varint(in.varlong()).varint(in.varlong());
+          out.varint(in.varlong()).varint(in.varlong()).varint(in.varint());
           for (long left = copyNumber(in, out); left > 0; left--) {
             out.i32(in.i32()).i64(narrowed(in.i64()));
           }
@@ -80,12 +81,12 @@ public abstract class RouteTap implements SimNetwork.Tap {
   }
 
   private void copyAsks(WireReader in, WireWriter out) {
-    copyNumber(in, out);
+    out.varint(in.varlong()).varint(in.varlong());
     List<Integer> groups = in.list(WireReader::varint);
     out.list(groups, (group, _) -> out.varint(group));
     for (long left = copyNumber(in, out); left > 0; left--) {
       groupsByAsk.put(copyNumber(in, out), groups);
-      copyNumber(in, out);
+      out.varint(in.varlong()).bool(in.bool());
     }
   }
 

@@ -33,6 +33,7 @@ import org.nearwatch.matcher.HeapShares;
 import org.nearwatch.matcher.MatcherNode;
 import org.nearwatch.planner.PlannerNode;
 import org.nearwatch.router.RouterNode;
+import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimNode;
 import org.nearwatch.testkit.SimWorld;
 
@@ -77,6 +78,7 @@ final class Cluster {
     edits = dice.split();
     scarce = dice.oneIn(4) ? dice.any(List.of(Room.values())) : null;
     log = new SimLog(world, spec);
+    all(Role.MATCHER).forEach(node -> machine(node).disk().setCapacityBytes(diskBytes(node)));
     all().stream().filter(node -> node.role() != Role.LOG).forEach(this::start);
   }
 
@@ -157,6 +159,13 @@ final class Cluster {
     PresenceReporter.start(env, spec, self, node);
     nodes.put(self, node);
     runs.add(Map.entry(self, node));
+  }
+
+  /** The capacity of any disk that the node is given, while no fault has filled it. */
+  long diskBytes(NodeSpec node) {
+    return scarce == Room.DISK && node.role() == Role.MATCHER
+        ? Hoard.DISK_BYTES
+        : SimDisk.AMPLE_BYTES;
   }
 
   private HeapShares heap() {

@@ -218,6 +218,7 @@ final class Faults {
 
   private void replaceDisk(NodeSpec node, SimDisk disk) {
     crash(node);
+    disk.setCapacityBytes(cluster.diskBytes(node));
     cluster.machine(node).replaceDisk(disk);
   }
 
@@ -255,8 +256,10 @@ final class Faults {
 
   private void fill(NodeSpec node) {
     SimDisk disk = cluster.machine(node).disk();
-    disk.setCapacityBytes(dice.oneIn(3) ? 0 : disk.usedBytes() + dice.anyScale(100_000));
-    undoLater("make room on " + node.name(), () -> disk.setCapacityBytes(SimDisk.AMPLE_BYTES));
+    long whole = cluster.diskBytes(node);
+    disk.setCapacityBytes(
+        Math.min(whole, dice.oneIn(3) ? 0 : disk.usedBytes() + dice.anyScale(100_000)));
+    undoLater("make room on " + node.name(), () -> disk.setCapacityBytes(whole));
   }
 
   private void undoLater(String what, Runnable undo) {

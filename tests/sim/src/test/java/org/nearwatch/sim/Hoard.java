@@ -3,11 +3,13 @@ package org.nearwatch.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.nearwatch.sim.Promise.NO_MATCHER_OVERFLOWS;
 
+import java.io.IOException;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.Bytes;
+import org.nearwatch.matcher.store.Space;
 import org.nearwatch.testkit.SimDisk;
 
 /**
@@ -17,9 +19,9 @@ import org.nearwatch.testkit.SimDisk;
  */
 final class Hoard {
   static final long HEAP_ROOM_BYTES = 800 << 10;
+  static final long DISK_BYTES = 2 << 20;
 
   private static final long HEAP_BYTES = (long) (HEAP_ROOM_BYTES / 0.85);
-  private static final long DISK_BYTES = 2 << 20;
   private static final int LOOK_MILLIS = 100;
 
   private final Cluster cluster;
@@ -66,13 +68,18 @@ final class Hoard {
     cluster.world.after(LOOK_MILLIS, this::look);
   }
 
-  /** A fault that fills or replaces a disk leaves it ample, and its own refusals do not count. */
+  /**
+   * A matcher checks for space before it writes, so a needed file that it holds back is an overflow
+   * too. A fault that fills a disk gives it another capacity, and what fails then does not count.
+   */
   private static void checkDisk(NodeSpec matcher, SimDisk disk) {
-    if (disk.usedBytes() + disk.freeBytes() == SimDisk.AMPLE_BYTES) {
-      disk.setCapacityBytes(DISK_BYTES);
-    }
     NO_MATCHER_OVERFLOWS.require(
         !disk.hasOverflowed(DISK_BYTES), () -> "the disk of " + matcher.name() + " overflowed");
+    for (IOException failure : disk.failures(DISK_BYTES)) {
+      NO_MATCHER_OVERFLOWS.require(
+          !(failure instanceof Space.ExhaustedException),
+          () -> "the disk of " + matcher.name() + " is full: " + failure.getMessage());
+    }
   }
 
   /** A long phrase stays in the heap, and a long body only on the disk. */

@@ -5,6 +5,7 @@ import static org.nearwatch.routing.RouteTap.skipNumbers;
 
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -14,6 +15,7 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.delivery.Parcels;
 import org.nearwatch.delivery.Protocol;
 import org.nearwatch.log.SimLog;
 import org.nearwatch.routing.RouteTap;
@@ -115,15 +117,22 @@ final class PlantedBugs {
   }
 
   private static final class ChangeLoss implements SimNetwork.Tap {
-    private final Set<Long> answered = new HashSet<>();
+    private final Set<List<Long>> answered = new HashSet<>();
 
     @Override
-    public byte[] pass(Address from, Address to, byte[] frame) {
+    public byte[] pass(Address from, Address to, byte[] message) {
       if (!isMatcher(from)) {
-        return frame;
+        return message;
       }
+      WireWriter out = new WireWriter();
+      Parcels.unpack(
+          new WireReader(message), (channel, in) -> out.varint(channel).bytes(spoil(channel, in)));
+      return out.toBytes();
+    }
+
+    private byte[] spoil(long channel, WireReader in) {
       // Later entries refer to the bodies of earlier ones, so a change is kept, under no one's id.
-      WireReader in = new WireReader(frame);
+      byte[] frame = in.array();
       WireWriter out = new WireWriter();
       while (in.hasMore()
           && frame[in.offset()] != Protocol.COPIES
@@ -134,7 +143,8 @@ final class PlantedBugs {
           continue;
         }
         long first = in.varlong();
-        out.u8(kind).varint(kind == Protocol.RESULT && !answered.add(first) ? 0 : first);
+        out.u8(kind)
+            .varint(kind == Protocol.RESULT && !answered.add(List.of(channel, first)) ? 0 : first);
         int rest = in.offset();
         skipRestOfEntry(in, kind);
         out.raw(frame, rest, in.offset() - rest);

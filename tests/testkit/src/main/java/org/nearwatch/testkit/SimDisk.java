@@ -4,9 +4,12 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -36,6 +39,7 @@ public final class SimDisk implements Disk {
   private final SortedMap<String, MemoryFile> durableNames = new TreeMap<>();
   private long capacityBytes = AMPLE_BYTES;
   private final Set<Long> overflowed = new HashSet<>();
+  private final Map<Long, List<IOException>> failuresByCapacity = new HashMap<>();
   private long slowestMillis = 1;
   private boolean skipsSyncs;
   private @Nullable String failingPrefix;
@@ -50,6 +54,15 @@ public final class SimDisk implements Disk {
   /** Whether it has refused a write while it had this capacity. */
   public boolean hasOverflowed(long capacity) {
     return overflowed.contains(capacity);
+  }
+
+  /** What offloaded work has thrown while the disk had this capacity. */
+  public List<IOException> failures(long capacity) {
+    return failuresByCapacity.getOrDefault(capacity, List.of());
+  }
+
+  void noteFailure(IOException cause) {
+    failuresByCapacity.computeIfAbsent(capacityBytes, _ -> new ArrayList<>()).add(cause);
   }
 
   /** Offloaded work takes up to twice this long. */

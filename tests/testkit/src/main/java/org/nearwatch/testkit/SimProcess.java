@@ -119,6 +119,7 @@ final class SimProcess implements Loop, Network {
             T result = work.call();
             afterDisk(() -> done.accept(result));
           } catch (IOException e) {
+            node.disk().noteFailure(e);
             afterDisk(() -> failed.accept(e));
           }
         });

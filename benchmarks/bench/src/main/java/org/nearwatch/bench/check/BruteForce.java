@@ -13,13 +13,13 @@ import org.nearwatch.workload.Tidewell;
 
 /**
  * Measures the distance from every post to every checked subscription whose keyword it mentions.
- * Nothing is pruned by place.
+ * Nothing is pruned by location.
  *
  * <p>Posts are made again from their numbers, several chunks at a time and on all cores, and listed
  * under the keywords that they mention. Then each subscription goes through the lists of its own.
  */
 final class BruteForce {
-  /** The places of a chunk fit in a core's second cache. */
+  /** The locations of a chunk fit in a core's second cache. */
   private static final int CHUNK_POSTS = 8_192;
 
   /** Enough to keep a large machine busy, in some tens of megabytes. */
@@ -66,7 +66,7 @@ final class BruteForce {
   private static final class Chunk {
     private final long[] positions;
     private final int[] dueMillis;
-    private final double[] places;
+    private final double[] locations;
 
     /** The posts of keyword {@code i} are in {@code mentions} from {@code starts[i]}. */
     private final int[] starts;
@@ -77,7 +77,7 @@ final class BruteForce {
       int count = runs.stream().mapToInt(Stored::count).sum();
       positions = new long[count];
       dueMillis = new int[count];
-      places = new double[3 * count];
+      locations = new double[3 * count];
       starts = new int[keywords.bound() + 1];
       var lastPost = new int[keywords.bound()];
       Arrays.fill(lastPost, -1);
@@ -90,9 +90,9 @@ final class BruteForce {
           Point point = Point.at(post.latE7(), post.lonE7());
           positions[index] = run.position() + i;
           dueMillis[index] = run.dueMillis();
-          places[3 * index] = point.x();
-          places[3 * index + 1] = point.y();
-          places[3 * index + 2] = point.z();
+          locations[3 * index] = point.x();
+          locations[3 * index + 1] = point.y();
+          locations[3 * index + 2] = point.z();
           keywords.find(
               post.words(),
               keyword -> {
@@ -135,8 +135,8 @@ final class BruteForce {
     }
 
     private double squaredChord(Truth truth, int post) {
-      return truth.place.squaredChordTo(
-          places[3 * post], places[3 * post + 1], places[3 * post + 2]);
+      return truth.location.squaredChordTo(
+          locations[3 * post], locations[3 * post + 1], locations[3 * post + 2]);
     }
   }
 }

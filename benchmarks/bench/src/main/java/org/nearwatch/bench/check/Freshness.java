@@ -51,6 +51,7 @@ public final class Freshness {
     SLOW_READERS
   }
 
+  /** The promised freshness: a move that is this near in time may have caused the wait. */
   private static final int DISTURBED_SECONDS = 2;
 
   private final Map<Kind, Latencies> waits = new EnumMap<>(Kind.class);

@@ -15,7 +15,10 @@ import org.nearwatch.workload.WorkloadOptions;
 
 /** Decides whether a run counts. */
 public final class Gate {
+  /** A run that checked fewer, though it watched enough, has shown too little to pass. */
   private static final int LEAST_CHECKED = 2_000;
+
+  /** The cluster may go on refusing posts while it works off what a burst left. */
   private static final int BURST_RECOVERY_SECONDS = 30;
 
   /**

@@ -1,6 +1,8 @@
 package org.nearwatch.bench.check;
 
-/** A place as a unit vector. The checker's own geometry, so that a bug in the product's shows. */
+/**
+ * A location as a unit vector. The checker's own geometry, so that a bug in the product's shows.
+ */
 public record Point(double x, double y, double z) {
   private static final double EARTH_RADIUS_METERS = 6_371_008.8;
 

@@ -100,7 +100,7 @@ final class ResultCheck {
         Arrays.stream(truth.subscription.phrases())
             .anyMatch(phrase -> Collections.indexOfSubList(words, Spelling.of(phrase)) >= 0);
     boolean samePlace = shown.latE7() == right.latE7() && shown.lonE7() == right.lonE7();
-    double meters = truth.place.metersTo(Point.at(shown.latE7(), shown.lonE7()));
+    double meters = truth.location.metersTo(Point.at(shown.latE7(), shown.lonE7()));
     return mentions
         && !samePlace
         && Math.abs(meters - Point.meters(expected.squaredChord())) <= TIE_METERS;

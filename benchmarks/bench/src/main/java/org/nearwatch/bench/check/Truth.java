@@ -17,7 +17,7 @@ final class Truth {
 
   final Checked checked;
   final Subscription subscription;
-  final Point place;
+  final Point location;
   final List<Change> changes = new ArrayList<>();
 
   private final List<Change> current = new ArrayList<>();
@@ -26,7 +26,7 @@ final class Truth {
   Truth(Checked checked, Subscription subscription) {
     this.checked = checked;
     this.subscription = subscription;
-    place = Point.at(subscription.latE7(), subscription.lonE7());
+    location = Point.at(subscription.latE7(), subscription.lonE7());
   }
 
   /** Takes a post that mentions a keyword. Posts come in order, once for each keyword mentioned. */

@@ -38,7 +38,10 @@ public record ClusterFigures(
     double fanOut,
     double modelError,
     List<Window> windows) {
+  /** Nodes report twice a second, which moves a window of this length by at most 5%. */
   private static final int WINDOW_SECONDS = 10;
+
+  /** A surge's results are still filling this long, so fan-out is not yet the usual one. */
   private static final int AFTERMATH_SECONDS = 30;
 
   /**

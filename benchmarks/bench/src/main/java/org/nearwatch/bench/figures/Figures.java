@@ -54,8 +54,13 @@ public record Figures(
     Generator generator,
     List<String> warnings,
     List<Second> timeline) {
+  /** Above it the bench's own threads wait for cores, and that counts as the cluster's delay. */
   private static final double BUSY_CPU_USE = 0.8;
+
+  /** A whole tick of the log, which would show in the figures. */
   private static final int LATE_P99_MILLIS = 20;
+
+  /** A twentieth of the promised freshness, which would show in the worst waits. */
   private static final int LATE_WORST_MILLIS = 100;
 
   /** The load generator's own effort: CPU use and bytes are those of its busiest share. */

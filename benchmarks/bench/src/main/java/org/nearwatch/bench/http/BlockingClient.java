@@ -9,7 +9,10 @@ import org.nearwatch.bench.http.Gateways.Gateway;
 
 /** The occasional calls that may block their thread: the cluster's status, the clock, the feed. */
 public final class BlockingClient implements AutoCloseable {
+  /** Longer than the 5 s after which a gateway answers a read with 503. */
   private static final Duration TIMEOUT = Duration.ofSeconds(7);
+
+  /** These calls are not timed, so they need not press a cluster that is recovering. */
   private static final Duration PAUSE = Duration.ofMillis(200);
 
   private final Gateways gateways;

@@ -7,7 +7,9 @@ import java.util.Arrays;
 
 /** Cuts a stream of bytes into server-sent events, without decoding their data. */
 public final class EventSplitter {
+  /** It holds a result of twenty of the longest posts, and bounds a stream that ends no event. */
   private static final int MAX_EVENT_BYTES = 1 << 20;
+
   private static final byte[] EVENT = "event:".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] ID = "id:".getBytes(StandardCharsets.US_ASCII);
   private static final byte[] DATA = "data:".getBytes(StandardCharsets.US_ASCII);

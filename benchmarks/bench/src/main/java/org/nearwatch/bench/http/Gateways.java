@@ -34,7 +34,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The gateways under test: how to reach them, and which of them answer. Safe for many threads. */
 public final class Gateways {
+  /** It allows for resent handshake packets at a gateway that is busy but alive. */
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+
+  /** Just before a write leaves a silent gateway, so that its retry goes elsewhere. */
   private static final int AVOID_AFTER_MILLIS = 500;
 
   /** One gateway. */

@@ -11,7 +11,10 @@ import org.nearwatch.bench.http.Gateways.Gateway;
  * frozen gateway from a busy cluster, which a time-out on the writes themselves cannot do quickly.
  */
 public final class ReadinessProbe implements RequestPool.Call {
+  /** Several probes fit in the silence after which a gateway is avoided. */
   private static final int INTERVAL_MILLIS = 100;
+
+  /** A probe's connection to a lost machine is then replaced, so that its return is seen. */
   private static final int TIMEOUT_MILLIS = 2_000;
 
   private final EventLoop loop;

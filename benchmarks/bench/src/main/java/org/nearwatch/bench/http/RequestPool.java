@@ -29,9 +29,16 @@ import org.nearwatch.bench.http.Gateways.Gateway;
  * to a limit, so that a slow answer holds up no later call. Confined to one event loop.
  */
 public final class RequestPool {
+  /** Far more than the answer to the longest batch. It only bounds a broken one. */
   private static final int MAX_ANSWER_BYTES = 16 << 20;
+
+  /** Small beside the time-outs that it checks, which count in the measured waits. */
   private static final int SWEEP_MILLIS = 50;
+
+  /** The connections that a stall opened are closed long before a gateway would close them. */
   private static final int IDLE_MILLIS = 10_000;
+
+  /** It leaves time for the retry, within the aim of 1 s for a write during a fault. */
   private static final int LEAVE_DOWN_GATEWAY_MILLIS = 600;
 
   /** One request. It gets exactly one of the two callbacks. */

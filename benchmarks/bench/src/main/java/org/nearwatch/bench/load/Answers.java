@@ -109,13 +109,13 @@ final class Answers {
       throw new IOException("a result lacks its position or matches: " + result);
     }
     Subscription subscription = context.tidewell().subscription(issued.number);
-    Point place = Point.at(subscription.latE7(), subscription.lonE7());
+    Point location = Point.at(subscription.latE7(), subscription.lonE7());
     var sent = new long[matches.size()];
     var bodies = new long[2 * sent.length];
     for (int i = 0; i < sent.length; i++) {
       sent[i] = matches.get(i).path("position").asLong();
       bodies[2 * i] = sent[i];
-      bodies[2 * i + 1] = postNumber(matches.get(i), place);
+      bodies[2 * i + 1] = postNumber(matches.get(i), location);
     }
     long[] order =
         delta ? result.get("order").valueStream().mapToLong(JsonNode::asLong).toArray() : sent;
@@ -135,7 +135,7 @@ final class Answers {
         result.get("position").asLong(), context.clock().millis(), progressBefore, order, bodies);
   }
 
-  private long postNumber(JsonNode match, Point place) {
+  private long postNumber(JsonNode match, Point location) {
     long number = context.postNumber(match.path("id").asText());
     if (number < 0) {
       violations.add(
@@ -143,7 +143,7 @@ final class Answers {
       return number;
     }
     Post post = context.tidewell().post(number);
-    double meters = place.metersTo(Point.at(post.latE7(), post.lonE7()));
+    double meters = location.metersTo(Point.at(post.latE7(), post.lonE7()));
     if (e7(match.path("lat")) != post.latE7()
         || e7(match.path("lon")) != post.lonE7()
         || !match.path("text").asText().equals(post.text())

@@ -14,6 +14,7 @@ import org.nearwatch.bench.report.Report.NodeSample;
 
 /** Samples {@code /v1/cluster}. */
 final class ClusterWatch {
+  /** Two to a window of balance. All nodes' figures each second would swell the report. */
   private static final int SECONDS_BETWEEN_NODE_SAMPLES = 5;
 
   private final Context context;

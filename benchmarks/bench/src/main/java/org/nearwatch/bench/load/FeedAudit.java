@@ -24,10 +24,19 @@ import org.nearwatch.bench.report.Report.Stored;
  * does not, and looks instead just before its slowest acknowledgements, where it retried.
  */
 final class FeedAudit {
+  /** One page of the feed, at its default length. */
   private static final int PIECE_RECORDS = 1_000;
+
+  /** Reading all of a full run's feed would take too long, so 200,000 records stand for it. */
   private static final int SPACED_PIECES = 200;
+
+  /** A write that was stored twice leaves a gap. This bounds the reads that look into them. */
   private static final int MAX_GAPS = 1_000;
+
+  /** The slowest are those that were retried, so a duplicate is most likely near them. */
   private static final int SLOWEST_BATCHES = 20;
+
+  /** Long enough for the log to elect a leader after a fault late in the run. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private final Context context;

@@ -32,6 +32,7 @@ import org.nearwatch.bench.report.Violations.Promise;
  * every change, and the rest of those that are checked. The work is done on its own loop.
  */
 final class Follower {
+  /** Short beside a round of changes, without spinning while gateways are down. */
   private static final int RETRY_MILLIS = 200;
 
   /** A gateway sends at least a comment every 5 s. */

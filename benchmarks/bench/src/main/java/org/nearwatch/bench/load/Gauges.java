@@ -11,7 +11,10 @@ import org.nearwatch.bench.report.Report.Refusal;
 
 /** Watches the load generator itself, and prints its progress lines. One thread calls it. */
 final class Gauges {
+  /** Often enough to follow a run, and seldom enough to read. */
   private static final int LINE_MILLIS = 5_000;
+
+  /** As short as the lateness that is complained of. */
   private static final int PROBE_MILLIS = 20;
 
   private final RunClock clock;

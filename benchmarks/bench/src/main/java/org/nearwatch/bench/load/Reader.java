@@ -13,7 +13,10 @@ import org.nearwatch.bench.report.Violations.Promise;
 
 /** Makes default reads of subscriptions drawn from the watched ones. Confined to the driver. */
 final class Reader {
+  /** Reads are open loop, so a stall opens connections. This keeps it from becoming a storm. */
   private static final int MAX_CONNECTIONS = 1_000;
+
+  /** Twice the 5 s after which a gateway answers a read with 503. */
   private static final int TIMEOUT_MILLIS = 10_000;
 
   /** A read that finds this many waiting for a connection is skipped, and counted. */

@@ -22,7 +22,10 @@ final class Rendezvous {
     WRITTEN
   }
 
+  /** A meeting must outlast a fault, or the whole run is lost. */
   private static final Duration RETRY_PATIENCE = Duration.ofMinutes(2);
+
+  /** Meetings are not timed, so they need add little load. */
   private static final Duration POLL = Duration.ofMillis(200);
 
   private final Context context;
@@ -79,7 +82,7 @@ final class Rendezvous {
     return greatest;
   }
 
-  /** A share's posts are all at one place, so they rank in the order of the stages. */
+  /** A share's posts are all at one location, so they rank in the order of the stages. */
   private JsonNode announcement(int index, Stage stage) throws IOException, InterruptedException {
     return call("/v1/subscriptions/" + subscriptions.get(index), "")
         .path("matches")

@@ -30,11 +30,22 @@ import org.nearwatch.workload.Tidewell;
 
 /** One share of a run, phase by phase: load, catch up, settle, measure, drain, read back. */
 public final class Run {
+  /** A cluster that has only just started is healthy well within it. */
   private static final Duration HEALTHY_PATIENCE = Duration.ofSeconds(60);
+
+  /** Many times what the full size takes. It only ends a run that would never load. */
   private static final Duration LOAD_PATIENCE = Duration.ofHours(2);
+
+  /** A cluster that is still behind from loading after this is measured as it is. */
   private static final Duration CATCH_UP_PATIENCE = Duration.ofMinutes(3);
+
+  /** Thirty times the promised freshness, so that what is missing then counts as lost. */
   private static final Duration DRAIN_PATIENCE = Duration.ofSeconds(60);
+
+  /** Waiting adds little to a stage, such as the time of loading. */
   private static final Duration POLL = Duration.ofMillis(20);
+
+  /** On a large machine, the bench leaves the other cores to a cluster beside it. */
   private static final int MAX_STREAM_LOOPS = 4;
 
   /** Time for every share to learn the agreed beginning before it comes. */

@@ -17,6 +17,8 @@ import org.nearwatch.bench.http.Gateways.Gateway;
  */
 record RunClock(long originNanos, double errorMillis) {
   private static final String TIME_HEADER = "Nearwatch-Time";
+
+  /** The shortest bounds the clock's error, and of so many, one is likely to meet no delay. */
   private static final int ROUND_TRIPS = 100;
 
   /** Starts now, for a run that has no other machine to agree with. */

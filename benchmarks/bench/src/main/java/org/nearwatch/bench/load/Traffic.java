@@ -16,9 +16,16 @@ import org.nearwatch.workload.Schedule;
  * and still timed from when they were due. Only the loading of subscriptions is a closed loop.
  */
 final class Traffic {
+  /** Large enough that a request's own cost is small, and a 429 repeats little. */
   private static final int LOAD_BATCH_LINES = 1_000;
+
+  /** Enough under way to keep the log busy. Beyond it, loading waits for answers. */
   private static final int LOAD_WINDOW_LINES = 16 * LOAD_BATCH_LINES;
+
+  /** Churn is far rarer than posts, and would otherwise send batches of a few lines. */
   private static final int SLOTS_PER_CHURN_BATCH = 4;
+
+  /** Newcomers' connections are merged this often, so that their number stays bounded. */
   private static final int GATHER_MILLIS_PER_SHARE = 2_000;
 
   private final Context context;

@@ -31,13 +31,19 @@ import org.nearwatch.bench.report.Violations.Promise;
  * thread may call its methods; the work is done on the stream's own loop.
  */
 final class WatchStream {
+  /** Three fit in the silence after which a stream leaves its gateway. */
   private static final int TICK_MILLIS = 500;
+
+  /** A slow reader takes 8 KiB a second, like a phone on a bad link. */
   private static final int SLOW_BYTES_PER_TICK = 4_096;
 
   /** Twice the longest gap that the API allows between events. */
   private static final int SILENCE_MILLIS = 10_000;
 
+  /** Half of the aim of 3 s for a stream whose gateway is lost. The rest is for resuming. */
   private static final int LEAVE_DOWN_GATEWAY_MILLIS = 1_500;
+
+  /** It spreads the streams that return together, and counts in their waits. */
   private static final int MAX_BACKOFF_MILLIS = 1_000;
 
   /** Completes when every subscription has had its first event. */

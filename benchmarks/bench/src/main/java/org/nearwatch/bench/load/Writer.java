@@ -26,13 +26,19 @@ import org.nearwatch.workload.Tidewell;
  * numbers and makes its body anew for each attempt, so a backlog is cheap. Confined to the driver.
  */
 final class Writer {
+  /** A fifth of what a gateway takes in one batch, so that a backlog goes out in parallel. */
   private static final int MAX_LINES = 2_000;
 
   /** So many posts of the greatest size, 16 KiB, stay within a batch's 16 MiB. */
   private static final int MAX_LONG_POSTS = 1_000;
 
+  /** Writes are open loop, so a stall opens connections. This keeps it from becoming a storm. */
   private static final int MAX_CONNECTIONS = 256;
+
+  /** Well past the time at which a gateway gives a write up and says so. */
   private static final int TIMEOUT_MILLIS = 15_000;
+
+  /** Short, since it counts in the wait for an acknowledgement. */
   private static final int MAX_BACKOFF_MILLIS = 250;
 
   /** A backlog past this ends the run: the cluster is minutes behind. */

@@ -10,6 +10,7 @@ import java.util.TreeMap;
  * and any window cut afterwards. Safe for use by many threads.
  */
 public final class Latencies {
+  /** Short enough that one fault or surge is not averaged away. */
   private static final int WORST_WINDOW_SECONDS = 5;
 
   /** The figures of a window, in milliseconds; all 0 if it has no samples. */

@@ -9,7 +9,10 @@ import java.util.stream.Stream;
 
 /** The promises that a run broke, each with a count and a few examples. Safe for many threads. */
 public final class Violations {
+  /** A broken cluster has violations by the million, and the first few show their kind. */
   private static final int EXAMPLES = 3;
+
+  /** A whole result can be hundreds of kilobytes, and would bury the summary. */
   private static final int EXAMPLE_CHARS = 700;
 
   /** What the gate holds a cluster to. */

@@ -17,8 +17,12 @@ import picocli.CommandLine.Spec;
     description = "Time the matcher's and the gateway's side of delivery, each on one core.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the spec.
 public final class DeliveryBench implements Runnable {
+  /** As long as the workload's surge takes to arrive. */
   private static final int ARRIVAL_SECONDS = 10;
+
+  /** It goes on past the arrival, while the last results fill. */
   private static final int RUN_SECONDS = 15;
+
   private static final int STANDING_WATCHES = 130_000;
   private static final int STANDING_SECONDS = 6;
 

@@ -37,7 +37,10 @@ public final class EngineBench implements Callable<Integer> {
     pull
   }
 
+  /** The rate at the full size. */
   private static final int POST_RATE = 60_000;
+
+  /** The trial {@code large} is refused at once with less, and does not fail midway. */
   private static final double LARGE_HEAP_BYTES = 5 * 0x1p30;
 
   @Option(

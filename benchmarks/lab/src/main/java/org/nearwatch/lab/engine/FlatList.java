@@ -66,7 +66,7 @@ final class FlatList extends Rival {
         list.owners = Arrays.copyOf(list.owners, 2 * list.size);
       }
       for (int axis = 0; axis < 3; axis++) {
-        list.blocks[cell(list.size, axis)] = (float) batch.vector(i)[3 * i + axis];
+        list.blocks[cell(list.size, axis)] = (float) batch.vectors()[3 * i + axis];
       }
       list.blocks[cell(list.size, 3)] = filterBound(slot);
       list.owners[list.size] = owner;
@@ -129,7 +129,7 @@ final class FlatList extends Rival {
   }
 
   private void match(Entries list, RecordBatch batch, int post) {
-    double[] vector = batch.vector(post);
+    double[] vector = batch.vectors();
     int at = 3 * post;
     int count = scan(list, (float) vector[at], (float) vector[at + 1], (float) vector[at + 2]);
     for (int i = 0; i < count; i++) {

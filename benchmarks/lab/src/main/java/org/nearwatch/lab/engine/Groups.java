@@ -23,19 +23,25 @@ import org.nearwatch.workload.Tidewell;
  * Every box that is due is worked out, where a matcher would ration its time.
  */
 final class Groups {
+  /** Squared, it gives about as many groups as the full size has. */
   private static final int SIDE = 32;
+
+  /** With two copies, each of 30 matchers holds one group in 15. */
   private static final int SHARE = 15;
+
   private static final int COUNT = Math.ceilDiv(SIDE * SIDE, SHARE);
+
+  /** About a hundred pins for each area, enough to cut them evenly. */
   private static final int SAMPLE = 100_000;
 
   /** 200,000 subscribes a second beside 6,000 posts. */
   private static final int POSTS_PER_LOAD_BATCH = Traffic.LOAD_BATCH * 6 / 200;
 
-  private static final int TICKS_PER_SECOND = 100;
+  private static final int TICKS_PER_SECOND = 50;
 
   // A group narrows every 200 ms.
   private static final int NARROWING_LOAD_BATCHES = 4;
-  private static final int NARROWING_TICKS = 20;
+  private static final int NARROWING_TICKS = 10;
 
   /** The seconds of the peak at which a line is printed. */
   private static final int[] MARKS = {0, 2, 10, 30};

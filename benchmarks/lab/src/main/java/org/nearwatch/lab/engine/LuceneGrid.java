@@ -49,6 +49,7 @@ final class LuceneGrid extends Rival {
   /** For each grid, the bits that it drops from a {@link Box}'s rows and columns. */
   private static final int[] SHIFTS = {16, 12, 10, 8, 6, 4};
 
+  /** A box goes in the finest grid in which three cells by three could cover it. */
   private static final int MAX_CELLS = 9;
 
   private record Filed(int latE7, int lonE7, int[] words) {}
@@ -114,7 +115,7 @@ final class LuceneGrid extends Rival {
     }
     filed[slot] = new Filed(batch.latE7(i), batch.lonE7(i), words);
     for (int axis = 0; axis < 3; axis++) {
-      filters[4 * slot + axis] = (float) batch.vector(i)[3 * i + axis];
+      filters[4 * slot + axis] = (float) batch.vectors()[3 * i + axis];
     }
     filters[4 * slot + 3] = filterBound(slot);
     inMemory(() -> writer.addDocument(document(slot)));
@@ -255,7 +256,7 @@ final class LuceneGrid extends Rival {
   }
 
   private void consider(int slot, RecordBatch batch, int post) {
-    double[] vector = batch.vector(post);
+    double[] vector = batch.vectors();
     float dx = filters[4 * slot] - (float) vector[3 * post];
     float dy = filters[4 * slot + 1] - (float) vector[3 * post + 1];
     float dz = filters[4 * slot + 2] - (float) vector[3 * post + 2];

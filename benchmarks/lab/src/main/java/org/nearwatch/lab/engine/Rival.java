@@ -83,7 +83,7 @@ abstract class Rival {
   private int create(RecordBatch batch, int i) {
     int slot = freeSlots.popInt();
     int at = slot * STRIDE;
-    System.arraycopy(batch.vector(i), 3 * i, slots, at, 3);
+    System.arraycopy(batch.vectors(), 3 * i, slots, at, 3);
     slots[at + POSITION] = (double) batch.position(i);
     slots[at + K] = Records.k(batch.array(i), batch.offset(i));
     slots[at + FILLED] = 0;

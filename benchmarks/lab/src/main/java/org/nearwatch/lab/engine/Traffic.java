@@ -18,7 +18,9 @@ final class Traffic {
   /** One subscription comes and the oldest goes for so many posts. */
   private static final int POSTS_PER_CHURN = 24;
 
+  /** Brute force is slow, so only about so many of a load or a surge are compared with it. */
   private static final int AUDITED = 1500;
+
   private static final int MOST_PER_AUDITED = 2000;
   private static final int NEWCOMERS_PER_AUDITED = 50;
   static final int LOAD_BATCH = 10_000;
@@ -142,7 +144,8 @@ final class Traffic {
     int position = places.size() / 2;
     places.add(Records.latE7(record, 0));
     places.add(Records.lonE7(record, 0));
-    batch.vector(batch.add(position, record));
+    batch.add(position, record);
+    batch.vectors();
     return position;
   }
 

@@ -8,6 +8,7 @@ import org.nearwatch.engine.Tuning;
 
 /** Times the calls that go through a whole group. */
 record Upkeep(Trials trials) {
+  /** The median then comes from compiled code. */
   private static final int REPEATS = 15;
 
   void run(int subscriptions) {

@@ -43,8 +43,12 @@ import picocli.CommandLine.Spec;
     name = "gateway",
     description = "Time parsing, word splitting and rendering on one core, without sockets.")
 public final class GatewayBench implements Callable<Integer> {
+  /** As many as the largest batch has lines. */
   private static final int ITEMS = 10_000;
+
+  /** An odd number, so that one of them is the median. */
   private static final int ROUNDS = 5;
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** Handles its items, and returns how many bytes it made. */

@@ -52,6 +52,8 @@ public final class StormBench implements Callable<Integer> {
   private static final int CALL_MILLIS = 20;
   private static final int BATCH = 1_000;
   private static final int ATTEMPTS = 10;
+
+  /** The open connections are first timed without a storm, for comparison. */
   private static final int CALM_SECONDS = 5;
 
   /** The longest waits of a phase, in nanoseconds. */

@@ -18,6 +18,7 @@ import org.nearwatch.bench.http.EventSplitter;
  * Notes when a connection's answers or results arrive, for a thread that waits for each in turn.
  */
 final class StormLink extends SimpleChannelInboundHandler<HttpObject> {
+  /** Far longer than any wait that is measured. It only ends a run that is stuck. */
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private record Arrival(long nanos, @Nullable String failure) {}

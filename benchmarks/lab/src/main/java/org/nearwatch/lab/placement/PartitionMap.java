@@ -6,7 +6,7 @@ import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.record.Terms;
-import org.nearwatch.workload.Place;
+import org.nearwatch.workload.Location;
 import org.nearwatch.workload.Tidewell;
 import org.nearwatch.workload.WorkloadOptions;
 
@@ -34,7 +34,7 @@ final class PartitionMap {
 
   static String svg(Plan plan, Tidewell tidewell) {
     WorkloadOptions map = tidewell.options();
-    Place city = tidewell.atlas().center(0);
+    Location city = tidewell.atlas().center(0);
     double across = CITY_DEGREES / Math.cos(Math.toRadians(city.lat()));
     Area whole = new Area(map.south, map.north, map.west, map.east);
     Area near =

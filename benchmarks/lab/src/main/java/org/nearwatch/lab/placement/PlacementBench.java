@@ -105,7 +105,7 @@ public final class PlacementBench implements Callable<Integer> {
       description = "The size at which it splits any group (${DEFAULT-VALUE}).")
   int largestGroup = DEFAULTS.largestGroup();
 
-  @Option(names = "--sorted-load", description = "Load the subscriptions in order of place.")
+  @Option(names = "--sorted-load", description = "Load the subscriptions in order of location.")
   boolean sortedLoad;
 
   @Option(

@@ -38,6 +38,8 @@ import org.nearwatch.planner.Rules;
 /** The production planner, with its steps carried out on the simulated cluster and charged for. */
 final class PlannedPlacement implements Placement {
   private static final String PLANNER = "planner";
+
+  /** As in the real planner. */
   private static final long ROUND_MILLIS = 200;
 
   /** A copy arrives after this, and its bytes at this rate, with as many again of post bodies. */

@@ -13,6 +13,7 @@ import org.nearwatch.lab.placement.SimMatcher.Second;
  * Every second of one run, and the figures that follow from them. Windows are named by their end.
  */
 final class Recording {
+  /** As in the load generator, so that balance can be compared. */
   static final int WINDOW_SECONDS = 10;
 
   /**

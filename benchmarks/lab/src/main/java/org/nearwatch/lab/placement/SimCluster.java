@@ -17,7 +17,9 @@ import org.nearwatch.routing.BoxPrice;
 
 /** The routers, groups and matchers, and the passing of one tick through them. */
 final class SimCluster {
+  /** The default of a real cluster. */
   static final int COPIES = 2;
+
   static final int MATCHERS_A_ROUTER = 20;
 
   final List<SimMatcher> matchers = new ArrayList<>();

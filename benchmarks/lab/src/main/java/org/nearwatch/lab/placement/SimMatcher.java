@@ -86,12 +86,13 @@ final class SimMatcher implements CopyStates {
     for (Copy copy : copies.values()) {
       SimGroup group = copy.group;
       if (copy.running) {
-        int[] picks = group.picks.records();
-        int count = group.picks.size();
         meter.observe(group.id, batch, group.picks, endPosition, endMillis, group.applyNanos);
         spent += group.applyNanos + group.narrowNanos;
-        for (int i = 0; i < count; i++) {
-          wanted.set(picks[i]);
+        for (int i = 0; i < group.picks.postCount(); i++) {
+          wanted.set(group.picks.post(i));
+        }
+        for (int i = 0; i < group.picks.changeCount(); i++) {
+          wanted.set(group.picks.change(i));
         }
       }
       startIfDue(copy);
@@ -99,7 +100,8 @@ final class SimMatcher implements CopyStates {
     long start = CpuClock.nanos();
     decoded.clear();
     for (int i = wanted.nextSetBit(0); i >= 0; i = wanted.nextSetBit(i + 1)) {
-      decoded.vector(decoded.add(batch.position(i), batch.array(i), 0, batch.length(i)));
+      decoded.add(batch.position(i), batch.array(i), 0, batch.length(i));
+      decoded.vectors();
       posts += batch.kind(i) == Records.POST ? 1 : 0;
     }
     meter.received(decoded.size());

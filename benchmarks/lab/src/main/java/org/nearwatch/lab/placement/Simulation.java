@@ -40,6 +40,7 @@ final class Simulation {
     this.tickMillis = tickMillis;
     this.seconds = seconds;
     this.traffic = traffic;
+    admission.renewAllowances();
     churned = traffic.newcomersBefore(seconds);
   }
 
@@ -99,7 +100,8 @@ final class Simulation {
     byte[] record = write.record();
     if (record.length > 0 && Records.kind(record, 0) == Records.POST) {
       admission.observePost(position, record, 0);
-      batch.vector(batch.add(position, record));
+      batch.add(position, record);
+      batch.vectors();
       posts++;
       return;
     }
@@ -117,7 +119,8 @@ final class Simulation {
     int group = placement.groupOf(key);
     if (cluster.has(group)) {
       Records.stamp(record, 0, key.anchor(), key.lane(), group);
-      batch.vector(batch.add(position, record));
+      batch.add(position, record);
+      batch.vectors();
     }
   }
 }

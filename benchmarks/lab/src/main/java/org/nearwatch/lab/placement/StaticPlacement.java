@@ -32,7 +32,11 @@ import org.nearwatch.workload.Tidewell;
  */
 final class StaticPlacement implements Placement {
   private static final int SAMPLE = 300_000;
+
+  /** Hashed groups all do alike, so a few stand for the rest. */
   private static final int HASHED_GROUPS_RUN = 4;
+
+  /** Running all would take too long. They differ, so more are run than of hashed ones. */
   private static final int KEYWORD_GROUPS_RUN = 12;
 
   private static final Plan ONE_LANE =

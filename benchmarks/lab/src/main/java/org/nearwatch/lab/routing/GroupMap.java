@@ -13,6 +13,7 @@ import org.nearwatch.workload.Tidewell;
 
 /** Groups, numbered from 1, that divide the map into equal counts of subscriptions. */
 final class GroupMap {
+  /** Enough pins to cut the groups about evenly. */
   private static final int SAMPLE_A_GROUP = 200;
 
   /** So many neighbouring groups share their matchers, as the planner's packing roughly does. */

@@ -26,8 +26,8 @@ final class PlainScan {
               int passed = passed(script, router, group, batch, post);
               if (passed > 0) {
                 same &=
-                    found < picks.size()
-                        && got.position(picks.record(found)) == batch.position(post);
+                    found < picks.postCount()
+                        && got.position(picks.post(found)) == batch.position(post);
                 found++;
                 terms += passed;
               }

@@ -12,7 +12,10 @@ final class History {
   /** A page reads all the entries that are newer than its question, at about a nanosecond each. */
   private static final long MAX_BYTES = 16 << 20;
 
+  /** Roughly the heap that a step's own objects take. */
   private static final int STEP_BYTES = 96;
+
+  /** Roughly the heap that the key of a departed subscription takes. */
   private static final int KEY_BYTES = 40;
 
   /** A step that changed something. It took the copy from {@code start} to {@code end}. */

@@ -1,14 +1,16 @@
 package org.nearwatch.changes.matcher;
 
+import org.nearwatch.core.record.Tick;
+
 /**
  * Finds a recent position at which all copies are likely to have stopped. A step of several ticks
  * ends on the roundest tick number within reach, so the rounder the likelier.
  */
 final class Marks {
-  /** A step takes at most 32 ticks, so every copy stops at a number with five trailing zeros. */
-  private static final int LEVELS = 6;
+  /** Every copy stops at the ticks of the highest level. */
+  private static final int LEVELS = Integer.numberOfTrailingZeros(Tick.LONGEST_STRIDE) + 1;
 
-  /** Just over the time that 32 ticks take in a busy feed. */
+  /** Covers 16 ticks of the default length, and the longest stride of ticks half as long. */
   private static final long RECENT_MILLIS = 400;
 
   /** For each number of trailing zeros, the last step that ended on such a tick. */

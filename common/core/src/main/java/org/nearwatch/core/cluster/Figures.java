@@ -24,6 +24,7 @@ public final class Figures extends AbstractMap<String, Double> {
   /** Stands before a value that is not a whole number. A whole one is written doubled. */
   private static final long FRACTION = 1;
 
+  /** From here on, a double no longer holds every whole number. */
   private static final long LARGEST_WHOLE = 1L << 53;
 
   private final List<String> names;

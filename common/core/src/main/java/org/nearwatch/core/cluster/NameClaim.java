@@ -17,6 +17,7 @@ import org.nearwatch.core.wire.Text;
  * all. A log node then hangs up on the one of lower {@link NameRank}, which asks why, and gives up.
  */
 public final class NameClaim {
+  /** Half the time between a node's reports, so that a living rival's next one is soon seen. */
   private static final long ASK_AGAIN_MILLIS = 250;
 
   /** This process must stop. */

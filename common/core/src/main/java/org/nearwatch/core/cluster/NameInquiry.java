@@ -13,6 +13,7 @@ import org.nearwatch.core.wire.WireWriter;
 
 /** Asks some log nodes, once each, what they last heard under this node's name. */
 final class NameInquiry implements LinkHandler {
+  /** A log node that is cut off closes no link, and must not hold up a node's start for long. */
   private static final long PATIENCE_MILLIS = 2000;
 
   /**

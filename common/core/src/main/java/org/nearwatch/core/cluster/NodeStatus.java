@@ -17,6 +17,7 @@ import org.nearwatch.core.wire.WireWriter;
  *     that it has; the greatest long if it has none
  * @param liveGroups the groups of which a matcher has a caught-up copy
  * @param liveBytes the part of its heap that each of those needs, rounded up to KiB when sent
+ * @param liveDiskBytes the same for its disk
  * @param comingGroups the groups of which a matcher has state that is not live, but may become so
  * @param troubles what it knows to be wrong with itself; any makes the cluster unhealthy
  * @param figures numbers for operators; the names of running totals end in {@code _total}
@@ -29,6 +30,7 @@ public record NodeStatus(
     long durablePosition,
     int[] liveGroups,
     int[] liveBytes,
+    int[] liveDiskBytes,
     int[] comingGroups,
     List<Trouble> troubles,
     Figures figures) {
@@ -55,6 +57,7 @@ public record NodeStatus(
     out.varint(liveGroups.length);
     for (int i = 0; i < liveGroups.length; i++) {
       out.varint(liveGroups[i]).varint(Math.ceilDiv(liveBytes[i], KIB));
+      out.varint(Math.ceilDiv(liveDiskBytes[i], KIB));
     }
     out.ints(comingGroups, comingGroups.length).list(troubles, Trouble::write);
   }
@@ -62,15 +65,21 @@ public record NodeStatus(
   static Builder readWithoutFigures(WireReader in) {
     Builder status = new Builder(NodeSpec.read(in)).ready(in.bool()).leader(in.bool());
     status.position(in.varlong()).durablePosition(in.varlong());
-    int[] groups = new int[in.count(2)];
+    int[] groups = new int[in.count(3)];
     int[] bytes = new int[groups.length];
+    int[] diskBytes = new int[groups.length];
     for (int i = 0; i < groups.length; i++) {
       groups[i] = in.varint();
-      bytes[i] = Math.clamp((long) in.varint() * KIB, 0, Integer.MAX_VALUE);
+      bytes[i] = readKib(in);
+      diskBytes[i] = readKib(in);
     }
-    status.liveGroups(groups, bytes).comingGroups(in.ints());
+    status.liveGroups(groups, bytes, diskBytes).comingGroups(in.ints());
     status.troubles.addAll(in.list(Trouble::read));
     return status;
+  }
+
+  private static int readKib(WireReader in) {
+    return Math.clamp((long) in.varint() * KIB, 0, Integer.MAX_VALUE);
   }
 
   NodeStatus with(Figures others) {
@@ -82,6 +91,7 @@ public record NodeStatus(
         durablePosition,
         liveGroups,
         liveBytes,
+        liveDiskBytes,
         comingGroups,
         troubles,
         others);
@@ -98,6 +108,7 @@ public record NodeStatus(
     private long durablePosition;
     private int[] liveGroups = new int[0];
     private int[] liveBytes = new int[0];
+    private int[] liveDiskBytes = new int[0];
     private int[] comingGroups = new int[0];
 
     public Builder(NodeSpec node) {
@@ -124,14 +135,15 @@ public record NodeStatus(
       return this;
     }
 
-    /** Groups that need no heap to speak of. */
+    /** Groups that need no heap or disk to speak of. */
     public Builder liveGroups(int[] groups) {
-      return liveGroups(groups, new int[groups.length]);
+      return liveGroups(groups, new int[groups.length], new int[groups.length]);
     }
 
-    public Builder liveGroups(int[] groups, int[] bytes) {
+    public Builder liveGroups(int[] groups, int[] bytes, int[] diskBytes) {
       liveGroups = groups;
       liveBytes = bytes;
+      liveDiskBytes = diskBytes;
       return this;
     }
 
@@ -168,6 +180,7 @@ public record NodeStatus(
           durablePosition,
           liveGroups,
           liveBytes,
+          liveDiskBytes,
           comingGroups,
           List.copyOf(troubles),
           fixed);

@@ -28,11 +28,14 @@ import org.nearwatch.core.wire.WireWriter;
  * </pre>
  */
 public final class PresenceBoard {
-  static final Format REPORTS = new Format("presence", 2);
-  static final Format ROSTER = new Format("roster", 3);
+  static final Format REPORTS = new Format("presence", 3);
+  static final Format ROSTER = new Format("roster", 4);
   static final Format NAMES = new Format("names", 1);
 
+  /** A dead node stays in view for an operator, but retired names do not gather for ever. */
   private static final long FORGET_AFTER_MILLIS = 3_600_000;
+
+  /** Those who ask together share one encoding, which ages by a tenth of a report's period. */
   private static final long REUSE_MILLIS = 50;
 
   private record Heard(NodeStatus status, long atMillis, Link link) {}

@@ -14,6 +14,9 @@ import org.nearwatch.core.wire.WireWriter;
 
 /** Sends a node's status to every log node, twice a second, and hears which of them are up. */
 public final class PresenceReporter {
+  /**
+   * Several reports fit in the silence that marks a node as down, so one late report is harmless.
+   */
   private static final long PERIOD_MILLIS = 500;
 
   private PresenceReporter() {}

@@ -17,6 +17,7 @@ import org.nearwatch.core.wire.WireWriter;
  * and not of the leader, so they may be half a second older than the rest of a status.
  */
 public final class RosterClient {
+  /** As often as nodes report. Asking more often would show nothing new. */
   private static final long PERIOD_MILLIS = 500;
 
   /**

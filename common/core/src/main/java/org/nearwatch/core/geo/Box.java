@@ -9,8 +9,8 @@ package org.nearwatch.core.geo;
  *
  * <p>The edges count cells: 65,535 rows of about 300 m from the south pole, and 65,536 columns that
  * wrap at the date line. A cell is inside when {@code (row - south) <= height} and {@code (column -
- * west) <= width} in unsigned 16-bit arithmetic, which suits vector code. No place lies in the row
- * 65,535, so {@link #EMPTY} needs no special case there.
+ * west) <= width} in unsigned 16-bit arithmetic, which suits vector code. No location lies in the
+ * row 65,535, so {@link #EMPTY} needs no special case there.
  */
 public final class Box {
   private static final int MASK = 0xffff;
@@ -66,7 +66,7 @@ public final class Box {
     return containsCell(box, row(latE7), column(lonE7));
   }
 
-  /** A box round every place whose rank from the centre is at most {@code rank}. */
+  /** A box round every location whose rank from the centre is at most {@code rank}. */
   public static long ofCircle(int latE7, int lonE7, double rank) {
     if (!(rank < 3.9)) {
       return EVERYWHERE;

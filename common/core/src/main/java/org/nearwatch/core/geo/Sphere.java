@@ -3,8 +3,8 @@ package org.nearwatch.core.geo;
 /**
  * The exact measure of distance, the same to the bit on every machine.
  *
- * <p>Coordinates are whole numbers of 1e-7 degrees. A place becomes a unit vector, and the
- * <em>rank</em> of two places is the squared chord between them, from 0 to 4. It rises with the
+ * <p>Coordinates are whole numbers of 1e-7 degrees. A location becomes a unit vector, and the
+ * <em>rank</em> of two locations is the squared chord between them, from 0 to 4. It rises with the
  * great-circle distance, and is good to a few nanometres except next to the antipode.
  */
 public final class Sphere {

@@ -1,5 +1,5 @@
 /**
- * Places on the sphere. {@link org.nearwatch.core.geo.Sphere} is the one exact measure; {@link
+ * Locations on the sphere. {@link org.nearwatch.core.geo.Sphere} is the one exact measure; {@link
  * org.nearwatch.core.geo.Box} is a filter that rounds outward.
  */
 @NullMarked

@@ -8,7 +8,10 @@ import org.nearwatch.core.wire.WireWriter;
 
 /** Keeps a link up: dials again whenever it closes, with a short jittered back-off. */
 public final class Redial {
+  /** About a tick, so that a link that was merely reset is hardly missed. */
   private static final int FIRST_WAIT_MILLIS = 20;
+
+  /** A peer that returns is found well within the 2 s by which results may be behind. */
   private static final int LONGEST_WAIT_MILLIS = 400;
 
   private final Env env;

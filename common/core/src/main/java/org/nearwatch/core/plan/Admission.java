@@ -12,8 +12,16 @@ import org.nearwatch.core.wire.WireWriter;
  * same calls in the same order give the same answers on every log node.
  */
 public final class Admission {
+  /**
+   * They take 64 KiB of each checkpoint. Words that share one may get a worse anchor, never a wrong
+   * result.
+   */
   private static final int COUNTERS = 1 << 14;
+
+  /** Only busy words matter, and a sample finds them while sparing the log most posts' words. */
   private static final int SAMPLE_ONE_IN = 8;
+
+  /** About 35 s at 60,000 posts a second, so that anchors follow what is busy now. */
   private static final long HALVE_EVERY_POSITIONS = 1 << 21;
 
   private final int[] mentions;
@@ -28,6 +36,14 @@ public final class Admission {
     this.surges = surges;
     this.mentions = mentions;
     this.halvings = halvings;
+  }
+
+  /**
+   * Gives each surge from now on an allowance of its own. Under the log's rules before version 5,
+   * all surges shared one.
+   */
+  public void renewAllowances() {
+    surges.renewAllowances();
   }
 
   /** Called before each entry's records, with the leader's time of day, which may jump. */

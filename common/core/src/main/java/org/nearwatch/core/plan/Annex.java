@@ -8,7 +8,7 @@ import org.nearwatch.core.record.SubscriptionKey;
 
 /**
  * The tree of all that was dealt into lanes before some position. There the planner sorts past
- * crowds by place, though their ids name their lanes for life.
+ * surges by location, though their ids name their lanes for life.
  *
  * <p>It begins as the lanes' own trees, under splits by lane. Any two of its groups may merge, and
  * the new one then stands at the leaves of both. A split whose two sides have become equal is left

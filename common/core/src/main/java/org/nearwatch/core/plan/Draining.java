@@ -34,9 +34,9 @@ public final class Draining {
       obstacles.add("it holds copies of " + held + " groups");
     }
     Redundancy copies = new Redundancy(plan, roster, offers);
-    long crowded = plan.groups().values().stream().filter(copies::isOnTooFewHosts).count();
-    if (crowded > 0) {
-      obstacles.add(crowded + " groups are on fewer than " + copies.hostsWanted() + " hosts");
+    long onTooFewHosts = plan.groups().values().stream().filter(copies::isOnTooFewHosts).count();
+    if (onTooFewHosts > 0) {
+      obstacles.add(onTooFewHosts + " groups are on fewer than " + copies.hostsWanted() + " hosts");
     }
     Roster.Sighting own = roster.get(name);
     if (plan.planner().equals(name) || (own != null && own.up() && own.status().leader())) {

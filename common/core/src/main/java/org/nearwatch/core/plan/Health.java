@@ -134,7 +134,7 @@ public final class Health {
     int unheld = 0;
     int unloaded = 0;
     int lacking = 0;
-    int crowded = 0;
+    int onTooFewHosts = 0;
     for (Group group : plan.groups().values()) {
       if (lost.contains(group.id())) {
         continue;
@@ -147,7 +147,7 @@ public final class Health {
       } else if (live < plan.copies()) {
         lacking++;
       } else if (copies.isOnTooFewHosts(group)) {
-        crowded++;
+        onTooFewHosts++;
       }
     }
     String unreadable =
@@ -165,12 +165,12 @@ public final class Health {
           "%s have fewer than %d live copies: they can be read, but another failure may end that"
               .formatted(share(lacking), plan.copies()));
     }
-    if (crowded > 0) {
+    if (onTooFewHosts > 0) {
       add(
           Harm.AT_RISK,
           ("%s have copies that share a host: losing it may lose their subscriptions. They are"
                   + " parted once matchers on %d hosts are up, undrained and have room")
-              .formatted(share(crowded), copies.hostsWanted()));
+              .formatted(share(onTooFewHosts), copies.hostsWanted()));
     }
   }
 

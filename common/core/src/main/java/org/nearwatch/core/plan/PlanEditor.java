@@ -14,7 +14,10 @@ import org.nearwatch.core.plan.Plan.RejectedException;
 
 /** Applies one change to a copy of a plan, and holds every step to the plan's invariants. */
 final class PlanEditor {
+  /** They are only shown to operators, and every whole plan carries them. */
   private static final int EVENTS_KEPT = 64;
+
+  /** A record holds its lane in two bytes. */
   private static final int MAX_LANES = 1 << 16;
 
   private final Plan base;

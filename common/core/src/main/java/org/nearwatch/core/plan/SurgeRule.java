@@ -1,5 +1,6 @@
 package org.nearwatch.core.plan;
 
+import java.util.Arrays;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.MalformedException;
@@ -7,21 +8,27 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
- * Deals the excess of a crowd into the lanes, in whole-number arithmetic on replicated state.
+ * Deals the excess of a surge into the lanes, in whole-number arithmetic on replicated state.
  *
  * <p>A newcomer leaves its home group only if that group's arrivals are past both a floor and a
  * multiple of the mean group's, <em>and</em> the arrivals stand close together. The first test
  * alone would take the start of a bulk load for a surge, since a young plan sends a whole continent
- * to a few groups. An import that is sorted by place passes both tests, one town after another, so
- * an allowance bounds how much can be dealt in all.
+ * to a few groups. An import that is sorted by location passes both tests, one town after another,
+ * so an allowance bounds how much can be dealt before surges have paused for some seconds.
  *
  * <p>Counts are halved twice a second, so each is between a half and the whole of a rate a second.
  */
 final class SurgeRule {
+  /** Short, since a surge must be seen within its first second. */
   private static final int HALF_LIFE_MILLIS = 500;
+
+  /** About as many as a large cluster has groups. Those that share one only look busier. */
   private static final int SLOTS = 1 << 12;
 
+  /** A matcher absorbs fewer arrivals than this, so they are not worth a lane's fan-out. */
   private static final int GROUP_FLOOR = 250;
+
+  /** A bulk load raises all groups alike, and a surge only a few. */
   private static final int TIMES_THE_MEAN = 4;
 
   /**
@@ -29,11 +36,13 @@ final class SurgeRule {
    */
   private static final int BLOCK_BITS = 18;
 
+  /** Over ten times the share of a large city's centre. */
   private static final int BLOCK_ONE_IN = 64;
 
   /** A cell of about 90 km is crowded if it has one in 4. The largest of 500 cities has 1 in 7. */
   private static final int TOWN_BITS = 23;
 
+  /** Well over the share of the largest city. */
   private static final int TOWN_ONE_IN = 4;
 
   /**
@@ -47,6 +56,7 @@ final class SurgeRule {
    */
   private static final int FULL_ALLOWANCE = 1_000_000;
 
+  /** For a surge that never pauses: twice the floor, so a steady trickle does not use it up. */
   private static final int ALLOWANCE_A_HALF_LIFE = 250;
 
   private static final int GROUPS = 0;
@@ -54,7 +64,10 @@ final class SurgeRule {
   private static final int TOWNS = 2 * SLOTS;
   private static final int TOTAL = 3 * SLOTS;
 
-  private final int[] arrivals;
+  /** Those that were dealt, or would have been but for the allowance. Older rules lack it. */
+  private static final int EXCESS = TOTAL + 1;
+
+  private int[] arrivals;
   private long period;
   private int allowance;
   private long dealt;
@@ -70,6 +83,15 @@ final class SurgeRule {
     this.allowance = allowance;
   }
 
+  /** From now on the allowance is whole again whenever the count of the excess has faded. */
+  void renewAllowances() {
+    arrivals = Arrays.copyOf(arrivals, EXCESS + 1);
+  }
+
+  private boolean renews() {
+    return arrivals.length > EXCESS;
+  }
+
   /** A clock that jumps, either way, only makes the counts fade early. */
   void advanceTo(long wallMillis) {
     long now = Math.floorDiv(wallMillis, HALF_LIFE_MILLIS);
@@ -82,6 +104,9 @@ final class SurgeRule {
     int halvings = (int) Math.min(passed, Integer.SIZE - 1);
     for (int i = 0; i < arrivals.length; i++) {
       arrivals[i] >>= halvings;
+    }
+    if (renews() && arrivals[EXCESS] == 0) {
+      allowance = FULL_ALLOWANCE;
     }
   }
 
@@ -96,7 +121,11 @@ final class SurgeRule {
         inBlock > Math.max(GROUP_FLOOR / 4, total / BLOCK_ONE_IN)
             || inTown > Math.max(GROUP_FLOOR, total / TOWN_ONE_IN);
     int spareLanes = plan.lanes().size() - 1;
-    if (!crowded || arrivals[home] < quota || spareLanes == 0 || allowance == 0) {
+    boolean excess = crowded && arrivals[home] >= quota;
+    if (excess && renews()) {
+      count(EXCESS);
+    }
+    if (!excess || spareLanes == 0 || allowance == 0) {
       count(home);
       return 0;
     }
@@ -120,7 +149,7 @@ final class SurgeRule {
 
   static SurgeRule read(WireReader in) {
     int[] arrivals = in.ints();
-    if (arrivals.length != TOTAL + 1) {
+    if (arrivals.length != TOTAL + 1 && arrivals.length != EXCESS + 1) {
       throw new MalformedException("the counts of arrivals have the wrong size");
     }
     return new SurgeRule(arrivals, in.i64(), in.varint(), in.varlong());

@@ -30,6 +30,7 @@ public final class Phrases {
   /** With three bits for a mark, fewer than one answer in a hundred is then a wrong yes. */
   private static final int MARKS_A_CELL = 3;
 
+  /** It takes 2 KiB, and spares a filter of few phrases from being rebuilt as each one comes. */
   private static final int LEAST_CELLS = 256;
 
   /** How many phrases have each mark: one for itself, and one for each run that it goes on from. */

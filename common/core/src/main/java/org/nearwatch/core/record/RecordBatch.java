@@ -9,7 +9,7 @@ import org.nearwatch.core.geo.Sphere;
  *
  * <p>A post's terms are its distinct words, and the distinct {@link Phrases} that it mentions, all
  * found in one pass, so no reader does a word's work twice. A subscribe's are one for each keyword.
- * Unit vectors are worked out on first use.
+ * Unit vectors are worked out together, in the order of the records, when they are first asked for.
  */
 public final class RecordBatch {
   private int size;
@@ -25,6 +25,11 @@ public final class RecordBatch {
   private int[] termFroms = new int[64];
   private int[] termTos = new int[64];
 
+  /** How many records have their vectors. */
+  private int located;
+
+  private Object filling = new Object();
+  private boolean positionsRise = true;
   private int termCount;
   private final Phrases phrases;
   private final boolean learns;
@@ -49,7 +54,18 @@ public final class RecordBatch {
   public void clear() {
     Arrays.fill(arrays, 0, size, null);
     size = 0;
+    located = 0;
+    positionsRise = true;
+    filling = new Object();
     termCount = 0;
+  }
+
+  /**
+   * Stands for the records since the last {@link #clear}, so that a reader can keep what it has
+   * worked out from them without keeping them.
+   */
+  public Object filling() {
+    return filling;
   }
 
   /** Adds a record, and returns its index. */
@@ -79,9 +95,9 @@ public final class RecordBatch {
     offsets[i] = at;
     lengths[i] = length;
     positions[i] = position;
+    positionsRise &= i == 0 || position > positions[i - 1];
     kinds[i] = Records.kind(data, at);
     kept[i] = false;
-    vectors[3 * i] = Double.NaN;
     termStarts[size] = termCount;
     return i;
   }
@@ -131,6 +147,11 @@ public final class RecordBatch {
     return size;
   }
 
+  /** Whether the records came in position order, with none twice. */
+  public boolean positionsRise() {
+    return positionsRise;
+  }
+
   public long position(int i) {
     return positions[i];
   }
@@ -159,12 +180,23 @@ public final class RecordBatch {
     return Records.lonE7(arrays[i], offsets[i]);
   }
 
-  /** An array with the record's unit vector at {@code 3 * i}, valid until the next add. */
-  public double[] vector(int i) {
-    if (Double.isNaN(vectors[3 * i])) {
-      Sphere.unitVector(latE7(i), lonE7(i), vectors, 3 * i);
+  /**
+   * An array with the unit vector of post or subscribe {@code i} at {@code 3 * i}, valid until the
+   * next add.
+   */
+  public double[] vectors() {
+    if (located < size) {
+      locate();
     }
     return vectors;
+  }
+
+  private void locate() {
+    for (; located < size; located++) {
+      if (kinds[located] == Records.POST || kinds[located] == Records.SUBSCRIBE) {
+        Sphere.unitVector(latE7(located), lonE7(located), vectors, 3 * located);
+      }
+    }
   }
 
   /** The record's terms have the indexes from this one up to {@code firstTerm(i + 1)}. */

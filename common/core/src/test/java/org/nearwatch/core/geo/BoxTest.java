@@ -11,8 +11,8 @@ import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 
 class BoxTest {
-  record Place(int lat, int lon) {
-    long circleThrough(Place rim) {
+  record Location(int lat, int lon) {
+    long circleThrough(Location rim) {
       return Box.ofCircle(lat, lon, Sphere.rank(lat, lon, rim.lat, rim.lon));
     }
 
@@ -22,8 +22,8 @@ class BoxTest {
   }
 
   @Provide
-  Arbitrary<Place> places() {
-    return Combinators.combine(upTo(Sphere.MAX_LAT_E7), upTo(Sphere.MAX_LON_E7)).as(Place::new);
+  Arbitrary<Location> locations() {
+    return Combinators.combine(upTo(Sphere.MAX_LAT_E7), upTo(Sphere.MAX_LON_E7)).as(Location::new);
   }
 
   private static Arbitrary<Integer> upTo(int most) {
@@ -36,7 +36,8 @@ class BoxTest {
   }
 
   @Property(tries = 50_000)
-  void aCirclesBoxHoldsItsRim(@ForAll("places") Place centre, @ForAll("places") Place rim) {
+  void aCirclesBoxHoldsItsRim(
+      @ForAll("locations") Location centre, @ForAll("locations") Location rim) {
     assertThat(rim.isIn(centre.circleThrough(rim))).isTrue();
     assertThat(rim.isIn(Box.EVERYWHERE)).isTrue();
     assertThat(rim.isIn(Box.EMPTY)).isFalse();
@@ -44,10 +45,10 @@ class BoxTest {
 
   @Property(tries = 50_000)
   void aUnionHoldsAllThatEitherHeld(
-      @ForAll("places") Place a,
-      @ForAll("places") Place b,
-      @ForAll("places") Place c,
-      @ForAll("places") Place d) {
+      @ForAll("locations") Location a,
+      @ForAll("locations") Location b,
+      @ForAll("locations") Location c,
+      @ForAll("locations") Location d) {
     long union = Box.union(a.circleThrough(b), c.circleThrough(d));
     assertThat(a.isIn(union) && b.isIn(union) && c.isIn(union) && d.isIn(union)).isTrue();
   }

@@ -28,6 +28,10 @@ class AdmissionTest {
   private long wallMillis = 1_800_000_000_000L;
   private long position;
 
+  AdmissionTest() {
+    admission.renewAllowances();
+  }
+
   private static Plan youngPlan() {
     NodeSpec matcher = new NodeSpec("m", Role.MATCHER, "h", new Address("m", 1), 0);
     List<Step> steps = new ArrayList<>(List.of(new Step.PutMember(new Member(matcher, false))));
@@ -108,6 +112,23 @@ class AdmissionTest {
     int[] lanes = arrive(15, 200_000, () -> around((int) (position / 50_000) * DEGREE, 0, 0.01));
 
     assertThat(3_000_000 - lanes[0]).isLessThan(1_020_000);
+  }
+
+  @Test
+  void theEighthSurgeIsSpreadLikeTheFirst() {
+    for (int surge = 0; surge < 8; surge++) {
+      assertSpread(arrive(10, 30_000, () -> at(40 * DEGREE, 7)));
+      arrive(10, 2_500, this::anywhere);
+    }
+  }
+
+  @Test
+  void underOlderRulesAllSurgesShareOneAllowance() {
+    admission = new Admission();
+    arrive(10, 110_000, () -> at(40 * DEGREE, 7));
+    arrive(10, 2_500, this::anywhere);
+
+    assertThat(arrive(10, 30_000, () -> at(40 * DEGREE, 7))[0]).isGreaterThan(285_000);
   }
 
   @Test

@@ -18,8 +18,12 @@ final class ClientTally {
   long changes;
 
   long events;
+  long writes;
   long switches;
   long sheddings;
+
+  /** Means nothing, but keeps the compiler from leaving out the loads of {@link Arrivals}. */
+  long touched;
 
   ClientTally(Limits limits, AtomicInteger watches) {
     this.limits = limits;

@@ -8,6 +8,7 @@ import org.nearwatch.delivery.CopyLag;
  * it does, so the standstill never counts against its speed.
  */
 final class CopySpeed {
+  /** Many ticks, since a copy moves in steps and a shorter sample would jump. */
   private static final int SAMPLE_MILLIS = 1000;
 
   /** An overloaded matcher's longest step is shorter than this. */

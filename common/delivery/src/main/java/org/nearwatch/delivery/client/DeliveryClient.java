@@ -46,10 +46,14 @@ public final class DeliveryClient {
 
   /** A client that holds no more than {@code limits}. */
   public DeliveryClient(Env env, int seat, Limits limits) {
-    this(env, seat, limits, new AtomicInteger());
+    this(new Trunks(env).own(), seat, limits, new AtomicInteger());
   }
 
-  /** One of several clients, each on its own loop, that count their watches together. */
+  /**
+   * One of several clients, each on its own loop, that count their watches together.
+   *
+   * @param env as their {@link Trunks} give it
+   */
   public DeliveryClient(Env env, int seat, Limits limits, AtomicInteger watches) {
     loop = env.loop();
     tally = new ClientTally(limits, watches);
@@ -95,6 +99,16 @@ public final class DeliveryClient {
    */
   public void feedEnded(long position, long askedAtMillis) {
     directory.feedEnded(position, askedAtMillis);
+  }
+
+  /** Notes for what share of its time the loop has lately had work, from 0 to 1. */
+  public void loopWasBusy(double share) {
+    streams.scheduler.linger.loopWasBusy(share);
+  }
+
+  /** How long a stream's news waits for more just now. */
+  public int lingerMillis() {
+    return streams.scheduler.linger.millis();
   }
 
   /** The greatest lag of any live copy whose matcher is neither dead nor frozen. */
@@ -177,6 +191,7 @@ public final class DeliveryClient {
             "kept_result_bytes", tally.keptBytes,
             "changes_received_total", tally.changes,
             "events_sent_total", tally.events,
+            "stream_writes_total", tally.writes,
             "copy_switches_total", tally.switches,
             "streams_parked_total", tally.sheddings));
   }
@@ -202,7 +217,8 @@ public final class DeliveryClient {
     clock.note(directory.feedEnd(), loop.nowMillis());
     directory.review(clock);
     long received = directory.served();
-    streams.scheduler.afterTurns(
+    streams.scheduler.linger.review(tally.writes, loop.nowMillis());
+    streams.scheduler.afterLingering(
         () -> {
           served = Math.min(received, streams.reviewServed());
           onServed.accept(served);

@@ -2,6 +2,8 @@ package org.nearwatch.delivery.client;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -51,7 +53,14 @@ final class Directory implements Source.Attention {
    */
   private static final int MOST_HURRIED = 20_000;
 
+  /** So all that may be spent at once is back within 2 s. */
   private static final int HURRIED_A_PASS = 250;
+
+  /**
+   * The late copies that a pass looks at, on average: those of two or three matchers. Looking at
+   * all of an overloaded cluster's in every pass took 7% of a gateway's time.
+   */
+  private static final int LOOKS_A_PASS = 300;
 
   /** Each frame is a packet and a wake-up. With more links than this they come half as often. */
   private static final int LINKS_AT_FULL_RATE = 16;
@@ -87,6 +96,10 @@ final class Directory implements Source.Attention {
   private long calmServed;
 
   private Plan plan = Plan.EMPTY;
+
+  /** The ids of its groups, which a review looks up too often for a sorted map. */
+  private IntSet planned = IntSet.of();
+
   private long highest;
   private long highestTick;
   private Pace pace = new Pace(Protocol.QUIET_MILLIS, Protocol.LEAST_CREDIT_BYTES);
@@ -107,6 +120,7 @@ final class Directory implements Source.Attention {
 
   private long expected;
   private int hurryAllowance = MOST_HURRIED;
+  private int looksOwed;
 
   Directory(Env env, int seat, ClientTally tally, Executor afterTurns, Runnable onLeap) {
     this.afterTurns = afterTurns;
@@ -165,23 +179,27 @@ final class Directory implements Source.Attention {
     return served;
   }
 
-  /** To be called every {@link Pump#PASS_MILLIS}. */
+  /** To be called every {@link #PASS_MILLIS}. */
   void pass() {
     passes.note(highest, passes.nowMillis() + PASS_MILLIS);
     int slack = pace.quietMillis() / PASS_MILLIS - 1;
     expected = passes.endBefore(PATIENCE_PASSES + slack);
     long overdue = passes.endBefore(HURRY_PASSES + slack);
     hurryAllowance = Math.min(MOST_HURRIED, hurryAllowance + HURRIED_A_PASS);
-    for (MatcherLink link : links.values()) {
-      link.offers.forEachBelow(
-          overdue,
-          copy -> {
-            if (copy.position() < overdue && copy.source.uses(copy)) {
-              hurryAllowance -= copy.source.hurry(passes, hurryAllowance);
-            }
-          });
+    looksOwed = Math.max(0, looksOwed - LOOKS_A_PASS);
+    if (looksOwed == 0) {
+      links
+          .values()
+          .forEach(link -> link.offers.forEachBelow(overdue, copy -> hurry(copy, overdue)));
     }
     reading.forEach(Source::steerReads);
+  }
+
+  private void hurry(RemoteCopy copy, long overdue) {
+    looksOwed++;
+    if (copy.position() < overdue && copy.source.uses(copy)) {
+      hurryAllowance -= copy.source.hurry(passes, hurryAllowance);
+    }
   }
 
   void stopWaiting(Runnable task) {
@@ -247,7 +265,7 @@ final class Directory implements Source.Attention {
   }
 
   private Stream<Source> restlessGroups() {
-    return restless.stream().filter(source -> plan.groups().containsKey(source.group));
+    return restless.stream().filter(source -> planned.contains(source.group));
   }
 
   void follow(Plan next) {
@@ -256,6 +274,7 @@ final class Directory implements Source.Attention {
     }
     int firstNew = plan.nextGroupId();
     plan = next;
+    planned = new IntOpenHashSet(plan.groups().keySet());
     relink();
     int frames = links.size() > LINKS_AT_HALF_RATE ? 3 : links.size() > LINKS_AT_FULL_RATE ? 2 : 1;
     pace = new Pace(frames * Protocol.QUIET_MILLIS, CREDIT_BYTES / Math.max(1, links.size()));
@@ -282,7 +301,7 @@ final class Directory implements Source.Attention {
     }
     List<Interest> homeless = new ArrayList<>();
     for (Source source : List.copyOf(sources.values())) {
-      if (!plan.groups().containsKey(source.group)) {
+      if (!planned.contains(source.group)) {
         homeless.addAll(source.evict());
         if (!source.hasCopies()) {
           sources.remove(source.group);
@@ -355,7 +374,7 @@ final class Directory implements Source.Attention {
 
   /** A retired group matters only while no matcher has come as far as its heirs. */
   private boolean isNeeded(Source source) {
-    return plan.groups().containsKey(source.group)
+    return planned.contains(source.group)
         || source.heirs.stream().anyMatch(heir -> !heir.hasCopies() && isNeeded(heir));
   }
 

@@ -24,8 +24,9 @@ import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.Protocol;
 
-/** A gateway's end of the link to one matcher: it writes requests and reads frames. */
+/** One thread's end of its channel to one matcher: it writes requests and reads frames. */
 final class MatcherLink implements LinkHandler {
+  /** Six heartbeats missed in a row, which a pause of the collector does not explain. */
   private static final int SILENT_REVIEWS = 6;
 
   /** A machine that lost power closes no link, and may be back long before one times out. */
@@ -141,13 +142,17 @@ final class MatcherLink implements LinkHandler {
     quietReviews = 0;
     quietReviewsOnLink = 0;
     cut = null;
+    Arrivals arrivals = new Arrivals(asked, tally);
     while (in.hasMore()) {
       int kind = in.u8();
+      if (kind != Protocol.RESULT) {
+        arrivals.handOver();
+      }
       switch (kind) {
         case Protocol.COPIES -> readCopies(in);
         case Protocol.POSITIONS -> readPositions(in);
         case Protocol.CUT -> readCut(in);
-        case Protocol.RESULT, Protocol.FOUND -> readResult(kind == Protocol.FOUND, in);
+        case Protocol.RESULT, Protocol.FOUND -> readResult(kind == Protocol.FOUND, in, arrivals);
         case Protocol.SAME -> tell(asked.get(in.varlong()), Interest::same);
         case Protocol.HOLD -> tell(asked.get(in.varlong()), Interest::held);
         case Protocol.GONE -> tell(asked.remove(in.varlong()), Interest::gone);
@@ -161,6 +166,7 @@ final class MatcherLink implements LinkHandler {
         default -> throw new MalformedException(kind + " is no kind of delivery entry");
       }
     }
+    arrivals.handOver();
     frameBodies.clear();
   }
 
@@ -203,7 +209,7 @@ final class MatcherLink implements LinkHandler {
     directory.reached(tick, position);
   }
 
-  private void readResult(boolean ofRead, WireReader in) {
+  private void readResult(boolean ofRead, WireReader in, Arrivals arrivals) {
     Cut at = cut();
     long id = in.varlong();
     byte[] subscribe = ofRead ? in.bytes() : null;
@@ -220,7 +226,11 @@ final class MatcherLink implements LinkHandler {
     }
     @Nullable Post[] bodies = readBodies(in, order);
     tally.changes++;
-    Interest interest = ofRead ? asked.remove(id) : asked.get(id);
+    if (!ofRead) {
+      arrivals.add(id, at, order, bodies);
+      return;
+    }
+    Interest interest = asked.remove(id);
     if (interest != null) {
       interest.result(at, subscribe, order, bodies);
     }

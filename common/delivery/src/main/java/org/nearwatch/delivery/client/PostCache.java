@@ -13,6 +13,7 @@ import org.nearwatch.delivery.Post;
  * slots, so the records held stay near 16 MiB at most.
  */
 final class PostCache {
+  /** With it, the small slots hold at most 8 MiB. */
   private static final int LARGE_BYTES = 1024;
 
   private final @Nullable Post[] small = new Post[8192];

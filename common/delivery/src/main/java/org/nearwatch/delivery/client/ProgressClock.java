@@ -1,6 +1,6 @@
 package org.nearwatch.delivery.client;
 
-import org.nearwatch.delivery.Protocol;
+import org.nearwatch.core.record.Tick;
 import org.nearwatch.delivery.Watching;
 
 /**
@@ -31,6 +31,10 @@ final class ProgressClock {
     dueMillis = nowMillis;
   }
 
+  boolean hasBegun() {
+    return last > 0;
+  }
+
   boolean isDue(long nowMillis) {
     return nowMillis >= dueMillis;
   }
@@ -46,7 +50,7 @@ final class ProgressClock {
    */
   int leastStride(long nowMillis) {
     long periods = (nowMillis - dueMillis) / Watching.PROGRESS_MILLIS;
-    return Integer.highestOneBit(Math.clamp(periods, 1, Protocol.LONGEST_STRIDE / 2));
+    return Integer.highestOneBit(Math.clamp(periods, 1, Tick.LONGEST_STRIDE / 2));
   }
 
   boolean mayShareAWrite(long nowMillis) {

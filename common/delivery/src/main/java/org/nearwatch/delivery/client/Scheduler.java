@@ -13,13 +13,19 @@ final class Scheduler {
   /** Alarms share a timer on this grid, so that the loop wakes at most 100 times a second. */
   private static final int ALARM_MILLIS = 10;
 
+  final Linger linger;
+
   private final Loop loop;
   private final Slicer slicer;
   private final ArrayDeque<IntSupplier> turns = new ArrayDeque<>();
   private final Long2ObjectOpenHashMap<List<Runnable>> alarms = new Long2ObjectOpenHashMap<>();
 
+  /** No stream lingers past this time. */
+  private long lingeringMillis = Long.MIN_VALUE;
+
   Scheduler(Loop loop, Runnable afterSlice) {
     this.loop = loop;
+    linger = new Linger(loop.nowMillis());
     slicer = new Slicer(loop, this::takeTurn, afterSlice);
   }
 
@@ -40,6 +46,26 @@ final class Scheduler {
           task.run();
           return 0;
         });
+  }
+
+  /**
+   * When a wait of the {@link Linger} that began at {@code sinceMillis} ends. That is the last time
+   * on the grid within it, so a short one is none.
+   */
+  long lingerFrom(long sinceMillis) {
+    long end = Math.floorDiv(sinceMillis + linger.millis(), ALARM_MILLIS) * ALARM_MILLIS;
+    lingeringMillis = end > nowMillis() ? Math.max(lingeringMillis, end) : lingeringMillis;
+    return end;
+  }
+
+  /** Runs a task once every stream that is now awake or lingering has had a turn. */
+  void afterLingering(Runnable task) {
+    if (lingeringMillis > nowMillis() || alarms.containsKey(lingeringMillis)) {
+      // An alarm may yet be set for that time, and would run after this one.
+      at(lingeringMillis, () -> loop.execute(() -> afterTurns(task)));
+    } else {
+      afterTurns(task);
+    }
   }
 
   /** The first time on the grid that is not before this one. */

@@ -90,11 +90,14 @@ final class Slots {
     return Math.max(watch.due.from, Math.min(newest, through));
   }
 
-  /** Between passes: the last position at which no unsent version is news to the reader. */
+  /** The last position at which no unsent version is news to the reader. */
   long sentThrough() {
     long through = laterBefore;
     for (Watch watch : waiting) {
       through = Math.min(through, watch.servedThrough());
+    }
+    for (int i = cursor; i < pass.size(); i++) {
+      through = Math.min(through, pass.get(i).servedThrough());
     }
     return through;
   }

@@ -38,8 +38,8 @@ final class Version {
     this.from = from;
   }
 
-  static Version result(long since, long tick, long[] order, @Nullable Post[] posts) {
-    long from = since;
+  static Version result(long tick, long[] order, @Nullable Post[] posts) {
+    long from = 0;
     for (long post : order) {
       from = Math.max(from, post);
     }
@@ -47,7 +47,7 @@ final class Version {
   }
 
   static Version empty(long since, long tick) {
-    return result(since, tick, NO_POSTS, new Post[0]);
+    return new Version(NO_POSTS, new Post[0], null, tick, since);
   }
 
   static Version end(Ending ending, long tick, long position) {

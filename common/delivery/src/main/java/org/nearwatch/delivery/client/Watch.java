@@ -48,8 +48,11 @@ final class Watch extends Interest {
     /** A watch has a {@link #later} version, and had none. */
     void hasLater(Watch watch, long before);
 
-    /** Something has changed; {@code asking} is the change in the number that are ASKING. */
-    void changed(int asking);
+    /** A watch that is exact through a position begins (1) or ceases (-1) to be ASKING. */
+    void asks(long exactThrough, int change);
+
+    /** Something has changed; {@code answered} says that a watch has ceased to be ASKING. */
+    void changed(boolean answered);
 
     void uses(Source source, int change);
 
@@ -91,6 +94,11 @@ final class Watch extends Interest {
     return state;
   }
 
+  /** Loads what the next result will need into the processor's cache. The value means nothing. */
+  long touch() {
+    return id + exactThrough + owner.position() + (due == null ? 0 : due.from);
+  }
+
   /** The last position at which the reader's result is known to be exact, or 0 if it has none. */
   long servedThrough() {
     Version unsent = due != null ? due : later;
@@ -103,7 +111,7 @@ final class Watch extends Interest {
   }
 
   void wake(Directory directory) {
-    become(State.ASKING);
+    become(State.ASKING, exactThrough);
     directory.attach(this);
   }
 
@@ -111,11 +119,11 @@ final class Watch extends Interest {
    * Unless ENDED: drops the {@link #later} version, and the {@link #due} one too if {@code all}.
    */
   void sleep(boolean all) {
-    exactThrough = all ? servedThrough() : dueThrough();
+    long through = all ? servedThrough() : dueThrough();
     later = release(later);
     due = all ? release(due) : due;
     detach();
-    become(State.ASLEEP);
+    become(State.ASLEEP, through);
   }
 
   /** The stream has left its cut, so the later version takes the place of any that is due. */
@@ -166,8 +174,7 @@ final class Watch extends Interest {
   @Override
   void interrupted(long sentThrough) {
     if (state == State.CURRENT) {
-      exactThrough = Math.max(exactThrough, sentThrough);
-      become(State.ASKING);
+      become(State.ASKING, Math.max(exactThrough, sentThrough));
     }
   }
 
@@ -186,7 +193,7 @@ final class Watch extends Interest {
 
   @Override
   void result(Cut cut, byte @Nullable [] subscribe, long[] order, @Nullable Post[] posts) {
-    Version version = Version.result(key.position(), cut.tick(), order, posts);
+    Version version = Version.result(cut.tick(), order, posts);
     Version base = later != null ? later : due != null ? due : kept;
     if (version.from <= (base == null ? known : base.from)
         || !version.inherit(base, owner.isDelta() ? known : 0)) {
@@ -264,14 +271,20 @@ final class Watch extends Interest {
       source.answered();
     }
     answered = true;
-    exactThrough = cut.position();
-    become(next);
+    become(next, cut.position());
   }
 
-  private void become(State next) {
-    int asking = (next == State.ASKING ? 1 : 0) - (state == State.ASKING ? 1 : 0);
+  private void become(State next, long through) {
+    boolean wasAsking = state == State.ASKING;
+    if (wasAsking) {
+      owner.asks(exactThrough, -1);
+    }
     state = next;
-    owner.changed(asking);
+    exactThrough = through;
+    if (next == State.ASKING) {
+      owner.asks(through, 1);
+    }
+    owner.changed(wasAsking);
   }
 
   private void keep(Version version) {

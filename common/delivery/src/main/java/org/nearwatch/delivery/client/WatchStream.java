@@ -6,16 +6,16 @@ import java.util.List;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.record.Tick;
 import org.nearwatch.delivery.EventSink;
 import org.nearwatch.delivery.Post;
-import org.nearwatch.delivery.Protocol;
 import org.nearwatch.delivery.Watching;
 
 /**
  * One reader's stream of events. Confined to the client's loop.
  *
- * <p>A result is sent as soon as it comes, which moves the stream's position up to its newest post.
- * Positions never fall, so a group that is behind that position must get there before its own
+ * <p>A result is sent after the {@link Linger}, which moves the stream's position up to its newest
+ * post. Positions never fall, so a group that is behind that position must get there before its own
  * results can be sent, and every group must before {@code progress} can. To let them, the stream
  * <em>stands at a cut</em>: it sends nothing from beyond that tick until they have come. It does
  * not stand for a group that has stopped, though it waits longer once progress is overdue.
@@ -43,9 +43,12 @@ public final class WatchStream {
   private final ClientTally tally;
   private final Slots slots = new Slots();
   private final Intake intake = new Intake();
+  private final Unanswered unanswered = new Unanswered();
   private final ProgressClock progress;
   private final Watch.Owner owner = new Owner();
-  private final Runnable waker = this::wake;
+  private final Runnable waker = this::wakeAfterLastWrite;
+  private final Alarm alarm;
+  private final Alarm lingering;
   private final IntSupplier turn = this::takeTurn;
   private final @Nullable Watch[] watches;
   private final List<Watch> asleep = new ArrayList<>(0);
@@ -53,17 +56,19 @@ public final class WatchStream {
   /** The groups that it watches, each with its number of watches. */
   private final Object2IntLinkedOpenHashMap<Source> sources = new Object2IntLinkedOpenHashMap<>(1);
 
+  /** The group that progress last waited for. While it is behind, no other need be looked at. */
+  private @Nullable Source lastGroup;
+
   private long position;
   private long knownAt;
   private int started;
-  private int asking;
   private int live;
 
   /** It stands only at ticks whose numbers are multiples of this, which doubles at each miss. */
   private int stride = 1;
 
   private int unflushed;
-  private long alarmMillis = Long.MIN_VALUE;
+  private long wroteMillis;
 
   /** In this turn the reader has taken all of a pass, and so can be given more watches. */
   private boolean passEnded;
@@ -84,11 +89,14 @@ public final class WatchStream {
     this.directory = directory;
     this.streams = streams;
     this.tally = tally;
+    alarm = new Alarm(streams.scheduler, waker);
+    lingering = new Alarm(streams.scheduler, this::wake);
     progress = new ProgressClock(request.progressMillis(), directory, now());
     live = request.keys().size();
     watches = new Watch[live];
     knownAt = request.knownAt();
     position = Math.max(1, Math.max(request.minPosition(), knownAt));
+    wroteMillis = now() - Linger.MOST_MILLIS;
     excuse();
     tally.watches.addAndGet(live);
     streams.opened(this);
@@ -99,6 +107,19 @@ public final class WatchStream {
     if (!queued && !closed) {
       queued = true;
       streams.scheduler.add(turn);
+    }
+  }
+
+  private void wakeAfterLastWrite() {
+    lingerFrom(wroteMillis);
+  }
+
+  private void lingerFrom(long sinceMillis) {
+    long end = streams.scheduler.lingerFrom(sinceMillis);
+    if (end <= now()) {
+      wake();
+    } else {
+      lingering.set(end);
     }
   }
 
@@ -137,16 +158,17 @@ public final class WatchStream {
   long reviewServed() {
     boolean writable = sink.isWritable();
     if (writable) {
-      wake();
+      wakeAfterLastWrite();
     }
     if (!writable || position > directory.highest()) {
       excuse();
       return Long.MAX_VALUE;
     }
-    long served = started < watches.length ? 0 : Long.MAX_VALUE;
-    for (int i = 0; i < started && served > 0; i++) {
-      Watch watch = watches[i];
-      served = watch == null ? served : Math.min(served, watch.servedThrough());
+    // The other watches are served as far as their groups, which the directory reviews.
+    long served =
+        started < watches.length ? 0 : Math.min(unanswered.exactThrough(), slots.sentThrough());
+    for (Watch watch : asleep) {
+      served = Math.min(served, watch.servedThrough());
     }
     boolean overdue = served == 0 && now() - excusedMillis >= FIRST_RESULT_MILLIS;
     return overdue ? 0 : Math.max(served, excusedThrough);
@@ -171,11 +193,15 @@ public final class WatchStream {
     if (closed) {
       return 0;
     }
+    alarm.clear();
+    lingering.clear();
     boolean done = sink.isWritable() && sendAllThatIsKnown();
     int sent = unflushed;
     if (sent > 0 && !closed) {
       tally.events += sent;
       unflushed = 0;
+      wroteMillis = now();
+      tally.writes++;
       sink.flush();
     }
     if (live == 0 && !closed) {
@@ -229,7 +255,7 @@ public final class WatchStream {
         return mayGoOn();
       }
       if (slots.hasMissed(position)) {
-        stride = Math.min(2 * stride, Protocol.LONGEST_STRIDE);
+        stride = Math.min(2 * stride, Tick.LONGEST_STRIDE);
       }
       slots.leaveCut(asleep);
     }
@@ -271,10 +297,11 @@ public final class WatchStream {
     Source last = sendProgress();
     if (last != null) {
       boolean moving = await(last, now);
-      worthIt |= moving && last.sentThrough() < position && !slots.hasMissed(position);
+      boolean coming = last.sentThrough() < position ? moving : awaitAnswers(now);
+      worthIt |= coming && !slots.hasMissed(position);
     }
-    if (hasEveryAnswer()) {
-      alarmAt(progress.nextLookMillis(now));
+    if (knowsEveryWatch()) {
+      alarm.set(progress.nextLookMillis(now));
     }
     return worthIt;
   }
@@ -283,9 +310,21 @@ public final class WatchStream {
     source.whenMoved(waker);
     long stoppedAt = source.stoppedAtMillis(progress.isOverdue(now));
     if (now < stoppedAt) {
-      alarmAt(stoppedAt);
+      alarm.set(stoppedAt);
     }
     return now < stoppedAt;
+  }
+
+  /** Says whether overdue progress waits for watches that were asked again only a moment ago. */
+  private boolean awaitAnswers(long now) {
+    if (unanswered.exactThrough() >= position || !progress.isOverdue(now)) {
+      return false;
+    }
+    long until = unanswered.awaitUntilMillis(now);
+    if (now < until) {
+      alarm.set(until);
+    }
+    return now < until;
   }
 
   /** Between passes, sends progress if it is due and true. Gives the group that it waits for. */
@@ -293,15 +332,12 @@ public final class WatchStream {
     long now = now();
     boolean writes = unflushed > 0 || slots.hasDue();
     boolean wanted = writes ? progress.mayShareAWrite(now) : progress.isDue(now);
-    if (!wanted || !hasEveryAnswer() || live == 0) {
+    if (!wanted || !knowsEveryWatch() || live == 0) {
       return null;
     }
-    Source last = null;
-    for (Source source : sources.keySet()) {
-      last = last == null || source.sentThrough() < last.sentThrough() ? source : last;
-    }
+    Source last = lastGroup();
     long reached = last == null ? directory.highest() : last.sentThrough();
-    long through = Math.min(reached, slots.sentThrough());
+    long through = Math.min(reached, Math.min(slots.sentThrough(), unanswered.exactThrough()));
     if (through < position || !progress.isNews(through, now) || !mayGoOn()) {
       return progress.isDue(now) ? last : null;
     }
@@ -311,6 +347,24 @@ public final class WatchStream {
     unflushed++;
     sink.progress(through);
     return null;
+  }
+
+  /** A group that is behind the stream, or else the one that has come least far. */
+  private @Nullable Source lastGroup() {
+    if (lastGroup != null && lastGroup.sentThrough() < position) {
+      return lastGroup;
+    }
+    Source last = null;
+    long least = Long.MAX_VALUE;
+    for (Source source : sources.keySet()) {
+      long through = source.sentThrough();
+      if (through < least) {
+        last = source;
+        least = through;
+      }
+    }
+    lastGroup = least < position ? last : null;
+    return last;
   }
 
   private void send(Watch watch) {
@@ -337,7 +391,12 @@ public final class WatchStream {
   }
 
   private boolean hasEveryAnswer() {
-    return asking == 0 && started == watches.length && asleep.isEmpty();
+    return unanswered.count() == 0 && knowsEveryWatch();
+  }
+
+  /** Whether each watch is known to be exact through some position. */
+  private boolean knowsEveryWatch() {
+    return unanswered.exactThrough() > 0 && started == watches.length && asleep.isEmpty();
   }
 
   /** Asks for the next batch of watches, if the last is nearly through. */
@@ -348,7 +407,7 @@ public final class WatchStream {
     if (started == 0 && !begin()) {
       return;
     }
-    int batch = intake.next(asking, now());
+    int batch = intake.next(unanswered.count(), now());
     for (; batch > 0 && !asleep.isEmpty(); batch--) {
       asleep.removeLast().wake(directory);
     }
@@ -356,7 +415,7 @@ public final class WatchStream {
       start(started++);
     }
     if (started < watches.length || !asleep.isEmpty()) {
-      alarmAt(intake.dueMillis());
+      alarm.set(intake.dueMillis());
     }
   }
 
@@ -382,14 +441,6 @@ public final class WatchStream {
     knownAt = directory.isLost(knownAt) ? 0 : knownAt;
     position = directory.isLost(position) ? directory.pastLosses() : position;
     return true;
-  }
-
-  private void alarmAt(long millis) {
-    long at = Scheduler.onGrid(millis);
-    if (alarmMillis <= now() || at < alarmMillis) {
-      alarmMillis = at;
-      streams.scheduler.at(at, waker);
-    }
   }
 
   private void excuse() {
@@ -433,15 +484,24 @@ public final class WatchStream {
     }
 
     @Override
-    public void changed(int more) {
-      asking += more;
-      wake();
+    public void asks(long exactThrough, int change) {
+      unanswered.add(exactThrough, change);
+    }
+
+    @Override
+    public void changed(boolean answered) {
+      if (answered && !progress.hasBegun()) {
+        wake();
+      } else if (!queued && !lingering.isSet()) {
+        lingerFrom(now());
+      }
     }
 
     @Override
     public void uses(Source source, int change) {
       if (sources.addTo(source, change) + change == 0) {
         sources.removeInt(source);
+        lastGroup = null;
       }
     }
 

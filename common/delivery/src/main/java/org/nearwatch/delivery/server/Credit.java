@@ -1,6 +1,7 @@
 package org.nearwatch.delivery.server;
 
 import java.util.ArrayDeque;
+import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.delivery.Protocol;
 
@@ -79,6 +80,6 @@ final class Credit {
    */
   int stride(long nowMillis) {
     long cuts = marks.isEmpty() ? 1 : (nowMillis - marks.getFirst().sentMillis()) / CUT_MILLIS;
-    return Integer.highestOneBit(Math.clamp(cuts, 1, Protocol.LONGEST_STRIDE));
+    return Integer.highestOneBit(Math.clamp(cuts, 1, Tick.LONGEST_STRIDE));
   }
 }

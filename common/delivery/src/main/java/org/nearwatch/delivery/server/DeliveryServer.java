@@ -5,10 +5,12 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.delivery.Protocol;
 import org.nearwatch.delivery.Slicer;
@@ -28,10 +30,11 @@ public final class DeliveryServer {
   private static final int PATROL_MILLIS = Protocol.HEARTBEAT_MILLIS / 2;
 
   private final Loop loop;
+  private final Bodies bodies;
   private final int maxRequests;
   private final Int2ObjectMap<ServedCopy> byGroup = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<ServedCopy> bySerial = new Int2ObjectOpenHashMap<>();
-  private final List<GatewayLink> gateways = new ArrayList<>();
+  private final List<GatewayTrunk> gateways = new ArrayList<>();
   private final ServerTally tally = new ServerTally();
   private final Slicer answers;
   private final Loop.Timer patrol;
@@ -50,11 +53,11 @@ public final class DeliveryServer {
   /** The same, with a lower limit than {@link #MAX_REQUESTS}. */
   public DeliveryServer(Env env, Bodies bodies, int maxRequests) {
     this.loop = env.loop();
+    this.bodies = bodies;
     this.maxRequests = maxRequests;
     answers = new Slicer(loop, this::answerSome, this::flush);
     patrol = loop.every(PATROL_MILLIS, this::flush);
-    env.network()
-        .serve(Protocol.SERVICE, link -> new GatewayLink(this, links++, loop, link, bodies, tally));
+    env.network().serve(Protocol.SERVICE, link -> new GatewayTrunk(this, link));
   }
 
   /** Offers a copy that has applied the feed through {@code position}, in place of any earlier. */
@@ -82,7 +85,7 @@ public final class DeliveryServer {
   public void flush() {
     long now = loop.nowMillis();
     long soonest = Long.MAX_VALUE;
-    for (GatewayLink gateway : gateways) {
+    for (GatewayTrunk gateway : gateways) {
       soonest = Math.min(soonest, gateway.flush(byGroup.values(), copiesVersion, steps, now));
     }
     if (soonest != Long.MAX_VALUE && nextFrame == null) {
@@ -101,7 +104,9 @@ public final class DeliveryServer {
     ServedCopy copy = byGroup.remove(group);
     if (copy != null) {
       bySerial.remove(copy.serial);
-      gateways.forEach(gateway -> gateway.forgetAll(copy));
+      gateways.forEach(
+          gateway -> gateway.channels().forEach(channel -> channel.forgetChanges(copy)));
+      copy.requests().forEach(request -> request.gateway.forget(request));
       copiesChanged();
     }
   }
@@ -125,19 +130,24 @@ public final class DeliveryServer {
   public void close() {
     closed = true;
     patrol.cancel();
-    List.copyOf(gateways).forEach(GatewayLink::close);
+    List.copyOf(gateways).forEach(GatewayTrunk::close);
   }
 
-  void opened(GatewayLink gateway) {
+  void opened(GatewayTrunk gateway) {
     if (closed) {
       gateway.close();
     } else {
       gateways.add(gateway);
-      wake();
     }
   }
 
-  void closed(GatewayLink gateway) {
+  /** Opens a channel, whose first frame will list the copies. */
+  GatewayLink open(Consumer<WireWriter> channel) {
+    wake();
+    return new GatewayLink(this, links++, loop, channel, bodies, tally);
+  }
+
+  void closed(GatewayTrunk gateway) {
     gateways.remove(gateway);
   }
 
@@ -162,8 +172,10 @@ public final class DeliveryServer {
 
   private int answerSome() {
     int answered = 0;
-    for (GatewayLink gateway : gateways) {
-      answered += gateway.answerOne() ? 1 : 0;
+    for (GatewayTrunk gateway : gateways) {
+      for (GatewayLink channel : gateway.channels()) {
+        answered += channel.answerOne() ? 1 : 0;
+      }
     }
     return answered;
   }

@@ -4,16 +4,16 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectFunction;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.delivery.Protocol;
 
-/** Builds the frames of one link to a gateway, as {@link Protocol} lays them out. */
+/** Builds the frames of one channel to a gateway, as {@link Protocol} lays them out. */
 final class FrameWriter {
   /** What came of an attempt to write a request's present result. */
   enum Outcome {
@@ -30,7 +30,7 @@ final class FrameWriter {
   private static final int BODY_BYTES = 1 << 20;
 
   private final Loop loop;
-  private final Link link;
+  private final Consumer<WireWriter> channel;
   private final Bodies bodies;
   private final Credit credit;
   private final ServerTally tally;
@@ -44,9 +44,10 @@ final class FrameWriter {
   private long cutBefore;
   private int bodyBytes;
 
-  FrameWriter(Loop loop, Link link, Bodies bodies, Credit credit, ServerTally tally) {
+  FrameWriter(
+      Loop loop, Consumer<WireWriter> channel, Bodies bodies, Credit credit, ServerTally tally) {
     this.loop = loop;
-    this.link = link;
+    this.channel = channel;
     this.bodies = bodies;
     this.credit = credit;
     this.tally = tally;
@@ -149,7 +150,7 @@ final class FrameWriter {
     if (credit.spendOnFrame(out.size(), loop.nowMillis())) {
       out.u8(Protocol.MARK);
     }
-    link.send(out);
+    channel.accept(out);
     tally.frames++;
     tally.bytes += out.size();
     out.clear();

@@ -11,24 +11,24 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.nearwatch.core.io.Link;
-import org.nearwatch.core.io.LinkHandler;
+import java.util.function.Consumer;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.delivery.Protocol;
 import org.nearwatch.delivery.server.FrameWriter.Outcome;
 import org.nearwatch.delivery.server.Request.State;
 
 /**
- * A matcher's end of the link to one thread of a gateway, with all that it has asked for.
+ * A matcher's end of the channel to one thread of a gateway, with all that it has asked for.
  *
  * <p>Dirty watches are sent together at a cut, as often as the link's {@link Credit} allows. Owed
  * ones are answered between cuts, while credit is left. One whose bodies are on the disk waits
  * apart, and holds up no other.
  */
-final class GatewayLink implements LinkHandler {
+final class GatewayLink {
   /** Keeps a disk busy, and holds at most 10 MiB of the largest results. */
   private static final int MOST_FETCHES = 32;
 
@@ -40,7 +40,6 @@ final class GatewayLink implements LinkHandler {
   final int number;
 
   private final DeliveryServer server;
-  private final Link link;
   private final Bodies bodies;
   private final ServerTally tally;
   private final Credit credit = new Credit();
@@ -60,22 +59,20 @@ final class GatewayLink implements LinkHandler {
   private long sentMillis;
 
   GatewayLink(
-      DeliveryServer server, int number, Loop loop, Link link, Bodies bodies, ServerTally tally) {
+      DeliveryServer server,
+      int number,
+      Loop loop,
+      Consumer<WireWriter> channel,
+      Bodies bodies,
+      ServerTally tally) {
     this.server = server;
     this.number = number;
-    this.link = link;
     this.bodies = bodies;
     this.tally = tally;
-    frame = new FrameWriter(loop, link, bodies, credit, tally);
+    frame = new FrameWriter(loop, channel, bodies, credit, tally);
   }
 
-  @Override
-  public void onOpen(Link opened) {
-    server.opened(this);
-  }
-
-  @Override
-  public void onMessage(Link from, WireReader in) {
+  void read(WireReader in) {
     while (in.hasMore()) {
       int kind = in.u8();
       switch (kind) {
@@ -99,19 +96,12 @@ final class GatewayLink implements LinkHandler {
     }
   }
 
-  @Override
-  public void onClosed(Link closed) {
+  void forgetAll() {
     List.copyOf(requests.values()).forEach(this::forget);
-    server.closed(this);
-  }
-
-  void close() {
-    link.close();
-    onClosed(link);
   }
 
   void owe(Request request) {
-    request.state = State.OWED;
+    request.copy.owe(request);
     owed.add(request);
     server.wake();
   }
@@ -138,22 +128,24 @@ final class GatewayLink implements LinkHandler {
     return request != null;
   }
 
-  void forgetAll(ServedCopy copy) {
+  void forgetChanges(ServedCopy copy) {
     dirty.remove(copy);
-    requests.values().stream().filter(each -> each.copy == copy).toList().forEach(this::forget);
   }
 
   /**
    * Sends what is due. Never call it while a step is being reported.
    *
+   * @param early a packet is leaving anyway, so what has waited half its time is due as well
    * @return when the positions of these steps will be due, if they have not been sent
    */
-  long flush(Collection<ServedCopy> copies, int version, long steps, long nowMillis) {
-    sendChanges(nowMillis);
+  long flush(
+      Collection<ServedCopy> copies, int version, long steps, long nowMillis, boolean early) {
+    int share = early ? 2 : 1;
+    sendChanges(nowMillis, nowMillis - sentMillis >= quietMillis / share);
     boolean news = !dirty.isEmpty() || (steps != sentSteps && !requests.isEmpty());
-    long due = sentMillis + (news ? quietMillis : Protocol.HEARTBEAT_MILLIS);
+    long due = sentMillis + (news ? quietMillis : Protocol.HEARTBEAT_MILLIS) / share;
     if (!unreported && frame.isEmpty() && version == copiesVersion && nowMillis < due) {
-      return news ? due : Long.MAX_VALUE;
+      return news ? sentMillis + quietMillis : Long.MAX_VALUE;
     }
     if (version != copiesVersion) {
       frame.copies(copies);
@@ -173,8 +165,8 @@ final class GatewayLink implements LinkHandler {
   }
 
   /** A gateway that asks for few frames gets its changes at every second cut. */
-  private void sendChanges(long nowMillis) {
-    boolean mayWait = quietMillis > Protocol.QUIET_MILLIS && nowMillis - sentMillis < quietMillis;
+  private void sendChanges(long nowMillis, boolean hasWaited) {
+    boolean mayWait = quietMillis > Protocol.QUIET_MILLIS && !hasWaited;
     int stride = Math.max(credit.stride(nowMillis), mayWait ? 2 : 1);
     for (Iterator<Map.Entry<ServedCopy, Changes>> all = dirty.entrySet().iterator();
         all.hasNext(); ) {
@@ -272,7 +264,7 @@ final class GatewayLink implements LinkHandler {
         });
   }
 
-  private void forget(Request request) {
+  void forget(Request request) {
     if (request.state == State.OWED) {
       owed.remove(request);
       cold.remove(request);

@@ -1,6 +1,10 @@
 package org.nearwatch.delivery.server;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.nearwatch.delivery.server.Request.State;
@@ -19,6 +23,10 @@ final class ServedCopy {
 
   private final Long2ObjectOpenHashMap<Request> watched = new Long2ObjectOpenHashMap<>();
   private final TreeSet<Request> early = new TreeSet<>(Request.BY_FLOOR);
+
+  /** Those that are OWED or FETCHING. */
+  private final Set<Request> unanswered = new LinkedHashSet<>();
+
   private final LongConsumer noteChange = this::noteChange;
   private int watchers;
 
@@ -31,6 +39,23 @@ final class ServedCopy {
 
   int watchers() {
     return watchers;
+  }
+
+  /** All that it serves, as they are now. */
+  List<Request> requests() {
+    List<Request> all = new ArrayList<>(early);
+    all.addAll(unanswered);
+    for (Request first : watched.values()) {
+      for (Request watch = first; watch != null; watch = watch.next) {
+        all.add(watch);
+      }
+    }
+    return all;
+  }
+
+  void owe(Request request) {
+    request.state = State.OWED;
+    unanswered.add(request);
   }
 
   void admit(Request request) {
@@ -58,6 +83,7 @@ final class ServedCopy {
   /** Notes that the gateway has a watch's present result, and is to hear of its changes. */
   void keepUp(Request watch) {
     if (watch.state != State.DIRTY) {
+      unanswered.remove(watch);
       link(watch);
     }
     watch.state = State.CLEAN;
@@ -68,7 +94,8 @@ final class ServedCopy {
     switch (request.state) {
       case EARLY -> early.remove(request);
       case CLEAN, DIRTY -> unlink(request);
-      case OWED, FETCHING, DONE -> {}
+      case OWED, FETCHING -> unanswered.remove(request);
+      case DONE -> {}
     }
   }
 

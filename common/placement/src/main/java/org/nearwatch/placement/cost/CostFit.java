@@ -46,8 +46,13 @@ public final class CostFit {
    * last answer handles the bounds, and needs no inverse of a nearly singular matrix.
    */
   private static final class Regression {
+    /** Weak, so that it decides only what the data leave open. */
     private static final double PULL = 0.02;
+
+    /** Machines differ by less, so a larger error is a pause and not a price. */
     private static final double RANGE = 8;
+
+    /** Each fit starts from the last answer, so a fixed number is enough and bounds its time. */
     private static final int SWEEPS = 50;
 
     private final ToDoubleFunction<Cause> usualPrice;

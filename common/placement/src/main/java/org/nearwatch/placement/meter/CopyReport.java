@@ -7,6 +7,7 @@ import org.nearwatch.placement.cost.Work;
 /**
  * One copy that has state, as its matcher sees it.
  *
+ * @param watches how many it serves. Gateways share a group's watches among its copies
  * @param observedSeconds how much of the feed the meter has seen it match
  * @param forecast the work a second expected over the horizon, as if it shared no receipts
  * @param noise the standard error of the forecast, as a share of it
@@ -19,6 +20,7 @@ public record CopyReport(
     long position,
     int size,
     long bytes,
+    int watches,
     double observedSeconds,
     Work forecast,
     double noise,
@@ -26,7 +28,7 @@ public record CopyReport(
 
   void write(WireWriter out) {
     out.varint(group).bool(live).bool(durable).varint(position).varint(size).varint(bytes);
-    forecast.write(out.f32((float) observedSeconds));
+    forecast.write(out.varint(watches).f32((float) observedSeconds));
     out.f32((float) noise).bool(crowding);
   }
 
@@ -38,6 +40,7 @@ public record CopyReport(
         in.varlong(),
         in.varint(),
         in.varlong(),
+        in.varint(),
         Work.readAmount(in),
         Work.read(in),
         Work.readAmount(in),

@@ -32,17 +32,22 @@ final class Forecaster {
   /** In seconds. It is long because a few newcomers are much of any one second's work. */
   private static final int WINDOW = 30;
 
+  /** In seconds. Newcomers are followed through their first minute, when they cost most. */
   private static final int COHORTS = 60;
+
+  /** In seconds. A new level is taken from so few, so that a moved hotspot is soon believed. */
   private static final int RECENT = 3;
 
   /** A shift of level must be this large a ratio, and this many standard errors. */
   private static final double SHIFT_RATIO = 1.2;
 
+  /** Thousands of groups are tested each second, so chance must very seldom pass. */
   private static final double SHIFT_ERRORS = 4;
 
   /** One second is enough if it is off by this ratio, and by more than a newcomer can cause. */
   private static final double JUMP_RATIO = 2.5;
 
+  /** A smaller jump may be one newcomer's first second. */
   private static final double JUMP_CORES = 0.004;
 
   /** About how long a newcomer takes to fill its result. It keeps the law finite at age 0. */
@@ -51,6 +56,7 @@ final class Forecaster {
   /** The law is rough, so it is heeded only when it foresees a fall below this share. */
   private static final double CLEAR_FALL = 0.7;
 
+  /** The middle of the range of k. */
   private static final double USUAL_K = 10;
 
   private static final List<Cause> HITS = List.of(Cause.CANDIDATE, Cause.INSERTION, Cause.DELIVERY);

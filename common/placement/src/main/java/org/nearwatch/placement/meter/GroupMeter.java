@@ -17,11 +17,13 @@ final class GroupMeter {
   /** A longer leap of the feed's clock in one interval is taken for a clock that was set. */
   private static final double LONGEST_INTERVAL_SECONDS = 120;
 
+  /** A rate over fewer ticks would be mostly noise. */
   private static final double SHORTEST_INTERVAL_SECONDS = 0.2;
 
   /** Arrivals from a surge in one interval that make a group crowding, and for how many more. */
   private static final int CROWD = 50;
 
+  /** Lanes are dealt to in turns, so one quiet interval does not end a surge. */
   private static final int CROWDING_INTERVALS = 4;
 
   final int group;
@@ -67,20 +69,11 @@ final class GroupMeter {
     if (count == 0) {
       return;
     }
-    int posts = 0;
-    for (int i = 0, term = 0; i < count; i++) {
-      int record = picks.record(i);
-      if (batch.kind(record) == Records.POST) {
-        int first = term;
-        while (term < picks.termCount() && picks.postOfTerm(term) == record) {
-          term++;
-        }
-        posts++;
-        sample.offer(batch, record, picks, first, term);
-      } else {
-        countChange(batch.array(record), batch.offset(record));
-      }
+    sample.offer(batch, picks);
+    for (int i = 0; i < picks.changeCount(); i++) {
+      countChange(batch.array(picks.change(i)), batch.offset(picks.change(i)));
     }
+    int posts = picks.postCount();
     done.add(Cause.STEP, 1).add(Cause.PROBE, posts).add(Cause.ARRIVAL, count - posts);
     done.add(Cause.TERM, Math.max(0, picks.termCount() - posts)).add(Cause.RECEIPT, count);
     cpuNanos += nanos;
@@ -162,6 +155,7 @@ final class GroupMeter {
         position,
         engine.size(),
         engine.bytes(),
+        copies.watchers(group),
         observedSeconds,
         expected(),
         forecast.noise(),

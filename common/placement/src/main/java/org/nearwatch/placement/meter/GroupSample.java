@@ -14,6 +14,7 @@ import org.nearwatch.engine.SubscriptionView;
 
 /** Samples of a group's subscriptions and of its posts, joined by term: all that a price needs. */
 final class GroupSample {
+  /** Over a hundred for each piece of the finest split, and still quick to price. */
   private static final int SUBSCRIPTIONS = 4096;
 
   /**

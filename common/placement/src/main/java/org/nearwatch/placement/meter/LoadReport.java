@@ -12,6 +12,8 @@ import org.nearwatch.placement.cost.Work;
  * @param roomBytes the bytes of engines for which its heap and its disk have room
  * @param sharing records received, over records handed to groups: neighbours make it small
  * @param slowness its processor time of late, over the fitted price of what it did
+ * @param core the part of a core that its loop gets while it has work. The rest goes to its
+ *     collector, to other processes, to the kernel or to the machine's own host
  * @param matching what each busy group did since the last report, and its time in the engine
  * @param overhead what the matcher did since then, and the rest of its time
  */
@@ -20,6 +22,7 @@ public record LoadReport(
     long roomBytes,
     double sharing,
     double slowness,
+    double core,
     List<CopyReport> copies,
     List<Measured> matching,
     Measured overhead) {
@@ -38,6 +41,7 @@ public record LoadReport(
 
   public void write(WireWriter out) {
     out.varint(planPosition).varint(roomBytes).f32((float) sharing).f32((float) slowness);
+    out.f32((float) core);
     overhead.write(out.list(copies, CopyReport::write).list(matching, Measured::write));
   }
 
@@ -45,6 +49,7 @@ public record LoadReport(
     return new LoadReport(
         in.varlong(),
         in.varlong(),
+        Work.readAmount(in),
         Work.readAmount(in),
         Work.readAmount(in),
         in.list(CopyReport::read),

@@ -27,6 +27,9 @@ public final class MatcherMeter {
    */
   private static final int SPEED_INTERVALS = 15;
 
+  /** Over about half a minute, so that a cycle of the collector counts for what it takes in all. */
+  private static final double CORE_SMOOTHING = 1 / 30.0;
+
   private final CopyStates copies;
   private final LongSupplier roomBytes;
   private final Int2ObjectLinkedOpenHashMap<GroupMeter> meters =
@@ -37,6 +40,9 @@ public final class MatcherMeter {
   private double meanReceived;
   private double meanHanded;
   private double measuredLoad;
+  private double core = 1;
+  private long ranCpuNanos;
+  private long ranNanos;
   private final List<Measured> ofLate = new ArrayList<>();
   private long startedAtMillis;
 
@@ -75,6 +81,12 @@ public final class MatcherMeter {
     }
   }
 
+  /** Notes a stretch of work that never waited, by the processor's clock and by the wall's. */
+  public void ran(long cpuNanos, long nanos) {
+    ranCpuNanos += cpuNanos;
+    ranNanos += nanos;
+  }
+
   /** Takes the prices that a planner has fitted. */
   public void setModel(CostModel fitted) {
     model = fitted;
@@ -108,6 +120,11 @@ public final class MatcherMeter {
     if (ofLate.size() > SPEED_INTERVALS) {
       ofLate.removeFirst();
     }
+    if (ranNanos > 0 && ranCpuNanos > 0) {
+      core += CORE_SMOOTHING * (Math.min(1, (double) ranCpuNanos / (double) ranNanos) - core);
+    }
+    ranCpuNanos = 0;
+    ranNanos = 0;
     received = 0;
     return report(matching, new Measured(done, Math.max(0, otherSeconds)));
   }
@@ -124,6 +141,7 @@ public final class MatcherMeter {
         roomBytes.getAsLong(),
         sharing(),
         slowness(),
+        core,
         reports,
         matching,
         overhead);
@@ -180,6 +198,11 @@ public final class MatcherMeter {
   /** The cores used over about the last ten intervals. */
   public double measuredLoad() {
     return measuredLoad;
+  }
+
+  /** See {@link LoadReport#core}. */
+  public double core() {
+    return core;
   }
 
   /** All that was counted up to the end of the last interval. */

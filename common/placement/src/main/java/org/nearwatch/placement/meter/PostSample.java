@@ -11,6 +11,7 @@ import org.nearwatch.engine.Picks;
  * was sent to it, so this is all that the chance of such a change depends on.
  */
 final class PostSample {
+  /** Every group has a sample, so it is small. A split needs only rough shares. */
   private static final int CAPACITY = 512;
 
   /**
@@ -19,6 +20,7 @@ final class PostSample {
    */
   private static final int MAX_TERMS = 256;
 
+  /** Short, so that a split is priced for the hotspot as it is now. */
   private static final double SPAN_SECONDS = 3;
 
   /** A sampled post. */
@@ -34,12 +36,17 @@ final class PostSample {
     stride = (int) Math.clamp(postsASecond * SPAN_SECONDS / CAPACITY, 1, 1 << 20);
   }
 
-  /** Offers a post, whose terms are those of the picks from {@code from} up to {@code to}. */
-  void offer(RecordBatch batch, int post, Picks picks, int from, int to) {
-    if (++skipped < stride) {
-      return;
+  /** Takes every so many of the picked posts, and does not look at the others. */
+  void offer(RecordBatch batch, Picks picks) {
+    int i = Math.max(0, stride - 1 - skipped);
+    skipped += picks.postCount();
+    for (; i < picks.postCount(); i += stride) {
+      take(batch, picks.post(i), picks, picks.firstTerm(i), picks.firstTerm(i + 1));
+      skipped = picks.postCount() - 1 - i;
     }
-    skipped = 0;
+  }
+
+  private void take(RecordBatch batch, int post, Picks picks, int from, int to) {
     int[] terms = new int[Math.min(MAX_TERMS, to - from)];
     for (int i = 0; i < terms.length; i++) {
       terms[i] = batch.term(picks.term(from + (int) ((long) i * (to - from) / terms.length)));

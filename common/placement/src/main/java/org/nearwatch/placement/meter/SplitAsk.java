@@ -11,6 +11,7 @@ import org.nearwatch.core.wire.WireWriter;
  * @param byKeyword a split by keyword may be offered
  */
 public record SplitAsk(int group, int pieces, boolean bySize, boolean byKeyword) {
+  /** With more, a group's sample would have too few subscriptions for each. */
   public static final int MAX_PIECES = 32;
 
   public void write(WireWriter out) {

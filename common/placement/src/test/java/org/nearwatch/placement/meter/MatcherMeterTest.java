@@ -101,6 +101,19 @@ class MatcherMeterTest implements CopyStates {
   }
 
   @Test
+  void aLoopThatGetsHalfACoreSaysSoButOneFreezeCountsForLittle() {
+    meter.ran(1_000_000, 20_000_000_000L);
+    assertThat(meter.close(nowMillis += 21_000, 0.5).core()).isGreaterThan(0.95);
+
+    for (int second = 0; second < 120; second++) {
+      meter.ran(400_000_000, 800_000_000);
+      meter.close(nowMillis += 1000, 0.4);
+    }
+
+    assertThat(meter.interim().core()).isBetween(0.5, 0.52);
+  }
+
+  @Test
   void aShiftOfLevelIsSeenInThreeSecondsAndASpikeHardlyAtAll() {
     seconds(30, 100, 1);
 

@@ -33,10 +33,14 @@ public final class Tokens {
    * every gateway, and dies when its issuer is rotated out.
    */
 
+  /** A read token cannot be revoked by itself, so it must expire. */
   public static final long LONGEST_READ_SECONDS = 7 * 24 * 3600;
 
   private static final String READ_VERSION = "r1";
+
+  /** Over 128 bits, and a multiple of three, which base64 spells without padding. */
   private static final int MAC_BYTES = 18;
+
   private static final String BEARER = "Bearer ";
   private static final Caller ANYONE = new Caller(Set.of(Right.OPERATE), "none", Long.MAX_VALUE);
 

@@ -32,8 +32,13 @@ import org.nearwatch.gateway.json.Limits;
  */
 final class ChangeCall implements ChangeSink {
   private static final Pattern PART = Pattern.compile("([0-9]{1,9})/([0-9]{1,9})");
+
+  /** Notifying can wait a second, and merged changes cost the matchers less. */
   private static final int EVERY_MILLIS = 1000;
+
+  /** A larger value is surely a mistake. */
   private static final int SLOWEST_EVERY_MILLIS = 3_600_000;
+
   private static final byte[] COMMENT = ":\n\n".getBytes(UTF_8);
 
   private static final ThreadLocal<JsonOut> SCRATCH = ThreadLocal.withInitial(JsonOut::new);

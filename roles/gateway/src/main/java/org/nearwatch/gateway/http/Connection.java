@@ -41,7 +41,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
    */
 
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+  /** Coarse, since each of very many connections has a timer of its own. */
   private static final int SWEEP_SECONDS = 5;
+
+  /** It outlasts a bad moment on a phone's link, and then frees the memory that the body holds. */
   private static final int STALLED_BODY_SECONDS = 15;
 
   /** For an idle connection to bring a request, and then for the whole of that exchange. */

@@ -8,7 +8,7 @@ import org.nearwatch.gateway.Refusals;
 import org.nearwatch.gateway.json.Op;
 
 /**
- * Refuses one batch as soon as its lines show that the throttle would. Each reason is looked at
+ * Refuses one batch as soon as its lines show that the gateway would. Each reason is looked at
  * once, or else a long batch would need the throttle to stay open for all the time that it arrives.
  */
 final class EarlyRefusal implements Consumer<Op> {

@@ -28,9 +28,16 @@ final class EventStream implements EventSink {
    * stuck for a second is cut off; it resumes with the newest state when it returns.
    */
 
+  /** Two of the largest posts. Each watch adds 256 bytes, about one small event. */
   private static final int LEAST_WINDOW_BYTES = 32 << 10;
+
+  /** Bounds what one wide stream can take of the shared budget. */
   private static final int MOST_WINDOW_BYTES = 2 << 20;
+
+  /** Up to this window the socket's buffer is fixed. A wider stream needs the kernel's tuning. */
   private static final int NARROW_BYTES = 128 << 10;
+
+  /** Longer than a lost packet holds up a reader that is still there. */
   private static final long STUCK_NANOS = 1_000_000_000;
 
   /** With the time between sweeps, this stays under the 8 s of silence that the clients allow. */

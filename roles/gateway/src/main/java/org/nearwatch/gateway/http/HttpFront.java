@@ -52,13 +52,14 @@ public final class HttpFront implements AutoCloseable {
   /** Of up to 64 KiB each: a few milliseconds of parsing, and then the streams get their turn. */
   private static final int READS_A_TURN = 2;
 
+  /** Time to answer the writes under way, which the log settles or gives up within 4 s. */
   private static final int CLOSING_SECONDS = 5;
 
   /** Often enough to meet any delay that a client would notice. */
   private static final int PROBE_MILLIS = 100;
 
   /**
-   * One core is left for the node's loop. Each has a link to every matcher, and eight send more
+   * One core is left for the node's loop. Each has a channel to every matcher, and eight send more
    * events than a machine's network carries.
    */
   private static final int LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 8);
@@ -185,8 +186,10 @@ public final class HttpFront implements AutoCloseable {
       GatewayNode node, Function<EventLoop, Env> envs) {
     Map<EventExecutor, StreamThread> threads = new HashMap<>();
     for (EventExecutor each : loops) {
-      var made = each.submit(() -> node.addStreamer(envs.apply((EventLoop) each), LOOPS));
-      threads.put(each, new StreamThread(made.syncUninterruptibly().getNow()));
+      var made =
+          each.submit(
+              () -> new StreamThread(node.addStreamer(envs.apply((EventLoop) each), LOOPS)));
+      threads.put(each, made.syncUninterruptibly().getNow());
     }
     return threads;
   }
@@ -254,10 +257,18 @@ public final class HttpFront implements AutoCloseable {
         });
   }
 
-  /** Times how long a task waits for each loop. */
+  /** Times how long a task waits for each loop, and tells its streams how busy it is. */
   private void probeLoops() {
     long askedNanos = System.nanoTime();
-    loops.forEach(loop -> loop.execute(() -> shared.metrics().loopAnswered(askedNanos)));
+    shared
+        .streamThreads()
+        .forEach(
+            (loop, thread) ->
+                loop.execute(
+                    () -> {
+                      shared.metrics().loopAnswered(askedNanos);
+                      thread.streamer().wasBusy(thread.load().share());
+                    }));
   }
 
   private void reloadTokens() {

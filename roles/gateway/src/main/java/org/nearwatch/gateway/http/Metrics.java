@@ -20,6 +20,7 @@ import org.nearwatch.gateway.ClusterView;
 final class Metrics {
   static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
+  /** It bounds the heap. A post that is delivered after so many requests gives no sample. */
   private static final int REMEMBERED_REQUESTS = 16_384;
 
   /** Timing a showing wakes another thread, so at most one is timed in this long. */

@@ -21,7 +21,10 @@ import org.nearwatch.gateway.json.RecordJson;
 
 /** What operators, monitors and load balancers call. Large answers are rendered on the worker. */
 final class OperatorCalls {
+  /** A page that is quick to fetch by hand. */
   private static final int FEED_LINES = 1000;
+
+  /** Generous, since a page is bounded by its bytes anyway. */
   private static final int MOST_FEED_LINES = 1_000_000;
 
   private final Shared shared;

@@ -22,8 +22,14 @@ import org.nearwatch.gateway.json.WatchRequest;
 /** Reads, streams, and the tokens that allow them. */
 final class ReadCalls {
   private static final int WATCH_PROGRESS_MILLIS = Watching.PROGRESS_MILLIS;
+
+  /** There are many such streams, and each {@code progress} costs a write to a socket. */
   private static final int EVENTS_PROGRESS_MILLIS = 1000;
+
+  /** A larger value is surely a mistake. */
   private static final int SLOWEST_PROGRESS_MILLIS = 3_600_000;
+
+  /** It covers a visit to a page, and a token that leaks is soon worthless. */
   private static final int READ_TOKEN_SECONDS = 3600;
 
   /** A watch this long takes about 0.3 ms to parse and unseal, and hundreds may come at once. */

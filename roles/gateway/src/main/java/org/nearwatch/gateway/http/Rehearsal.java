@@ -37,9 +37,13 @@ final class Rehearsal {
    */
   static final int CONNECTIONS = 400;
 
+  /** Calls on an open connection take other paths than its first, and must be compiled too. */
   static final int CALLS_A_CONNECTION = 10;
 
+  /** Handshakes then overlap, as they do in a storm. */
   private static final int AT_ONCE = 8;
+
+  /** On a slow machine, opening the API matters more than warming it. */
   private static final int MOST_SECONDS = 10;
 
   /** The last call of each connection carries this, as a batch would. */

@@ -8,13 +8,19 @@ public final class Limits {
   /** A batch, or the body of a watch. */
   public static final int BODY_BYTES = 16 << 20;
 
+  /** It bounds the work and the answer of one request. It is part of the API. */
   public static final int BATCH_LINES = 10_000;
+
+  /** The ids then take under 5 MB of one request. It is part of the API. */
   public static final int WATCHED = 100_000;
+
+  /** Far more than real data needs, and little enough for any client's parser. */
   public static final int DEPTH = 32;
 
   /** An id, a key, or a subscription's keyword. */
   public static final int NAME_BYTES = 128;
 
+  /** JavaScript's numbers are exact up to here. */
   public static final long POSITION = (1L << 53) - 1;
 
   private Limits() {}

@@ -10,7 +10,10 @@ import org.nearwatch.gateway.Seal;
  * it is ready, and cannot keep up with that while its parser is still being compiled.
  */
 public final class ParserWarmUp {
+  /** Enough calls for the compiler to optimise the parser before the first user's batch. */
   static final int BATCHES = 2000;
+
+  /** Enough to make the loop over a batch's lines hot. */
   static final int LINES = 50;
 
   private static final String POST =

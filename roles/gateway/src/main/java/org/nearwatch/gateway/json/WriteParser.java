@@ -21,6 +21,7 @@ import org.nearwatch.words.Words;
  * confined to one thread.
  */
 public final class WriteParser {
+  /** With 96 random bits, two made ids never meet within the retry window. */
   private static final int MADE_ID_BYTES = 12;
 
   private final RandomGenerator random;

@@ -63,11 +63,6 @@ public final class BodyBuffer implements BodySource {
     greatest = Math.max(greatest, position);
   }
 
-  /** Whether it has enough for a file. */
-  public boolean isFull() {
-    return data.size() >= Segment.TARGET_BYTES;
-  }
-
   public boolean isEmpty() {
     return positions.isEmpty();
   }

@@ -29,13 +29,32 @@ public final class BodyStore {
   /** Written buffers stay, within these limits, since watchers mostly ask for new bodies. */
   private static final int RECENT_BYTES = 3 * Segment.TARGET_BYTES;
 
+  /** A look-up goes through them one by one, so many small ones must not gather. */
   private static final int RECENT_BUFFERS = 32;
+
+  /** Space mostly comes back by a round of compaction, which takes about this long. */
   private static final long RETRY_MILLIS = 500;
+
+  /**
+   * Space is freed by rewriting whole files, so on a small disk each is at most this part of it.
+   */
+  private static final int DISK_PART = 64;
+
+  /** Compaction can rewrite a file of which two thirds are needed in this many files' space. */
+  private static final int FILES_KEPT_BY_REPLACING = 2;
+
+  /** That, and about one group's bodies, to be fetched in place of a copy that cannot go on. */
+  private static final int FILES_KEPT_FREE = 5;
+
+  static final int FILES_TO_WORK_IN = FILES_KEPT_FREE + 1;
+
+  /** A smaller file would take a block of the disk all the same. */
+  private static final int LEAST_FILE_BYTES = 4 << 10;
 
   /** As with a matcher's room, a fetch leaves a byte free for every four that are in use. */
   private static final int KEPT_FREE_PART = 4;
 
-  private record Waiter(long buffers, Runnable synced) {}
+  private record Waiter(long buffers, Runnable synced, Runnable dropped) {}
 
   private final Env env;
   private final FileNames names;
@@ -64,8 +83,17 @@ public final class BodyStore {
   /** No file or sealed buffer has a later body, so copies that keep up need look in none. */
   private long sealedThrough;
 
-  /** A round of compaction that is under way may drop any body up to here. */
-  private long doomedThrough;
+  /** A round of compaction that is under way may drop any body outside these spans. */
+  private Claims spared = Claims.ALL;
+
+  private int fileBytes = Segment.TARGET_BYTES;
+
+  /** The size of a file, once the disk has been measured. A backup keeps nothing free. */
+  private long freeUnitBytes;
+
+  private long storedBytes;
+  private long refusals;
+  private long diskBytes;
 
   private long buffersWritten;
   private long unwrittenBytes;
@@ -82,13 +110,35 @@ public final class BodyStore {
 
   /** Stores a copy of a record. It can be read at once. */
   public void put(long position, byte[] data, int from, int length) {
-    if (position <= sealedThrough && position > doomedThrough && isSealed(position)) {
+    if (position <= sealedThrough && spared.spans(position) && isSealed(position)) {
       return;
     }
+    storedBytes -= open.bytes();
     open.put(position, data, from, length);
-    if (open.isFull()) {
+    storedBytes += open.bytes();
+    if (fillsAFile(open)) {
       seal();
     }
+  }
+
+  public boolean fillsAFile(BodyBuffer buffer) {
+    return buffer.bytes() >= fileBytes;
+  }
+
+  /** Sizes new files for a disk on which this matcher can have so many bytes. */
+  public void fitFilesTo(long capacityBytes) {
+    fileBytes = Math.clamp(capacityBytes / DISK_PART, LEAST_FILE_BYTES, Segment.TARGET_BYTES);
+    freeUnitBytes = fileBytes;
+  }
+
+  /** The least free space in which a full file of new bodies is written. */
+  public long leastWorkingBytes() {
+    return (long) FILES_TO_WORK_IN * fileBytes;
+  }
+
+  /** The size at which a file is full. */
+  public int fileBytes() {
+    return fileBytes;
   }
 
   private boolean isSealed(long position) {
@@ -196,36 +246,70 @@ public final class BodyStore {
   }
 
   /** Calls back, perhaps at once, when all that was put so far is durable. Outwaits a full disk. */
-  void whenSynced(Runnable synced) {
+  void whenSynced(Runnable synced, Runnable dropped) {
     seal();
     if (unwritten.isEmpty()) {
       synced.run();
     } else {
-      waiters.add(new Waiter(buffersWritten + unwritten.size(), synced));
+      waiters.add(new Waiter(buffersWritten + unwritten.size(), synced, dropped));
     }
+  }
+
+  /** Forgets the bodies that are not on the disk. No copy may name any of them. */
+  void dropUnwritten() {
+    buffers.removeAll(unwritten);
+    unwritten.clear();
+    unwrittenBytes = 0;
+    open = new BodyBuffer();
+    failing = false;
+    List<Waiter> waiting = List.copyOf(waiters);
+    waiters.clear();
+    waiting.forEach(waiter -> waiter.dropped().run());
+  }
+
+  /** False once the buffer has been dropped. */
+  private boolean isNext(BodyBuffer buffer) {
+    return buffer.equals(unwritten.peekFirst());
   }
 
   private void writeNext() {
     String name = nextName();
     BodyBuffer oldest = unwritten.getFirst();
+    long keptFree = FILES_KEPT_FREE * freeUnitBytes;
     env.loop()
         .offloadChore(
-            () -> Segment.write(env.disk(), name, oldest),
-            this::onWritten,
-            e -> {
-              if (!failing) {
-                LOG.warn(
-                    "cannot write bodies; holding them in memory and retrying: {}", e.toString());
+            () -> Segment.writeLeaving(Space.Margin.ofNeeded(keptFree), env.disk(), name, oldest),
+            segment -> onWritten(oldest, segment),
+            e -> onRefused(oldest, e));
+  }
+
+  private void onRefused(BodyBuffer buffer, IOException cause) {
+    if (!isNext(buffer)) {
+      return;
+    }
+    if (!failing) {
+      LOG.warn("cannot write bodies; holding them in memory and retrying: {}", cause.toString());
+    }
+    failing = true;
+    refusals++;
+    env.loop()
+        .schedule(
+            RETRY_MILLIS,
+            () -> {
+              if (isNext(buffer)) {
+                writeNext();
               }
-              failing = true;
-              env.loop().schedule(RETRY_MILLIS, this::writeNext);
             });
   }
 
-  private void onWritten(Segment segment) {
+  private void onWritten(BodyBuffer buffer, Segment segment) {
+    if (!isNext(buffer)) {
+      discard(List.of(segment));
+      return;
+    }
     failing = false;
     replace(List.of(), List.of(segment));
-    BodyBuffer buffer = unwritten.removeFirst();
+    unwritten.removeFirst();
     unwrittenBytes -= buffer.bytes();
     buffersWritten++;
     long recentBytes = buffers.stream().mapToLong(BodyBuffer::bytes).sum() - unwrittenBytes;
@@ -242,13 +326,20 @@ public final class BodyStore {
 
   /**
    * Writes fetched bodies to a file that is not yet part of the store, unless they would take the
-   * space that the copies already here need to go on.
+   * space that the copies already here need to go on. Those {@code replacing} a copy may take more.
    */
-  public void write(BodyBuffer bodies, Consumer<Segment> done, Consumer<IOException> failed) {
+  public void write(
+      BodyBuffer bodies, boolean replacing, Consumer<Segment> done, Consumer<IOException> failed) {
     String name = nextName();
-    long keptFree = diskBytes() / KEPT_FREE_PART;
+    long keptFree =
+        replacing
+            ? FILES_KEPT_BY_REPLACING * freeUnitBytes
+            : Math.max(FILES_KEPT_FREE * freeUnitBytes, diskBytes() / KEPT_FREE_PART);
     env.loop()
-        .offloadChore(() -> Segment.writeLeaving(keptFree, env.disk(), name, bodies), done, failed);
+        .offloadChore(
+            () -> Segment.writeLeaving(Space.Margin.ofOptional(keptFree), env.disk(), name, bodies),
+            done,
+            failed);
   }
 
   /** Deletes files that are not, or no longer, part of the store. */
@@ -281,12 +372,13 @@ public final class BodyStore {
     changed.addAll(added);
     changed.sort(Comparator.comparing(Segment::name).reversed());
     segments = List.copyOf(changed);
+    diskBytes = segments.stream().mapToLong(Segment::fileBytes).sum();
     discard(removed);
   }
 
-  /** Gives the floor of a round of compaction that begins, or 0 when it has ended. */
-  void setDoomedThrough(long floor) {
-    doomedThrough = floor;
+  /** Gives the claims of a round of compaction that begins, or all when it has ended. */
+  void setSpared(Claims claims) {
+    spared = claims;
   }
 
   List<Segment> segments() {
@@ -303,6 +395,10 @@ public final class BodyStore {
     return unwrittenBytes + open.bytes();
   }
 
+  long refusals() {
+    return refusals;
+  }
+
   /** Whether the last try to write new bodies failed. */
   boolean isFailing() {
     return failing;
@@ -314,6 +410,11 @@ public final class BodyStore {
   }
 
   public long diskBytes() {
-    return segments.stream().mapToLong(Segment::fileBytes).sum();
+    return diskBytes;
+  }
+
+  /** All that {@link #put} has taken since the start. It never falls. */
+  public long storedBytes() {
+    return storedBytes;
   }
 }

@@ -2,14 +2,13 @@ package org.nearwatch.matcher.store;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Which stored bodies are still needed, and which checkpoints name one that is not stored.
  *
- * <p>A post that has left a result never returns to it. So a copy that stood at {@code p} can later
- * name only what it named then, and records after {@code p}. The checkpoints' lists and a floor, at
- * or before every running copy's checkpoint, therefore cover all that any copy needs now or after a
- * restart, and the census has no need to look into an engine.
+ * <p>A body is needed if a checkpoint names it, or it is among the {@link Claims}. Those cover all
+ * that any copy needs now or after a restart, so the census need not look into a running engine.
  *
  * @param segments each file, with its needed bodies
  * @param incomplete the checkpoints that cannot be used
@@ -21,14 +20,19 @@ record Census(List<Usage> segments, List<Checkpoint> incomplete) {
   /** The feed is taken this many positions at a time, so that a bit for each stays in the cache. */
   static final int WINDOW = 1 << 18;
 
+  /** Each is looked for in many files. The errors cancel over a matcher's hundreds of groups. */
+  private static final int SAMPLE = 512;
+
   /**
    * In each window the checkpoints set the bits of what they name, and the files clear those of
    * what they have. Of repeats, the first file's is kept.
    */
-  static Census take(List<Segment> segments, List<Checkpoint> checkpoints, long floor) {
+  static Census take(List<Segment> segments, List<Checkpoint> checkpoints, Claims claims) {
     List<PositionList.Cursor> lists =
-        checkpoints.stream().map(each -> each.bodies().cursor()).toList();
-    List<Marker> markers = segments.stream().map(segment -> new Marker(segment, floor)).toList();
+        Stream.concat(checkpoints.stream().map(Checkpoint::bodies), Stream.of(claims.named()))
+            .map(PositionList::cursor)
+            .toList();
+    List<Marker> markers = segments.stream().map(segment -> new Marker(segment, claims)).toList();
     PositionList.Builder missing = new PositionList.Builder(0);
     long[] named = new long[WINDOW / Long.SIZE];
     for (long from = least(lists); from != PositionList.END; from = least(lists)) {
@@ -50,6 +54,22 @@ record Census(List<Usage> segments, List<Checkpoint> incomplete) {
         checkpoints.stream().filter(each -> each.bodies().intersects(lost)).toList());
   }
 
+  /** The room that these bodies take, judged by an even sample of them. */
+  static long bytesOf(PositionList bodies, List<Segment> segments) {
+    int stride = Math.max(1, Math.ceilDiv(bodies.size(), SAMPLE));
+    PositionList.Cursor list = bodies.cursor();
+    long bytes = 0;
+    for (int i = 0; i < bodies.size(); i++) {
+      long position = list.take();
+      int found = 0;
+      for (int file = 0; i % stride == 0 && found == 0 && file < segments.size(); file++) {
+        found = segments.get(file).bytesOf(position);
+      }
+      bytes += (long) found * Math.min(stride, bodies.size() - i);
+    }
+    return bytes;
+  }
+
   private static long least(List<PositionList.Cursor> lists) {
     return lists.stream().mapToLong(PositionList.Cursor::peek).min().orElse(PositionList.END);
   }
@@ -61,6 +81,13 @@ record Census(List<Usage> segments, List<Checkpoint> incomplete) {
     }
   }
 
+  /** The bytes of all bodies that are not needed. */
+  long garbageBytes() {
+    return segments.stream()
+        .mapToLong(each -> each.segment().recordBytes() - each.neededBytes())
+        .sum();
+  }
+
   /** The files in which nothing is needed. */
   List<Segment> unneeded() {
     return segments.stream().filter(usage -> usage.needed().isEmpty()).map(Usage::segment).toList();
@@ -69,14 +96,15 @@ record Census(List<Usage> segments, List<Checkpoint> incomplete) {
   /** Goes through one file's bodies, in order of position. */
   private static final class Marker {
     private final Segment segment;
-    private final long floor;
+    private final Claims claims;
+    private int edgesPassed;
     private final long[] needed;
     private long bytes;
     private final BodyIndex.Cursor next;
 
-    Marker(Segment segment, long floor) {
+    Marker(Segment segment, Claims claims) {
       this.segment = segment;
-      this.floor = floor;
+      this.claims = claims;
       next = segment.cursor();
       needed = new long[Math.ceilDiv(segment.count(), Long.SIZE)];
     }
@@ -98,7 +126,10 @@ record Census(List<Usage> segments, List<Checkpoint> incomplete) {
 
     /** Takes 1 or 0, since a branch on it could not be foreseen. */
     private void note(long isNamed) {
-      long isNeeded = next.position > floor ? 1 : isNamed;
+      while (next.position > claims.edge(edgesPassed)) {
+        edgesPassed++;
+      }
+      long isNeeded = isNamed | (edgesPassed & 1);
       needed[next.number >>> 6] |= isNeeded << next.number;
       bytes += isNeeded * next.bytes;
     }

@@ -4,8 +4,15 @@ package org.nearwatch.matcher.store;
  * A durable state of one group.
  *
  * @param position the state is the result of the feed up to here
+ * @param exactAt but may lack posts until it has followed the feed this far
  * @param planVersion the newest plan that the matcher knew when it wrote this
  * @param bodies the positions of the subscribes and posts that the state names
  */
 public record Checkpoint(
-    String file, int group, long position, long planVersion, PositionList bodies, long fileBytes) {}
+    String file,
+    int group,
+    long position,
+    long exactAt,
+    long planVersion,
+    PositionList bodies,
+    long fileBytes) {}

@@ -13,11 +13,14 @@ import org.nearwatch.core.wire.WireWriter;
  * if they meet damage.
  *
  * <pre>
- *   frame(format, group, position, plan version, positions of bodies)   frame(the engine's state)
+ *   frame(format, group, position, plan version, positions of bodies, exact at)
+ *   frame(the engine's state)
  * </pre>
+ *
+ * <p>Version 1 lacks "exact at", since it was written only of exact copies.
  */
 final class CheckpointFile {
-  static final Format FORMAT = new Format("nearwatch-checkpoint", 1);
+  static final Format FORMAT = new Format("nearwatch-checkpoint", 2);
 
   private CheckpointFile() {}
 
@@ -26,25 +29,33 @@ final class CheckpointFile {
     PositionList bodies = PositionList.of(snapshot.bodies());
     WireWriter head = FORMAT.write(new WireWriter());
     bodies.write(head.varint(snapshot.group()).varint(snapshot.position()).varint(planVersion));
+    head.varint(snapshot.exactAt());
     WireWriter image = new WireWriter(2 * Frames.HEADER_BYTES + head.size());
     Frames.write(image, head.array(), 0, head.size());
     Frames.writeHeader(image, snapshot.state(), 0, snapshot.length());
-    disk.writeAtomically(name, image.toBytes(), snapshot.state(), snapshot.length());
+    Space.write(
+        disk, name, image.toBytes(), snapshot.state(), snapshot.length(), Space.Margin.NONE);
     long bytes = (long) image.size() + snapshot.length();
-    return new Checkpoint(name, snapshot.group(), snapshot.position(), planVersion, bodies, bytes);
+    return new Checkpoint(
+        name,
+        snapshot.group(),
+        snapshot.position(),
+        snapshot.exactAt(),
+        planVersion,
+        bodies,
+        bytes);
   }
 
   static Checkpoint readHead(Disk disk, String name) throws IOException {
     try (DiskFile file = disk.open(name)) {
       WireReader head = Frames.read(file, 0);
-      FORMAT.expect(head);
-      return new Checkpoint(
-          name,
-          head.varint(),
-          head.varlong(),
-          head.varlong(),
-          PositionList.read(head),
-          file.size());
+      int version = FORMAT.expectSince(1, head);
+      int group = head.varint();
+      long position = head.varlong();
+      long planVersion = head.varlong();
+      PositionList bodies = PositionList.read(head);
+      long exactAt = version == 1 ? 0 : head.varlong();
+      return new Checkpoint(name, group, position, exactAt, planVersion, bodies, file.size());
     }
   }
 

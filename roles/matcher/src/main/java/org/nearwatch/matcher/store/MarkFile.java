@@ -63,7 +63,8 @@ final class MarkFile {
     env.loop()
         .offload(
             () -> {
-              env.disk().writeAtomically(name, frame.array(), frame.size());
+              Space.write(
+                  env.disk(), name, new byte[0], frame.array(), frame.size(), Space.Margin.NONE);
               return name;
             },
             _ -> {

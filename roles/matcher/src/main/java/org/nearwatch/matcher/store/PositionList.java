@@ -11,6 +11,7 @@ public final class PositionList {
   /** Past every position. */
   static final long END = Long.MAX_VALUE;
 
+  /** No position reaches it, so a larger one is damage. */
   private static final long LIMIT = 1L << 53;
 
   private final byte[] gaps;

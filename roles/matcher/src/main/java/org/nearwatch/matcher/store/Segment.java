@@ -23,7 +23,9 @@ import org.nearwatch.core.wire.WireWriter;
  * a restart reads no bodies.
  */
 public final class Segment implements BodySource {
+  /** Worth a sync, and small enough to be read whole and rewritten in memory. */
   static final int TARGET_BYTES = 8 << 20;
+
   static final Format FORMAT = new Format("nearwatch-bodies", 1);
 
   private final String name;
@@ -74,8 +76,9 @@ public final class Segment implements BodySource {
     }
   }
 
-  /** Blocks until the bodies, of which there must be some, are durable. */
-  static Segment write(Disk disk, String name, BodyBuffer bodies) throws IOException {
+  /** Blocks until the bodies, of which there must be some, are durable. See {@link Space}. */
+  static Segment writeLeaving(Space.Margin margin, Disk disk, String name, BodyBuffer bodies)
+      throws IOException {
     BodyBuffer sorted = bodies.sorted();
     long[] positions = sorted.positions();
     WireWriter index = FORMAT.write(new WireWriter(4 * positions.length + 64));
@@ -85,17 +88,8 @@ public final class Segment implements BodySource {
     }
     WireWriter head = new WireWriter(Frames.HEADER_BYTES + index.size());
     Frames.write(head, index.array(), 0, index.size());
-    disk.writeAtomically(name, head.toBytes(), sorted.data(), sorted.bytes());
+    Space.write(disk, name, head.toBytes(), sorted.data(), sorted.bytes(), margin);
     return open(disk, name);
-  }
-
-  /** The same, but it throws rather than leave less than {@code keptFreeBytes} of the disk. */
-  static Segment writeLeaving(long keptFreeBytes, Disk disk, String name, BodyBuffer bodies)
-      throws IOException {
-    if (disk.freeBytes() - bodies.bytes() < keptFreeBytes) {
-      throw new IOException("the disk is nearly full");
-    }
-    return write(disk, name, bodies);
   }
 
   /** Blocks. */
@@ -142,6 +136,12 @@ public final class Segment implements BodySource {
   /** Whether it has the body, and has yet to fail a read. It does not look at the disk. */
   boolean isTrustedFor(long position) {
     return !failed && overlaps(position, position) && find(position) != null;
+  }
+
+  /** The room that a body takes, or 0 if it is not here. It does not look at the disk. */
+  int bytesOf(long position) {
+    BodyIndex.Cursor body = overlaps(position, position) ? find(position) : null;
+    return body == null ? 0 : body.bytes;
   }
 
   private BodyIndex.@Nullable Cursor find(long position) {

@@ -3,11 +3,14 @@ package org.nearwatch.matcher.store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Env;
@@ -26,9 +29,18 @@ public final class Storage {
   private final FileNames names;
   private final BodyStore bodies;
   private final Compactor compactor;
+  private final Ballast ballast;
   private final SortedMap<String, Checkpoint> checkpoints = new TreeMap<>();
+
+  /** The room that each checkpoint's bodies take, by its file. */
+  private final Map<String, Long> namedBytes = new HashMap<>();
+
+  /** The group of each checkpoint that is on its way to the disk. */
+  private final List<Integer> beingWritten = new ArrayList<>();
+
   private final List<Checkpoint> incompleteAtStart;
   private final long freeBytesAtStart;
+  private long checkpointBytes;
   private long checkpointsWritten;
   private boolean failing;
 
@@ -66,9 +78,9 @@ public final class Storage {
     for (String name : useless) {
       disk.delete(name);
     }
-    newest.values().forEach(checkpoint -> checkpoints.put(checkpoint.file(), checkpoint));
+    newest.values().forEach(each -> add(each, Census.bytesOf(each.bodies(), segments)));
     // A replay brings back whatever it needs of the bodies that no checkpoint names.
-    Census census = Census.take(segments, checkpoints(), Long.MAX_VALUE);
+    Census census = Census.take(segments, checkpoints(), Claims.NONE);
     for (Segment unnamed : census.unneeded()) {
       unnamed.delete(disk);
       segments.remove(unnamed);
@@ -77,6 +89,7 @@ public final class Storage {
     FeedMark.Point seen = feedMark.atStart();
     bodies = new BodyStore(env, segmentNames, segments, seen == null ? 0 : seen.position());
     compactor = new Compactor(env, bodies);
+    ballast = new Ballast(env);
     freeBytesAtStart = disk.freeBytes();
   }
 
@@ -99,6 +112,10 @@ public final class Storage {
     return feedMark;
   }
 
+  public Ballast ballast() {
+    return ballast;
+  }
+
   public BodyStore bodies() {
     return bodies;
   }
@@ -113,10 +130,26 @@ public final class Storage {
     return incompleteAtStart;
   }
 
-  /** Makes a running copy's state durable, after the bodies that it names. */
+  /**
+   * Makes a running copy's state durable, after the bodies that it names. It fails if the group is
+   * fetched meanwhile, or is being installed, since a restart would take the later file for the
+   * better one.
+   */
   public void save(
       Snapshot snapshot, long planVersion, Consumer<Checkpoint> done, Runnable failed) {
-    bodies.whenSynced(() -> install(snapshot, List.of(), planVersion, done, failed));
+    String before = checkpoints.isEmpty() ? "" : checkpoints.lastKey();
+    bodies.whenSynced(
+        () -> {
+          if (beingWritten.contains(snapshot.group())
+              || checkpoints.tailMap(before).values().stream()
+                  .anyMatch(
+                      each -> each.group() == snapshot.group() && !each.file().equals(before))) {
+            failed.run();
+          } else {
+            install(snapshot, List.of(), planVersion, done, failed);
+          }
+        },
+        failed);
   }
 
   /**
@@ -129,19 +162,29 @@ public final class Storage {
       long planVersion,
       Consumer<Checkpoint> done,
       Runnable failed) {
+    record Written(Checkpoint checkpoint, long namedBytes) {}
+    List<Segment> files = new ArrayList<>(itsBodies);
+    files.addAll(bodies.segments());
     feedMark.cover(snapshot.position());
     String name = names.next();
+    Integer group = snapshot.group();
+    beingWritten.add(group);
     env.loop()
         .offloadChore(
-            () -> CheckpointFile.write(env.disk(), name, snapshot, planVersion),
-            checkpoint -> {
+            () -> {
+              Checkpoint checkpoint = CheckpointFile.write(env.disk(), name, snapshot, planVersion);
+              return new Written(checkpoint, Census.bytesOf(checkpoint.bodies(), files));
+            },
+            written -> {
+              beingWritten.remove(/* element */ group);
               failing = false;
               checkpointsWritten++;
               bodies.replace(List.of(), itsBodies);
-              checkpoints.put(name, checkpoint);
-              done.accept(checkpoint);
+              add(written.checkpoint(), written.namedBytes());
+              done.accept(written.checkpoint());
             },
             e -> {
+              beingWritten.remove(/* element */ group);
               if (!failing) {
                 LOG.warn("cannot write a checkpoint, and will try again: {}", e.toString());
               }
@@ -171,8 +214,21 @@ public final class Storage {
             e -> damaged.accept(checkpoint.file() + " is damaged: " + e.getMessage()));
   }
 
+  /** The room that a checkpoint and its bodies would take if it shared none with another. */
+  public long bytesWithBodies(Checkpoint checkpoint) {
+    return checkpoint.fileBytes() + namedBytes.getOrDefault(checkpoint.file(), 0L);
+  }
+
+  private void add(Checkpoint checkpoint, long bodyBytes) {
+    namedBytes.put(checkpoint.file(), bodyBytes);
+    checkpoints.put(checkpoint.file(), checkpoint);
+    checkpointBytes += checkpoint.fileBytes();
+  }
+
   public void delete(Checkpoint checkpoint) {
     if (checkpoints.remove(checkpoint.file()) != null) {
+      namedBytes.remove(checkpoint.file());
+      checkpointBytes -= checkpoint.fileBytes();
       deleteFile(checkpoint.file());
     }
   }
@@ -189,17 +245,48 @@ public final class Storage {
   }
 
   /**
-   * Starts a round of compaction, unless one is running.
+   * Starts a round of compaction. None may be running.
    *
-   * @param floor every copy that follows the feed has a checkpoint, or began, at or after this
+   * @param thorough whether files with little garbage are rewritten too
+   * @param spreadMillis how long it rests between files, in all
    * @param incomplete told of each checkpoint that names a body which has been lost
+   * @param ended run when it has done what it could
    */
-  public boolean compact(long floor, Consumer<Checkpoint> incomplete) {
+  public void compact(
+      Claims claims,
+      boolean thorough,
+      long spreadMillis,
+      Consumer<Checkpoint> incomplete,
+      Runnable ended) {
     if (compactor.isRunning()) {
-      return false;
+      throw new IllegalStateException("a round of compaction is under way");
     }
-    compactor.start(checkpoints(), floor, incomplete);
-    return true;
+    compactor.start(checkpoints(), claims, thorough, spreadMillis, incomplete, ended);
+  }
+
+  public void hurryCompaction() {
+    compactor.hurry();
+  }
+
+  public boolean isCompacting() {
+    return compactor.isRunning();
+  }
+
+  /** Counts, off the loop, the bytes of bodies on the disk that no checkpoint names. */
+  public void countUnnamed(LongConsumer counted) {
+    List<Segment> segments = bodies.segments();
+    List<Checkpoint> all = checkpoints();
+    env.loop()
+        .offloadChore(
+            () -> Census.take(segments, all, Claims.NONE).garbageBytes(),
+            counted::accept,
+            _ -> counted.accept(0));
+  }
+
+  /** Gives up the writes that wait for the disk. Every copy must stand at its checkpoint. */
+  public void dropUnwritten() {
+    failing = false;
+    bodies.dropUnwritten();
   }
 
   /** Whether the disk refused the last write of a checkpoint or of new bodies. */
@@ -212,7 +299,17 @@ public final class Storage {
   }
 
   public long checkpointBytes() {
-    return checkpoints.values().stream().mapToLong(Checkpoint::fileBytes).sum();
+    return checkpointBytes;
+  }
+
+  /**
+   * The free space in which a copy can be checkpointed with its last bodies, and any file
+   * rewritten.
+   */
+  public long workingBytes() {
+    return checkpoints.values().stream().mapToLong(Checkpoint::fileBytes).max().orElse(0)
+        + BodyStore.FILES_TO_WORK_IN
+            * bodies.segments().stream().mapToLong(Segment::fileBytes).max().orElse(0);
   }
 
   public long diskBytes() {
@@ -223,6 +320,7 @@ public final class Storage {
     status
         .figure("disk_bytes", diskBytes())
         .figure("disk_failing", isFailing() ? 1 : 0)
+        .figure("body_writes_refused_total", bodies.refusals())
         .figure("checkpoint_bytes", checkpointBytes())
         .figure("checkpoints_total", checkpointsWritten)
         .figure("bodies", bodies.count())

@@ -27,12 +27,16 @@ import org.nearwatch.matcher.store.Storage;
  * holders, and any matcher that has offered a spare copy, again and again until one has it.
  */
 public final class Fetcher {
+  /** Each holds a whole snapshot in the heap, and takes time from the feed. */
   private static final int MAX_IMPORTS = 3;
+
+  /** A busy source is soon asked again, without a stream of questions. */
   private static final long ROUND_MILLIS = 200;
 
   /** How long a source that failed is passed over, so that a frozen one cannot fill every slot. */
   private static final long SHUN_MILLIS = 2000;
 
+  /** Each try sends a whole group, which a disk that is still full would waste. */
   private static final long DISK_RETRY_MILLIS = 2000;
 
   /** Hears how fetches end. */
@@ -45,6 +49,9 @@ public final class Fetcher {
 
     /** A parent of a merged group that is not here, to ask for while nobody has the whole. */
     int missingParent(Group merged);
+
+    /** Whether the group, or an ancestor, has a copy here whose space the fetch will free. */
+    boolean isReplacing(int group);
 
     /** No fetch begins while this is false. */
     boolean hasRoom();
@@ -161,7 +168,11 @@ public final class Fetcher {
     if (source == null) {
       want.inRound = false;
       want.notBeforeMillis = env.loop().nowMillis() + ROUND_MILLIS;
-      want.byHalves = !want.byHalves && !want.promised && group.parents().size() == 2;
+      want.byHalves =
+          !want.byHalves
+              && !want.promised
+              && group.parents().size() == 2
+              && !listener.isReplacing(want.group);
       if (!want.promised) {
         listener.onNoSource(group);
       }
@@ -172,7 +183,8 @@ public final class Fetcher {
     Import.Request request =
         want.byHalves
             ? new Import.Request(listener.missingParent(group), group.bornAt() - 1, plan.version())
-            : new Import.Request(want.group, since, plan.version());
+            : new Import.Request(
+                want.group, since, plan.version(), listener.isReplacing(want.group));
     want.current =
         new Import(env, storage, source, request, outcome -> onOutcome(want, source, outcome));
     return true;

@@ -28,6 +28,8 @@ import org.slf4j.LoggerFactory;
 /** One try to take a group's snapshot from one matcher, and to make it a checkpoint here. */
 final class Import implements LinkHandler {
   private static final Logger LOG = LoggerFactory.getLogger(Import.class);
+
+  /** Longer than a source's ordinary pauses, and short beside a repair. */
   private static final long PATIENCE_MILLIS = 3000;
 
   /** While this many files of bodies wait for the disk, the source gets no credit. */
@@ -45,8 +47,12 @@ final class Import implements LinkHandler {
     OWN_DISK
   }
 
-  /** What to ask for. */
-  record Request(int group, long leastPosition, long planVersion) {}
+  /** What to ask for, and whether it is to take the place of a copy that is here. */
+  record Request(int group, long leastPosition, long planVersion, boolean replacing) {
+    Request(int group, long leastPosition, long planVersion) {
+      this(group, leastPosition, planVersion, false);
+    }
+  }
 
   private final Loop loop;
   private final Storage storage;
@@ -139,7 +145,7 @@ final class Import implements LinkHandler {
       bodies.put(at, in.array(), in.skip(length), length);
       positions.add(at);
     }
-    if (bodies.isFull()) {
+    if (storage.bodies().fillsAFile(bodies)) {
       writeBodies();
     }
     onChunk();
@@ -160,7 +166,7 @@ final class Import implements LinkHandler {
   private void writeBodies() {
     if (!bodies.isEmpty()) {
       writes++;
-      storage.bodies().write(bodies, this::onWritten, this::onDiskFailure);
+      storage.bodies().write(bodies, request.replacing(), this::onWritten, this::onDiskFailure);
       bodies = new BodyBuffer();
     }
   }
@@ -210,7 +216,7 @@ final class Import implements LinkHandler {
     }
     storage.install(
         new Snapshot(
-            request.group(), position, state.array(), state.size(), positions.toLongArray()),
+            request.group(), position, 0, state.array(), state.size(), positions.toLongArray()),
         takeFiles(),
         request.planVersion(),
         checkpoint -> {

@@ -42,6 +42,8 @@ enum Message {
    * the target's memory and the queue that the feed may have to wait behind.
    */
   static final int CHUNK_BYTES = 256 << 10;
+
+  /** Enough to keep the link busy while a credit is on its way. */
   static final int WINDOW_CHUNKS = 4;
 
   private static final Message[] ALL = values();

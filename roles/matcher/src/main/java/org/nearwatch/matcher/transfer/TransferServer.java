@@ -14,6 +14,7 @@ import org.nearwatch.matcher.store.Snapshot;
 
 /** Answers other matchers. It sends a few snapshots at a time, and tells the rest to come later. */
 public final class TransferServer {
+  /** Each holds a whole snapshot in the heap, and takes time from the feed. */
   private static final int MAX_EXPORTS = 3;
 
   /** The matcher's copies, as its peers may see them. */

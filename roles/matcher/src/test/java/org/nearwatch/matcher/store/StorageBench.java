@@ -96,7 +96,7 @@ public final class StorageBench {
     time("store and sync", 1, () -> fill(fetched));
     List<Checkpoint> checkpoints = new ArrayList<>();
     for (int group = 0; group < GROUPS; group++) {
-      Snapshot snapshot = new Snapshot(group, (long) BODIES * SPACING, RECORD, 1, named(group));
+      Snapshot snapshot = new Snapshot(group, (long) BODIES * SPACING, 0, RECORD, 1, named(group));
       checkpoints.add(await(done -> storage.save(snapshot, 1, done, () -> {})));
     }
     List<Segment> segments = storage.bodies().segments();
@@ -105,7 +105,7 @@ public final class StorageBench {
         segments.size(),
         (heapBytes() - heapBefore) / (double) BODIES,
         storage.bodies().diskBytes() / (double) BODIES);
-    time("census", 3, () -> Census.take(segments, checkpoints, Long.MAX_VALUE));
+    time("census", 3, () -> Census.take(segments, checkpoints, Claims.NONE));
     SplittableRandom random = new SplittableRandom(1);
     long[] wanted = random.longs(100_000, 1, BODIES).map(n -> n * SPACING).toArray();
     time("100,000 reads", 5, () -> read(wanted));
@@ -131,7 +131,7 @@ public final class StorageBench {
               for (long position : slice) {
                 storage.bodies().put(position, RECORD, 0, RECORD.length);
               }
-              storage.bodies().whenSynced(() -> done.accept(true));
+              storage.bodies().whenSynced(() -> done.accept(true), () -> {});
             });
       }
     }

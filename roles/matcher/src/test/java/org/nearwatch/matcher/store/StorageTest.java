@@ -3,6 +3,7 @@ package org.nearwatch.matcher.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -101,11 +102,32 @@ class StorageTest {
       save(1, 3000, named.clone());
       restart();
       node.disk().setSlowestMillis(20);
-      assertThat(storage.compact(3000, _ -> {})).isTrue();
+      storage.compact(Claims.after(3000), false, 0, _ -> {}, () -> {});
       assertStored(named);
       world.runFor(200);
       assertThat(storage.bodies().count()).isEqualTo(1000);
     }
+  }
+
+  @Test
+  void aSaveGivesWayToAFetchedCheckpointThatIsBeingWritten() {
+    List<String> outcomes = new ArrayList<>();
+    storage.install(snapshot(1, 900), List.of(), 1, _ -> {}, () -> {});
+    storage.save(snapshot(1, 100), 1, _ -> outcomes.add("saved"), () -> outcomes.add("failed"));
+    world.runFor(100);
+    restart();
+
+    assertThat(storage.checkpoints()).extracting(Checkpoint::position).containsExactly(900L);
+    assertThat(outcomes).containsExactly("failed");
+  }
+
+  @Test
+  void aLargeCheckpointsBodiesAreWeighedByASample() {
+    put(1, 9000);
+    Checkpoint third = save(1, 9000, range(1, 3001));
+
+    assertThat(storage.bytesWithBodies(third) - third.fileBytes())
+        .isEqualTo(3001L * (body(1).length + Integer.BYTES));
   }
 
   @Test
@@ -173,6 +195,42 @@ class StorageTest {
   }
 
   @Test
+  void aRoundIsSpreadOverItsTimeUnlessItIsHurried() {
+    storage.bodies().fitFilesTo(0);
+    put(1, 4000);
+    long[] named = LongStream.rangeClosed(1, 2000).map(half -> 2 * half).toArray();
+    save(1, 4000, named.clone());
+
+    storage.compact(Claims.NONE, false, 10_000, _ -> {}, () -> {});
+    world.runFor(5000);
+    assertThat(storage.bodies().count()).isBetween(2800L, 3200L);
+    storage.hurryCompaction();
+    world.runFor(500);
+
+    assertThat(storage.isCompacting()).isFalse();
+    assertThat(storage.bodies().count()).isEqualTo(2000);
+    assertStored(named);
+  }
+
+  @Test
+  void aCheckpointSaysWhereItBecomesExactAndOneOfVersion1IsExact() throws IOException {
+    WireWriter head = new Format("nearwatch-checkpoint", 1).write(new WireWriter());
+    PositionList.of().write(head.varint(1).varint(50).varint(7));
+    WireWriter file = new WireWriter();
+    Frames.write(file, head.array(), 0, head.size());
+    Frames.write(file, STATE, 0, STATE.length);
+    node.disk().writeAtomically(new FileNames("checkpoint").next(), file.array(), file.size());
+    restart();
+    storage.save(new Snapshot(2, 60, 90, STATE, STATE.length, new long[0]), 8, _ -> {}, () -> {});
+    world.runFor(100);
+    restart();
+
+    assertThat(storage.checkpoints())
+        .extracting(Checkpoint::position, Checkpoint::exactAt, Checkpoint::planVersion)
+        .containsExactly(tuple(50L, 0L, 7L), tuple(60L, 90L, 8L));
+  }
+
+  @Test
   void compactionGoesOnInSmallStepsOnADiskThatIsNearlyFull() {
     for (long end = 100; end <= 2000; end += 100) {
       put(end - 99, end);
@@ -212,7 +270,7 @@ class StorageTest {
     save(2, 50);
     assertThat(storage.bodies().count()).isEqualTo(110);
 
-    assertThat(storage.compact(70, _ -> {})).isTrue();
+    storage.compact(Claims.after(70), false, 0, _ -> {}, () -> {});
     put(51, 90);
     world.runFor(100);
     save(3, 90, range(51, 90));
@@ -336,14 +394,14 @@ class StorageTest {
   @ParameterizedTest
   @ValueSource(strings = {"bodies", "checkpoint"})
   void anUnknownVersionIsRefusedByNameAndLeftAlone(String kind) throws IOException {
-    WireWriter head = new Format("nearwatch-" + kind, 2).write(new WireWriter());
+    WireWriter head = new Format("nearwatch-" + kind, 99).write(new WireWriter());
     WireWriter file = new WireWriter();
     Frames.write(file, head.array(), 0, head.size());
     node.disk().writeAtomically(new FileNames(kind).next(), file.array(), file.size());
 
     assertThatThrownBy(this::restart)
         .isInstanceOf(Format.UnknownVersionException.class)
-        .hasMessageContaining("nearwatch-" + kind + " version 2");
+        .hasMessageContaining("nearwatch-" + kind + " version 99");
     assertThat(node.disk().list()).hasSize(1);
   }
 
@@ -451,7 +509,7 @@ class StorageTest {
 
   private List<Checkpoint> compact(long floor) {
     List<Checkpoint> incomplete = new ArrayList<>();
-    assertThat(storage.compact(floor, incomplete::add)).isTrue();
+    storage.compact(Claims.after(floor), false, 0, incomplete::add, () -> {});
     world.runFor(100);
     return incomplete;
   }
@@ -476,7 +534,7 @@ class StorageTest {
   }
 
   private static Snapshot snapshot(int group, long position, long... named) {
-    return new Snapshot(group, position, STATE, STATE.length, named);
+    return new Snapshot(group, position, 0, STATE, STATE.length, named);
   }
 
   private static long[] range(long first, long last) {

@@ -139,6 +139,7 @@ class ImportTest {
                 return new Snapshot(
                     group,
                     subscriptions,
+                    0,
                     state.array(),
                     state.size(),
                     engine.referencedPositions());

@@ -3,7 +3,7 @@ package org.nearwatch.faults.aim;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.util.List;
-import org.nearwatch.faults.history.Place;
+import org.nearwatch.faults.history.Location;
 
 /** What {@code /v1/cluster} said, and {@code /v1/plan} just after it. */
 record Scene(JsonNode status, JsonNode plan) {
@@ -14,7 +14,12 @@ record Scene(JsonNode status, JsonNode plan) {
    * @param whole it takes all of its area, and shares none by keyword or hash
    */
   record Group(
-      int id, int lane, List<String> holders, Place southWest, Place northEast, boolean whole) {
+      int id,
+      int lane,
+      List<String> holders,
+      Location southWest,
+      Location northEast,
+      boolean whole) {
     /** In degrees. */
     double narrowerSide() {
       return Math.min(northEast.lat() - southWest.lat(), northEast.lon() - southWest.lon());
@@ -116,8 +121,8 @@ record Scene(JsonNode status, JsonNode plan) {
         node.required("id").intValue(),
         node.required("lane").intValue(),
         node.required("holders").valueStream().map(JsonNode::asText).toList(),
-        Place.ofDegrees(area.required("south").asDouble(), area.required("west").asDouble()),
-        Place.ofDegrees(area.required("north").asDouble(), area.required("east").asDouble()),
+        Location.ofDegrees(area.required("south").asDouble(), area.required("west").asDouble()),
+        Location.ofDegrees(area.required("north").asDouble(), area.required("east").asDouble()),
         node.required("keyword_splits").intValue() + node.required("hash_splits").intValue() == 0);
   }
 }

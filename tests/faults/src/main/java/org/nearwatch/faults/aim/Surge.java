@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.nearwatch.faults.aim.Scene.Group;
-import org.nearwatch.faults.history.Place;
+import org.nearwatch.faults.history.Location;
 import org.nearwatch.faults.record.Influx;
 import org.nearwatch.faults.record.Recorder;
 
@@ -40,8 +40,8 @@ record Surge(Aim.Victim victim, Scene calm, Group home, Machine machine, Influx 
         .filter(holder -> machine.has(scene.cast(victim, home.holders().getFirst(), holder)));
   }
 
-  private static Place middle(Group group) {
-    return Place.ofDegrees(
+  private static Location middle(Group group) {
+    return Location.ofDegrees(
         (group.southWest().lat() + group.northEast().lat()) / 2,
         (group.southWest().lon() + group.northEast().lon()) / 2);
   }

@@ -30,7 +30,7 @@ final class BruteForce {
       this(
           post,
           position,
-          Geometry.of(post.place()),
+          Geometry.of(post.location()),
           Stream.concat(Stream.of(post.text()), post.keywords().stream())
               .map(BruteForce::words)
               .toList());
@@ -109,7 +109,7 @@ final class BruteForce {
 
   /** How the result changes, for posts in {@code (since, until]}. */
   Changes changes(Write.Subscribe subscribe, long since, long until) {
-    Geometry pin = Geometry.of(subscribe.place());
+    Geometry pin = Geometry.of(subscribe.location());
     Mentions[] lists = subscribe.keywords().stream().map(this::mentioning).toArray(Mentions[]::new);
     int[] next = Stream.of(lists).mapToInt(list -> countThrough(list.positions, since)).toArray();
     List<Known> entered = new ArrayList<>();

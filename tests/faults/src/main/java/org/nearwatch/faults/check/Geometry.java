@@ -1,16 +1,16 @@
 package org.nearwatch.faults.check;
 
-import org.nearwatch.faults.history.Place;
+import org.nearwatch.faults.history.Location;
 
-/** A place as the unit vector that the API's manual ranks by. */
+/** A location as the unit vector that the API's manual ranks by. */
 record Geometry(double x, double y, double z) {
   private static final double EARTH_METERS = 6_371_008.8;
   private static final double RADIANS_PER_UNIT = Math.PI / 1.8e9;
 
-  static Geometry of(Place place) {
-    double lat = place.latE7() * RADIANS_PER_UNIT;
-    double lon = (place.lon() == 180 ? -place.lonE7() : place.lonE7()) * RADIANS_PER_UNIT;
-    double cos = Math.abs(place.lat()) == 90 ? 0 : StrictMath.cos(lat);
+  static Geometry of(Location location) {
+    double lat = location.latE7() * RADIANS_PER_UNIT;
+    double lon = (location.lon() == 180 ? -location.lonE7() : location.lonE7()) * RADIANS_PER_UNIT;
+    double cos = Math.abs(location.lat()) == 90 ? 0 : StrictMath.cos(lat);
     return new Geometry(cos * StrictMath.cos(lon), cos * StrictMath.sin(lon), StrictMath.sin(lat));
   }
 

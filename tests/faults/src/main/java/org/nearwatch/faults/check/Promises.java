@@ -1,10 +1,15 @@
 package org.nearwatch.faults.check;
 
+import java.net.URI;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.nearwatch.faults.check.ServicePromises.Wait;
@@ -63,7 +68,9 @@ public enum Promises {
     %d streams (%d broken, %d of them by silence), %d events
     ms to an acknowledgement, retries included: %s
     ms that a stream was behind an acknowledgement: %s
-    ms that it was behind when it repeated a progress: %s\
+    ms that it was behind when its gateway said healthy: %s
+    ms that it was behind when it repeated a progress: %s
+    streams began to break at: %s\
     """
         .formatted(
             history.acks.size(),
@@ -78,7 +85,28 @@ public enum Promises {
             history.streams.stream().mapToLong(stream -> stream.events().size()).sum(),
             spread(history, answers),
             spread(history, ServicePromises.lags(history)),
-            spread(history, ServicePromises.falseRests(history)));
+            spread(history, ServicePromises.lagsWhileHealthy(history)),
+            spread(history, ServicePromises.falseRests(history)),
+            breaks(history));
+  }
+
+  /** For each gateway, the breaks of its streams that came over 10 s after the one before. */
+  static Map<URI, List<Instant>> breaks(History history) {
+    Map<URI, List<Instant>> breaks = new TreeMap<>();
+    Map<URI, Long> lastNanos = new HashMap<>();
+    for (History.Stream stream :
+        history.streams.stream()
+            .filter(History.Stream::broken)
+            .sorted(Comparator.comparingLong(History.Stream::closedNanos))
+            .toList()) {
+      Long before = lastNanos.put(stream.gateway(), stream.closedNanos());
+      if (before == null || stream.closedNanos() - before > APART_NANOS) {
+        breaks
+            .computeIfAbsent(stream.gateway(), _ -> new ArrayList<>())
+            .add(history.timeOfDay(stream.closedNanos()));
+      }
+    }
+    return breaks;
   }
 
   /** Percentiles, then the longest waits that began over 10 s apart, each with its beginning. */

@@ -30,7 +30,7 @@ final class ResultPromises {
           result.id().equals(read.id())
               && read.since() == truth.since(read.id())
               && read.echo()
-                  .equals(new Write.Subscribe("", made.place(), made.keywords(), made.k())),
+                  .equals(new Write.Subscribe("", made.location(), made.keywords(), made.k())),
           "not the subscription that was made",
           made,
           read);
@@ -112,7 +112,7 @@ final class ResultPromises {
       return;
     }
     List<Known> expected = truth.result(id, position);
-    Geometry pin = Geometry.of(truth.subscribe(id).place());
+    Geometry pin = Geometry.of(truth.subscribe(id).location());
     boolean same = expected.size() == shown.size();
     for (int i = 0; same && i < shown.size(); i++) {
       Known known = expected.get(i);

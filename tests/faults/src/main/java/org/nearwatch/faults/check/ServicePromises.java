@@ -1,8 +1,11 @@
 package org.nearwatch.faults.check;
 
+import java.net.URI;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -100,15 +103,7 @@ final class ServicePromises {
     for (History.Stream stream : history.streams) {
       List<Event> events = new ArrayList<>(stream.events());
       events.add(new Event.Progress(stream.closedNanos(), Long.MAX_VALUE));
-      long reached = 0;
-      for (Event event : events) {
-        var owed = ackedNanos.higherEntry(reached);
-        if (owed != null && owed.getKey() <= event.position()) {
-          long dueNanos = Math.max(owed.getValue(), stream.sentNanos());
-          lags.add(new Wait(dueNanos, event.atNanos()));
-        }
-        reached = event.position();
-      }
+      lags.addAll(lags(ackedNanos, stream.sentNanos(), events));
     }
     for (History.Silence silence : history.silences) {
       var owed = ackedNanos.higherEntry(silence.position());
@@ -117,6 +112,46 @@ final class ServicePromises {
       }
     }
     return lags;
+  }
+
+  private static List<Wait> lags(
+      NavigableMap<Long, Long> ackedNanos, long openedNanos, List<Event> events) {
+    List<Wait> lags = new ArrayList<>();
+    long reached = 0;
+    for (Event event : events) {
+      var owed = ackedNanos.higherEntry(reached);
+      if (owed != null && owed.getKey() <= event.position()) {
+        lags.add(new Wait(Math.max(owed.getValue(), openedNanos), event.atNanos()));
+      }
+      reached = event.position();
+    }
+    return lags;
+  }
+
+  /**
+   * How long a stream had owed a write when its own gateway was asked, and said that it was
+   * healthy. Only a wait that an event ended counts: any other connection may have been to a
+   * process that had died.
+   */
+  static List<Wait> lagsWhileHealthy(History history) {
+    NavigableMap<Long, Long> ackedNanos = ackedNanos(history);
+    Map<URI, NavigableMap<Long, Long>> askedByAnswered = new HashMap<>();
+    for (History.Healthy answer : history.healthy) {
+      askedByAnswered
+          .computeIfAbsent(answer.gateway(), _ -> new TreeMap<>())
+          .put(answer.atNanos(), answer.sentNanos());
+    }
+    List<Wait> waits = new ArrayList<>();
+    for (History.Stream stream : history.streams) {
+      var answers = askedByAnswered.getOrDefault(stream.gateway(), new TreeMap<>());
+      for (Wait lag : lags(ackedNanos, stream.sentNanos(), stream.events())) {
+        var last = answers.lowerEntry(lag.untilNanos());
+        if (last != null && last.getValue() > lag.fromNanos()) {
+          waits.add(new Wait(lag.fromNanos(), last.getValue()));
+        }
+      }
+    }
+    return waits;
   }
 
   /** At each progress that repeated the one before, how long a later write had been owed. */

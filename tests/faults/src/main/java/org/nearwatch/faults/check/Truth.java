@@ -97,7 +97,7 @@ final class Truth {
 
   /** A result as it should be shown. */
   List<Event.Match> matches(String id, long position) {
-    Geometry pin = Geometry.of(subscribe(id).place());
+    Geometry pin = Geometry.of(subscribe(id).location());
     return result(id, position).stream()
         .map(known -> new Event.Match(known.post(), known.position(), pin.meters(known.at())))
         .toList();

@@ -32,7 +32,7 @@ public final class History {
   /**
    * A read of {@code id} that was answered with a result.
    *
-   * @param echo the place, keywords and k that the answer gave, with no key
+   * @param echo the location, keywords and k that the answer gave, with no key
    */
   public record Read(
       String id,
@@ -51,6 +51,7 @@ public final class History {
    * @param knownAt as of here the client said that it held every result, or 0
    */
   public record Stream(
+      URI gateway,
       List<String> ids,
       long sentNanos,
       long closedNanos,
@@ -75,6 +76,9 @@ public final class History {
       long untilNanos,
       boolean healthy) {}
 
+  /** An answer of {@code /v1/cluster} that said {@code healthy}. */
+  public record Healthy(URI gateway, long sentNanos, long atNanos) {}
+
   /** One connection to {@code /v1/changes}. Its changes are deltas. */
   public record Changes(int part, long after, List<Event> events) {}
 
@@ -93,6 +97,7 @@ public final class History {
   public final Collection<Stream> streams = new ConcurrentLinkedQueue<>();
   public final Collection<Changes> changes = new ConcurrentLinkedQueue<>();
   public final Collection<Silence> silences = new ConcurrentLinkedQueue<>();
+  public final Collection<Healthy> healthy = new ConcurrentLinkedQueue<>();
   public final Collection<FeedPage> feed = new ConcurrentLinkedQueue<>();
 
   /** Writes that were sent and are not yet acknowledged. They may or may not be stored. */

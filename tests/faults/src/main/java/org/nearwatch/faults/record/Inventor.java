@@ -5,23 +5,25 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
-import org.nearwatch.faults.history.Place;
+import org.nearwatch.faults.history.Location;
 import org.nearwatch.faults.history.Write;
 
-/** Makes up writes that favour awkward places and ties. Every word and name starts with a tag. */
+/**
+ * Makes up writes that favour awkward locations and ties. Every word and name starts with a tag.
+ */
 final class Inventor {
   static final int POSTS_PER_WITNESS = 16;
   private static final List<String> SEPARATORS = List.of(" ", " ", "-", ", ", " #");
-  private static final List<Place> TOWNS =
+  private static final List<Location> TOWNS =
       List.of(
-          Place.ofDegrees(40.7, -74),
-          Place.ofDegrees(34, -118.2),
-          Place.ofDegrees(-33.9, 151.2),
-          Place.ofDegrees(-16.8, 180),
-          Place.ofDegrees(-16.8, -180),
-          Place.ofDegrees(90, 0),
-          Place.ofDegrees(-90, 45),
-          Place.ofDegrees(0, 0));
+          Location.ofDegrees(40.7, -74),
+          Location.ofDegrees(34, -118.2),
+          Location.ofDegrees(-33.9, 151.2),
+          Location.ofDegrees(-16.8, 180),
+          Location.ofDegrees(-16.8, -180),
+          Location.ofDegrees(90, 0),
+          Location.ofDegrees(-90, 45),
+          Location.ofDegrees(0, 0));
 
   private final String tag;
   private final SplittableRandom random;
@@ -41,7 +43,7 @@ final class Inventor {
   synchronized Write.Subscribe subscribe() {
     List<String> keywords =
         Stream.generate(wording::keyword).limit(random.nextInt(1, 6)).distinct().toList();
-    return new Write.Subscribe(name(), place(), keywords, random.nextInt(1, 21));
+    return new Write.Subscribe(name(), location(), keywords, random.nextInt(1, 21));
   }
 
   /**
@@ -51,7 +53,7 @@ final class Inventor {
   synchronized List<Write> witnessedPosts() {
     String word = name();
     List<Write> writes = new ArrayList<>();
-    writes.add(new Write.Subscribe(word, place(), List.of(word), 20));
+    writes.add(new Write.Subscribe(word, location(), List.of(word), 20));
     for (int i = 0; i < POSTS_PER_WITNESS; i++) {
       writes.add(post(List.of(word)));
     }
@@ -63,7 +65,7 @@ final class Inventor {
     return crowd(TOWNS.get(random.nextInt(3)), size);
   }
 
-  synchronized List<Write> crowd(Place centre, int size) {
+  synchronized List<Write> crowd(Location centre, int size) {
     return Stream.<Write>generate(
             () ->
                 new Write.Subscribe(
@@ -78,12 +80,12 @@ final class Inventor {
   /**
    * People all over an area. Nine in ten wait for a word that never comes, which is cheap to judge.
    */
-  synchronized List<Write> settlers(Place southWest, Place northEast, int size) {
+  synchronized List<Write> settlers(Location southWest, Location northEast, int size) {
     return Stream.<Write>generate(
             () ->
                 new Write.Subscribe(
                     name(),
-                    Place.ofDegrees(
+                    Location.ofDegrees(
                         between(southWest.lat(), northEast.lat()),
                         between(southWest.lon(), northEast.lon())),
                     List.of(random.nextInt(10) == 0 ? wording.word() : tag + "never"),
@@ -111,7 +113,8 @@ final class Inventor {
       text.append(SEPARATORS.get(random.nextInt(SEPARATORS.size())));
       text.append(respell(word));
     }
-    return new Write.Post(name(), place(), text.toString(), List.copyOf(fields), random.nextLong());
+    return new Write.Post(
+        name(), location(), text.toString(), List.copyOf(fields), random.nextLong());
   }
 
   /** The same word to a matcher: in capitals, with an accent, or with a full-width letter. */
@@ -128,17 +131,17 @@ final class Inventor {
     return tag + "n" + names++;
   }
 
-  private Place place() {
-    Place town = TOWNS.get(random.nextInt(TOWNS.size()));
+  private Location location() {
+    Location town = TOWNS.get(random.nextInt(TOWNS.size()));
     return switch (random.nextInt(20)) {
       case 0 -> town;
-      case 1, 2 -> Place.ofDegrees(random.nextDouble(-90, 90), random.nextDouble(-180, 180));
+      case 1, 2 -> Location.ofDegrees(random.nextDouble(-90, 90), random.nextDouble(-180, 180));
       default -> near(town, Math.pow(10, random.nextDouble(-3, 0)));
     };
   }
 
-  private Place near(Place centre, double degrees) {
-    return Place.ofDegrees(
+  private Location near(Location centre, double degrees) {
+    return Location.ofDegrees(
         Math.clamp(random.nextGaussian(centre.lat(), degrees), -90, 90),
         Math.IEEEremainder(random.nextGaussian(centre.lon(), degrees), 360));
   }

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.nearwatch.faults.history.Event;
-import org.nearwatch.faults.history.Place;
+import org.nearwatch.faults.history.Location;
 import org.nearwatch.faults.history.Write;
 
 /** The API's JSON. An answer that lacks a promised field throws. */
@@ -38,12 +38,12 @@ public final class Json {
   static ObjectNode body(Write write) {
     return switch (write) {
       case Write.Post post ->
-          located(post.place(), post.keywords())
+          located(post.location(), post.keywords())
               .put("id", post.id())
               .put("text", post.text())
               .put("data", post.data());
       case Write.Subscribe subscribe ->
-          located(subscribe.place(), subscribe.keywords())
+          located(subscribe.location(), subscribe.keywords())
               .put("key", subscribe.key())
               .put("k", subscribe.k());
       case Write.Unsubscribe unsubscribe -> object().put("id", unsubscribe.id());
@@ -60,8 +60,8 @@ public final class Json {
     return body(write).put("op", op).toString();
   }
 
-  private static ObjectNode located(Place place, List<String> keywords) {
-    ObjectNode node = object().put("lat", place.lat()).put("lon", place.lon());
+  private static ObjectNode located(Location location, List<String> keywords) {
+    ObjectNode node = object().put("lat", location.lat()).put("lon", location.lon());
     keywords.forEach(node.putArray("keywords")::add);
     return node;
   }
@@ -83,7 +83,7 @@ public final class Json {
   }
 
   static Write.Subscribe subscribe(String key, JsonNode node) {
-    return new Write.Subscribe(key, place(node), keywords(node), node.required("k").intValue());
+    return new Write.Subscribe(key, location(node), keywords(node), node.required("k").intValue());
   }
 
   Event.Result result(JsonNode node, long atNanos) {
@@ -127,7 +127,7 @@ public final class Json {
     var post =
         new Write.Post(
             id(node),
-            place(node),
+            location(node),
             node.required("text").asText(),
             keywords(node),
             node.required("data").longValue());
@@ -138,8 +138,9 @@ public final class Json {
     return kept.computeIfAbsent(value, _ -> value);
   }
 
-  private static Place place(JsonNode node) {
-    return Place.ofDegrees(node.required("lat").doubleValue(), node.required("lon").doubleValue());
+  private static Location location(JsonNode node) {
+    return Location.ofDegrees(
+        node.required("lat").doubleValue(), node.required("lon").doubleValue());
   }
 
   private static List<String> keywords(JsonNode node) {

@@ -4,6 +4,7 @@ import static org.nearwatch.faults.history.History.DEFAULT_FLOOR;
 import static org.nearwatch.faults.record.Writer.batches;
 
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,7 +26,7 @@ import java.util.stream.Stream;
 import org.nearwatch.faults.history.Event;
 import org.nearwatch.faults.history.History;
 import org.nearwatch.faults.history.History.Ack;
-import org.nearwatch.faults.history.Place;
+import org.nearwatch.faults.history.Location;
 import org.nearwatch.faults.history.Write;
 import org.nearwatch.faults.record.Watcher.Kind;
 
@@ -38,6 +39,12 @@ public final class Recorder implements AutoCloseable {
   private static final int WATCHED_TOGETHER = 100;
   private static final int SWEPT_TOGETHER = 5000;
   private static final Duration LASTING = Duration.ofMinutes(2);
+
+  /** A gateway renews its proof of freshness as often. */
+  private static final int HEALTH_QUESTIONS_PER_SECOND = 5;
+
+  /** A later answer would say little about a promise of 2 s. */
+  private static final Duration HEALTH_PATIENCE = Duration.ofSeconds(1);
 
   interface Client {
     void run() throws IOException, InterruptedException;
@@ -112,13 +119,26 @@ public final class Recorder implements AutoCloseable {
     return () -> notifiers.stream().mapToLong(each -> each.progress().get()).min().orElseThrow();
   }
 
+  /** Keeps asking a gateway whether it is healthy, to set its word beside its streams' waits. */
+  public void askHealth(URI gateway) {
+    every(
+        HEALTH_QUESTIONS_PER_SECOND,
+        1,
+        () -> {
+          long sentNanos = System.nanoTime();
+          if (watcher.gateways().saysHealthy(gateway, HEALTH_PATIENCE)) {
+            history.healthy.add(new History.Healthy(gateway, sentNanos, System.nanoTime()));
+          }
+        });
+  }
+
   /** Subscribers spread over an area. */
-  public Influx settle(Place southWest, Place northEast, int perSecond) {
+  public Influx settle(Location southWest, Location northEast, int perSecond) {
     return influx(perSecond, size -> inventor.settlers(southWest, northEast, size));
   }
 
   /** Subscribers at one spot. */
-  public Influx crowd(Place spot, int perSecond) {
+  public Influx crowd(Location spot, int perSecond) {
     return influx(perSecond, size -> inventor.crowd(spot, size));
   }
 

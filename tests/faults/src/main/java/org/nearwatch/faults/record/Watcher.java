@@ -175,7 +175,7 @@ record Watcher(
                           && ended < ids.size());
               history.streams.add(
                   new History.Stream(
-                      ids, sentNanos, System.nanoTime(), floor, knownAt, events, broken));
+                      gateway, ids, sentNanos, System.nanoTime(), floor, knownAt, events, broken));
             });
     boolean mayFallSilent = life.compareTo(silence) > 0;
     try {

@@ -31,16 +31,16 @@ import org.nearwatch.faults.history.Event.Match;
 import org.nearwatch.faults.history.History;
 import org.nearwatch.faults.history.History.Ack;
 import org.nearwatch.faults.history.History.Stored;
-import org.nearwatch.faults.history.Place;
+import org.nearwatch.faults.history.Location;
 import org.nearwatch.faults.history.Write;
 
 /** A small history worked out by hand, and one planted violation after another. */
 class PromisesTest {
   private static final String ID = "s";
   private static final Write SUBSCRIBE =
-      new Write.Subscribe("key", Place.ofDegrees(0, 180), List.of("bike", "coffee table"), 2);
+      new Write.Subscribe("key", Location.ofDegrees(0, 180), List.of("bike", "coffee table"), 2);
   private static final Write.Subscribe ECHO =
-      new Write.Subscribe("", Place.ofDegrees(0, 180), List.of("bike", "coffee table"), 2);
+      new Write.Subscribe("", Location.ofDegrees(0, 180), List.of("bike", "coffee table"), 2);
   private static final Match EARLY = match(1, 180, "bike", 0);
   private static final Match FAR = match(3, 178, "Ｃoffée-table", 222_390.2);
   private static final Match NEAR = match(4, -179, "#BIKE", 111_195.1);
@@ -78,6 +78,32 @@ class PromisesTest {
     history.pending.add(unknown.post());
     read(history, DEFAULT_FLOOR, 6, unknown, NEAR);
     assertThat(Promises.judge(history, List.of(RESULTS_ARE_EXACT))).noneMatch(Verdict::broken);
+  }
+
+  @Test
+  void aWaitCountsAgainstHealthUntilItsOwnGatewayWasLastAsked() {
+    long second = 1_000_000_000L;
+    History history = trueWrites(UNRELATED);
+    watch(history, 1, result(6, NEAR, TIED), new Event.End(9 * second, ENDED, ID, "unsubscribed"));
+    history.healthy.add(new History.Healthy(URI.create("http://other"), 7 * second, 8 * second));
+    history.healthy.add(new History.Healthy(GATEWAY, 8 * second, 10 * second));
+    assertThat(ServicePromises.lagsWhileHealthy(history)).isEmpty();
+
+    history.healthy.add(new History.Healthy(GATEWAY, 3 * second, 4 * second));
+
+    assertThat(ServicePromises.lagsWhileHealthy(history))
+        .containsExactly(new ServicePromises.Wait(10 * ENDED + 1, 3 * second));
+  }
+
+  @Test
+  void breaksAreListedOnceForEachSpell() {
+    History history = trueHistory();
+    for (long nanos : new long[] {30_000_000_000L, LATER, 2 * LATER}) {
+      history.streams.add(
+          new History.Stream(GATEWAY, List.of(ID), NOW, nanos, 1, 0, List.of(), true));
+    }
+    assertThat(Promises.breaks(history).get(GATEWAY))
+        .containsExactly(history.timeOfDay(LATER), history.timeOfDay(30_000_000_000L));
   }
 
   @TestFactory
@@ -152,8 +178,8 @@ class PromisesTest {
   Stream<DynamicTest> plantedWrongResultsAreCaught() {
     Match reworded = match(4, -179, "bike", NEAR.meters());
     Match misplaced = new Match(NEAR.post(), 4, NEAR.meters() + 0.1);
-    var otherK = new Write.Subscribe("", ECHO.place(), ECHO.keywords(), 3);
-    var twin = new Write.Subscribe("twin", ECHO.place(), ECHO.keywords(), 2);
+    var otherK = new Write.Subscribe("", ECHO.location(), ECHO.keywords(), 3);
+    var twin = new Write.Subscribe("twin", ECHO.location(), ECHO.keywords(), 2);
     return Stream.of(
         caught("a result before its subscribe", RESULTS_ARE_EXACT, h -> read(h, 1, 1)),
         caught(
@@ -203,7 +229,7 @@ class PromisesTest {
   })
   void aWrongPhraseAndAMissedOneAreCaught(String text, String keyword, boolean mentions) {
     List<String> keywords = keyword.isEmpty() ? List.of() : List.of(keyword);
-    var post = new Match(new Write.Post("p6", ECHO.place(), text, keywords, 0), 6, 0);
+    var post = new Match(new Write.Post("p6", ECHO.location(), text, keywords, 0), 6, 0);
     assertThat(isExact(post, post, NEAR)).as("with the post").isEqualTo(mentions);
     assertThat(isExact(post, NEAR, TIED)).as("without it").isEqualTo(!mentions);
   }
@@ -257,7 +283,7 @@ class PromisesTest {
             h ->
                 h.streams.add(
                     new History.Stream(
-                        List.of(ID), NOW, 2_100_000_000L, 1, 0, List.of(last), false))),
+                        GATEWAY, List.of(ID), NOW, 2_100_000_000L, 1, 0, List.of(last), false))),
         caught(
             "a wait of 2.1 s that a new connection ended",
             RESULTS_ARE_FRESH,
@@ -272,7 +298,8 @@ class PromisesTest {
             SERVICE_IS_UNINTERRUPTED,
             h ->
                 h.streams.add(
-                    new History.Stream(List.of(ID), NOW, LATER, 1, 0, List.of(last), true))));
+                    new History.Stream(
+                        GATEWAY, List.of(ID), NOW, LATER, 1, 0, List.of(last), true))));
   }
 
   @TestFactory
@@ -345,14 +372,15 @@ class PromisesTest {
         progress(6),
         new Event.End(LATER, ENDED, ID, "unsubscribed"));
     history.streams.add(
-        new History.Stream(List.of(ID), NOW, LATER, 4, 4, List.of(result(5, NEAR, TIED)), false));
+        new History.Stream(
+            GATEWAY, List.of(ID), NOW, LATER, 4, 4, List.of(result(5, NEAR, TIED)), false));
     follow(history, 0, delta(4, List.of(4L, 3L), NEAR, FAR), progress(4));
     follow(history, 4, delta(5, List.of(4L, 5L), TIED), new Event.Progress(LATER, ENDED));
     return history;
   }
 
   private static Match match(long position, double lon, String text, double meters) {
-    var post = new Write.Post("p" + position, Place.ofDegrees(0, lon), text, List.of(), 0);
+    var post = new Write.Post("p" + position, Location.ofDegrees(0, lon), text, List.of(), 0);
     return new Match(post, position, meters);
   }
 
@@ -366,13 +394,14 @@ class PromisesTest {
 
   private static void watch(History history, long floor, Event... events) {
     history.streams.add(
-        new History.Stream(List.of(ID), NOW, LATER, floor, 0, List.of(events), false));
+        new History.Stream(GATEWAY, List.of(ID), NOW, LATER, floor, 0, List.of(events), false));
   }
 
   private static boolean keepsResults(long knownAt, Event... events) {
     History history = trueHistory();
     history.streams.add(
-        new History.Stream(List.of(ID), NOW, LATER, knownAt, knownAt, List.of(events), false));
+        new History.Stream(
+            GATEWAY, List.of(ID), NOW, LATER, knownAt, knownAt, List.of(events), false));
     return Promises.judge(history, List.of(Promises.values())).stream().noneMatch(Verdict::broken);
   }
 

@@ -1,9 +1,9 @@
 package org.nearwatch.faults.history;
 
 /** A point, in whole units of 1e-7 degrees. */
-public record Place(int latE7, int lonE7) {
-  public static Place ofDegrees(double lat, double lon) {
-    return new Place((int) Math.round(lat * 1e7), (int) Math.round(lon * 1e7));
+public record Location(int latE7, int lonE7) {
+  public static Location ofDegrees(double lat, double lon) {
+    return new Location((int) Math.round(lat * 1e7), (int) Math.round(lon * 1e7));
   }
 
   public double lat() {

@@ -1,10 +1,10 @@
 package org.nearwatch.workload;
 
 /** A point, in degrees times 10^7. */
-public record Place(int latE7, int lonE7) {
-  static Place ofDegrees(double lat, double lon) {
+public record Location(int latE7, int lonE7) {
+  static Location ofDegrees(double lat, double lon) {
     double wrapped = lon - 360 * Math.rint(lon / 360);
-    return new Place(
+    return new Location(
         (int) Math.round(Math.clamp(lat, -90, 90) * 1e7), (int) Math.round(wrapped * 1e7));
   }
 

@@ -1,0 +1,38 @@
+# A leader that is slow, but alive
+
+In [one run](thirty-matchers-and-eight-machines.md), a leader whose host starved it gave acknowledgements of up to 2.8 s for 50 s. Its heartbeats went on, so nobody stood against it.
+
+## Options
+
+The hard part is that an overloaded leader looks the same, and there a hand-over only adds a pause and a leader with cold code.
+
+| Hand over when | Verdict |
+|---|---|
+| Answers are late | Not built. Under overload the lead would circle |
+| The leader takes longer than a follower to apply the same entry | Not built. A leader has more threads on its cores, so that is true under overload too |
+| The system reports stolen time | Not built. It sees one cause, on one kind of machine |
+| **Answers are late, and the leader carries less than it lately carried on time** | Kept, as `Pace`. An overloaded leader carries more. A new leader has no such record, so when all machines are slow the lead moves once |
+
+It does not replace [the rule for a bad disk](log-bad-disk.md). That compares the same sync on three nodes, so it can act in 250 ms, and a rate needs seconds. The two share the choice of an heir and the hand-over.
+
+## Results
+
+The step `starve` of `LogBenchmark` stops the leader for 110 ms in every 120, for 30 s, at 66,000 posts a second. Each node had one core of a busy machine.
+
+| Build | Until another node led | Posts not acknowledged |
+|---|---|--:|
+| Before | 21 s, when a pause of its collector brought an election | 671,000 |
+| The first rule | 5.5 and 4.3 s | 528 and 0 |
+| The rule as it is | 5 and 8 s. In two more tries an election came first, after 5 and 7 s | 0 and 4,752; 0 and 43,164 |
+
+In two runs with 20 s of 720,000 posts a second, far more than the log could take, the rule moved nothing.
+
+## What failed
+
+The first rule judged only whole seconds. The three nodes shared a disk, which stalled for 2 s, and the leader handed over just as it was catching up. The second that is still open now counts too, which makes the rule a little slower.
+
+## What is left
+
+- Acknowledgements still reach 3 to 4 s before the hand-over, since a starved node is slow to do that too.
+- A leader that is slow from its first seconds, or is late but keeps up with the rate, stays.
+- A change to writes that cost more for each byte could cause one needless hand-over.

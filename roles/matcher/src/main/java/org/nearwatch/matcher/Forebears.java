@@ -1,0 +1,68 @@
+package org.nearwatch.matcher;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.Plan;
+
+/**
+ * Finds the retired copies that a full disk can do without. The plan does not say what a retired
+ * group has become, so every group that was born after the copy's position counts as an heir.
+ *
+ * <p>Such a copy may go when each heir has a checkpoint here or, if it is given to others only, is
+ * safe with one of them. Replaying to the end would drop the heirs on just those grounds.
+ */
+final class Forebears {
+  private final String self;
+  private final Copies copies;
+  private final Set<Integer> safeElsewhere = new HashSet<>();
+  private Plan plan = Plan.EMPTY;
+
+  Forebears(String self, Copies copies) {
+    this.self = self;
+    this.copies = copies;
+  }
+
+  /** A holder's word counts only under the plan in which it was given. */
+  void follow(Plan latest) {
+    plan = latest;
+    safeElsewhere.clear();
+  }
+
+  void onSafeElsewhere(int group) {
+    safeElsewhere.add(group);
+  }
+
+  /** The groups for whose sake a replaceable, retired copy is kept. */
+  List<Group> awaitedHeirs() {
+    List<Copy> all = all();
+    return plan.groups().values().stream()
+        .filter(group -> all.stream().anyMatch(copy -> isKeptFor(copy, group)))
+        .toList();
+  }
+
+  List<Copy> needless() {
+    return all().stream()
+        .filter(copy -> plan.groups().values().stream().noneMatch(group -> isKeptFor(copy, group)))
+        .toList();
+  }
+
+  private List<Copy> all() {
+    return copies.all().stream()
+        .filter(copy -> copy.replaceable && !copy.isBroken())
+        .filter(copy -> copy.group < plan.nextGroupId() && !plan.groups().containsKey(copy.group))
+        .toList();
+  }
+
+  private boolean isKeptFor(Copy copy, Group group) {
+    if (group.id() < copy.group || group.bornAt() < copy.position) {
+      return false;
+    }
+    if (group.holder(self) == null) {
+      return !safeElsewhere.contains(group.id());
+    }
+    Copy heir = copies.get(group.id());
+    return heir == null || !heir.isUsable() || !heir.hasOwnCheckpoint;
+  }
+}

@@ -1,0 +1,179 @@
+package org.nearwatch.matcher;
+
+import java.util.function.Consumer;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.matcher.store.Checkpoint;
+import org.nearwatch.matcher.store.Storage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps garbage from filling the disk, and decides when bodies are compacted.
+ *
+ * <p>Bodies are <i>unsettled</i> until every copy that might name them has been checkpointed, and a
+ * round of compaction has followed. Till then any of them may be garbage. There are three defences,
+ * each for when the one before has failed. See journal/full-disk.md.
+ *
+ * <ol>
+ *   <li>A period of checkpoints and compaction is counted in bytes stored as well as in time.
+ *   <li>When more is unsettled than is spare, the matcher is <i>behind</i>. It stops following the
+ *       feed until it has settled everything.
+ *   <li>If the disk is too full for that, the matcher <i>falls back</i> to its checkpoints, deletes
+ *       the bodies that a replay brings back, and replays in the space that this has freed. It also
+ *       fetches its groups anew, since they may once have been larger than the disk.
+ * </ol>
+ */
+final class Reclaimer {
+  private static final Logger LOG = LoggerFactory.getLogger(Reclaimer.class);
+
+  /** Up to two periods' bodies are unsettled, so this leaves as much again before it is behind. */
+  private static final int PERIODS_IN_SPARE = 4;
+
+  /** A round rests for this share of a period. The remainder is for the work, on a busy machine. */
+  private static final double SPREAD = 0.75;
+
+  /** A failing disk's round frees space only if copies have gone, which is seldom. */
+  private static final long FAILING_PERIOD_MILLIS = 10_000;
+
+  /** Longer than the retries of a refused write, so that they are tried before falling back. */
+  private static final long LEAST_PATIENCE_MILLIS = 1500;
+
+  private final Loop loop;
+  private final Storage storage;
+  private final DiskMeter disk;
+  private final Copies copies;
+  private final Reconciler reconciler;
+  private final long periodMillis;
+  private final Consumer<Checkpoint> incomplete;
+
+  /** These two are counts of {@code storedBytes}. */
+  private long settledBytes;
+
+  private long compactedAtBytes;
+  private long compactedAtMillis;
+  private long changesCompacted = -1;
+  private long unstuckAtMillis;
+
+  /** It doubles each time, since copies are out of service while they replay, perhaps in vain. */
+  private long patienceMillis = LEAST_PATIENCE_MILLIS;
+
+  private long fallBacks;
+
+  Reclaimer(
+      Loop loop,
+      Storage storage,
+      DiskMeter disk,
+      Copies copies,
+      Reconciler reconciler,
+      long periodMillis,
+      Consumer<Checkpoint> incomplete) {
+    this.loop = loop;
+    this.storage = storage;
+    this.disk = disk;
+    this.copies = copies;
+    this.reconciler = reconciler;
+    this.periodMillis = periodMillis;
+    this.incomplete = incomplete;
+    unstuckAtMillis = loop.nowMillis();
+    // Each matcher compacts at its own time, so that the work never comes in a wave.
+    compactedAtMillis = loop.nowMillis() - loop.random().nextLong(periodMillis);
+  }
+
+  /** Storing this much ends a period, however little time has passed. */
+  long periodBytes() {
+    return Math.max(storage.bodies().fileBytes(), disk.spareBytes() / PERIODS_IN_SPARE);
+  }
+
+  /** A disk that refuses writes cannot settle anything, so its matcher goes on in memory. */
+  boolean isBehind() {
+    return storedBytes() - settledBytes > Math.max(0, disk.spareBytes()) && !storage.isFailing();
+  }
+
+  private long storedBytes() {
+    return storage.bodies().storedBytes();
+  }
+
+  void review() {
+    disk.trimBallast();
+    if (!storage.isCompacting()) {
+      if (isCompactionDue()) {
+        compact();
+      }
+    } else if (isShort() || isCompactionDue()) {
+      storage.hurryCompaction();
+    }
+    if (!isStuck()) {
+      unstuckAtMillis = loop.nowMillis();
+    } else if (loop.nowMillis() - unstuckAtMillis >= patienceMillis) {
+      unstuckAtMillis = loop.nowMillis();
+      storage.countUnnamed(this::getOut);
+    }
+  }
+
+  private boolean isCompactionDue() {
+    long waited = loop.nowMillis() - compactedAtMillis;
+    if (storage.isFailing()) {
+      return waited >= Math.min(periodMillis, FAILING_PERIOD_MILLIS);
+    }
+    if (isBehind()) {
+      return checkpointedBytes() == storedBytes();
+    }
+    return storedBytes() - compactedAtBytes >= periodBytes()
+        || (waited >= periodMillis && copies.changes() != changesCompacted);
+  }
+
+  /** No copy has a claim to what was stored up to here. */
+  private long checkpointedBytes() {
+    return copies.aheadOfBasis().stream()
+        .mapToLong(copy -> copy.storedAtBasis)
+        .min()
+        .orElse(storedBytes());
+  }
+
+  private void compact() {
+    long settling = checkpointedBytes();
+    compactedAtBytes = storedBytes();
+    compactedAtMillis = loop.nowMillis();
+    changesCompacted = copies.changes();
+    boolean urgent = isShort();
+    storage.compact(
+        reconciler.claims(),
+        urgent,
+        urgent ? 0 : (long) (SPREAD * (double) periodMillis),
+        incomplete,
+        () -> {
+          settledBytes = Math.max(settledBytes, settling);
+          patienceMillis = disk.spareBytes() > 0 ? LEAST_PATIENCE_MILLIS : patienceMillis;
+        });
+  }
+
+  private boolean isShort() {
+    return isBehind() || isStuck() || RoomMeter.isPastRoom(disk);
+  }
+
+  private boolean isStuck() {
+    return storage.isFailing() && disk.spareBytes() < 0;
+  }
+
+  /** Both ways take copies out of service for a while, so neither is tried with no space to use. */
+  private void getOut(long unnamedBytes) {
+    long free = disk.freeBytes();
+    boolean replays =
+        unnamedBytes > 0 && free + unnamedBytes >= storage.bodies().leastWorkingBytes();
+    if (!isStuck() || (!replays && free < storage.bodies().leastWorkingBytes() / 2)) {
+      return;
+    }
+    patienceMillis *= 2;
+    if (replays) {
+      LOG.warn("the disk is full, so all copies go back to their checkpoints and replay");
+      fallBacks++;
+      reconciler.fallBack();
+    }
+    reconciler.replaceAll();
+  }
+
+  void report(NodeStatus.Builder status) {
+    status.figure("disk_fallbacks_total", fallBacks);
+  }
+}

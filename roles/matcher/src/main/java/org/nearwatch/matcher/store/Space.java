@@ -1,0 +1,50 @@
+package org.nearwatch.matcher.store;
+
+import java.io.IOException;
+import org.nearwatch.core.io.Disk;
+
+/**
+ * Every file of a matcher is written through here, so none is begun that would not fit. Each kind
+ * leaves the space that a more urgent kind needs: new copies leave it to new bodies, those to
+ * copies that replace others, and those to compaction and checkpoints.
+ */
+public final class Space {
+  /** The matcher cannot go on without the file that did not fit. Admission is to prevent this. */
+  public static final class ExhaustedException extends IOException {
+    ExhaustedException(long leftBytes, long marginBytes) {
+      super(
+          "the file would leave %d bytes free, and %d are kept".formatted(leftBytes, marginBytes));
+    }
+  }
+
+  /**
+   * What a write must leave free.
+   *
+   * @param canWait the matcher's copies go on without the file, as with a fetch or a compaction
+   */
+  record Margin(long bytes, boolean canWait) {
+    static final Margin NONE = ofNeeded(0);
+
+    static Margin ofNeeded(long bytes) {
+      return new Margin(bytes, false);
+    }
+
+    static Margin ofOptional(long bytes) {
+      return new Margin(bytes, true);
+    }
+  }
+
+  private Space() {}
+
+  /** Blocks. Writes a file whole, or throws rather than leave less than the margin. */
+  static void write(Disk disk, String name, byte[] head, byte[] data, int length, Margin margin)
+      throws IOException {
+    long left = disk.freeBytes() - head.length - length;
+    if (left < margin.bytes()) {
+      throw margin.canWait()
+          ? new IOException("the disk is nearly full")
+          : new ExhaustedException(left, margin.bytes());
+    }
+    disk.writeAtomically(name, head, data, length);
+  }
+}
