@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.nearwatch.faults.record.Json;
 
@@ -34,6 +35,9 @@ final class Ledger {
       return write.path("op").asText().equals(op);
     }
   }
+
+  /** The most that the API takes in one batch. A ledger may be longer. */
+  private static final int BATCH_LINES = 10_000;
 
   private final List<Entry> entries = new ArrayList<>();
 
@@ -175,10 +179,15 @@ final class Ledger {
   }
 
   private static List<JsonNode> batch(Cluster cluster, List<JsonNode> writes) throws Exception {
-    String lines = writes.stream().map(JsonNode::toString).collect(joining("\n"));
-    var answer = cluster.answer("POST", "/v1/batch", lines);
-    assertThat(answer.body()).hasLineCount(writes.size()).doesNotContain("\"error\"");
-    return answer.body().lines().map(Json::parse).toList();
+    List<JsonNode> answers = new ArrayList<>();
+    for (List<JsonNode> some :
+        writes.stream().gather(Gatherers.windowFixed(BATCH_LINES)).toList()) {
+      String lines = some.stream().map(JsonNode::toString).collect(joining("\n"));
+      var answer = cluster.answer("POST", "/v1/batch", lines);
+      assertThat(answer.body()).hasLineCount(some.size()).doesNotContain("\"error\"");
+      answer.body().lines().map(Json::parse).forEach(answers::add);
+    }
+    return answers;
   }
 
   private static Entry entry(JsonNode write, JsonNode answer) {

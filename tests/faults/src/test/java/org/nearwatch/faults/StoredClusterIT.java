@@ -22,6 +22,7 @@ import org.nearwatch.faults.record.Json;
 class StoredClusterIT {
   static final String LEDGER = "ledger.ndjson";
   static final String DESCRIPTION = "description.json";
+  static final String BACKUP = "backup";
   static final long RETENTION = 1L << 30;
 
   /** A cluster's addresses are part of what it stores. */
@@ -31,7 +32,7 @@ class StoredClusterIT {
   private static final int TAIL = 500;
 
   @ParameterizedTest
-  @ValueSource(strings = "0.1.0")
+  @ValueSource(strings = {"0.1.0", "8cd0e2e"})
   void itOpensWholeAndGoesOnAndLaterVersionsOfItAreRefusedByName(String release) throws Exception {
     Path dir = Programs.freshFolder("stored-" + release);
     run("tar", "-xzf", "src/test/fixtures/cluster-" + release + ".tar.gz", "-C", dir);
@@ -57,6 +58,21 @@ class StoredClusterIT {
       assertRefusedOnDisk(cluster.node("log-2"), "raft.peer", "raft-peer");
       assertRefusedOnDisk(cluster.node("matcher-1"), "checkpoint-", "nearwatch-checkpoint");
       assertRefusedOnDisk(cluster.node("matcher-2"), "bodies-", "nearwatch-bodies");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "8cd0e2e")
+  void itsBackupIsRestoredWholeAndGoesOn(String release) throws Exception {
+    Path dir = Programs.freshFolder("stored-backup-" + release);
+    run("tar", "-xzf", "src/test/fixtures/backup-" + release + ".tar.gz", "-C", dir);
+    Ledger ledger = Ledger.read(dir.resolve(LEDGER));
+    run(Programs.nearwatch(List.of("restore", dir.resolve(BACKUP).toString(), "--dir=" + dir)));
+    try (var cluster = open(dir, RETENTION, 1000)) {
+      cluster.awaitHealthy();
+      ledger.assertResults(cluster);
+      ledger.assertRetries(cluster);
+      goOn(cluster, ledger, new Phrases("new"));
     }
   }
 
