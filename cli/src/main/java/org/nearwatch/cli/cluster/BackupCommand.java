@@ -20,6 +20,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.raft.Seed;
+import org.nearwatch.runtime.Durably;
 import org.nearwatch.runtime.NodeRuntime;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -57,7 +58,7 @@ public final class BackupCommand implements Callable<Integer> {
     ClusterSpec cluster = ClusterFile.read(clusterFile).toSpec();
     List<NodeSpec> logs = cluster.withRole(Role.LOG);
     Keys keys = NodeCommand.keys(keysDir, logs.getFirst());
-    try (Stream<Path> present = Files.list(Files.createDirectories(backup))) {
+    try (Stream<Path> present = Files.list(Durably.createDirectories(backup))) {
       if (present.anyMatch(entry -> !entry.endsWith("lost+found"))) {
         throw new IOException(backup + " is not empty; give each backup a folder of its own");
       }

@@ -8,10 +8,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.zip.CRC32C;
@@ -74,8 +72,6 @@ record BackupManifest(
 
   void write(Path backup) throws IOException {
     ClusterFile.writeJson(backup.resolve(FILE), this);
-    sync(backup.resolve(FILE));
-    sync(backup);
   }
 
   /** Passes a file on, and gives its checksum. */
@@ -84,12 +80,6 @@ record BackupManifest(
         var in = new CheckedInputStream(raw, new CRC32C())) {
       in.transferTo(to);
       return in.getChecksum().getValue();
-    }
-  }
-
-  static void sync(Path fileOrFolder) throws IOException {
-    try (FileChannel channel = FileChannel.open(fileOrFolder, StandardOpenOption.READ)) {
-      channel.force(true);
     }
   }
 }

@@ -15,7 +15,6 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
@@ -34,6 +33,7 @@ import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.gateway.access.Origins;
+import org.nearwatch.runtime.Durably;
 
 /** The JSON description of a cluster. */
 record ClusterFile(
@@ -157,12 +157,9 @@ record ClusterFile(
                 : type == String.class ? " must be text" : " must be an object");
   }
 
-  /** Replaces a file with pretty JSON in one step, so that no reader sees half of it. */
+  /** Replaces a file with pretty JSON, in one step that a power cut does not undo. */
   static void writeJson(Path file, Object content) throws IOException {
-    Path draft = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.writeString(
-        draft, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(content) + "\n");
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    Durably.replace(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(content) + "\n");
   }
 
   List<Entry> entries() {

@@ -16,6 +16,7 @@ import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.gateway.access.Tokens;
+import org.nearwatch.runtime.Durably;
 
 /** Starts the nodes of one machine, which stop when this process does. */
 final class Machine {
@@ -35,7 +36,7 @@ final class Machine {
         layout.describe(Files.exists(description) ? ClusterFile.read(description) : null);
     ClusterSpec cluster = file.toSpec();
     check(cluster.nodes(), keys);
-    Files.createDirectories(dir);
+    Durably.createDirectories(dir);
     ClusterFile.writeJson(description, file);
     NodeProcesses processes = start(dir, description, cluster, cluster.nodes(), keys);
     System.err.println(

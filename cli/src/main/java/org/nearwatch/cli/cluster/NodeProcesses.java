@@ -13,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.runtime.Durably;
 import org.nearwatch.runtime.ProcessFigures;
 
 /** The processes of one machine's nodes, each a JVM like this one. */
@@ -41,7 +42,7 @@ final class NodeProcesses {
     if (stopping) {
       return;
     }
-    Files.createDirectories(dir.resolve("logs"));
+    Durably.createDirectories(dir.resolve("logs"));
     for (NodeSpec node : nodes) {
       Path nodeDir = Files.createDirectories(dir.resolve(node.name()));
       List<String> command = jvm(node.role(), nodes);

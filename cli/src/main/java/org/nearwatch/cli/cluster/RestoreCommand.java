@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.runtime.Durably;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -57,7 +58,7 @@ public final class RestoreCommand implements Callable<Integer> {
       requireEmpty(dir.resolve(name));
     }
     for (String name : names) {
-      fill(Files.createDirectories(dir.resolve(name)), name, manifest);
+      fill(Durably.createDirectories(dir.resolve(name)), name, manifest);
     }
     System.out.printf(
         "restored %s through position %d into %s%n",
@@ -115,11 +116,11 @@ public final class RestoreCommand implements Callable<Integer> {
           throw new IOException("%s is damaged, so %s was not restored".formatted(source, node));
         }
       }
-      BackupManifest.sync(draft.resolve(name));
+      Durably.sync(draft.resolve(name));
     }
-    BackupManifest.sync(draft);
+    Durably.sync(draft);
     Files.move(draft, folder.resolve(BackupManifest.FILES), StandardCopyOption.ATOMIC_MOVE);
     FolderOwner.claim(folder, node);
-    BackupManifest.sync(folder);
+    Durably.sync(folder);
   }
 }

@@ -31,7 +31,7 @@ final class FolderDisk implements Disk, Closeable {
   private final FileChannel lock;
 
   FolderDisk(Path nodeFolder) throws IOException {
-    folder = Files.createDirectories(nodeFolder.toAbsolutePath().resolve("files"));
+    folder = Durably.createDirectories(nodeFolder.toAbsolutePath().resolve("files"));
     store = Files.getFileStore(folder);
     lock = FileChannel.open(nodeFolder.resolve("lock"), CREATE, WRITE);
     if (lock.tryLock() == null) {

@@ -48,7 +48,7 @@ public final class KeyMaker {
 
   /** Makes the folder, which must be new, with an API certificate for these names or addresses. */
   public static Keys make(Path folder, Collection<String> apiHosts) throws IOException {
-    Files.createDirectories(folder.toAbsolutePath().resolve("..").normalize());
+    Path parent = Durably.createDirectories(folder.toAbsolutePath().resolve("..").normalize());
     Files.createDirectory(
         folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     Keys keys = new Keys(folder);
@@ -57,6 +57,8 @@ public final class KeyMaker {
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException("this JDK cannot make EC certificates", e);
     }
+    Durably.sync(folder);
+    Durably.sync(parent);
     return keys;
   }
 
@@ -143,6 +145,6 @@ public final class KeyMaker {
   private static void write(Path file, String text) throws IOException {
     Files.createFile(
         file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(file, text);
+    Durably.sync(Files.writeString(file, text));
   }
 }
