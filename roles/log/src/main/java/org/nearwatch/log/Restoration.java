@@ -23,9 +23,6 @@ public final class Restoration {
 
   private static final long EPOCH_MILLIS = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
 
-  /** Neither a host's name nor its number, so a call to it fails without a packet being sent. */
-  private static final Address NOWHERE = new Address("[unknown]", 1);
-
   private Restoration() {}
 
   /**
@@ -47,7 +44,7 @@ public final class Restoration {
     List<Step> steps = new ArrayList<>();
     for (Member member : plan.members().values()) {
       NodeSpec node = member.node();
-      NodeSpec unplaced = new NodeSpec(node.name(), node.role(), node.host(), NOWHERE, 0);
+      NodeSpec unplaced = new NodeSpec(node.name(), node.role(), node.host(), Address.NOWHERE, 0);
       steps.add(
           node.role() == Role.MATCHER
               ? new Step.PutMember(new Member(unplaced, false))

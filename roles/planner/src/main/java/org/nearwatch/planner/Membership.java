@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.core.plan.Hosts;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
@@ -27,7 +28,7 @@ final class Membership {
     for (Member member : members.values()) {
       if (!member.equals(plan.members().get(member.name()))) {
         steps.add(new Step.PutMember(member));
-      } else if (member.draining() && liveness.isDead(member.name()) && isIdle(plan, member)) {
+      } else if (isGone(member, liveness) && isIdle(plan, member)) {
         steps.add(new Step.RemoveMember(member.name()));
       }
     }
@@ -39,6 +40,12 @@ final class Membership {
     if (known == null || known.node().role() == node.role()) {
       members.put(node.name(), new Member(node, known != null && known.draining()));
     }
+  }
+
+  /** A restore keeps the names of all matchers, and the new cluster need not have the idle ones. */
+  private static boolean isGone(Member member, Liveness liveness) {
+    return member.node().address().equals(Address.NOWHERE)
+        || (member.draining() && liveness.isDead(member.name()));
   }
 
   private static boolean isIdle(Plan plan, Member member) {

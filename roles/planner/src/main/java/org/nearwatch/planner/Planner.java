@@ -56,6 +56,7 @@ public final class Planner {
   private final Splitting splitting = new Splitting(book);
   private final Merging merging = new Merging(book);
   private final Annexing annexing = new Annexing(book);
+  private final Screening screening = new Screening();
   private long firstRound = Long.MAX_VALUE;
   private long lastCalm;
   private long grownTo;
@@ -120,12 +121,17 @@ public final class Planner {
     }
     if (!plan.planner().equals(self)) {
       lastCalm = nowMillis;
-      return shouldTakeOver(plan)
-          ? propose(plan, List.of(new Step.SetPlanner(self)))
-          : Decision.NOTHING;
+      return roster.isUp(self) && shouldTakeOver(plan) ? takeOver(plan, roster) : Decision.NOTHING;
     }
     List<Step> members = Membership.steps(plan, roster, List.of(), liveness);
     return members.isEmpty() ? place(plan, nowMillis) : propose(plan, members);
+  }
+
+  /** The same change admits this planner, since one that is no member is deposed at once. */
+  private Decision takeOver(Plan plan, Roster roster) {
+    List<Step> steps = new ArrayList<>(Membership.steps(plan, roster, List.of(), liveness));
+    steps.add(new Step.SetPlanner(self));
+    return propose(plan, steps);
   }
 
   private boolean shouldTakeOver(Plan plan) {
@@ -190,7 +196,8 @@ public final class Planner {
     boolean loaded = layout.meanLoad > 0 && !layout.lightestFirst.isEmpty();
     imbalance = loaded ? 1 + layout.lightestFirst.last().excess() / layout.meanLoad : 1;
     useAfterLoss = machines.useAfterLoss(layout.workingMatchers());
-    return new Decision(propose(plan, layout.steps).change(), asks);
+    List<Step> steps = screening.pass(plan, layout.steps, step -> splitting.onDropped(step, now));
+    return new Decision(propose(plan, steps).change(), asks);
   }
 
   /** Whether the subscriptions have lately grown by a tenth, as they do in a bulk load. */

@@ -92,6 +92,13 @@ final class Splitting {
     }
   }
 
+  /** A split that the plan cannot take is not asked for again soon. */
+  void onDropped(Step step, long now) {
+    if (step instanceof Step.SplitGroup split) {
+      refusedAt.put(split.group(), now);
+    }
+  }
+
   /** The size that a split aims for. */
   static double pieceSize(Layout layout) {
     return Math.min(

@@ -6,6 +6,9 @@ import org.nearwatch.core.wire.WireWriter;
 
 /** Where a node listens for other nodes. */
 public record Address(String host, int port) {
+  /** Neither a host's name nor its number, so a call to it fails without a packet being sent. */
+  public static final Address NOWHERE = new Address("[unknown]", 1);
+
   public Address {
     if (host.isBlank() || port < 1 || port > 65_535) {
       throw new IllegalArgumentException(
@@ -20,6 +23,11 @@ public record Address(String host, int port) {
       throw new IllegalArgumentException("an address must be host:port, got " + text);
     }
     return new Address(text.substring(0, colon), Integer.parseInt(text.substring(colon + 1)));
+  }
+
+  /** Whether it is spelled as an address of the caller's own machine. No name is looked up. */
+  public boolean isLoopback() {
+    return host.matches("(?i)localhost|127(\\.\\d+){3}|\\[?::1]?");
   }
 
   public void write(WireWriter out) {

@@ -56,6 +56,7 @@ public final class Health {
     health.log();
     if (!plan.lanes().isEmpty()) {
       health.downNodes();
+      Hosts.withMostLogNodes(plan).ifPresent(health::logsTogether);
       health.lost(lost);
       health.groups(new Redundancy(plan, roster, offers), Set.copyOf(lost));
       health.lateness(fresh);
@@ -98,6 +99,14 @@ public final class Health {
     } else if (!down.isEmpty()) {
       add(Harm.AT_RISK, are(down) + " down: writes go on while most log nodes are up");
     }
+  }
+
+  private void logsTogether(String host) {
+    add(
+        Harm.AT_RISK,
+        ("most log nodes are on the host %s: losing it could lose acknowledged writes. Give each"
+                + " log node a host of its own")
+            .formatted(host));
   }
 
   private void downNodes() {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toCollection;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.nearwatch.core.cluster.Role;
@@ -33,24 +34,41 @@ public final class Hosts {
 
   /** Whether the matchers that are not draining are on too few hosts without this member's. */
   public static boolean needs(Plan plan, Member member) {
-    SortedSet<String> staying = of(undrained(plan, Role.MATCHER));
+    SortedSet<String> staying =
+        of(undrained(plan, Role.MATCHER).stream().filter(each -> !each.equals(member)).toList());
     return member.node().role() == Role.MATCHER
         && !staying.contains(member.node().host())
         && staying.size() < wanted(plan, plan.copies());
   }
 
   /**
-   * The hosts whose loss would do more harm than a cluster on several hosts should suffer. No
-   * planner can mend these, and no waiting will, so they do not count against health.
+   * The host that can acknowledge a write alone, in a cluster on several hosts. Log nodes that are
+   * on loopback with no label show that there is one machine, whatever the other nodes' labels.
    */
+  static Optional<String> withMostLogNodes(Plan plan) {
+    List<Member> logs = plan.withRole(Role.LOG);
+    boolean unlabelled =
+        logs.stream()
+            .map(Member::node)
+            .allMatch(log -> log.address().isLoopback() && log.host().equals(log.address().host()));
+    return unlabelled || of(logs).size() == logs.size() || of(plan.members().values()).size() == 1
+        ? Optional.empty()
+        : of(logs).stream().filter(host -> hasMost(host, logs)).findFirst();
+  }
+
+  private static boolean hasMost(String host, List<Member> members) {
+    return 2 * members.stream().filter(each -> each.node().host().equals(host)).count()
+        > members.size();
+  }
+
+  /** The hosts whose loss would do more harm than a cluster on several hosts should suffer. */
   public static List<String> warnings(Plan plan) {
     List<String> warnings = new ArrayList<>();
     if (of(plan.members().values()).size() > 1) {
       for (Role role : Role.values()) {
         List<Member> members = role == Role.LOG ? plan.withRole(role) : undrained(plan, role);
         for (String host : of(members)) {
-          long there = members.stream().filter(each -> each.node().host().equals(host)).count();
-          if (role == Role.LOG ? 2 * there > members.size() : there == members.size()) {
+          if (role == Role.LOG ? hasMost(host, members) : of(members).size() == 1) {
             warnings.add("losing host " + host + " would " + costOfLosing(role));
           }
         }

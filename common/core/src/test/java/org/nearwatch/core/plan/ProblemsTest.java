@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Trouble.Harm;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -159,6 +161,23 @@ class ProblemsTest {
 
     scene.drain("log-c");
     assertThat(scene.obstacles("log-c")).singleElement().asString().contains("share a host");
+  }
+
+  @Test
+  void aHostThatCanAcknowledgeAloneIsAProblem() {
+    scene.put("log-b", Role.LOG, "a");
+    assertThat(scene.problems(true)).singleElement().asString().contains("on the host a");
+    scene.put("log-c", Role.LOG, "a");
+    assertThat(scene.problems(true)).singleElement().asString().contains("on the host a");
+  }
+
+  @Test
+  void unlabelledLogNodesOnLoopbackAreAClusterOnOneMachine() {
+    for (String name : List.of("log-a", "log-b", "log-c")) {
+      var node = new NodeSpec(name, Role.LOG, "127.0.0.1", new Address("127.0.0.1", 1), 0);
+      scene.apply(new Step.PutMember(new Member(node, false)));
+    }
+    assertThat(scene.problems(true)).isEmpty();
   }
 
   @Test
