@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.EnumSet;
@@ -36,6 +37,9 @@ public final class Tokens {
   /** A read token cannot be revoked by itself, so it must expire. */
   public static final long LONGEST_READ_SECONDS = 7 * 24 * 3600;
 
+  /** How far the gateway that issued a read token may be ahead of this one. */
+  private static final long CLOCKS_APART_SECONDS = 3600;
+
   private static final String READ_VERSION = "r1";
 
   /** Over 128 bits, and a multiple of three, which base64 spells without padding. */
@@ -50,26 +54,56 @@ public final class Tokens {
   private final @Nullable Keys keys;
   private final InstantSource clock;
   private volatile Map<String, Set<Right>> rightsByDigest = Map.of();
+  private volatile List<String> faults = List.of();
 
   public Tokens(@Nullable Keys keys, InstantSource clock) throws IOException {
     this.keys = keys;
     this.clock = clock;
-    reload();
+    var _ = reload();
+    if (!faults.isEmpty()) {
+      throw new IOException(String.join("; ", faults));
+    }
   }
 
-  /** Reads the token files again. A missing file accepts no one. */
-  public void reload() throws IOException {
+  /**
+   * Reads the token files again, and tells whether anything has changed. A missing file accepts no
+   * one. One that cannot be read keeps its tokens, and is among the {@link #faults}.
+   */
+  public boolean reload() {
     if (keys == null) {
-      return;
+      return false;
     }
     Map<String, Set<Right>> loaded = new HashMap<>();
+    List<String> failed = new ArrayList<>();
     for (Right right :
         List.of(Right.POST, Right.SUBSCRIBE, Right.CHANGES, Right.SCRAPE, Right.OPERATE)) {
-      for (String token : read(keys.tokens(right.label()))) {
-        loaded.computeIfAbsent(digest(token), _ -> EnumSet.noneOf(Right.class)).add(right);
+      Path file = keys.tokens(right.label());
+      List<String> digests;
+      try {
+        digests = read(file).stream().map(Tokens::digest).toList();
+      } catch (IOException e) {
+        failed.add("cannot read %s (%s)".formatted(file.getFileName(), e));
+        digests = holders(right);
       }
+      digests.forEach(
+          each -> loaded.computeIfAbsent(each, _ -> EnumSet.noneOf(Right.class)).add(right));
     }
+    boolean changed = !loaded.equals(rightsByDigest);
     rightsByDigest = loaded;
+    faults = failed;
+    return changed;
+  }
+
+  private List<String> holders(Right right) {
+    return rightsByDigest.entrySet().stream()
+        .filter(each -> each.getValue().contains(right))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Why some files could not be read the last time. */
+  public List<String> faults() {
+    return faults;
   }
 
   /** The caller behind an {@code Authorization} header. */
@@ -100,7 +134,8 @@ public final class Tokens {
       for (String issuer : rightsByDigest.keySet()) {
         var caller = new Caller(Set.of(Right.READ), issuer, expiry);
         if (MessageDigest.isEqual(sign(issuer, id, expiry).getBytes(UTF_8), token.getBytes(UTF_8))
-            && isCurrent(caller)) {
+            && stillHas(caller, Right.SUBSCRIBE)
+            && secondsLeft(caller) <= LONGEST_READ_SECONDS + CLOCKS_APART_SECONDS) {
           return caller;
         }
       }
@@ -113,9 +148,9 @@ public final class Tokens {
     return new ReadToken(sign(issuer.issuer(), id, expiry), expiry);
   }
 
-  /** Whether a caller may still read. An open stream asks now and then. */
-  public boolean isCurrent(Caller caller) {
-    return stillHas(caller, Right.SUBSCRIBE);
+  /** How long a caller's token lasts, rounded up. */
+  public long secondsLeft(Caller caller) {
+    return caller.expiresAtSeconds() - clock.instant().getEpochSecond();
   }
 
   /** Whether the token that a caller showed, or that signed its read token, still has a right. */
@@ -130,16 +165,21 @@ public final class Tokens {
 
   /**
    * The tokens in a file, without comments, blank lines or a byte-order mark. None if it is
-   * missing.
+   * missing. Comments may be in any encoding.
    */
   public static List<String> read(Path file) throws IOException {
     try {
-      return Files.readString(file)
-          .replaceFirst("^\uFEFF", "")
-          .lines()
-          .map(String::strip)
-          .filter(line -> !line.isEmpty() && !line.startsWith("#"))
-          .toList();
+      List<String> tokens =
+          new String(Files.readAllBytes(file), UTF_8)
+              .replaceFirst("^\uFEFF", "")
+              .lines()
+              .map(String::strip)
+              .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+              .toList();
+      if (tokens.stream().anyMatch(token -> token.contains("\uFFFD") || token.contains("\0"))) {
+        throw new IOException("a token is not UTF-8 text");
+      }
+      return tokens;
     } catch (NoSuchFileException e) {
       return List.of();
     }

@@ -32,6 +32,11 @@ record Capacity(int connections, long requestBytes, long unsentBytes) {
         Math.clamp(heapBytes / 8, 8 << 20, 512 << 20));
   }
 
+  /** What all connections may hold of headers that are longer than usual, and of pipelining. */
+  long headBytes() {
+    return requestBytes;
+  }
+
   /** Connections past the limit that are kept to be told so: a quarter of the spare files. */
   int pastLimit() {
     return Math.max(8, connections / 16);

@@ -93,7 +93,9 @@ final class ChangeCall implements ChangeSink {
   @Override
   public void started(ChangeStream started) {
     stream = started;
-    exchange.stream(new Streaming(this::sweep, () -> exchange.onEventLoop(started::close)));
+    exchange.stream(
+        new Streaming(
+            caller, Right.CHANGES, this::sweep, () -> exchange.onEventLoop(started::close)));
   }
 
   @Override
@@ -154,9 +156,7 @@ final class ChangeCall implements ChangeSink {
 
   /** Every few seconds: keeps proxies from timing out a stream that waits. */
   private void sweep() {
-    if (!shared.tokens().stillHas(caller, Right.CHANGES)) {
-      channel.close();
-    } else if (unwritten.isEmpty() && channel.isWritable()) {
+    if (unwritten.isEmpty() && channel.isWritable()) {
       channel.writeAndFlush(Unpooled.wrappedBuffer(COMMENT));
     }
   }

@@ -8,13 +8,15 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -22,7 +24,6 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
 final class Connection extends ChannelInboundHandlerAdapter {
   /*
    * An exchange is over when its request has been read and its answer has left. Until then whatever
-   * else arrives waits in `early` and reading stops, so a client that pipelines or does not read
+   * else arrives waits in the decoder and reading stops, so a client that pipelines or does not read
    * holds one answer and one read's worth of requests. The body of a refused request is read and
    * dropped: closing on a sender would reset the connection and lose the refusal.
    */
@@ -61,8 +62,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Shared shared;
   private final Consumer<Exchange> dispatcher;
   private final boolean admitted;
-  private final ArrayDeque<HttpObject> early = new ArrayDeque<>(0);
   private final Future<?> sweeper;
+  private @Nullable Future<?> expiry;
   private @Nullable Exchange exchange;
   private @Nullable Streaming stream;
   private boolean requestRead;
@@ -96,21 +97,33 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (stream != null || !channel.isActive()) {
+    if (stream != null || requestRead || !channel.isActive()) {
       ReferenceCountUtil.release(message);
-    } else if (requestRead) {
-      early.add((HttpObject) message);
-      channel.config().setAutoRead(false);
     } else {
       take((HttpObject) message);
+    }
+  }
+
+  /** Says why if it can at once, but does not wait for a client that may never read. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof RequestDecoder.Overdrawn) {
+      if (exchange == null) {
+        var unread = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
+        abort(
+            new Exchange(this, shared, unread),
+            Problem.busy("this gateway holds its limit of long headers; nothing was stored"));
+      }
+      channel.close();
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     sweeper.cancel(false);
-    early.forEach(ReferenceCountUtil::release);
-    early.clear();
+    if (expiry != null) {
+      expiry.cancel(false);
+    }
     if (exchange != null) {
       exchange.finish();
     }
@@ -131,6 +144,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void retire() {
     retiring = true;
     if (exchange == null || stream != null) {
+      channel.close();
+    }
+  }
+
+  /** Closes a stream whose token has expired, or has been removed. */
+  void checkToken() {
+    if (stream != null && !shared.tokens().stillHas(stream.caller(), stream.right())) {
       channel.close();
     }
   }
@@ -163,8 +183,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     exchange = null;
     head.headers().set("connection", "close");
     channel.writeAndFlush(head);
-    channel.pipeline().remove(HttpServerCodec.class);
+    channel.pipeline().remove(HttpResponseEncoder.class);
+    channel.pipeline().remove(RequestDecoder.class);
     channel.config().setAutoRead(true);
+    long secondsLeft = shared.tokens().secondsLeft(events.caller());
+    if (events.caller().expiresAtSeconds() < Long.MAX_VALUE) {
+      expiry = channel.eventLoop().schedule(this::checkToken, secondsLeft, SECONDS);
+    }
+    checkToken();
   }
 
   private void take(HttpObject message) {
@@ -226,7 +252,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (!requestRead || !answerSent) {
       return;
     }
-    if (!keepAlive || retiring) {
+    if (!keepAlive || retiring || !channel.isActive()) {
       channel.close();
       return;
     }
@@ -234,10 +260,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     requestRead = false;
     answerSent = false;
     ageSeconds = 0;
-    while (!requestRead && !early.isEmpty()) {
-      take(early.remove());
-    }
-    channel.config().setAutoRead(early.isEmpty());
+    ChannelHandlerContext decoder = channel.pipeline().context(RequestDecoder.class);
+    ((RequestDecoder) decoder.handler()).resume(decoder);
   }
 
   private void sweep() {
@@ -245,6 +269,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     quietSeconds += SWEEP_SECONDS;
     if (stream != null) {
       stream.sweep().run();
+      checkToken();
     } else if (ageSeconds >= PATIENCE_SECONDS || !admitted || hoardsAnAnswer()) {
       channel.close();
     } else if (exchange != null && !requestRead && quietSeconds > STALLED_BODY_SECONDS) {

@@ -15,6 +15,7 @@ import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.client.WatchStream;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.access.Caller;
+import org.nearwatch.gateway.access.Right;
 import org.nearwatch.gateway.json.Events;
 import org.nearwatch.gateway.json.JsonOut;
 import org.nearwatch.gateway.json.Results;
@@ -89,7 +90,7 @@ final class EventStream implements EventSink {
       if (windowBytes <= NARROW_BYTES) {
         narrowSocket();
       }
-      unanswered.stream(this);
+      unanswered.stream(new Streaming(caller, Right.SUBSCRIBE, this::sweep, this::onClosed));
       unanswered = null;
     }
     if (forEventSource) {
@@ -165,9 +166,7 @@ final class EventStream implements EventSink {
 
   /** Every few seconds: keeps proxies from timing out a stream that waits. */
   void sweep() {
-    if (!shared.tokens().isCurrent(caller)) {
-      channel.close();
-    } else if (System.nanoTime() - movedAtNanos > QUIET_NANOS && unsentBytes == 0) {
+    if (System.nanoTime() - movedAtNanos > QUIET_NANOS && unsentBytes == 0) {
       write(Unpooled.wrappedBuffer(COMMENT));
     }
   }

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -231,7 +232,9 @@ final class Exchange {
               new DefaultFullHttpResponse(
                   HttpVersion.HTTP_1_1,
                   HttpResponseStatus.valueOf(status),
-                  Unpooled.wrappedBuffer(content),
+                  request.method().equals(HttpMethod.HEAD)
+                      ? Unpooled.EMPTY_BUFFER
+                      : Unpooled.wrappedBuffer(content),
                   headers,
                   EmptyHttpHeaders.INSTANCE);
           connection.send(response).addListener(_ -> unsent.give(content.length));
@@ -239,10 +242,6 @@ final class Exchange {
   }
 
   /** Answers with a stream, which has the connection to itself from now on. */
-  void stream(EventStream stream) {
-    stream(new Streaming(stream::sweep, stream::onClosed));
-  }
-
   void stream(Streaming stream) {
     inOrder(
         () -> {
@@ -251,6 +250,8 @@ final class Exchange {
             headers.set(CONTENT_TYPE, EVENT_STREAM).set("x-accel-buffering", "no");
             var head =
                 new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers);
+            // No budget counts them from here on.
+            request.headers().clear();
             connection.stream(head, stream);
           } else {
             stream.closed().run();

@@ -16,8 +16,7 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultEventExecutor;
@@ -31,24 +30,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.access.Origins;
 import org.nearwatch.gateway.access.Tokens;
 import org.nearwatch.gateway.json.ParserWarmUp;
 import org.nearwatch.words.Words;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Serves the API for one {@link GatewayNode}. Start and close it off the node's loop. */
 public final class HttpFront implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(HttpFront.class);
-
   /** Of up to 64 KiB each: a few milliseconds of parsing, and then the streams get their turn. */
   private static final int READS_A_TURN = 2;
 
@@ -73,6 +70,7 @@ public final class HttpFront implements AutoCloseable {
   private final Shared shared;
   private final RequestDispatcher dispatcher;
   private final Door door;
+  private final Budget headBytes;
   private final @Nullable SslContext tls;
   private final EventExecutor worker = new DefaultEventExecutor(threads("http-worker"));
   private final ChannelGroup connections = new DefaultChannelGroup(worker);
@@ -141,6 +139,7 @@ public final class HttpFront implements AutoCloseable {
             new Budget(capacity.connections()),
             new Budget(capacity.requestBytes()),
             new Budget(capacity.unsentBytes()));
+    headBytes = new Budget(capacity.headBytes());
     door = new Door(shared.connections(), capacity.pastLimit());
     dispatcher = new RequestDispatcher(shared, new Origins(allowedOrigins, keys == null), demo);
     acceptor =
@@ -169,17 +168,21 @@ public final class HttpFront implements AutoCloseable {
   @Override
   public void close() {
     listener.close().awaitUninterruptibly();
-    for (Channel channel : connections) {
-      Connection connection = channel.pipeline().get(Connection.class);
-      if (connection != null) {
-        channel.eventLoop().execute(connection::retire);
-      }
-    }
+    onEachConnection(Connection::retire);
     connections.newCloseFuture().awaitUninterruptibly(CLOSING_SECONDS, SECONDS);
     loops.shutdownGracefully(50, 1000, MILLISECONDS).awaitUninterruptibly();
     acceptor.shutdownGracefully(0, 1, SECONDS);
     handshakes.shutdownNow();
     worker.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+  }
+
+  private void onEachConnection(Consumer<Connection> action) {
+    for (Channel channel : connections) {
+      Connection connection = channel.pipeline().get(Connection.class);
+      if (connection != null) {
+        channel.eventLoop().execute(() -> action.accept(connection));
+      }
+    }
   }
 
   private Map<EventExecutor, StreamThread> streamThreads(
@@ -242,8 +245,7 @@ public final class HttpFront implements AutoCloseable {
       handler.handshakeFuture().addListener(_ -> shared.metrics().handshaken(acceptedNanos));
       channel.pipeline().addLast(handler);
     }
-    var decoding = new HttpDecoderConfig().setMaxHeaderSize(32 << 10).setMaxChunkSize(64 << 10);
-    channel.pipeline().addLast(new HttpServerCodec(decoding));
+    channel.pipeline().addLast(new RequestDecoder(headBytes), new HttpResponseEncoder());
     channel.pipeline().addLast(new Connection(channel, shared, dispatcher::dispatch));
     connections.add(channel);
   }
@@ -272,11 +274,8 @@ public final class HttpFront implements AutoCloseable {
   }
 
   private void reloadTokens() {
-    try {
-      shared.tokens().reload();
-    } catch (IOException e) {
-      LOG.warn(
-          "keeping the tokens as they were, since their files cannot be read: {}", e.toString());
+    if (shared.tokens().reload()) {
+      onEachConnection(Connection::checkToken);
     }
   }
 
@@ -286,6 +285,10 @@ public final class HttpFront implements AutoCloseable {
     status.figure("http_connections_limit", shared.connections().capacity());
     status.figure("http_request_bytes", shared.requestBytes().used());
     status.figure("http_unsent_bytes", shared.unsentBytes().used());
+    status.figure("http_head_bytes", headBytes.used());
+    for (String fault : shared.tokens().faults()) {
+      status.trouble(Trouble.Harm.AT_RISK, fault + ": tokens cannot be added to it or revoked");
+    }
   }
 
   private static DefaultThreadFactory threads(String name) {

@@ -1,5 +1,7 @@
 package org.nearwatch.gateway.access;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -51,7 +53,7 @@ class TokensTest {
     assertThatThrownBy(() -> tokens.reader(prolonged, "mine")).isInstanceOf(Problem.class);
 
     now = now.plusSeconds(60);
-    assertThat(tokens.isCurrent(reader)).isFalse();
+    assertThat(tokens.stillHas(reader, Right.SUBSCRIBE)).isFalse();
     assertThatThrownBy(() -> tokens.reader(token, "mine")).hasMessageNotContaining(token);
   }
 
@@ -62,7 +64,7 @@ class TokensTest {
     Files.writeString(keys.tokens("subscribe"), "second");
     tokens.reload();
     assertThatThrownBy(() -> tokens.reader(byFirst, "mine")).isInstanceOf(Problem.class);
-    assertThat(tokens.isCurrent(tokens.reader(bySecond, "mine"))).isTrue();
+    assertThat(tokens.stillHas(tokens.reader(bySecond, "mine"), Right.SUBSCRIBE)).isTrue();
   }
 
   @Test
@@ -70,6 +72,38 @@ class TokensTest {
     Files.writeString(keys.tokens("post"), "poster");
     tokens.reload();
     String token = tokens.issue(tokens.bearer("Bearer poster"), "mine", 60).token();
+    assertThatThrownBy(() -> tokens.reader(token, "mine")).isInstanceOf(Problem.class);
+  }
+
+  @Test
+  void aCommentMayBeInAnyEncoding() throws IOException {
+    Files.writeString(keys.tokens("post"), "# für Müller\nposter", ISO_8859_1);
+    tokens.reload();
+    assertThat(tokens.bearer("Bearer poster").rights()).containsExactly(Right.POST);
+  }
+
+  @Test
+  void aFileThatCannotBeReadIsNamedAndStopsNoOtherRevocation() throws IOException {
+    Files.writeString(keys.tokens("post"), "poster");
+    tokens.reload();
+    Files.writeString(keys.tokens("post"), "poster", UTF_16);
+    Files.writeString(keys.tokens("subscribe"), "second");
+
+    assertThat(tokens.reload()).isTrue();
+
+    assertThatThrownBy(() -> tokens.bearer("Bearer first")).isInstanceOf(Problem.class);
+    assertThat(tokens.bearer("Bearer poster").rights()).containsExactly(Right.POST);
+    assertThat(tokens.faults()).singleElement().asString().contains("post.tokens", "UTF-8");
+    assertThatThrownBy(() -> new Tokens(keys, () -> now)).hasMessageContaining("post.tokens");
+    Files.writeString(keys.tokens("post"), "poster");
+    assertThat(tokens.reload()).isFalse();
+    assertThat(tokens.faults()).isEmpty();
+  }
+
+  @Test
+  void aBearerCannotSignAReadTokenThatLastsLongerThanTheLimit() {
+    Caller bearer = tokens.bearer("Bearer first");
+    String token = tokens.issue(bearer, "mine", 2 * Tokens.LONGEST_READ_SECONDS).token();
     assertThatThrownBy(() -> tokens.reader(token, "mine")).isInstanceOf(Problem.class);
   }
 }

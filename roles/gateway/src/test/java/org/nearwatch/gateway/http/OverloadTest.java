@@ -62,6 +62,40 @@ class OverloadTest {
   }
 
   @Test
+  void headsOfManyLinesShareOneBudgetAndOrdinaryOnesNeedNone() throws Exception {
+    start(new Capacity(100, 500_000, 1 << 20));
+    String head = "GET /healthz HTTP/1.1\r\n" + "a:b\r\n".repeat(2000);
+    try (Socket _ = client.raw(head)) {
+      await("the head to be counted", () -> client.figure("http_head_bytes") > 300_000);
+      try (Socket refused = client.raw(head)) {
+        assertThat(refused.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 429");
+      }
+      client.post("/v1/posts", POST).expect(201);
+    }
+    await("the budget to be given back", () -> client.figure("http_head_bytes") == 0);
+    assertThat(client.rawAnswer(head + "Connection: close\r\n\r\n")).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void trailersAreCountedLikeHeads() throws Exception {
+    start(TestCluster.ROOMY);
+    String chunked = "POST /v1/batch HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n";
+    try (Socket _ = client.raw(chunked + "a:b\r\n".repeat(2000))) {
+      await("the trailers to be counted", () -> client.figure("http_head_bytes") > 300_000);
+    }
+  }
+
+  @Test
+  void pipelinedRequestsAreAllAnsweredAndHeadGetsNoBody() throws Exception {
+    start(TestCluster.ROOMY);
+    String post = "POST /v1/posts HTTP/1.1\r\nContent-Length: " + POST.length() + "\r\n\r\n" + POST;
+    String answers =
+        client.rawAnswer(post.repeat(200) + "HEAD /healthz HTTP/1.1\r\nConnection: close\r\n\r\n");
+    assertThat(answers.split("HTTP/1.1 201", -1)).hasSize(201);
+    assertThat(answers).contains("HTTP/1.1 200").endsWith("\r\n\r\n");
+  }
+
+  @Test
   void aSmallBodyThatSwellsInMemoryIsChargedForIt() throws Exception {
     start(new Capacity(100, 30_000, 1 << 20));
     String fields = "\"lat\":0,\"lon\":0,\"text\":\"" + "ﷺ".repeat(1900) + "\"}";

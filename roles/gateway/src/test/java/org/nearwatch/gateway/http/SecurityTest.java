@@ -1,5 +1,6 @@
 package org.nearwatch.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nearwatch.gateway.http.TestCluster.await;
@@ -23,6 +24,7 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.gateway.access.Right;
+import org.nearwatch.runtime.Durably;
 import org.nearwatch.runtime.KeyMaker;
 
 @Timeout(120)
@@ -132,20 +134,46 @@ class SecurityTest {
 
   @Test
   void aStreamOfChangesEndsWhenItsTokenIsRemoved() throws Exception {
-    Files.writeString(keys.tokens("changes"), "changes\nbrief\n");
+    Durably.replace(keys.tokens("changes"), "changes\nbrief\n");
     await("the token", () -> client.get("/v1/changes?probe", bearer("brief")).status() == 400);
     try (Client.Stream stream = client.stream("GET", "/v1/changes", "", bearer("brief"))) {
       assertThat(stream.next("progress")).isNotNull();
-      Files.writeString(keys.tokens("changes"), "changes\n");
+      Durably.replace(keys.tokens("changes"), "changes\n");
       assertThat(stream.next("end")).isNull();
     }
   }
 
   @Test
+  void aStreamIsClosedByTheReadingThatRemovesItsToken() throws Exception {
+    String own = client.subscribe("lamp", 1, bearer("subscribe"));
+    String path = "/v1/subscriptions/" + own;
+    Durably.replace(keys.tokens("subscribe"), "subscribe\nold\n");
+    await("the token", () -> client.get(path, bearer("old")).status() == 200);
+    try (Client.Stream stream = client.stream("GET", path + "/events", "", bearer("old"))) {
+      assertThat(stream.next("result")).isNotNull();
+      Durably.replace(keys.tokens("subscribe"), "subscribe\n");
+      await("its removal", () -> client.get(path, bearer("old")).status() == 401);
+      Durably.replace(keys.tokens("subscribe"), "subscribe\nnew\n");
+      await("a later reading", () -> client.get(path, bearer("new")).status() == 200);
+      client.post("/v1/posts", "{\"lat\":0,\"lon\":0,\"text\":\"lamp\"}", bearer("post"));
+      assertThat(stream.next("result")).isNull();
+    }
+  }
+
+  @Test
+  void aTokenFileThatCannotBeReadIsAProblemOfTheCluster() throws Exception {
+    Files.writeString(keys.tokens("scrape"), "scrape", UTF_16);
+    await(
+        "the problem",
+        () -> client.get("/v1/cluster", bearer("operate")).body().contains("read scrape.tokens"));
+    Durably.replace(keys.tokens("scrape"), "scrape\n");
+  }
+
+  @Test
   void tokensRotateWithoutARestart() throws Exception {
-    Files.writeString(keys.tokens("post"), "post\nnext\n");
+    Durably.replace(keys.tokens("post"), "post\nnext\n");
     await("the new token", () -> client.post("/v1/batch", "", bearer("next")).status() == 200);
-    Files.writeString(keys.tokens("post"), "post\n");
+    Durably.replace(keys.tokens("post"), "post\n");
     await("its removal", () -> client.post("/v1/batch", "", bearer("next")).status() == 401);
   }
 
