@@ -120,6 +120,11 @@ public final class SimDisk implements Disk {
     open(name).data[offset] ^= (byte) (1 << bit);
   }
 
+  /** Fails every read of this byte of a file, until it is cut off or the file is replaced. */
+  public void spoilSector(String name, int offset) {
+    open(name).unreadableAt = offset;
+  }
+
   /** Each name is as synced or as it was last, and each file keeps part of its unsynced tail. */
   public void losePower(RandomGenerator random) {
     if (losesOutOfOrder) {
@@ -195,6 +200,7 @@ public final class SimDisk implements Disk {
     private byte[] data = new byte[0];
     private int size;
     private int syncedSize;
+    private int unreadableAt = -1;
 
     private MemoryFile fillFrom(MemoryFile other) {
       data = Arrays.copyOf(other.data, other.size);
@@ -227,6 +233,9 @@ public final class SimDisk implements Disk {
       if (offset + length > size) {
         throw new EOFException("a read runs past the end of the file");
       }
+      if (offset <= unreadableAt && unreadableAt < offset + length) {
+        throw new IOException("Input/output error");
+      }
       System.arraycopy(data, (int) offset, into, from, length);
     }
 
@@ -235,6 +244,7 @@ public final class SimDisk implements Disk {
       change();
       size = (int) Math.min(size, newSize);
       syncedSize = Math.min(syncedSize, size);
+      unreadableAt = unreadableAt < size ? unreadableAt : -1;
     }
 
     @Override
