@@ -1,8 +1,11 @@
 package org.nearwatch.log;
 
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
@@ -52,6 +55,18 @@ record Checkpoint(int version, List<Listed> files, byte[] state) {
     new Format(FORMAT.name(), version).write(out);
     out.list(files, (file, _) -> out.string(file.name()).varint(file.length())).bytes(state);
     return out.i32(Bytes.checksum(out.array(), 0, out.size())).toBytes();
+  }
+
+  /** The disk's checkpoint. Blocks. */
+  static Checkpoint readOwn(Disk disk) throws Ledger.FlawedException {
+    try {
+      if (!disk.list().contains(FILE)) {
+        throw new NoSuchFileException(FILE, null, "it is missing");
+      }
+      return decode(disk.readAll(FILE));
+    } catch (IOException | MalformedException e) {
+      throw new Ledger.FlawedException(FILE + " is damaged: " + e.getMessage(), List.of());
+    }
   }
 
   static Checkpoint decode(byte[] data) {

@@ -2,11 +2,14 @@ package org.nearwatch.log;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.wire.WireWriter;
@@ -30,6 +33,10 @@ public final class FeedBackup {
 
   private final Env env;
   private final List<Address> logs;
+
+  /** How much of each file has been checked. For the one piece of disk work that is under way. */
+  private final Map<String, Long> soundBytes = new HashMap<>();
+
   private @Nullable Checkpoint kept;
   private @Nullable Extent extent;
   private long keptIndex;
@@ -46,26 +53,58 @@ public final class FeedBackup {
     return extent;
   }
 
-  /** Tries one round. Followers are asked first, since the leader's network is the busiest. */
+  /**
+   * Tries one round. Followers are asked first, since the leader's network is the busiest. Even an
+   * idle log takes entries, so a source that has no new one is out of the log, and is left.
+   */
   public void catchUp(Runnable done) {
+    Runnable failed =
+        () -> {
+          failures++;
+          source = (source + 1) % logs.size();
+          done.run();
+        };
     var _ =
         new FeedFetch(
             env,
-            logs.get(source),
-            keptIndex,
-            keptIndex,
-            failures >= logs.size(),
+            new FetchLink(env, logs.get(source)),
+            new FeedFetch.Wish(keptIndex + 1, keptIndex + 1, failures >= logs.size()),
             this::withoutOldTicks,
+            (_, _) -> {},
             copied -> {
               if (copied == null) {
-                failures++;
-                source = (source + 1) % logs.size();
-              } else {
-                failures = 0;
-                keep(copied);
+                failed.run();
+                return;
               }
-              done.run();
+              env.loop()
+                  .offload(
+                      () -> checkNewBytes(copied),
+                      checked -> {
+                        failures = 0;
+                        keep(checked);
+                        done.run();
+                      },
+                      _ -> failed.run());
             });
+  }
+
+  /** Cuts off what came damaged, so that the next source is asked for it. */
+  private Checkpoint checkNewBytes(Checkpoint copied) throws IOException {
+    for (Listed listed : copied.files()) {
+      String name = listed.name();
+      for (long at = soundBytes.getOrDefault(name, 0L); at < listed.length(); ) {
+        int sound = Segment.soundFrames(env.disk(), name, at, listed.length()).length;
+        if (sound == 0) {
+          try (DiskFile file = env.disk().open(name)) {
+            file.truncate(at);
+          }
+          throw new Segment.DamagedException(name, at);
+        }
+        at += sound;
+        soundBytes.put(name, at);
+      }
+    }
+    return copied;
   }
 
   /**

@@ -7,11 +7,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.io.Env;
-import org.nearwatch.core.io.Link;
-import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -23,79 +20,65 @@ import org.nearwatch.log.FetchServer.Request;
  * files, so the checkpoint on disk stays good, and a later attempt goes on from where this one
  * ended.
  */
-final class FeedFetch implements LinkHandler {
+final class FeedFetch {
   /** After fetching this much the source has moved on, and it pays to ask it again. */
   private static final long LONG_ROUND_BYTES = 64 << 20;
+
+  /** Hears, off the loop, what is about to be fetched. */
+  interface Room {
+    void make(Checkpoint described, long lackingBytes) throws IOException;
+  }
+
+  /**
+   * Which state will do.
+   *
+   * @param leastInDispute stands for {@code leastIndex} at a source that is in dispute
+   */
+  record Wish(long leastIndex, long leastInDispute, boolean evenFromLeader) {}
 
   private record Lack(String name, long from, long to) {}
 
   private final Env env;
-  private final long leastIndex;
-  private final long leastInDispute;
-  private final boolean evenFromLeader;
+  private final FetchLink source;
+  private final Wish wish;
   private final UnaryOperator<Checkpoint> wanted;
+  private final Room room;
   private final Consumer<@Nullable Checkpoint> done;
   private final ArrayDeque<Lack> lacks = new ArrayDeque<>();
-  private final Link link;
   private @Nullable Checkpoint checkpoint;
   private long roundBytes;
-  private boolean onDisk;
-  private boolean broken;
 
   /**
-   * @param leastInDispute stands for {@code leastIndex} at a source that is in dispute
    * @param wanted may leave files out of each checkpoint that the source describes
    * @param done gets the checkpoint whose files are now here, unchecked, or null on failure
    */
   FeedFetch(
       Env env,
-      Address source,
-      long leastIndex,
-      long leastInDispute,
-      boolean evenFromLeader,
+      FetchLink source,
+      Wish wish,
       UnaryOperator<Checkpoint> wanted,
+      Room room,
       Consumer<@Nullable Checkpoint> done) {
     this.env = env;
-    this.leastIndex = leastIndex;
-    this.leastInDispute = leastInDispute;
-    this.evenFromLeader = evenFromLeader;
+    this.source = source;
+    this.wish = wish;
     this.wanted = wanted;
+    this.room = room;
     this.done = done;
-    link = env.network().connect(source, FetchServer.SERVICE, this);
-  }
-
-  @Override
-  public void onOpen(Link opened) {
     describe();
   }
 
-  @Override
-  public void onMessage(Link from, WireReader in) {
-    if (onDisk) {
-      throw new MalformedException("an answer came that was not asked for");
-    }
-    if (checkpoint == null) {
-      Checkpoint described = wanted.apply(Checkpoint.decode(in.bytes()));
-      checkpoint = described;
-      offload(() -> findLacks(described), lacks::addAll);
-    } else {
-      store(lacks.removeFirst(), in);
-    }
-  }
-
-  @Override
-  public void onClosed(Link closed) {
-    broken = true;
-    if (!onDisk) {
-      done.accept(null);
-    }
-  }
-
   private void describe() {
-    checkpoint = null;
     roundBytes = 0;
-    WireWriter request = new WireWriter().u8(Request.DESCRIBE.ordinal()).varint(leastIndex);
-    link.send(request.varint(leastInDispute + 1).bool(evenFromLeader));
+    WireWriter request = new WireWriter().u8(Request.DESCRIBE.ordinal()).varint(wish.leastIndex());
+    source.ask(
+        request.varint(wish.leastInDispute() + 1).bool(wish.evenFromLeader()),
+        in -> {
+          Checkpoint described = wanted.apply(Checkpoint.decode(in.bytes()));
+          checkpoint = described;
+          offload(() -> findLacks(described), lacks::addAll);
+        },
+        () -> end(null));
   }
 
   private List<Lack> findLacks(Checkpoint described) throws IOException {
@@ -108,6 +91,7 @@ final class FeedFetch implements LinkHandler {
         }
       }
     }
+    room.make(described, found.stream().mapToLong(lack -> lack.to() - lack.from()).sum());
     return found;
   }
 
@@ -128,7 +112,6 @@ final class FeedFetch implements LinkHandler {
   }
 
   private <T> void offload(Loop.Work<T> work, Consumer<T> then) {
-    onDisk = true;
     env.loop()
         .offload(
             work,
@@ -136,23 +119,24 @@ final class FeedFetch implements LinkHandler {
               then.accept(result);
               goOn();
             },
-            _ -> {
-              broken = true;
-              goOn();
-            });
+            _ -> end(null));
   }
 
   private void goOn() {
-    onDisk = false;
-    if (!broken && !lacks.isEmpty()) {
-      Lack next = lacks.getFirst();
+    if (!lacks.isEmpty()) {
+      Lack next = lacks.removeFirst();
       WireWriter read = new WireWriter().u8(Request.READ.ordinal()).string(next.name());
-      link.send(read.varint(next.from()).varint(next.to() - next.from()));
-    } else if (!broken && roundBytes > LONG_ROUND_BYTES) {
+      read.varint(next.from()).varint(next.to() - next.from());
+      source.ask(read, piece -> store(next, piece), () -> end(null));
+    } else if (roundBytes > LONG_ROUND_BYTES) {
       describe();
     } else {
-      link.close();
-      done.accept(broken ? null : checkpoint);
+      end(checkpoint);
     }
+  }
+
+  private void end(@Nullable Checkpoint fetched) {
+    source.close();
+    done.accept(fetched);
   }
 }

@@ -15,7 +15,10 @@ import org.nearwatch.core.wire.WireWriter;
  *   DESCRIBE  least index, the same for a node in dispute plus 1,
  *             whether a leader should answer                gets a checkpoint of this moment
  *   READ      name, offset, length                          gets those bytes of a segment
+ *   FRAMES    name, offset, limit                           gets the sound frames there, if any
  * </pre>
+ *
+ * <p>A node whose own feed is damaged has no state to give, but still answers {@code FRAMES}.
  *
  * <p>A node that copied one side of a dispute would seem to settle it. So a node in dispute gives
  * only its last checkpoint, and only if that is from before the two parted. The third then applies
@@ -29,7 +32,8 @@ final class FetchServer {
 
   enum Request {
     DESCRIBE,
-    READ
+    READ,
+    FRAMES
   }
 
   private final Env env;
@@ -47,14 +51,37 @@ final class FetchServer {
 
   private void answer(Link link, WireReader in) {
     Ledger open = keeper.ledger();
+    Request request = in.oneOf(Request.values());
+    if (open == null && request == Request.FRAMES && keeper.mayServeFiles()) {
+      frames(link, in.string(), in.varlong(), in.varlong());
+      return;
+    }
     if (open == null || (escrow.isDisputed() && !escrow.vouchesFor(open.lastSynced().point()))) {
       link.close();
       return;
     }
-    switch (in.oneOf(Request.values())) {
+    switch (request) {
       case DESCRIBE -> describe(link, open, in.varlong(), in.varlong() - 1, in.bool());
       case READ -> read(link, open, in.string(), in.varlong(), in.varint());
+      case FRAMES -> {
+        String name = in.string();
+        Segment segment = open.segment(name);
+        long offered = segment == null ? 0 : offered(open, segment);
+        frames(link, name, in.varlong(), Math.min(offered, in.varlong()));
+      }
     }
+  }
+
+  private void frames(Link link, String name, long offset, long limit) {
+    if (!Checkpoint.isSegment(name) || offset < 0 || limit < 0) {
+      link.close();
+      return;
+    }
+    env.loop()
+        .offload(
+            () -> Segment.soundFrames(env.disk(), name, offset, limit),
+            frames -> link.send(new WireWriter().bytes(frames)),
+            _ -> link.close());
   }
 
   private void describe(

@@ -5,14 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
-import org.nearwatch.core.wire.MalformedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,14 +60,11 @@ final class Keeper {
 
   private final Env env;
   private final Settings settings;
-  private final List<Address> peers;
+  private final Mender mender;
   private final Owner owner;
   private final List<Waiter> waiters = new ArrayList<>();
   private final List<Runnable> resets = new ArrayList<>();
   private @Nullable Ledger ledger;
-
-  /** The files of the ledger that a copy is to replace, unless any damage has been seen since. */
-  private List<Checkpoint.Listed> trusted = List.of();
 
   private LogPoint durable = LogPoint.NONE;
 
@@ -82,20 +79,21 @@ final class Keeper {
   private boolean triedDisk;
   private boolean damaged;
   private boolean worthless;
-  private @Nullable String lastDamage;
+
+  /** The damaged ledger's state is sound, and is to be made durable before it is closed. */
+  private boolean worthSaving;
+
   private boolean busy;
   private boolean writing;
   private boolean refused;
   private boolean complained;
-  private int copyAttempts;
   private long checkpointAtMillis;
   private long copies;
-  private long damages;
 
   Keeper(Env env, Settings settings, List<Address> peers, Owner owner) {
     this.env = env;
     this.settings = settings;
-    this.peers = peers;
+    mender = new Mender(env, settings, peers);
     this.owner = owner;
     env.loop().execute(this::step);
     env.loop().every(STEP_MILLIS, this::step);
@@ -112,13 +110,18 @@ final class Keeper {
         : null;
   }
 
+  /** Whether the files, damaged or not, are known to be of the feed that the others keep. */
+  boolean mayServeFiles() {
+    return toldWhatIsNeeded && !worthless && resets.isEmpty();
+  }
+
   private long wantedIndex() {
     return Math.max(neededIndex, takenIndex);
   }
 
   /**
-   * Whether the ledger is a copy from before entries that were taken. Two nodes in dispute give no
-   * later one, and only this node can decide between them.
+   * Whether the ledger is a copy from before entries that were taken. The other nodes give no
+   * later one if they are in dispute, or damaged too.
    */
   boolean hasGoneBack() {
     return goneBack;
@@ -184,6 +187,8 @@ final class Keeper {
     if (!(cause instanceof Segment.RefusedException)
         && from.equals(ledger())
         && segment.equals(from.segment(segment.name()))) {
+      // In a dispute the last checkpoint stays.
+      worthSaving = !owner.isDisputed();
       mend(from, cause);
     }
   }
@@ -196,9 +201,8 @@ final class Keeper {
   }
 
   private void mend(Ledger open, IOException cause) {
-    LOG.warn("{}; mending it from another log node", cause.getMessage());
     setAside(open);
-    damages++;
+    mender.ownIsFlawed(cause);
   }
 
   private void setAside(Ledger open) {
@@ -213,7 +217,17 @@ final class Keeper {
   }
 
   long damages() {
-    return damages;
+    return mender.damages();
+  }
+
+  void report(NodeStatus.Builder status) {
+    String obstacle = mender.obstacle();
+    if (obstacle != null) {
+      status.trouble(
+          Trouble.Harm.AT_RISK,
+          "it cannot open its feed, so the log cannot count on it, and it keeps trying: "
+              + obstacle);
+    }
   }
 
   private void step() {
@@ -236,6 +250,8 @@ final class Keeper {
     } else if (ledger() != null) {
       answerWaiters();
       checkpointIfDue();
+    } else if (worthSaving && ledger != null) {
+      saveDamaged(ledger);
     } else if (wantedIndex() >= 0) {
       copy();
     } else if (toldWhatIsNeeded) {
@@ -257,45 +273,43 @@ final class Keeper {
           if (!disk.list().contains(Checkpoint.FILE)) {
             return Ledger.create(disk, settings, salt);
           }
-          try {
-            Checkpoint own = Checkpoint.decode(disk.readAll(Checkpoint.FILE));
-            return Ledger.open(disk, settings, salt, own, own.files());
-          } catch (MalformedException e) {
-            throw new Segment.DamagedException(Checkpoint.FILE, 0);
-          }
+          Checkpoint own = Checkpoint.readOwn(disk);
+          return Ledger.open(disk, settings, salt, own, own.files());
         },
         () -> triedDisk = true);
   }
 
-  /** Followers are asked first, since the leader's network is the busiest. */
-  private void copy() {
-    if (copyAttempts == 0) {
-      LOG.info("fetching the feed from another log node, to reach entry {}", wantedIndex());
-    }
+  /** If the others turn out to be damaged too, no entry then has to be applied again. */
+  private void saveDamaged(Ledger open) {
     busy = true;
-    if (ledger != null) {
-      trusted = damaged ? List.of() : ledger.describe().files();
-    }
-    List<Checkpoint.Listed> known = trusted;
-    closeLedger();
-    Address source = peers.get(copyAttempts % peers.size());
-    boolean evenFromLeader = copyAttempts++ >= peers.size();
-    long salt = env.loop().random().nextLong();
-    var _ =
-        new FeedFetch(
-            env,
-            source,
-            wantedIndex(),
-            neededIndex,
-            evenFromLeader,
-            UnaryOperator.identity(),
-            checkpoint -> {
+    worthSaving = false;
+    env.loop()
+        .offload(
+            open.checkpoint(0),
+            synced -> {
               busy = false;
-              if (checkpoint != null) {
-                replace(
-                    () -> Ledger.open(env.disk(), settings, salt, checkpoint, known), this::copied);
-              }
-            });
+              durable = synced.point();
+              step();
+            },
+            _ -> busy = false);
+  }
+
+  private void copy() {
+    busy = true;
+    if (ledger != null && !damaged) {
+      mender.trust(ledger.describe().files());
+    }
+    closeLedger();
+    mender.tryOnce(
+        wantedIndex(),
+        neededIndex,
+        durable.index() < takenIndex,
+        opened -> {
+          busy = false;
+          if (opened != null) {
+            adopt(opened, this::copied);
+          }
+        });
   }
 
   private void copied() {
@@ -306,35 +320,26 @@ final class Keeper {
   private void replace(Loop.Work<Ledger> work, Runnable then) {
     busy = true;
     closeLedger();
-    env.loop()
-        .offload(
-            work,
-            opened -> {
-              busy = false;
-              ledger = opened;
-              trusted = List.of();
-              durable = opened.state().applied();
-              checkpointAtMillis = env.loop().nowMillis();
-              copyAttempts = 0;
-              worthless = false;
-              lastDamage = null;
-              then.run();
-              owner.opened();
-              step();
-            },
-            this::failed);
+    env.loop().offload(work, opened -> adopt(opened, then), this::failed);
+  }
+
+  private void adopt(Ledger opened, Runnable then) {
+    busy = false;
+    ledger = opened;
+    durable = opened.state().applied();
+    checkpointAtMillis = env.loop().nowMillis();
+    worthless = false;
+    mender.startOver();
+    then.run();
+    owner.opened();
+    step();
   }
 
   private void failed(IOException cause) {
     busy = false;
-    if (cause instanceof Segment.DamagedException) {
-      LOG.warn("{}; it will be mended", cause.getMessage());
-      // A copy only lengthens files, so it cannot mend those that begin with another feed.
-      worthless = copyAttempts > 0 && Objects.equals(cause.getMessage(), lastDamage);
-      lastDamage = copyAttempts > 0 ? cause.getMessage() : null;
+    if (cause instanceof Ledger.FlawedException) {
       triedDisk = true;
-      trusted = List.of();
-      damages++;
+      mender.ownIsFlawed(cause);
     } else if (!complained) {
       LOG.error("cannot keep the feed on disk, and will keep trying: {}", cause.toString());
       complained = true;
@@ -345,6 +350,7 @@ final class Keeper {
     Ledger old = ledger;
     ledger = null;
     damaged = false;
+    worthSaving = false;
     try {
       if (old != null) {
         old.close();

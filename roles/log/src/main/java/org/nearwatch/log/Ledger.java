@@ -30,6 +30,21 @@ final class Ledger {
   /** One page, which is the least that a file takes. */
   private static final long SMALLEST_SEGMENT_BYTES = 4 << 10;
 
+  /** A checkpoint does not go with the files on the disk. None of them has been changed. */
+  static final class FlawedException extends IOException {
+    private final transient List<Checkpoint.Listed> files;
+
+    FlawedException(String message, List<Checkpoint.Listed> files) {
+      super(message);
+      this.files = files;
+    }
+
+    /** Those that are short, damaged or unreadable. None if they are sound, but do not fit. */
+    List<Checkpoint.Listed> files() {
+      return files;
+    }
+  }
+
   private final Disk disk;
   private final Settings settings;
 
@@ -67,7 +82,7 @@ final class Ledger {
   /**
    * Checks every byte that a checkpoint lists, and makes it the disk's checkpoint. Blocks.
    *
-   * @throws Segment.DamagedException after cutting each damaged file back to its sound part
+   * @throws FlawedException if any is not as it was written
    */
   static Ledger open(Disk disk, Settings settings, long salt, Checkpoint checkpoint)
       throws IOException {
@@ -95,14 +110,15 @@ final class Ledger {
       throw e;
     } catch (MalformedException e) {
       ledger.close();
-      throw new Segment.DamagedException(Checkpoint.FILE + " (" + e.getMessage() + ")", 0);
+      throw new FlawedException(Checkpoint.FILE + " is damaged: " + e.getMessage(), List.of());
     }
   }
 
   private void load(Checkpoint checkpoint, long salt, List<Checkpoint.Listed> known)
       throws IOException {
     state = checkpoint.readState(settings, salt);
-    Segment.DamagedException damage = null;
+    String damage = null;
+    List<Checkpoint.Listed> damaged = new ArrayList<>();
     List<Checkpoint.Listed> files = checkpoint.files();
     for (Checkpoint.Listed listed : files.subList(assumeOldTicks(files, known), files.size())) {
       Series series = keys.owns(listed.name()) ? keys : ticks;
@@ -111,13 +127,13 @@ final class Ledger {
               ? (_, _, _) -> {}
               : series.equals(keys) ? state.keys()::read : this::checkTick;
       if (!series.load(listed, frames)) {
-        Segment segment = series.segments().getLast();
-        segment.cutFile();
-        damage = new Segment.DamagedException(segment.name(), segment.length());
+        damaged.add(listed);
+        damage =
+            Segment.DamagedException.describe(listed.name(), series.segments().getLast().length());
       }
     }
     if (damage != null) {
-      throw damage;
+      throw new FlawedException(damage, damaged);
     }
     if (ticks.end() != state.position()
         || keys.end() != state.ordinal()
@@ -170,7 +186,7 @@ final class Ledger {
       segment.cutFile();
     }
     for (String name : disk.list()) {
-      if (Checkpoint.isSegment(name) && segment(name) == null) {
+      if (name.equals(Patchwork.DRAFT) || (Checkpoint.isSegment(name) && segment(name) == null)) {
         disk.delete(name);
       }
     }

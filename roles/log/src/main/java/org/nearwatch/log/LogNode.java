@@ -109,6 +109,7 @@ public final class LogNode implements Node {
     status.figure("feed_lost_groups", trimming.lostGroups());
     status.figure("feed_plan_sent_bytes_total", plans.bytesSent());
     status.figure("roster_sent_bytes_total", board.bytesSent());
+    keeper.report(status);
     escrow.report(status);
     shedding.report(status);
     space.report(status);

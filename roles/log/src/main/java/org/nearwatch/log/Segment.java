@@ -46,11 +46,15 @@ final class Segment {
   /** A file's bytes are not what was written. */
   static final class DamagedException extends IOException {
     DamagedException(String name, long offset) {
-      super(name + " is damaged at byte " + offset);
+      super(describe(name, offset));
     }
 
     DamagedException(String name, SyncFailedException cause) {
       super(name + " is damaged, since " + cause.getMessage(), cause);
+    }
+
+    static String describe(String name, long offset) {
+      return name + " is damaged at byte " + offset;
     }
   }
 
@@ -214,24 +218,59 @@ final class Segment {
     checked = true;
   }
 
-  /** Checks and indexes the first {@code wanted} bytes. It stops, short of them, at any damage. */
+  /**
+   * Checks and indexes the first {@code wanted} bytes. It stops, short of them, at any frame that
+   * is damaged or cannot be read.
+   */
   void load(long wanted, Frames frames) throws IOException {
-    long limit = Math.min(wanted, file().size());
-    long span = SCAN_BYTES;
-    while (limit - length >= HEADER_BYTES) {
-      byte[] data = read(length, (int) Math.min(span, limit - length));
-      int sound =
-          parse(
-              data,
-              (start, through, payload) -> {
-                note(start, through, HEADER_BYTES + payload.remaining());
-                frames.frame(start, through, payload);
-              });
-      long claimed = HEADER_BYTES + Integer.toUnsignedLong(Bytes.getInt(data, 4));
-      if (sound == 0 && (claimed <= data.length || claimed > limit - length)) {
-        return;
-      }
-      span = sound == 0 ? claimed : SCAN_BYTES;
+    DiskFile open = file();
+    Frames noted =
+        (start, through, payload) -> {
+          note(start, through, HEADER_BYTES + payload.remaining());
+          frames.frame(start, through, payload);
+        };
+    for (boolean more = true; more; ) {
+      more = readRun(open, length, wanted, noted).remaining() > 0;
+    }
+  }
+
+  /**
+   * About a megabyte of the frames that begin at an offset of a file, and end by {@code limit}.
+   * They stop short at any damage, and are none if the file is missing. No ledger need be open.
+   */
+  static byte[] soundFrames(Disk disk, String name, long from, long limit) throws IOException {
+    if (!disk.list().contains(name)) {
+      return new byte[0];
+    }
+    try (DiskFile file = disk.open(name)) {
+      WireReader run = readRun(file, from, limit, (_, _, _) -> {});
+      return Arrays.copyOf(run.array(), run.remaining());
+    }
+  }
+
+  /** Passes on the sound frames of one read, and returns their bytes. */
+  private static WireReader readRun(DiskFile file, long from, long limit, Frames frames) {
+    long left = Math.min(limit, file.size()) - from;
+    byte[] data = readOrNothing(file, from, Math.min(SCAN_BYTES, left));
+    int sound = parse(data, frames);
+    if (sound == 0 && left >= HEADER_BYTES) {
+      // The first frame may be longer than that read, or lie before the sector that failed it.
+      byte[] header = readOrNothing(file, from, HEADER_BYTES);
+      long claimed =
+          header.length == 0 ? 0 : HEADER_BYTES + Integer.toUnsignedLong(Bytes.getInt(header, 4));
+      data = readOrNothing(file, from, claimed <= left ? claimed : 0);
+      sound = parse(data, frames);
+    }
+    return new WireReader(data, 0, sound);
+  }
+
+  private static byte[] readOrNothing(DiskFile file, long from, long count) {
+    byte[] data = new byte[(int) Math.max(0, count)];
+    try {
+      file.read(from, data, 0, data.length);
+      return data;
+    } catch (IOException e) {
+      return new byte[0];
     }
   }
 

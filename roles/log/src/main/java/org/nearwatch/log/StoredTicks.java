@@ -24,6 +24,10 @@ final class StoredTicks implements TickSource {
   private final Keeper keeper;
   private final Escrow escrow;
   private final long[] scrubbed = new long[2];
+
+  /** Where each series ended when its round began. A round that followed the end would not end. */
+  private final long[] roundEnds = new long[2];
+
   private final Map<Segment, List<Runnable>> checking = new HashMap<>();
   private int scrubTurn;
   private boolean scrubbing;
@@ -124,8 +128,9 @@ final class StoredTicks implements TickSource {
     int turn = scrubTurn;
     scrubTurn ^= 1;
     Series series = turn == 0 ? ledger.ticks() : ledger.keys();
-    if (scrubbed[turn] >= series.end()) {
+    if (scrubbed[turn] >= Math.min(roundEnds[turn], series.end())) {
       scrubbed[turn] = 0;
+      roundEnds[turn] = series.end();
       return;
     }
     Segment segment = series.segmentAfter(scrubbed[turn]);

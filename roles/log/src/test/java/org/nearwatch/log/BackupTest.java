@@ -63,6 +63,35 @@ class BackupTest {
   }
 
   @Test
+  void itLeavesASourceThatAnswersButGetsNoEntries() {
+    Address source = log.addresses().getFirst();
+    log.addresses().stream().skip(1).forEach(other -> world.network().cut(source, other));
+    world.runFor(2000);
+    write(1);
+    for (int round = 0; round < 4; round++) {
+      tryRound(backup);
+    }
+
+    assertThat(backup.extent().end()).isEqualTo(log.writer().position());
+  }
+
+  @Test
+  void itTakesFromAnotherSourceWhatIsRottenOnOne() throws IOException {
+    Env other = world.node(new Address("other backup", 1)).boot();
+    FeedBackup second = new FeedBackup(other, log.addresses());
+    for (Address follower : log.addresses()) {
+      if (!follower.equals(log.awaitReady().address())) {
+        world.node(follower).disk().flipBit(Checkpoint.KEYS + "0".repeat(16), 50, 3);
+      }
+    }
+    for (int round = 0; round < 10 && second.extent() == null; round++) {
+      tryRound(second);
+    }
+
+    assertThat(second.finish()).hasSameElementsAs(other.disk().list());
+  }
+
+  @Test
   void aLaterRestoreKnowsThatAllOfAnEarlierOneIsLost() throws IOException {
     backup.finish();
     long end = backup.extent().end();
@@ -117,9 +146,13 @@ class BackupTest {
 
   private void catchUp() {
     while (backup.extent() == null || backup.extent().end() < log.writer().position()) {
-      boolean[] done = {false};
-      backup.catchUp(() -> done[0] = true);
-      world.await("a round", 10_000, () -> done[0]);
+      tryRound(backup);
     }
+  }
+
+  private void tryRound(FeedBackup of) {
+    boolean[] done = {false};
+    of.catchUp(() -> done[0] = true);
+    world.await("a round", 10_000, () -> done[0]);
   }
 }

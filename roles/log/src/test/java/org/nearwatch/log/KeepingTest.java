@@ -165,6 +165,18 @@ class KeepingTest {
   }
 
   @Test
+  void aNodeThatReturnsAfterTheFeedHasRolledOverNeedsNoRoomForTwo() {
+    write(10_000);
+    machine.disk().setCapacityBytes(machine.disk().usedBytes() * 3 / 2);
+    machine.kill();
+    long end = write(10_000);
+    log.start(victim);
+    log.awaitReady();
+
+    assertThat(read(end - 1, end).records.keySet()).containsExactly(end);
+  }
+
+  @Test
   void rotInAnyFileIsMendedAtStartOrWhenFirstRead() {
     long end = write(4000);
     for (String prefix : List.of(Checkpoint.FILE, Checkpoint.KEYS, Checkpoint.TICKS)) {

@@ -1,0 +1,98 @@
+package org.nearwatch.log;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.log.Checkpoint.Listed;
+
+/** One attempt to open a checkpoint's {@link Ledger}, mending the files that are not sound. */
+final class Salvage {
+  interface Listener {
+    void flawed(Ledger.FlawedException flaw);
+
+    void opened(Ledger ledger);
+
+    void failed(IOException cause);
+  }
+
+  private final Env env;
+  private final Settings settings;
+  private final List<Address> peers;
+  private final Checkpoint checkpoint;
+  private final Listener listener;
+
+  Salvage(
+      Env env, Settings settings, List<Address> peers, Checkpoint checkpoint, Listener listener) {
+    this.env = env;
+    this.settings = settings;
+    this.peers = peers;
+    this.checkpoint = checkpoint;
+    this.listener = listener;
+  }
+
+  /** For the disk's own checkpoint, of which no sound frame is replaced. */
+  void openOwn() {
+    open(List.of(), flaw -> mend(flaw, listener::failed));
+  }
+
+  /**
+   * For the checkpoint of the first of the peers. Files that were begun here may be of another
+   * feed. So if mending the damage is not enough, that peer's frames replace this node's.
+   *
+   * @param known as in {@link Ledger#open}
+   */
+  void openCopy(List<Listed> known) {
+    open(known, flaw -> mend(flaw, _ -> replaceAll(flaw.files())));
+  }
+
+  private void mend(Ledger.FlawedException flaw, Consumer<IOException> otherwise) {
+    listener.flawed(flaw);
+    if (flaw.files().isEmpty()) {
+      otherwise.accept(flaw);
+    } else {
+      patch(flaw.files(), /* ownFirst= */ true, otherwise);
+    }
+  }
+
+  /** The damaged files go first, so that a frame which nobody has ends the attempt early. */
+  private void replaceAll(List<Listed> damaged) {
+    List<Listed> all =
+        Stream.concat(damaged.stream(), checkpoint.files().reversed().stream()).distinct().toList();
+    patch(all, /* ownFirst= */ false, listener::failed);
+  }
+
+  private void patch(List<Listed> files, boolean ownFirst, Consumer<IOException> otherwise) {
+    var _ =
+        new Patchwork(
+            env,
+            peers,
+            ownFirst,
+            files,
+            failure -> {
+              if (failure == null) {
+                open(List.of(), otherwise::accept);
+              } else {
+                otherwise.accept(failure);
+              }
+            });
+  }
+
+  private void open(List<Listed> known, Consumer<Ledger.FlawedException> flawed) {
+    long salt = env.loop().random().nextLong();
+    env.loop()
+        .offload(
+            () -> Ledger.open(env.disk(), settings, salt, checkpoint, known),
+            listener::opened,
+            cause -> {
+              if (cause instanceof Ledger.FlawedException flaw) {
+                flawed.accept(flaw);
+              } else {
+                listener.failed(cause);
+              }
+            });
+  }
+}
