@@ -120,8 +120,8 @@ final class Keeper {
   }
 
   /**
-   * Whether the ledger is a copy from before entries that were taken. The other nodes give no
-   * later one if they are in dispute, or damaged too.
+   * Whether the ledger is a copy from before entries that were taken. The other nodes give no later
+   * one if they are in dispute, or damaged too.
    */
   boolean hasGoneBack() {
     return goneBack;
