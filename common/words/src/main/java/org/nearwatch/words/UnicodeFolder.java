@@ -5,6 +5,7 @@ import com.ibm.icu.text.FilteredNormalizer2;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.UnicodeSet;
 import com.ibm.icu.util.ULocale;
+import java.util.regex.Pattern;
 
 /**
  * Folds any text into a form in which every character outside ASCII belongs to a word, and every
@@ -41,6 +42,22 @@ final class UnicodeFolder {
       new FilteredNormalizer2(
           Normalizer2.getNFKCCasefoldInstance(),
           set("[^\\u0E33\\u0EB3\\u0EDC\\u0EDD\\u3131-\\u318E]"));
+
+  /**
+   * The vertical marks that repeat kana. ICU has no dictionary for them, and on meeting one it
+   * gives up on their whole script, for all threads and for good. That script, Common, also has
+   * "ー".
+   */
+  private static final Pattern REPEAT_MARK = Pattern.compile("[\\u3031-\\u3035]");
+
+  /** Unicode's rules put no boundary between two of these. Only a dictionary does. */
+  private static final UnicodeSet KANA_OR_KANJI =
+      set("[[:Han:][:Hiragana:][:Word_Break=Katakana:]]");
+
+  static {
+    // ICU would also give up on "ー" if it met one before it had loaded the Japanese dictionary.
+    var _ = new UnicodeFolder().fold("自転車");
+  }
 
   private final BreakIterator boundaries = BreakIterator.getWordInstance(ULocale.ROOT);
 
@@ -138,18 +155,26 @@ final class UnicodeFolder {
 
   private String withSpacesAtBoundaries(String text) {
     var out = new StringBuilder(text.length() + 16);
-    boundaries.setText(text);
+    String shown = REPEAT_MARK.matcher(text).replaceAll(" ");
+    boundaries.setText(shown);
     int start = boundaries.first();
     for (int end = boundaries.next(); end != BreakIterator.DONE; end = boundaries.next()) {
       if (start > 0
           && WORD.contains(text.codePointBefore(start))
-          && WORD.contains(text.codePointAt(start))) {
+          && WORD.contains(text.codePointAt(start))
+          && !joinsRepeatMark(text, shown, start)) {
         out.append(' ');
       }
       out.append(text, start, end);
       start = end;
     }
     return out.toString();
+  }
+
+  private static boolean joinsRepeatMark(String text, String shown, int at) {
+    return (shown.charAt(at - 1) == ' ' || shown.charAt(at) == ' ')
+        && KANA_OR_KANJI.contains(text.codePointBefore(at))
+        && KANA_OR_KANJI.contains(text.codePointAt(at));
   }
 
   private static UnicodeSet set(String pattern) {
