@@ -10,9 +10,11 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.nearwatch.gateway.Problem;
@@ -24,10 +26,13 @@ final class ObjectReader {
     void field(String name, ObjectReader value) throws IOException;
   }
 
+  /**
+   * Jackson would keep the names in users' {@code data} in a table that all requests share, and
+   * refuse good JSON once that is crowded. Without the table it parses only characters, not bytes.
+   */
   private static final JsonFactory JSON =
       JsonFactory.builder()
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
           .streamReadConstraints(
               StreamReadConstraints.builder()
@@ -37,14 +42,12 @@ final class ObjectReader {
           .build();
 
   final JsonParser parser;
-  private final byte[] bytes;
-  private final int from;
+  private final CharBuffer text;
   private String field = "";
 
-  private ObjectReader(JsonParser parser, byte[] bytes, int from) {
+  private ObjectReader(JsonParser parser, CharBuffer text) {
     this.parser = parser;
-    this.bytes = bytes;
-    this.from = from;
+    this.text = text;
   }
 
   /**
@@ -55,9 +58,9 @@ final class ObjectReader {
    */
   static int read(byte[] bytes, int from, int to, List<String> names, FieldHandler handler) {
     int start = afterByteOrderMark(bytes, from, to);
-    requireUtf8(bytes, start, to);
-    try (JsonParser parser = JSON.createParser(bytes, start, to - start)) {
-      return new ObjectReader(parser, bytes, start).walk(names, handler);
+    CharBuffer text = decoded(bytes, start, to);
+    try (JsonParser parser = JSON.createParser(text.array(), 0, text.length())) {
+      return new ObjectReader(parser, text).walk(names, handler);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -77,15 +80,10 @@ final class ObjectReader {
         "field " + Problem.quote(name) + " is unknown; the fields are " + String.join(", ", names));
   }
 
-  /** Jackson lets overlong and surrogate forms through, and {@code data} is stored unread. */
-  private static void requireUtf8(byte[] bytes, int from, int to) {
-    int seen = 0;
-    for (int at = from; at < to; at++) {
-      seen |= bytes[at];
-    }
-    if (seen < 0
-        && !ByteBufUtil.isText(
-            Unpooled.wrappedBuffer(bytes, from, to - from), StandardCharsets.UTF_8)) {
+  private static CharBuffer decoded(byte[] bytes, int from, int to) {
+    try {
+      return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, from, to - from));
+    } catch (CharacterCodingException _) {
       throw Problem.invalid("the body must be UTF-8, but has bytes of another encoding");
     }
   }
@@ -136,7 +134,7 @@ final class ObjectReader {
     return Problem.invalid(
         "the body must be valid JSON, but fails at byte %d%s: %s"
             .formatted(
-                place.getByteOffset(),
+                utf8(0, place).length,
                 field.isEmpty() ? "" : ", in or after " + field,
                 Problem.shorten(cause)));
   }
@@ -219,8 +217,14 @@ final class ObjectReader {
 
   /** Checks the value and copies it as it was spelled, but on one line. */
   void copyTo(JsonOut out) throws IOException {
-    int start = from + (int) parser.currentTokenLocation().getByteOffset();
+    int start = (int) parser.currentTokenLocation().getCharOffset();
     parser.skipChildren().finishToken();
-    out.compacted(bytes, start, from + (int) parser.currentLocation().getByteOffset());
+    byte[] spelled = utf8(start, parser.currentLocation());
+    out.compacted(spelled, 0, spelled.length);
+  }
+
+  private byte[] utf8(int from, JsonLocation to) {
+    int end = Math.clamp(to.getCharOffset(), from, text.length());
+    return new String(text.array(), from, end - from).getBytes(StandardCharsets.UTF_8);
   }
 }
