@@ -209,7 +209,7 @@ public final class FeedWriter {
       long attempt = nextWrite++;
       message.i64(write.isKeyed() ? write.key() : Terms.mix(attempt));
       message.i64(Fingerprint.withAttempt(write.isKeyed() ? write.check() : ownKeyCheck, attempt));
-      message.bytes(write.record());
+      message.i64(write.digest()).bytes(write.record());
     }
     if (batch.refusal != null) {
       message.u8(1);

@@ -19,6 +19,7 @@ public final class Write {
   private final boolean keyed;
   private final long key;
   private final long check;
+  private final long digest;
 
   /**
    * @param record a post, subscribe or unsubscribe made by {@link Records}; it is not copied
@@ -26,11 +27,15 @@ public final class Write {
    *     write with this key is a duplicate if its record is the same, and otherwise a conflict.
    */
   public Write(byte[] record, byte @Nullable [] retryKey) {
-    this(record, retryKey, record);
+    this(record, retryKey, record, record);
   }
 
-  /** The same, but it is {@code content}, and not the record, that a duplicate has in common. */
-  public Write(byte[] record, byte @Nullable [] retryKey, byte[] content) {
+  /**
+   * The same, but it is {@code content}, and not the record, that a duplicate has in common.
+   *
+   * @param plainRecord what it has in common with a write that was stored without a digest
+   */
+  public Write(byte[] record, byte @Nullable [] retryKey, byte[] content, byte[] plainRecord) {
     if (record.length > MAX_RECORD_BYTES) {
       throw new IllegalArgumentException(
           "a record may have %d bytes, got %d".formatted(MAX_RECORD_BYTES, record.length));
@@ -41,13 +46,15 @@ public final class Write {
     if (retryKey == null) {
       key = 0;
       check = 0;
+      digest = 0;
       return;
     }
     MessageDigest sha = SHA_256.get();
     sha.update(Records.kind(record, 0));
     byte[] named = sha.digest(retryKey);
     key = Bytes.getLong(named, 0);
-    check = Fingerprint.check(Bytes.getU16(named, 8), Bytes.getInt(sha.digest(content), 0));
+    check = Fingerprint.check(Bytes.getU16(named, 8), Bytes.getInt(sha.digest(plainRecord), 0));
+    digest = Bytes.getLong(sha.digest(content), 0) | 1;
   }
 
   Write(byte[] planRecord) {
@@ -55,6 +62,7 @@ public final class Write {
     keyed = false;
     key = 0;
     check = 0;
+    digest = 0;
   }
 
   public byte[] record() {
@@ -72,5 +80,9 @@ public final class Write {
 
   public long check() {
     return check;
+  }
+
+  public long digest() {
+    return digest;
   }
 }

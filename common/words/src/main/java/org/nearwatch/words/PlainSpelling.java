@@ -49,6 +49,13 @@ final class PlainSpelling {
     return at;
   }
 
+  static String of(String words) {
+    byte[] bytes = words.getBytes(UTF_8);
+    var plain = new Buffer();
+    append(bytes, 0, bytes.length, plain);
+    return new String(plain.bytes, 0, plain.length, UTF_8);
+  }
+
   /** Appends the plain spelling of whole words, with the gaps between them. */
   static void append(byte[] words, int from, int to, Buffer out) {
     for (int at = from; at < to; ) {

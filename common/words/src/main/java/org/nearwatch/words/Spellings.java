@@ -1,15 +1,19 @@
 package org.nearwatch.words;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a keyword find a word that is typed in another way. Reusable, and confined to one thread.
+ * Lets a keyword find a word that a post types in another way. Reusable, and confined to one
+ * thread.
  *
- * <p>A keyword is stored in its {@link PlainSpelling}, and once more with its hyphens closed up. A
- * post keeps its words as typed, which the keywords stored by earlier versions need. After them it
- * gets further fields: each stretch that reads otherwise in one of those two spellings.
+ * <p>A post keeps its words as typed, which the keywords stored by earlier versions need. After
+ * them it gets further fields: each stretch that reads otherwise in its {@link PlainSpelling}, or
+ * with some of its hyphens closed up.
  */
 public final class Spellings {
   /**
@@ -19,8 +23,20 @@ public final class Spellings {
    */
   static final int CONTEXT_WORDS = 5;
 
+  /** A keyword that covers so many joints may close any of them. One more doubles the stretches. */
+  static final int MIXED_JOINTS = 3;
+
+  /**
+   * Each bit says whether a joint is closed, and the bits repeat along the post. There is one more
+   * than a keyword covers, for the open joints on its two sides. Those that close pairs come first.
+   */
+  private static final int[] MIXES = {5, 10, 1, 2, 4, 8, 3, 6, 12, 9, 7, 14, 13, 11};
+
   private final Buffer out = new Buffer();
-  private final Buffer closed = new Buffer();
+  private final Buffer source = new Buffer();
+
+  /** Each word with its neighbours that is in a stretch already. */
+  private Set<String> included = new HashSet<>();
 
   /** The stretch of the source that waits to be written; it grows while the next one meets it. */
   private int stretchFrom;
@@ -29,16 +45,14 @@ public final class Spellings {
 
   /** True of "2,5kg" and "1,000", but not of a list such as "37,38,39". For occasional use. */
   public static boolean hasNumberWithComma(String text) {
-    byte[] words = Words.of(text).getBytes(UTF_8);
-    var plain = new Buffer();
-    PlainSpelling.append(words, 0, words.length, plain);
-    return new String(plain.toBytes(), UTF_8).contains(",");
+    return PlainSpelling.of(Words.of(text)).contains(",");
   }
 
   /**
    * The words to store for a post, or null if they are the words as typed.
    *
-   * @param mostBytes the words as typed must fit this, and the stretches are cut off at it
+   * @param mostBytes stretches with only some of their joints closed are added while they fit this.
+   *     The others are always there, so the caller must check the length.
    */
   public byte @Nullable [] ofPost(Words post, int mostBytes) {
     byte[] words = post.buffer();
@@ -47,50 +61,21 @@ public final class Spellings {
     if (telltale == length && post.joints() == 0) {
       return null;
     }
+    included = new HashSet<>();
     out.length = 0;
     out.add(words, 0, length);
     while (telltale < length) {
       int end = Buffer.wordEnd(words, telltale, length);
-      int start = Buffer.wordStart(words, 0, telltale);
-      if (!isPlain(words, start, end)) {
-        include(words, start, end, length);
+      if (!isPlain(words, Buffer.wordStart(words, 0, telltale), end)) {
+        include(words, telltale, length);
       }
       telltale = PlainSpelling.nextTelltale(words, end, length);
     }
     writeStretch(words);
-    if (post.joints() > 0) {
-      addClosedUp(post);
-    }
-    if (out.length > mostBytes) {
-      out.length = Buffer.wordStart(out.bytes, 0, mostBytes + 1) - 1;
-    }
+    addClosedUp(post, _ -> true);
+    addPairs(post);
+    addMixes(post, mostBytes);
     return out.length == length ? null : out.toBytes();
-  }
-
-  /** One or two spellings of each keyword, or null if they are the words as typed. */
-  public byte @Nullable [] ofKeywords(Words keywords) {
-    byte[] words = keywords.buffer();
-    int length = keywords.length();
-    if (PlainSpelling.nextTelltale(words, 0, length) == length && keywords.joints() == 0) {
-      return null;
-    }
-    closeUp(keywords);
-    out.length = 0;
-    for (int from = 0, closedFrom = 0; from < length; ) {
-      int to = fieldEnd(words, from, length);
-      int closedTo = fieldEnd(closed.bytes, closedFrom, closed.length);
-      int plain = addField(words, from, to);
-      if (wordsFrom(plain) > CONTEXT_WORDS + 1 && !out.endsWith(plain, words, from, to)) {
-        // A stretch may be too short for it, so it must also be found as typed.
-        out.add('\n');
-        out.add(words, from, to);
-      } else if (closedTo - closedFrom < to - from) {
-        addField(closed.bytes, closedFrom, closedTo);
-      }
-      from = to + 1;
-      closedFrom = closedTo + 1;
-    }
-    return out.endsWith(0, words, 0, length) ? null : out.toBytes();
   }
 
   private boolean isPlain(byte[] words, int from, int to) {
@@ -101,92 +86,108 @@ public final class Spellings {
     return same;
   }
 
-  private void addClosedUp(Words post) {
-    closeUp(post);
-    for (int i = 0, end = 0; i < post.joints(); i++) {
-      int at = post.joint(i) - i;
-      if (at >= end) {
-        int start = Buffer.wordStart(closed.bytes, 0, at);
-        end = Buffer.wordEnd(closed.bytes, at, closed.length);
-        include(closed.bytes, start, end, closed.length);
+  private void addMixes(Words post, int mostBytes) {
+    int fitting = out.length;
+    addInnerModels(post.buffer(), post.length());
+    for (int i = 0; i < MIXES.length && post.joints() > 1 && out.length <= mostBytes; i++) {
+      fitting = out.length;
+      int mix = MIXES[i];
+      addClosedUp(post, joint -> (mix >> (joint % (MIXED_JOINTS + 1)) & 1) != 0);
+    }
+    if (out.length > mostBytes) {
+      out.length = fitting;
+    }
+  }
+
+  private void addClosedUp(Words post, IntPredicate isClosed) {
+    post.closeUp(isClosed, source);
+    for (int i = 0, dropped = 0, end = 0; i < post.joints(); i++) {
+      if (isClosed.test(i)) {
+        int at = post.joint(i) - dropped++;
+        end = at < end ? end : include(source.bytes, at, source.length);
       }
     }
-    writeStretch(closed.bytes);
-    // In a chain such as "e-bike-akku", each pair is a word too.
+    writeStretch(source.bytes);
+  }
+
+  /** In a chain such as "e-bike-akku", each pair is a word, even where the mixes do not fit. */
+  private void addPairs(Words post) {
     byte[] words = post.buffer();
     for (int i = 0; i < post.joints(); i++) {
       int start = Buffer.wordStart(words, 0, post.joint(i));
       int end = Buffer.wordEnd(words, post.joint(i) + 1, post.length());
       if ((i > 0 && post.joint(i - 1) == start - 1)
           || (i + 1 < post.joints() && post.joint(i + 1) == end)) {
-        closed.length = 0;
-        closed.add(words, start, post.joint(i));
-        closed.add(words, post.joint(i) + 1, end);
-        addField(closed.bytes, 0, closed.length);
+        source.length = 0;
+        source.add(words, start, post.joint(i));
+        source.add(words, post.joint(i) + 1, end);
+        include(source.bytes, 0, source.length);
+        writeStretch(source.bytes);
       }
     }
   }
 
-  private void closeUp(Words words) {
-    closed.length = 0;
-    int from = 0;
-    for (int i = 0; i < words.joints(); i++) {
-      closed.add(words.buffer(), from, words.joint(i));
-      from = words.joint(i) + 1;
+  /** "55r16" has the word "r16". */
+  private void addInnerModels(byte[] words, int length) {
+    source.length = 0;
+    for (int at = 0; at < length; at++) {
+      if (startsInnerModel(words, at, length)) {
+        source.add(' ');
+      }
+      source.add(words[at]);
     }
-    closed.add(words.buffer(), from, words.length());
+    for (int at = 0, added = 0; source.length > length && at < length; at++) {
+      if (startsInnerModel(words, at, length)) {
+        include(source.bytes, at + ++added, source.length);
+      }
+    }
+    writeStretch(source.bytes);
   }
 
-  /** Adds a word and its neighbours in its field to the stretch, or starts another with them. */
-  private void include(byte[] source, int start, int end, int length) {
-    int from = start;
+  /** The "x" of "4x4" is a times sign, and a model's number has no decimals. */
+  private static boolean startsInnerModel(byte[] words, int at, int length) {
+    if (at == 0 || !Words.isDigit(words[at - 1]) || !Words.isLetter(words[at])) {
+      return false;
+    }
+    int end = at + 1;
+    while (end < length && Words.isDigit(words[end])) {
+      end++;
+    }
+    return words[at] != 'x' && end > at + 1 && (end == length || words[end] != ',');
+  }
+
+  /**
+   * Adds a word and its neighbours in its field to the stretch, or starts another with them.
+   * Returns the word's end.
+   */
+  private int include(byte[] words, int inside, int length) {
+    int end = Buffer.wordEnd(words, inside, length);
+    int from = Buffer.wordStart(words, 0, inside);
     int to = end;
     for (int n = 0; n < CONTEXT_WORDS; n++) {
-      if (from > stretchTo && source[from - 1] == ' ') {
-        from = Buffer.wordStart(source, 0, from - 1);
+      if (from > 0 && words[from - 1] == ' ') {
+        from = Buffer.wordStart(words, 0, from - 1);
       }
-      if (to < length && source[to] == ' ') {
-        to = Buffer.wordEnd(source, to + 1, length);
+      if (to < length && words[to] == ' ') {
+        to = Buffer.wordEnd(words, to + 1, length);
       }
     }
-    if (from > stretchTo) {
-      writeStretch(source);
-      stretchFrom = from;
+    if (included.add(new String(words, from, to - from, ISO_8859_1))) {
+      if (from > stretchTo) {
+        writeStretch(words);
+        stretchFrom = from;
+      }
+      stretchTo = to;
     }
-    stretchTo = to;
+    return end;
   }
 
-  private void writeStretch(byte[] source) {
+  private void writeStretch(byte[] words) {
     if (stretchTo > stretchFrom) {
-      addField(source, stretchFrom, stretchTo);
+      out.add('\n');
+      PlainSpelling.append(words, stretchFrom, stretchTo, out);
     }
     stretchFrom = 0;
     stretchTo = 0;
-  }
-
-  /** Adds words in their plain spelling, and returns where they start. */
-  private int addField(byte[] source, int from, int to) {
-    if (out.length > 0) {
-      out.add('\n');
-    }
-    int start = out.length;
-    PlainSpelling.append(source, from, to, out);
-    return start;
-  }
-
-  private int wordsFrom(int start) {
-    int count = 1;
-    for (int at = start; at < out.length; at++) {
-      count += out.bytes[at] == ' ' ? 1 : 0;
-    }
-    return count;
-  }
-
-  private static int fieldEnd(byte[] words, int from, int to) {
-    int at = from;
-    while (at < to && words[at] != '\n') {
-      at++;
-    }
-    return at;
   }
 }

@@ -3,6 +3,7 @@ package org.nearwatch.words;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,6 +170,19 @@ public final class Words {
     return joints[index];
   }
 
+  /** Copies the words, without the joints whose indexes are chosen. */
+  void closeUp(IntPredicate chosen, Buffer into) {
+    into.length = 0;
+    int from = 0;
+    for (int i = 0; i < jointCount; i++) {
+      if (chosen.test(i)) {
+        into.add(words, from, joints[i]);
+        from = joints[i] + 1;
+      }
+    }
+    into.add(words, from, length);
+  }
+
   private void addJoint(int gap) {
     if (jointCount == joints.length) {
       joints = Arrays.copyOf(joints, 2 * jointCount);
@@ -209,7 +223,8 @@ public final class Words {
 
   /**
    * A hyphen between letters, or what stands between a model's letter and its number. A space does
-   * not count where the letter may be a word, an ending or a unit: "a 4", "men's 10", "2 x 4".
+   * not count where the letter may be a word, an ending or a times sign: "a 4", "men's 10", "2 x
+   * 4".
    */
   private static boolean isJoint(byte[] text, int start, int end) {
     byte last = text[end - 1];
@@ -217,13 +232,17 @@ public final class Words {
     if (!isDigit(next)) {
       return text[end] == '-' && (isLetter(last) || last < 0) && (isLetter(next) || next < 0);
     }
-    if (end > start + 1 || !isLetter(last) || (start > 0 && text[start - 1] == '\'')) {
+    boolean isEnding =
+        start > 1
+            && (text[start - 1] == '\'' || text[start - 1] == '`')
+            && isWordByte(text[start - 2]);
+    if (end > start + 1 || !isLetter(last) || isEnding) {
       return false;
     }
     return text[end] == '-'
         || (text[end] == ' '
             && "aeiouy".indexOf(last) < 0
-            && !(start > 1 && isDigit(text[start - 2])));
+            && !(last == 'x' && start > 1 && isDigit(text[start - 2])));
   }
 
   private static int wordEnd(byte[] text, int start, int limit) {
@@ -270,7 +289,7 @@ public final class Words {
     return isLetter(b) || isDigit(b) || b < 0;
   }
 
-  private static boolean isLetter(byte b) {
+  static boolean isLetter(byte b) {
     return b >= 'a' && b <= 'z';
   }
 

@@ -49,15 +49,23 @@ class SpellingsPropertiesTest {
       int to = Math.min(words.size(), from + Spellings.CONTEXT_WORDS + 1);
       assertThat(Stored.mentions(post, String.join(" ", words.subList(from, to)))).isTrue();
     }
-    assertThat(post.lines().skip(1)).allMatch(stretch -> Stored.mentions(plain, stretch));
+    assertThat(post.lines().skip(1))
+        .allMatch(
+            stretch -> Stored.mentions(plain, stretch) || hasInnerModel(typed, plain, stretch));
+  }
+
+  /** The stretch of a word like "55r16" differs from the plain spelling only in its gaps. */
+  private static boolean hasInnerModel(String typed, String plain, String stretch) {
+    return typed.matches("(?s).*\\d[a-wyz]\\d.*")
+        && plain.replaceAll("[ ,]", "").contains(stretch.replaceAll("[ ,]", ""));
   }
 
   @Property(tries = 5_000)
-  void eachKeywordHasOneOrTwoSpellingsAndNoWordIsEmpty(
+  void eachKeywordHasFewSpellingsAndNoWordIsEmpty(
       @ForAll("text") String one, @ForAll("text") String other) {
     long keywords = Stored.words(one, other).toString().lines().count();
     String stored = Stored.keywords(one, other);
-    assertThat(stored.lines().count()).isBetween(keywords, 2 * keywords);
+    assertThat(stored.lines().count()).isBetween(keywords, KeywordSpellings.MOST * keywords);
     assertThat(stored).isEqualTo((Stored.keywords(one) + "\n" + Stored.keywords(other)).strip());
     assertThat(List.of(stored, Stored.post(one, other)))
         .allMatch(words -> words.matches("([^ \n]++([ \n][^ \n]++)*+)?"));

@@ -3,9 +3,11 @@ package org.nearwatch.words;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.testkit.KnownBug;
 
 class SpellingsTest {
   @ParameterizedTest
@@ -52,6 +54,22 @@ class SpellingsTest {
           escooter      | E-Scooter-Akku
           escooterakku  | E-Scooter-Akku
           usb-c 65w     | USBC 65 W charger
+          kinder escooter       | Kinder-E-Scooter
+          escooter akku         | E-Scooter-Akku
+          rote kinder tshirts   | Drei rote Kinder-T-Shirts
+          kinder escooter akku  | Neu-Kinder-E-Scooter-Akku-Ladekabel
+          pixel a7              | Pixel-A-7
+          escooter hi fi        | E-Scooter, Hi-Fi
+          e-scooter hi-fi       | escooter hi fi
+          205/55 r16            | Tyres 205/55R16
+          205/55r16             | Tyres 205/55 R16
+          r16                   | Tyres 205/55R16
+          90x200                | Mattress 90 x200
+          90 x200               | Mattress 90x200
+          90 x 200              | Mattress 90 x200
+          90 x200               | Mattress 90 x 200
+          s23                   | 2023 S 23
+          s23                   | the 'S 23' model
           """)
   void aKeywordFindsAnotherSpelling(String keyword, String text) {
     assertThat(Stored.mentions(Stored.post(text), Stored.keywords(keyword))).isTrue();
@@ -76,6 +94,11 @@ class SpellingsTest {
           a4          | a 4 seater
           s10         | Men's 10
           x4          | 2 x 4
+          x4          | Jeep 4x4
+          s10         | Men`s 10
+          4           | 2018 A4
+          5 m         | Rug 3b2,5m
+          kinderscooter | Kinder-E-Scooter
           w           | Mercedes W124
           tshirt      | t shirt
           forest      | for est.
@@ -103,12 +126,46 @@ class SpellingsTest {
   }
 
   @Test
-  void aPostThatIsFullKeepsTheWholeWordsThatFit() {
-    Words words = Stored.words("e-bike 36V");
-    assertThat(new Spellings().ofPost(words, 22))
+  void aPostThatRepeatsItselfGainsEachStretchOnce() {
+    byte[] stored = new Spellings().ofPost(Stored.words("ﷺ ".repeat(1900) + "zebra7"), 0xffff);
+    assertThat(stored).hasSizeLessThan(0xffff).asString(UTF_8).endsWith(" zebra 7");
+  }
+
+  @Test
+  void aPostThatIsFullKeepsItsHyphensAllOpenAllClosedAndInPairs() {
+    assertThat(new Spellings().ofPost(Stored.words("e-bike-akku 36V"), 10))
         .asString(UTF_8)
-        .isEqualTo("e bike 36v\ne bike 36 v");
-    assertThat(new Spellings().ofPost(words, 19)).asString(UTF_8).isEqualTo("e bike 36v\ne bike");
-    assertThat(new Spellings().ofPost(words, 10)).isNull();
+        .isEqualTo("e bike akku 36v\ne bike akku 36 v\nebikeakku 36 v\nebike\nbikeakku");
+  }
+
+  @Test
+  @KnownBug("a post of many hundred hyphens has no room for all ways to close some of them")
+  void aKeywordMayCloseSomeHyphensOfAPostThatIsFullOfThem() {
+    var text = new StringBuilder();
+    for (char one = 'a'; one <= 'z'; one++) {
+      for (char other = 'a'; other <= 'z'; other++) {
+        text.append("chain-of-%c%cparts-".formatted(one, other));
+      }
+    }
+    byte[] stored = new Spellings().ofPost(Stored.words(text.toString()), 0xffff);
+    assertThat(Stored.mentions(new String(stored, UTF_8), "chain ofmmparts chain")).isTrue();
+    assertThat(Stored.mentions(new String(stored, UTF_8), "chain ofmmpartschain")).isTrue();
+  }
+
+  @Test
+  void aKeywordMayCloseAnyThreeHyphensOfALongChain() {
+    List<String> parts = List.of("ab cd ef gh ij kl mn op qr st uv".split(" "));
+    String post = Stored.post(String.join("-", parts));
+    for (int from = 0; from + 4 <= parts.size(); from++) {
+      for (int mix = 0; mix < 8; mix++) {
+        var keyword = new StringBuilder(parts.get(from));
+        for (int i = 0; i < 3; i++) {
+          keyword.append((mix >> i & 1) == 0 ? " " : "").append(parts.get(from + i + 1));
+        }
+        assertThat(Stored.mentions(post, Stored.keywords(keyword.toString())))
+            .as(keyword::toString)
+            .isTrue();
+      }
+    }
   }
 }

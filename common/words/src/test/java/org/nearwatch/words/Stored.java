@@ -14,7 +14,7 @@ final class Stored {
 
   static String keywords(String... keywords) {
     Words words = words(keywords);
-    byte[] respelled = new Spellings().ofKeywords(words);
+    byte[] respelled = KeywordSpellings.of(words);
     return respelled == null ? words.toString() : new String(respelled, UTF_8);
   }
 

@@ -21,8 +21,8 @@ record Checkpoint(int version, List<Listed> files, byte[] state) {
   static final String TICKS = "ticks-";
   static final String KEYS = "keys-";
 
-  /** In version 1, the state has no rules and no checksums. */
-  private static final Format FORMAT = new Format("feed-checkpoint", 2);
+  /** In version 1, the state has no rules and no checksums. Before 3, no retry key has a digest. */
+  private static final Format FORMAT = new Format("feed-checkpoint", 3);
 
   private static final Pattern SEGMENT = Pattern.compile("(" + TICKS + "|" + KEYS + ")\\d{16}");
 

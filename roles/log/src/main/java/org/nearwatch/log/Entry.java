@@ -16,10 +16,11 @@ import org.nearwatch.core.wire.WireWriter;
  *   WRITES_OUTSIDE  some groups, then as WRITES, but a subscribe that falls into one is rejected
  * </pre>
  *
- * <p>The id lets the node that proposed an entry know it again.
+ * <p>The id lets the node that proposed an entry know it again. Before version 3, a fingerprint has
+ * no digest.
  */
 final class Entry {
-  static final Format FORMAT = new Format("feed-entry", 2);
+  static final Format FORMAT = new Format("feed-entry", 3);
 
   enum Item {
     WRITES,

@@ -55,6 +55,7 @@ final class FeedState {
   private WireWriter records = new WireWriter(0);
   private int tickFrom;
   private int tickCount;
+  private boolean hasDigests;
   private long duplicates;
   private Rules rules;
   private int checksum;
@@ -136,7 +137,7 @@ final class FeedState {
   /** Applies the next entry, and returns its id. */
   long apply(LogPoint point, byte[] entry, Effects effects) {
     WireReader in = new WireReader(entry);
-    var _ = Entry.FORMAT.expectSince(1, in);
+    hasDigests = Entry.FORMAT.expectSince(1, in) > 2;
     long id = in.i64();
     long lastWallMillis = wallMillis;
     wallMillis = in.varlong();
@@ -206,6 +207,7 @@ final class FeedState {
     for (int left = in.varint(); left > 0; left--) {
       long key = in.i64();
       long check = in.i64();
+      long digest = readDigest(in);
       int length = in.varint();
       int at = in.skip(length);
       long found = keys.find(key, check, searchedAfter);
@@ -215,11 +217,14 @@ final class FeedState {
       } else if (found == RetryKeys.ABSENT && spent) {
         verdict = Verdict.PASSED_OVER;
       } else if (found == RetryKeys.ABSENT) {
-        boolean stored = store(key, check, data, at, length, closed, effects);
+        boolean stored = store(key, check, digest, data, at, length, closed, effects);
         verdict = stored ? Verdict.STORED : Verdict.REJECTED;
         found = stored ? ordinal : RetryKeys.ABSENT;
-      } else if (Fingerprint.sameContent(keys.check(found), check)) {
-        verdict = keys.check(found) == check ? Verdict.SAME_ATTEMPT : Verdict.DUPLICATE;
+      } else if (keys.isRepeatedBy(found, check, digest)) {
+        verdict =
+            Fingerprint.sameAttempt(keys.check(found), check)
+                ? Verdict.SAME_ATTEMPT
+                : Verdict.DUPLICATE;
         duplicates++;
       } else {
         verdict = Verdict.CONFLICT;
@@ -246,20 +251,29 @@ final class FeedState {
     for (int left = writes.varint(); left > 0; left--) {
       long key = writes.i64();
       long check = writes.i64();
+      long digest = readDigest(writes);
       writes.skip(writes.varint());
       long found = keys.find(key, check);
-      any |= found != RetryKeys.ABSENT && keys.check(found) == check;
+      any |=
+          found != RetryKeys.ABSENT
+              && keys.isRepeatedBy(found, check, digest)
+              && Fingerprint.sameAttempt(keys.check(found), check);
     }
     return any;
   }
 
+  private long readDigest(WireReader in) {
+    return hasDigests ? in.i64() : 0;
+  }
+
   /** Whether any key of this request may be remembered. It also brings them into the cache. */
   private boolean mayKnowAny(WireReader writes) {
+    int fingerprintBytes = Fingerprint.BYTES - (hasDigests ? 0 : Long.BYTES);
     boolean any = false;
     for (int left = writes.varint(); left > 0; left -= RetryKeys.BATCH) {
       int count = Math.min(left, RetryKeys.BATCH);
       for (int i = 0; i < count; i++) {
-        keys.expect(i, Bytes.getLong(writes.array(), writes.skip(Fingerprint.BYTES)));
+        keys.expect(i, Bytes.getLong(writes.array(), writes.skip(fingerprintBytes)));
         writes.skip(writes.varint());
       }
       any |= keys.fetch(count);
@@ -268,17 +282,24 @@ final class FeedState {
   }
 
   private boolean store(
-      long key, long check, byte[] data, int at, int length, Set<Integer> closed, Effects effects) {
+      long key,
+      long check,
+      long digest,
+      byte[] data,
+      int at,
+      int length,
+      Set<Integer> closed,
+      Effects effects) {
     return switch (Records.kind(data, at)) {
-      case Records.POST -> storePost(key, check, data, at, length);
+      case Records.POST -> storePost(key, check, digest, data, at, length);
       case Records.PLAN -> storePlan(key, check, data, at, length, effects);
-      default -> storeStamped(key, check, data, at, length, closed);
+      default -> storeStamped(key, check, digest, data, at, length, closed);
     };
   }
 
-  private boolean storePost(long key, long check, byte[] data, int at, int length) {
+  private boolean storePost(long key, long check, long digest, byte[] data, int at, int length) {
     admission.observePost(position + 1, data, at);
-    append(key, check, 0, 0, data, at, length);
+    append(key, check, digest, 0, 0, data, at, length);
     return true;
   }
 
@@ -292,14 +313,14 @@ final class FeedState {
     }
     endTick(effects);
     plan = next;
-    append(key, check, 0, 0, data, at, length);
+    append(key, check, 0, 0, 0, data, at, length);
     endTick(effects);
     planChecksum = checksum;
     return true;
   }
 
   private boolean storeStamped(
-      long key, long check, byte[] data, int at, int length, Set<Integer> closed) {
+      long key, long check, long digest, byte[] data, int at, int length, Set<Integer> closed) {
     if (plan.lanes().isEmpty()) {
       return false;
     }
@@ -314,16 +335,17 @@ final class FeedState {
     }
     int anchor = subscription.anchor();
     int lane = subscription.lane();
-    append(key, check, anchor, lane, data, at, length);
+    append(key, check, digest, anchor, lane, data, at, length);
     Records.stamp(records.array(), records.size() - length, anchor, lane, group.id());
     return true;
   }
 
-  private void append(long key, long check, int anchor, int lane, byte[] data, int at, int length) {
+  private void append(
+      long key, long check, long digest, int anchor, int lane, byte[] data, int at, int length) {
     position++;
     tickCount++;
-    keys.add(++ordinal, key, check, anchor, lane);
-    RetryKeys.writeRow(keyRows, key, check, anchor, lane);
+    keys.add(++ordinal, key, Fingerprint.kept(check, digest), anchor, lane, (int) digest);
+    keys.writeNewest(keyRows, hasDigests);
     records.bytes(data, at, length);
   }
 

@@ -22,9 +22,9 @@ final class RetryKeys {
    * ordinals alone. A bucket keeps 32 bits of an ordinal. One that is left alone for 2^32 records
    * leads into some other chain, where no key can match.
    *
-   *   row   key:8 check:8 anchor:4 lane:2, as on disk, then distance:4
+   *   row   key:8 check:8 anchor:4 lane:2 digest:4, as on disk, then distance:4
    *
-   * That is 26 bytes a record and 4 a bucket: 480 MB for 16 million. The rows come as needed.
+   * That is 30 bytes a record and 4 a bucket: 544 MB for 16 million. The rows come as needed.
    */
 
   static final long ABSENT = 0;
@@ -38,14 +38,15 @@ final class RetryKeys {
   private static final int CHECK = 8;
   private static final int ANCHOR = 16;
   private static final int LANE = 20;
-  private static final int DISTANCE = 22;
-  private static final int ROW_BYTES = 26;
+  private static final int DIGEST = 22;
+  private static final int DISTANCE = 26;
+  private static final int ROW_BYTES = 30;
 
   /**
    * Just under 8 MiB, which G1 puts into whole regions of its own. It would copy smaller chunks out
    * of the young generation, in pauses of half a second when a node starts.
    */
-  private static final int CHUNK_ROWS = 322_000;
+  private static final int CHUNK_ROWS = 279_000;
 
   /**
    * Past this the table takes its full size at once. Growing in steps stalled all nodes together.
@@ -161,6 +162,15 @@ final class RetryKeys {
     return ABSENT;
   }
 
+  /** Whether a write with the key of this record also has its content. */
+  boolean isRepeatedBy(long ordinal, long check, long digest) {
+    int kept = Bytes.getInt(chunk(ordinal), offset(ordinal) + DIGEST);
+    return kept == 0
+        ? Fingerprint.sameContent(check(ordinal), check)
+        : kept == (int) digest
+            && Fingerprint.sameContent(check(ordinal), Fingerprint.kept(check, digest));
+  }
+
   long check(long ordinal) {
     return Bytes.getLong(chunk(ordinal), offset(ordinal) + CHECK);
   }
@@ -174,7 +184,7 @@ final class RetryKeys {
   }
 
   /** Remembers the next record. */
-  void add(long ordinal, long key, long check, int anchor, int lane) {
+  void add(long ordinal, long key, long check, int anchor, int lane, int digest) {
     if (last == 0) {
       first = ordinal;
     } else if (ordinal != last + 1) {
@@ -192,6 +202,7 @@ final class RetryKeys {
     Bytes.setLong(rows, at + CHECK, check);
     Bytes.setInt(rows, at + ANCHOR, anchor);
     Bytes.setU16(rows, at + LANE, lane);
+    Bytes.setInt(rows, at + DIGEST, digest);
     link(ordinal, key, rows, at);
   }
 
@@ -209,9 +220,9 @@ final class RetryKeys {
     return rows;
   }
 
-  /** Writes a row as it is kept on disk. */
-  static void writeRow(WireWriter out, long key, long check, int anchor, int lane) {
-    out.i64(key).i64(check).i32(anchor).u16(lane);
+  /** Writes the newest row as it is kept on disk. Entries without digests give shorter rows. */
+  void writeNewest(WireWriter out, boolean withDigest) {
+    out.raw(chunk(last), offset(last), withDigest ? DISTANCE : DIGEST);
   }
 
   /** Adds the rows that follow the ordinal {@code after}, through {@code end}. */
@@ -219,23 +230,25 @@ final class RetryKeys {
     if (after < 0 || end <= after || (last != 0 && after != last)) {
       throw new MalformedException("the retry keys after " + after + " do not follow " + last);
     }
+    int width = in.remaining() / (end - after) == DIGEST ? DIGEST : DISTANCE;
     for (long done = after; done < end; done += BATCH) {
       int count = (int) Math.min(BATCH, end - done);
-      readBatch(done + 1, count, in.array(), in.skip(count * DISTANCE));
+      readBatch(done + 1, count, in.array(), in.skip(count * width), width);
     }
   }
 
-  private void readBatch(long ordinal, int count, byte[] data, int from) {
+  private void readBatch(long ordinal, int count, byte[] data, int from, int width) {
     for (int i = 0; i < count; i++) {
-      fetching[i] = buckets[bucket(Bytes.getLong(data, from + i * DISTANCE))];
+      fetching[i] = buckets[bucket(Bytes.getLong(data, from + i * width))];
     }
-    for (int i = 0, at = from; i < count; i++, at += DISTANCE) {
+    for (int i = 0, at = from; i < count; i++, at += width) {
       add(
           ordinal + i,
           Bytes.getLong(data, at),
           Bytes.getLong(data, at + CHECK),
           Bytes.getInt(data, at + ANCHOR),
-          Bytes.getU16(data, at + LANE));
+          Bytes.getU16(data, at + LANE),
+          width == DIGEST ? 0 : Bytes.getInt(data, at + DIGEST));
     }
   }
 

@@ -69,7 +69,7 @@ class BadInputTest {
   }
 
   private static Message request(long key, byte[] record) {
-    WireWriter out = new WireWriter().varint(1).varint(1).i64(key).i64(0).bytes(record);
+    WireWriter out = new WireWriter().varint(1).varint(1).i64(key).i64(0).i64(0).bytes(record);
     return new Message(WriteProtocol.SERVICE, out.toBytes());
   }
 

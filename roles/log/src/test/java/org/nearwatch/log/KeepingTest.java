@@ -226,12 +226,12 @@ class KeepingTest {
   @Test
   void aCheckpointOfALaterVersionStopsTheNodeAndIsLeftAlone() throws IOException {
     machine.kill();
-    WireWriter later = new Format("feed-checkpoint", 3).write(new WireWriter());
+    WireWriter later = new Format("feed-checkpoint", 4).write(new WireWriter());
     later.i32(Bytes.checksum(later.array(), 0, later.size()));
     machine.disk().writeAtomically(Checkpoint.FILE, later.array(), later.size());
     log.start(victim);
 
-    assertThatThrownBy(() -> world.runFor(1000)).hasMessageContaining("feed-checkpoint version 3");
+    assertThatThrownBy(() -> world.runFor(1000)).hasMessageContaining("feed-checkpoint version 4");
     assertThat(machine.disk().readAll(Checkpoint.FILE)).isEqualTo(later.toBytes());
   }
 

@@ -22,6 +22,7 @@ class RetryKeysTest {
     "70000, 1",
     "700000, 1",
     "322000, 321000",
+    "279000, 278000",
     "3000, 4294900000"
   })
   void agreesWithAMapThatForgetsByOrdinal(int window, long first) {
@@ -45,7 +46,7 @@ class RetryKeysTest {
       long found = keys.find(name >> 1, check);
       assertThat(found).isEqualTo(expected);
       if (found == RetryKeys.ABSENT) {
-        keys.add(++last, name >> 1, check, (int) -name, (int) name & 0xffff);
+        keys.add(++last, name >> 1, check, (int) -name, (int) name & 0xffff, 0);
         plain.put(name, last);
       } else {
         assertThat(keys.anchor(found)).isEqualTo((int) -name);
@@ -69,7 +70,7 @@ class RetryKeysTest {
       keys.resize(window);
       for (int left = random.nextInt(200_000); left > 0; left--) {
         last++;
-        keys.add(last, last, 0, (int) last, 0);
+        keys.add(last, last, 0, (int) last, 0, 0);
       }
       oldest = Math.max(oldest, last - window + 1);
 

@@ -1,5 +1,6 @@
 package org.nearwatch.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,8 @@ import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.Write;
+import org.nearwatch.feed.WriteProtocol.Verdict;
 import org.nearwatch.testkit.SimDisk;
 
 /** If a pinned figure here changes, the rules have. Leave it, and raise {@link Rules#VERSION}. */
@@ -69,6 +72,28 @@ class RulesTest {
   }
 
   @Test
+  void retriesAreKnownByTheirDigestOrAsAnEarlierReleaseKnewThem() throws IOException {
+    Write old = write("old", "words", "sent");
+    Replay replay = new Replay(Story.WINDOW);
+    WireWriter entry = new Format("feed-entry", 2).write(new WireWriter()).i64(7).varint(0);
+    entry.u8(0).varint(1).i64(old.key()).i64(old.check()).bytes(old.record());
+    replay.apply(entry.toBytes());
+    assertThat(replay.send(write("new", "words", "sent"))).isEqualTo(Verdict.STORED);
+    replay.restart(Story.WINDOW);
+
+    assertThat(replay.send(old).isInFeed()).isTrue();
+    assertThat(replay.send(write("old", "other words", "other"))).isEqualTo(Verdict.CONFLICT);
+    assertThat(replay.send(write("new", "other words", "sent")).isInFeed()).isTrue();
+    assertThat(replay.send(write("new", "words", "other"))).isEqualTo(Verdict.CONFLICT);
+    assertThat(replay.ledger.state().position()).isEqualTo(2);
+  }
+
+  private static Write write(String key, String body, String sent) {
+    byte[] record = Samples.postRecord(body);
+    return new Write(record, key.getBytes(UTF_8), sent.getBytes(UTF_8), record);
+  }
+
+  @Test
   void rulesOfALaterVersionStopTheNode() throws IOException {
     Replay replay = new Replay(Story.WINDOW);
     byte[] entry = naming(new Rules(Rules.VERSION + 1, 1));
@@ -97,6 +122,14 @@ class RulesTest {
 
     void apply(byte[] entry) {
       ledger.state().apply(new LogPoint(1, ledger.state().applied().index() + 1), entry, this);
+    }
+
+    Verdict send(Write write) {
+      verdicts.clear();
+      WireWriter entry = Entry.begin(1, 0, PRESENT, 0).u8(Entry.Item.WRITES.ordinal()).varint(1);
+      entry.i64(write.key()).i64(write.check()).i64(write.digest()).bytes(write.record());
+      apply(entry.toBytes());
+      return Verdict.values()[verdicts.array()[0]];
     }
 
     void restart(int window) throws IOException {

@@ -14,7 +14,10 @@ import static org.nearwatch.log.Samples.posts;
 import static org.nearwatch.log.Samples.subscribe;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -235,12 +238,26 @@ class WritingTest {
   }
 
   @Test
+  void contentsThatShareThirtyTwoBitsOfTheirHashAreStillAConflict() {
+    Map<Long, Write> byCheck = new HashMap<>();
+    Write one = null;
+    Write other = null;
+    for (int price = 0; one == null; price++) {
+      other = new Write(Samples.postRecord("price " + price), "a".getBytes(UTF_8));
+      one = byCheck.put(other.check(), other);
+    }
+    assertThat(log.append(List.of(one, Objects.requireNonNull(other))))
+        .extracting(Outcome::status)
+        .containsExactly(STORED, CONFLICT);
+  }
+
+  @Test
   void aMalformedRecordIsRefusedBeforeItReachesTheLog() {
     LinkHandler sender =
         new LinkHandler() {
           @Override
           public void onOpen(Link link) {
-            WireWriter request = new WireWriter().varint(0).varint(1).i64(1).i64(2);
+            WireWriter request = new WireWriter().varint(0).varint(1).i64(1).i64(2).i64(3);
             link.send(request.bytes(new byte[] {Records.SUBSCRIBE, 0, 0}));
           }
 

@@ -143,7 +143,7 @@ public final class LogFilesTarget implements Target {
   private static byte[] entry(long key, byte[] record) {
     WireWriter out =
         Entry.begin(1, 0, Rules.proposed(SETTINGS), 64).u8(Entry.Item.WRITES.ordinal());
-    return out.varint(1).i64(key).i64(0).bytes(record).toBytes();
+    return out.varint(1).i64(key).i64(0).i64(0).bytes(record).toBytes();
   }
 
   private static void apply(Ledger ledger, byte[] entry) throws IOException {

@@ -29,8 +29,8 @@ public final class Records {
   public static final int MAX_K = 20;
   public static final int MAX_KEYWORDS = 5;
 
-  /** A subscribe's words hold each keyword in one spelling or two, and each counts as a keyword. */
-  public static final int MAX_SPELLINGS = 2 * MAX_KEYWORDS;
+  /** A subscribe's words hold each keyword in up to 16 spellings, and each counts as a keyword. */
+  public static final int MAX_SPELLINGS = 16 * MAX_KEYWORDS;
 
   public static final int MAX_WORDS_BYTES = 0xffff;
 
@@ -161,7 +161,9 @@ public final class Records {
     }
   }
 
-  /** Whether the bytes are one to ten spellings of keywords, none of them empty. */
+  /**
+   * Whether the bytes are 1 to {@link #MAX_SPELLINGS} spellings of keywords, none of them empty.
+   */
   public static boolean areKeywords(byte[] data, int from, int to) {
     int count = 0;
     for (int start = from; start <= to; count++) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
+import org.nearwatch.words.KeywordSpellings;
 import org.nearwatch.words.Spellings;
 import org.nearwatch.words.Words;
 
@@ -174,6 +176,12 @@ public final class WriteParser {
     }
     byte[] folded = finishWords();
     byte[] respelled = spellings.ofPost(words, Records.MAX_WORDS_BYTES);
+    if (respelled != null && respelled.length > Records.MAX_WORDS_BYTES) {
+      throw Problem.invalid(
+          "text and keywords",
+          "at most " + Records.MAX_WORDS_BYTES + " bytes together with their other spellings",
+          respelled.length + " bytes");
+    }
     return good(Op.POST, folded, respelled);
   }
 
@@ -190,7 +198,7 @@ public final class WriteParser {
       throw missing("k", "a whole number from 1 to " + Records.MAX_K);
     }
     byte[] folded = finishWords();
-    return good(Op.SUBSCRIBE, folded, spellings.ofKeywords(words));
+    return good(Op.SUBSCRIBE, folded, KeywordSpellings.of(words));
   }
 
   private Line.Good unsubscribe() {
@@ -211,21 +219,28 @@ public final class WriteParser {
     return words.toBytes();
   }
 
-  private byte[] encodeBody() {
-    escapedName.clear().escaped(name.toCharArray(), 0, name.length());
-    return RecordBody.encode(body, words, escapedName, text, keywords, data);
-  }
-
   /**
-   * A retry is known by the plain record, with the words as typed. So the other spellings and the
-   * way of shortening it are free to change.
+   * A retry is known by the fields that were sent, without any words. Earlier releases knew it by
+   * the plain record, with the words as typed, so those must not change.
    */
   private Line.Good good(Op kind, byte[] folded, byte @Nullable [] respelled) {
-    byte[] encoded = encodeBody();
+    escapedName.clear().escaped(name.toCharArray(), 0, name.length());
+    byte[] encoded = RecordBody.encode(body, words, escapedName, text, keywords, data);
     byte[] plain = record(kind, folded, encoded);
     byte[] whole = respelled == null ? plain : record(kind, respelled, encoded);
     byte[] retryKey = name.isEmpty() ? null : escapedName.toBytes();
-    return new Line.Good(kind, name, new Write(RecordBody.shorten(whole, body), retryKey, plain));
+    byte[] sent = sentFields();
+    return new Line.Good(
+        kind, name, new Write(RecordBody.shorten(whole, body), retryKey, sent, plain));
+  }
+
+  /** The log keeps a hash of these bytes, so their layout must not change. */
+  private byte[] sentFields() {
+    body.clear().i32(e7(lat)).i32(e7(lon)).u8(k);
+    for (JsonOut field : List.of(text, keywords, data)) {
+      body.bytes(field.array(), 0, field.size());
+    }
+    return body.toBytes();
   }
 
   private byte[] record(Op kind, byte[] folded, byte[] encoded) {

@@ -9,7 +9,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -158,7 +161,48 @@ class WriteParserTest {
     }
     String subscribe = "{'lat':0,'lon':0,'k':1,'keywords':['a-b','c-d','e-f','g-h','i-j 5V']}";
     assertThat(words(record(Op.SUBSCRIBE, subscribe.replace('\'', '"'))))
-        .isEqualTo("a b\nab\nc d\ncd\ne f\nef\ng h\ngh\ni j 5 v\nij 5 v");
+        .isEqualTo("a b\nab\nc d\ncd\ne f\nef\ng h\ngh\ni j 5 v\nij 5 v\ni j5 v");
+  }
+
+  @Test
+  void aPostWhoseSpellingsDoNotFitIsRefusedAndNotCut() {
+    String post = "{\"lat\":0,\"lon\":0,\"text\":\"" + "ﷺ".repeat(1985) + " zebra7\"}";
+    assertThatThrownBy(() -> record(Op.POST, post)).hasMessageContaining("their other spellings");
+  }
+
+  @Test
+  void fiveKeywordsFitARecordInAllTheirSpellings() {
+    String keywords = String.join(",", Collections.nCopies(5, "\"1 a1 b1 c1 d1 e1\""));
+    String subscribe = "{\"lat\":0,\"lon\":0,\"k\":1,\"keywords\":[" + keywords + "]}";
+    assertThat(words(record(Op.SUBSCRIBE, subscribe))).hasLineCount(Records.MAX_SPELLINGS);
+  }
+
+  /** Jackson's hash of a name ignores the order of its four-byte pieces after the third. */
+  @Test
+  void theNamesInEarlierPostsDataDoNotMatter() {
+    List<String> stops =
+        new ArrayList<>(List.of("aaa/bbb/ccc/ddd/eee/fff/ggg/hhh/".split("(?<=/)")));
+    var random = new Random(1);
+    for (int i = 0; i < 3000; i++) {
+      Collections.shuffle(stops, random);
+      String data = "{\"route/total/" + String.join("", stops) + "\":1}";
+      assertThat(shown("{\"lat\":0,\"lon\":0,\"text\":\"x\",\"data\":" + data + "}"))
+          .contains(data);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"{\"\\ud83d\\udeb2\":1}", "{\"é🚲\":[\"自\",1.50]}", "\"🚲\"", "-1.0E3", "null"})
+  void dataComesBackAsSpelledAfterTextOfAnyWidth(String data) {
+    assertThat(shown("{\"text\":\"é自🚲\",\"data\": " + data + " ,\"lat\":0,\"lon\":0}"))
+        .contains("\"data\":" + data);
+  }
+
+  @Test
+  void aSyntaxErrorIsPlacedInBytes() {
+    assertThatThrownBy(() -> record(Op.POST, "{\"text\":\"é自🚲"))
+        .hasMessageContaining("fails at byte 18,");
   }
 
   private static String words(byte[] record) {

@@ -1,0 +1,30 @@
+# Keywords missed chains of hyphens, sizes, and spellings past 64 KiB
+
+**Found by** a model trying the product as a new user. `damen ebike` missed "Damen-E-Bike", `10x12` missed "10 x12", `195/65 r15`
+missed "195/65R15", and `zebra7` missed a post of 1,980 ligatures that had it verbatim.
+
+**Cause.** Both sides were stored with all their hyphens open or all closed. A word's plain spelling looked at that word alone, so a
+letter between two numbers was spelled in two ways. Spellings past 64 KiB were cut off.
+
+**Fix.**
+
+- A post gets a stretch for each way of closing any three hyphens in a row. Fourteen repeating patterns do that for a chain of any length.
+- A keyword is stored in each such mix, and with a letter between numbers both on and off the second: up to 16 spellings.
+- "65R15" also has the word `r15`, and "2021 S 21" has `s21`. Only `x` stays a times sign. A backtick counts as an apostrophe in "men`s 21".
+- A stretch that a post has already is not added again, so repetitive posts fit. One that still does not fit is refused.
+
+The words as typed are unchanged, so stored keywords find all that they found.
+
+| rejected | why |
+|---|---|
+| All mixes of six words | 63 copies of each web address in a post |
+| Parting "2018 A4" on the post's side | `4` would find it |
+| Refusing a post whose mixes do not fit | It would refuse lists of parts of 5 KB, which the releases took |
+
+**Tests.** `SpellingsTest`, and `WriteParserTest.aPostWhoseSpellingsDoNotFitIsRefusedAndNotCut`.
+
+**Left.** Mixes are added only while they fit, which ends at about 4 KB of dense hyphens (a `@KnownBug` in `SpellingsTest`). An exact
+cure needs matchers that compare across joints. A retry of a post that an earlier release stored with cut spellings can now get 400.
+
+**Cost.** A chain of two hyphens adds three stretches where it added one, and a long chain up to fifteen. Hyphens that stand
+alone add nothing. A subscription may have 80 terms, not 10. Speed was not measured.
