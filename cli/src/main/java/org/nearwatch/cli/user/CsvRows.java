@@ -2,47 +2,48 @@ package org.nearwatch.cli.user;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
-import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.apache.commons.io.input.ProxyReader;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.cli.user.Header.Line;
 
 /**
- * A table as a spreadsheet saves it. The header is the first line that names a latitude and a
- * longitude column, and it also shows which delimiter is in use.
+ * A table as a spreadsheet saves it, or several in a row. Where a row's cells may not be under
+ * their headings, it is rejected.
  */
 final class CsvRows implements Rows {
-  /** Room for an export's titles, without reading all of a file that has no header. */
-  private static final int HEADER_WITHIN_LINES = 30;
-
   private final BufferedReader in;
   private final Columns columns;
-  private CSVFormat format = CSVFormat.RFC4180;
-  private List<String> header = List.of();
-  private long headerLine;
+  private final boolean mayBeCut;
 
-  CsvRows(BufferedReader in, Columns columns) {
+  /** With {@code mayBeCut}, only a line break shows that the last row is whole. */
+  CsvRows(BufferedReader in, Columns columns, boolean mayBeCut) {
     this.in = in;
     this.columns = columns;
+    this.mayBeCut = mayBeCut;
   }
 
   @Override
   public void readInto(Sink sink) throws IOException, InterruptedException {
-    findHeader();
-    Layout layout = columns.ofTable(headerLine, header);
-    CSVParser parser = format.parse(in);
+    Header header = Header.find(in, columns);
+    var table = new Table(header, sink);
+    table.passOver(header);
+    var rest = new Rest(in, table);
+    CSVParser parser = header.format().parse(rest);
     Iterator<CSVRecord> records = parser.iterator();
-    long line = headerLine + 1;
+    long line = header.lastLine() + 1;
     try {
-      for (; records.hasNext(); line = headerLine + parser.getCurrentLineNumber() + 1) {
-        take(layout, line, Arrays.asList(records.next().values()), sink);
+      for (; records.hasNext(); line = header.lastLine() + parser.getCurrentLineNumber() + 1) {
+        table.take(new Line(line, Arrays.asList(records.next().values())), mayBeCut && rest.isCut);
       }
+      table.release();
     } catch (UncheckedIOException e) {
       if (e.getCause() instanceof CSVException) {
         throw new IOException(
@@ -54,67 +55,161 @@ final class CsvRows implements Rows {
     }
   }
 
-  private void take(Layout layout, long line, List<String> cells, Sink sink)
-      throws IOException, InterruptedException {
-    if (cells.stream().allMatch(cell -> Typed.trim(cell).isEmpty()) || repeatsHeader(cells)) {
-      return;
-    }
-    try {
-      sink.accept(layout.read(line, fitting(cells)));
-    } catch (IllegalArgumentException e) {
-      sink.reject(line, String.valueOf(e.getMessage()));
-    }
-  }
+  /** The rows under the latest header. */
+  private final class Table {
+    private final String delimiter;
+    private final Sink sink;
+    private Layout layout;
 
-  private boolean repeatsHeader(List<String> cells) {
-    return cells.size() == header.size()
-        && IntStream.range(0, cells.size())
-            .allMatch(
-                i ->
-                    Typed.trim(cells.get(i)).equalsIgnoreCase(header.get(i))
-                        || (cells.get(i).isEmpty() && Layout.isUnnamed(header.get(i))));
-  }
+    /** A row that lacks its last cells waits for the next line, which may have them. */
+    private @Nullable Line waiting;
 
-  private void findHeader() throws IOException {
-    for (String line = in.readLine();
-        line != null && ++headerLine <= HEADER_WITHIN_LINES;
-        line = in.readLine()) {
-      for (char delimiter : ",;\t|".toCharArray()) {
-        format =
-            CSVFormat.RFC4180
-                .builder()
-                .setDelimiter(delimiter)
-                .setIgnoreSurroundingSpaces(true)
-                .get();
-        CSVFormat lenient = format.builder().setLenientEof(true).setTrailingData(true).get();
-        for (CSVRecord cells : CSVParser.parse(Typed.trim(line).isEmpty() ? "" : line, lenient)) {
-          header = names(cells.toList());
-          if (columns.hasPlace(header)) {
-            return;
-          }
+    private boolean hasRows;
+
+    Table(Header header, Sink sink) throws IOException {
+      this.sink = sink;
+      delimiter = header.format().getDelimiterString();
+      layout = columns.ofTable(header.line(), header.names());
+    }
+
+    void passOver(Header header) throws IOException, InterruptedException {
+      for (Line line : header.above()) {
+        if (degreesIn(line) >= (line.cells().size() < width() ? 2 : 1)) {
+          sink.reject(
+              line.number(), "the row stands above the header, which is on line " + header.line());
+        } else if (!line.isBlank()) {
+          columns.note("line " + line.number() + " is taken for a title, and skipped");
         }
       }
     }
-    throw new IOException(
-        "found neither JSON objects nor a header row with lat and lon; name the columns "
-            + String.join(", ", columns.kind.fields())
-            + ", or give their names with --column lat=NAME --column lon=NAME");
+
+    void take(Line line, boolean isCut) throws IOException, InterruptedException {
+      if (line.isBlank()) {
+        return;
+      }
+      int cells = line.cells().size();
+      boolean isPlaced = degreesIn(line) == 2;
+      hasRows |= isPlaced;
+      if (waiting != null && !isPlaced && waiting.cells().size() + cells - 1 <= width()) {
+        sink.reject(
+            waiting.number(),
+            "the row seems to go on in line %d; put quotes round a value with a line break in it"
+                .formatted(line.number()));
+        waiting = null;
+      }
+      release();
+      if (isCut) {
+        sink.reject(
+            line.number(),
+            "the input ends without a line break, so this row may be cut short; if it is whole,"
+                + " add the line break, or give a file in place of the pipe");
+      } else if ((!isPlaced || cells > width()) && takeAsHeader(line)) {
+        return;
+      } else if (cells > width()) {
+        sink.reject(line.number(), tooLong(line));
+      } else if (cells < width() && isPlaced) {
+        waiting = line;
+      } else {
+        send(line);
+      }
+    }
+
+    void release() throws IOException, InterruptedException {
+      if (waiting != null) {
+        send(waiting);
+        waiting = null;
+      }
+    }
+
+    private void send(Line line) throws IOException, InterruptedException {
+      List<Cell> cells =
+          line.cells().stream().map(cell -> new Cell(cell, Cell.Type.TABLE)).toList();
+      try {
+        sink.accept(layout.read(line.number(), cells));
+      } catch (IllegalArgumentException e) {
+        sink.reject(line.number(), String.valueOf(e.getMessage()));
+      }
+    }
+
+    /** Says whether a line that is no row is a header, and throws if it is one that is no use. */
+    private boolean takeAsHeader(Line line) throws IOException {
+      List<String> names = Header.names(line.cells());
+      if (columns.hasPlace(names) && degreesIn(line) == 0) {
+        layout = columns.ofTable(line.number(), names);
+        return true;
+      }
+      List<String> known = layout.names();
+      long headings =
+          line.cells().stream()
+              .map(Typed::trim)
+              .filter(cell -> known.stream().anyMatch(cell::equalsIgnoreCase))
+              .distinct()
+              .count();
+      // A row of units stands right under its header, and a subtotal has gaps or digits.
+      boolean isAllNames =
+          hasRows
+              && line.cells().size() > 2
+              && line.cells().stream().allMatch(cell -> cell.matches("\\D+"));
+      boolean endsInTheSame =
+          names.size() > width()
+              && names
+                  .subList(names.size() - width() + 1, names.size())
+                  .equals(known.subList(1, width()));
+      if ((columns.hasPlace(names) || headings > (isAllNames ? 0 : 1)) && !endsInTheSame) {
+        throw new IOException(
+            ("line %d seems to hold another header, so the rest was not read; give it a line of its"
+                    + " own, with the columns lat and lon")
+                .formatted(line.number()));
+      }
+      return false;
+    }
+
+    private String tooLong(Line line) {
+      boolean endsEmpty = Typed.trim(line.cells().getLast()).isEmpty();
+      return "the row has %d cells and the header %d; put quotes round a value with a \"%s\" in it"
+              .formatted(line.cells().size(), width(), delimiter)
+          + (endsEmpty ? ", or if all rows end in one, end the header in one too" : "");
+    }
+
+    /** How many of the line's two cells for the location hold a number of degrees. */
+    private long degreesIn(Line line) {
+      return layout.placeColumns().stream()
+          .filter(column -> column < line.cells().size())
+          .filter(column -> Typed.isDegrees(line.cells().get(column)))
+          .count();
+    }
+
+    private int width() {
+      return layout.names().size();
+    }
   }
 
-  private static List<String> names(List<String> cells) {
-    List<String> names = new ArrayList<>();
-    for (String cell : cells) {
-      names.add(Typed.trim(cell).isEmpty() ? Layout.unnamed(names.size()) : Typed.trim(cell));
-    }
-    return names;
-  }
+  /** Notices an end in the middle of a line. The parser reads that far only for the last row. */
+  private static final class Rest extends ProxyReader {
+    boolean isCut;
+    private final Table table;
+    private char last = '\n';
 
-  private List<Cell> fitting(List<String> cells) {
-    if (!cells.stream().skip(header.size()).allMatch(cell -> Typed.trim(cell).isEmpty())) {
-      throw new IllegalArgumentException(
-          "the row has %d cells and the header %d; put quotes round a value with a \"%s\" in it"
-              .formatted(cells.size(), header.size(), format.getDelimiterString()));
+    Rest(BufferedReader in, Table table) {
+      super(in);
+      this.table = table;
     }
-    return cells.stream().map(cell -> new Cell(cell, Cell.Type.TABLE)).toList();
+
+    @Override
+    public int read(char[] into, int offset, int length) throws IOException {
+      if ((last == '\n' || last == '\r') && !ready()) {
+        // On a slow pipe, no row may wait for a line that may never come.
+        try {
+          table.release();
+        } catch (InterruptedException _) {
+          Thread.currentThread().interrupt();
+          throw new InterruptedIOException();
+        }
+      }
+      int count = super.read(into, offset, length);
+      last = count > 0 ? into[offset + count - 1] : last;
+      isCut = count < 0 && last != '\n' && last != '\r';
+      return count;
+    }
   }
 }

@@ -1,8 +1,5 @@
 package org.nearwatch.cli.user;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,33 +7,58 @@ import java.io.PrintWriter;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.ZipException;
 import org.nearwatch.client.Json;
+import org.nearwatch.client.Receipt;
 
 /**
  * Sends a file's rows. A bad row fails alone.
  *
- * <p>A row without an id or key gets one made of the run's random name and the row's number. So a
- * run that stopped, for whatever cause, can be repeated under its name: the log stores what is
- * missing, and answers the rest with their first ids.
+ * <p>A row without an id or key gets one from {@link RowNames}. So a run that stopped, for whatever
+ * cause, can be repeated under its name: the log stores what is missing, and answers the rest with
+ * their first ids.
  */
 final class FileImport implements Rows.Sink {
+  /** If so many rows are displaced, the file is another one, and memory is bounded. */
+  private static final int MOST_SET_ASIDE = 100_000;
+
+  private record SetAside(long number, Rows.Row row, RowNames.Displaced cause) {}
+
   private final Destination destination;
   private final Columns columns;
   private final UUID run;
+  private final RowNames names;
   private final Outcomes outcomes;
   private final PrintWriter err;
+  private final Queue<SetAside> setAside = new ArrayBlockingQueue<>(MOST_SET_ASIDE);
+  private boolean mustTellName;
   private long rows;
   private long lastLine;
 
-  FileImport(Destination destination, Columns columns, UUID run, PrintWriter out, PrintWriter err) {
+  /** With {@code resumes}, rows may have been stored under this run's name before. */
+  FileImport(
+      Destination destination,
+      Columns columns,
+      UUID run,
+      boolean resumes,
+      PrintWriter out,
+      PrintWriter err) {
     this.destination = destination;
     this.columns = columns;
     this.run = run;
     this.err = err;
-    outcomes = new Outcomes(destination instanceof Destination.DryRun, out, err);
+    boolean isDry = destination instanceof Destination.DryRun;
+    names = new RowNames(destination, columns.kind, run, resumes);
+    outcomes = new Outcomes(isDry, out, err);
+    mustTellName = !isDry && !resumes;
   }
 
   /** Imports a file, or standard input for {@code -}, and returns the exit status. */
@@ -44,8 +66,11 @@ final class FileImport implements Rows.Sink {
     if (Files.isDirectory(file)) {
       throw new IOException(file + " is a folder, not a file");
     }
-    try (InputStream bytes = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
-      Rows.in(bytes, columns).readInto(this);
+    boolean isStandard = file.toString().equals("-");
+    boolean isPipe = !Files.isRegularFile(isStandard ? Path.of("/dev/stdin") : file);
+    try (InputStream bytes = isStandard ? System.in : Files.newInputStream(file)) {
+      Rows.in(bytes, isPipe, columns).readInto(this);
+      sendSetAside();
     } catch (CharacterCodingException e) {
       throw new IOException(
           "%s is not UTF-8 text%s; in a spreadsheet, save it as \"CSV UTF-8\""
@@ -72,13 +97,51 @@ final class FileImport implements Rows.Sink {
   @Override
   public void accept(Rows.Row row) throws IOException, InterruptedException {
     count(row.line());
-    String retryField = columns.kind.retryField();
-    ObjectNode sent = Json.MAPPER.createObjectNode().setAll(row.fields());
-    if (!sent.has(retryField)) {
-      byte[] name = (run + " " + rows).getBytes(UTF_8);
-      sent.put(retryField, UUID.nameUUIDFromBytes(name).toString());
+    if (row.fields().has(columns.kind.retryField())) {
+      outcomes.add(rows, row, destination.send(columns.kind, row.fields()).thenApply(Optional::of));
+      return;
     }
-    outcomes.add(rows, row, destination.send(columns.kind, sent));
+    if (mustTellName) {
+      mustTellName = false;
+      err.println("if this run is cut off, its name for resuming is " + run);
+      err.flush();
+    }
+    sendUnnamed(rows, row);
+  }
+
+  private void sendUnnamed(long number, Rows.Row row) throws IOException, InterruptedException {
+    CompletableFuture<Optional<Receipt>> receipt =
+        names.send(number, row.fields()).thenApply(Optional::of);
+    outcomes.add(
+        number,
+        row,
+        receipt.exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof RowNames.Displaced cause
+                        && setAside.offer(new SetAside(number, row, cause))
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(failure)));
+  }
+
+  /** A displaced row tries the next seat if its own has found its owner, or else is rejected. */
+  private void sendSetAside() throws IOException, InterruptedException {
+    for (outcomes.await(); !setAside.isEmpty(); outcomes.await()) {
+      List<SetAside> all = new ArrayList<>(setAside);
+      setAside.clear();
+      all.sort(Comparator.comparingLong(SetAside::number));
+      List<Boolean> owned = all.stream().map(each -> names.isOwned(each.cause())).toList();
+      boolean anyMoves = owned.contains(true);
+      for (int i = 0; i < all.size(); i++) {
+        SetAside each = all.get(i);
+        if (owned.get(i)) {
+          sendUnnamed(each.number(), each.row());
+        } else if (anyMoves) {
+          setAside.add(each);
+        } else {
+          outcomes.add(each.number(), each.row(), CompletableFuture.failedFuture(each.cause()));
+        }
+      }
+    }
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.nearwatch.client.Json;
 
 /**
@@ -25,6 +26,13 @@ record Layout(
 
   static boolean isUnnamed(String name) {
     return name.matches(UNNAMED + "\\d+");
+  }
+
+  /** The columns of the latitude and the longitude. */
+  List<Integer> placeColumns() {
+    return Stream.of("lat", "lon")
+        .flatMap(field -> sources.getOrDefault(field, List.of()).stream())
+        .toList();
   }
 
   /**

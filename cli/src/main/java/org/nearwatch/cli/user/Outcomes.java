@@ -3,16 +3,23 @@ package org.nearwatch.cli.user;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.NearwatchException;
 import org.nearwatch.client.Receipt;
 
-/** Reports what became of a file's rows, in the file's order, with progress and a tally. */
+/**
+ * Reports what became of a file's rows, in the order that they were added, with progress and a
+ * tally. A thread of its own does so, since the reader may be waiting for its input.
+ */
 final class Outcomes {
   /** Three of the client's batches, so that the next is full when one is answered. */
   private static final int MOST_UNSETTLED = 15_000;
@@ -24,12 +31,18 @@ final class Outcomes {
   private static final Set<Integer> NO_ACCESS = Set.of(401, 403, 495);
 
   /** It keeps only what is printed of a row, since many are under way. */
-  private record Pending(long line, ObjectNode label, CompletableFuture<Receipt> receipt) {}
+  private record Pending(
+      long line, ObjectNode label, CompletableFuture<Optional<Receipt>> receipt) {}
 
   private final boolean isDry;
   private final PrintWriter out;
   private final PrintWriter err;
-  private final Queue<Pending> pending = new ArrayDeque<>();
+  private final ExecutorService reporter =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
+  private final Semaphore room = new Semaphore(MOST_UNSETTLED);
+  private final AtomicInteger unreported = new AtomicInteger();
+  private volatile @Nullable Exception failure;
+  private boolean unflushed;
   private long stored;
   private long repeated;
   private long rejected;
@@ -44,8 +57,12 @@ final class Outcomes {
     this.err = err;
   }
 
-  /** Waits while too many rows are under way, and throws if the import cannot go on. */
-  void add(long number, Rows.Row row, CompletableFuture<Receipt> receipt)
+  /**
+   * Waits while too many rows are under way, and throws if the import cannot go on.
+   *
+   * @param receipt empty if the row will be added again
+   */
+  void add(long number, Rows.Row row, CompletableFuture<Optional<Receipt>> receipt)
       throws IOException, InterruptedException {
     ObjectNode label = isDry ? row.fields() : Json.MAPPER.createObjectNode().put("row", number);
     if (row.fields().has("key")) {
@@ -54,16 +71,27 @@ final class Outcomes {
     if (!row.others().isEmpty()) {
       label.set("columns", row.others());
     }
-    pending.add(new Pending(row.line(), label, receipt));
+    var pending = new Pending(row.line(), label, receipt);
     mayHaveStored = !isDry;
-    settle(MOST_UNSETTLED);
+    room.acquire();
+    unreported.incrementAndGet();
+    reporter.execute(() -> report(pending));
+    throwFailure();
+  }
+
+  /** Waits for the rows so far. */
+  void await() throws IOException, InterruptedException {
+    room.acquire(MOST_UNSETTLED);
+    room.release(MOST_UNSETTLED);
+    throwFailure();
   }
 
   /** Waits for all rows. */
   void finish() throws IOException, InterruptedException {
     try {
-      settle(0);
+      await();
     } finally {
+      reporter.shutdown();
       mayHaveStored = !isDry && (stored + repeated > 0 || inDoubt);
       if (stored + repeated + rejected > 0) {
         err.println(tally());
@@ -80,24 +108,50 @@ final class Outcomes {
     return rejected;
   }
 
-  private void settle(int leave) throws IOException, InterruptedException {
-    long before = stored + repeated;
-    while (pending.size() > leave || (!pending.isEmpty() && pending.element().receipt().isDone())) {
-      Pending next = pending.remove();
-      try {
-        count(next, next.receipt().get());
-      } catch (ExecutionException e) {
-        countFailure(next.line(), e.getCause() == null ? e : e.getCause());
-      }
-      if (System.nanoTime() - reportedAtNanos > PROGRESS_NANOS) {
-        reportedAtNanos = System.nanoTime();
-        err.println("at line " + next.line() + ": " + tally());
-      }
+  private void throwFailure() throws IOException {
+    switch (failure) {
+      case IOException e -> throw e;
+      case RuntimeException e -> throw e;
+      case null, default -> {}
     }
-    if (stored + repeated > before && out.checkError()) {
-      pending.clear();
+  }
+
+  private void report(Pending row) {
+    try {
+      if (failure == null) {
+        settle(row);
+      }
+    } catch (IOException | RuntimeException e) {
+      out.flush();
+      failure = e;
+    } finally {
+      room.release();
+    }
+  }
+
+  private void settle(Pending row) throws IOException {
+    if (!row.receipt().isDone()) {
+      flush();
+    }
+    try {
+      row.receipt().join().ifPresent(receipt -> count(row, receipt));
+    } catch (CompletionException e) {
+      countFailure(row.line(), e.getCause() == null ? e : e.getCause());
+    }
+    if (System.nanoTime() - reportedAtNanos > PROGRESS_NANOS) {
+      reportedAtNanos = System.nanoTime();
+      err.println("at line " + row.line() + ": " + tally());
+    }
+    if (unreported.decrementAndGet() == 0) {
+      flush();
+    }
+  }
+
+  private void flush() throws IOException {
+    if (unflushed && out.checkError()) {
       throw new IOException("the ids cannot be written: the output is closed, or its disk is full");
     }
+    unflushed = false;
   }
 
   private void count(Pending row, Receipt receipt) {
@@ -106,6 +160,7 @@ final class Outcomes {
     } else {
       stored++;
     }
+    unflushed = true;
     ObjectNode printed = Json.MAPPER.createObjectNode();
     if (!isDry) {
       printed.put("line", row.line()).put("id", receipt.id()).put("position", receipt.position());
@@ -116,7 +171,6 @@ final class Outcomes {
   private void countFailure(long line, Throwable cause) {
     if (cause instanceof NearwatchException refusal
         && (refusal.isPassing() || NO_ACCESS.contains(refusal.status()))) {
-      pending.clear();
       inDoubt = refusal.isPassing();
       err.println("stopped at line " + line + "; it and later lines may not be stored");
       throw refusal;

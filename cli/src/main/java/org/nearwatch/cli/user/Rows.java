@@ -31,9 +31,14 @@ interface Rows {
 
   void readInto(Sink sink) throws IOException, InterruptedException;
 
-  /** Tells the format by the start. It waits for no more than that takes, as a pipe may be slow. */
-  static Rows in(InputStream bytes, Columns columns) throws IOException {
-    InputStream unmarked = BOMInputStream.builder().setInputStream(unpacked(bytes)).get();
+  /**
+   * Tells the format by the start. It waits for no more than that takes, as a pipe may be slow.
+   *
+   * @param isPipe the input also ends if its writer dies
+   */
+  static Rows in(InputStream bytes, boolean isPipe, Columns columns) throws IOException {
+    InputStream plain = unpacked(bytes);
+    InputStream unmarked = BOMInputStream.builder().setInputStream(plain).get();
     BufferedReader in = new BufferedReader(new InputStreamReader(unmarked, UTF_8.newDecoder()));
     in.mark(PEEK_CHARS);
     char[] peeked = new char[PEEK_CHARS];
@@ -51,7 +56,9 @@ interface Rows {
     }
     in.reset();
     Rows json = JsonRows.of(start, in, columns);
-    return json != null ? json : new CsvRows(in, columns);
+    // JSON and gzip show for themselves whether they are whole.
+    boolean mayBeCut = isPipe && !(plain instanceof GZIPInputStream);
+    return json != null ? json : new CsvRows(in, columns, mayBeCut);
   }
 
   private static InputStream unpacked(InputStream bytes) throws IOException {

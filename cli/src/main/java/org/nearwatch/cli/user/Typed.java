@@ -68,6 +68,11 @@ public final class Typed {
     return letters.indexOf(letter) >= 2 ? value.negate() : value;
   }
 
+  /** Whether the text has the form of degrees, of latitude or of longitude. */
+  static boolean isDegrees(String text) {
+    return DEGREES.matcher(plain(text)).matches();
+  }
+
   static IllegalArgumentException notDegrees(String field, String got) {
     return new IllegalArgumentException(
         field + " must be decimal degrees such as 52.52, got " + got);

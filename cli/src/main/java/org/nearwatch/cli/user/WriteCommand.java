@@ -98,12 +98,13 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
   private int importFile(Path source, PrintWriter out, PrintWriter err)
       throws IOException, InterruptedException {
     var named = new Columns(kind(), columns, err);
-    UUID run = resume == null ? UUID.randomUUID() : resume;
+    UUID run = resume == null ? RowNames.newRun() : resume;
     if (dryRun) {
-      return new FileImport(new Destination.DryRun(), named, run, out, err).run(source);
+      return new FileImport(new Destination.DryRun(), named, run, resume != null, out, err)
+          .run(source);
     }
     Nearwatch client = connection.open();
-    var job = new FileImport(new Destination.Cluster(client), named, run, out, err);
+    var job = new FileImport(new Destination.Cluster(client), named, run, resume != null, out, err);
     var lastWord = new Thread(job::explainResuming);
     Runtime.getRuntime().addShutdownHook(lastWord);
     int status = job.run(source);

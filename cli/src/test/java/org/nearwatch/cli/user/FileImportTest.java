@@ -3,10 +3,12 @@ package org.nearwatch.cli.user;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -17,14 +19,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.Nearwatch;
 
@@ -33,10 +42,12 @@ class FileImportTest {
   private static final String TWINS = "lat,lon,text\n1,2,bike\n1,2,bike\n";
 
   private final Map<String, Integer> positions = new ConcurrentHashMap<>();
+  private final Map<String, JsonNode> contents = new ConcurrentHashMap<>();
   private final StringWriter out = new StringWriter();
   private final StringWriter err = new StringWriter();
   private final PrintWriter ids = new PrintWriter(out);
-  private UUID run = UUID.randomUUID();
+  private final Set<UUID> begun = new HashSet<>();
+  private UUID run = RowNames.newRun();
   private volatile int status = 200;
 
   @AutoClose private final StandInGateway gateway = new StandInGateway(this::answer);
@@ -46,7 +57,7 @@ class FileImportTest {
   @Test
   void equalRowsAndASecondRunAreAllStored() throws Exception {
     assertThat(post(TWINS, UTF_8)).isZero();
-    run = UUID.randomUUID();
+    run = RowNames.newRun();
     assertThat(post(TWINS, UTF_8)).isZero();
     assertThat(positions).hasSize(4);
     assertThat(out.toString().lines().findFirst().orElseThrow())
@@ -59,6 +70,86 @@ class FileImportTest {
     assertThat(err.toString()).contains("--resume " + run);
     assertThat(post("lat;lon;text\n\n1;2;a\n1;2;b\n1;2;c\n", UTF_8)).isZero();
     assertThat(err.toString()).contains("1 stored, 2 there already, 0 rejected");
+  }
+
+  /** A row is its latitude and its text, and one at latitude 99 is rejected. */
+  @ParameterizedTest
+  @CsvSource({
+    "1a 99x 2b 3c, 1a 2b 3c",
+    "1a 99x 1b 1c, 1a 1b 1c",
+    "1a 99x 1b 1c, 1a 1x 1y 1b 1c",
+    "1a 99x 1a 1b, 1a 1a 1a 1b",
+    "1a 1b 99x 1c 2d, 2d 1x 1c 1b 1a",
+  })
+  void aResumedRunStoresEachRowOnceAfterRowsAreDeletedAddedOrMoved(String before, String after)
+      throws Exception {
+    assertThat(post(table(before), UTF_8)).isOne();
+    assertThat(post(table(after), UTF_8)).isZero();
+    assertThat(post(table(after), UTF_8)).isZero();
+    assertThat(stored()).containsExactlyInAnyOrder(after.split(" "));
+  }
+
+  @Test
+  void aResumedRunAddsRowsAtAPlaceThatHasVeryMany() throws Exception {
+    String many = IntStream.range(0, 60).mapToObj(n -> " 1n" + n).collect(joining());
+    assertThat(post(table("99x" + many + " 99y 1z"), UTF_8)).isOne();
+    assertThat(post(table("1x" + many + " 1y 1z"), UTF_8)).isZero();
+    assertThat(stored()).hasSize(63).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aStoredRowThatWasEditedIsRefusedAndNotStoredAgain() throws Exception {
+    assertThat(post(table("1a 99x 2b 2c"), UTF_8)).isOne();
+    assertThat(post(table("1z 3x 2b 2y"), UTF_8)).isOne();
+    assertThat(stored()).containsExactlyInAnyOrder("1a", "3x", "2b", "2c");
+    assertThat(err.toString()).contains("line 2: this run stored another", "line 5: this run");
+  }
+
+  @Test
+  void aRunThatAnEarlierReleaseNamedIsResumedByRowNumber() throws Exception {
+    run = UUID.randomUUID();
+    assertThat(post(TWINS, UTF_8)).isZero();
+    assertThat(positions)
+        .containsKey(UUID.nameUUIDFromBytes((run + " 2").getBytes(UTF_8)).toString());
+  }
+
+  @Test
+  @Timeout(60)
+  void theNameAndAnIdArePrintedWhileTheInputIsStillOpen() throws Exception {
+    var printed = new CompletableFuture<String>();
+    var flushed =
+        new StringWriter() {
+          @Override
+          public void flush() {
+            if (!toString().isEmpty()) {
+              printed.complete(err + toString());
+            }
+          }
+        };
+    try (Nearwatch client = Nearwatch.at(gateway.url()).connect()) {
+      var job =
+          new FileImport(
+              new Destination.Cluster(client),
+              columns(WriteKind.POST),
+              run,
+              false,
+              new PrintWriter(flushed),
+              new PrintWriter(err));
+      ObjectNode none = Json.MAPPER.createObjectNode();
+      job.accept(
+          new Rows.Row(2, none.deepCopy().put("lat", 1).put("lon", 2).put("text", "a"), none));
+      assertThat(printed.get()).contains(run.toString(), "\"line\":2");
+    }
+  }
+
+  private static String table(String rows) {
+    return "lat,lon,text\n" + (rows + " ").replaceAll("(\\d+)(\\w+) ", "$1,50,$2\n");
+  }
+
+  private List<String> stored() {
+    return contents.values().stream()
+        .map(post -> post.get("lat") + post.get("text").asText())
+        .toList();
   }
 
   @Test
@@ -142,7 +233,7 @@ class FileImportTest {
 
   private int run(Destination to, WriteKind kind, byte[] content)
       throws IOException, InterruptedException {
-    var job = new FileImport(to, columns(kind), run, ids, new PrintWriter(err));
+    var job = new FileImport(to, columns(kind), run, false, ids, new PrintWriter(err));
     int exit = job.run(Files.write(folder.resolve("rows"), content));
     job.explainResuming();
     return exit;
@@ -156,6 +247,7 @@ class FileImportTest {
               new Destination.Cluster(client),
               columns(WriteKind.POST),
               run,
+              !begun.add(run),
               ids,
               new PrintWriter(err));
       try {
@@ -173,6 +265,11 @@ class FileImportTest {
       for (String line : (status == 200 ? batch : "").lines().toList()) {
         JsonNode write = Json.MAPPER.readTree(line);
         String id = write.path(write.has("key") ? "key" : "id").asText();
+        if (!contents.computeIfAbsent(id, _ -> write).equals(write)) {
+          String refusal = "{\"error\":{\"status\":409,\"detail\":\"the id was used before\"}}\n";
+          exchange.getResponseBody().write(refusal.getBytes(UTF_8));
+          continue;
+        }
         boolean known = positions.putIfAbsent(id, positions.size() + 1) != null;
         JsonNode receipt =
             Json.MAPPER

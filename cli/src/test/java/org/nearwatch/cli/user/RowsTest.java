@@ -3,6 +3,7 @@ package org.nearwatch.cli.user;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -128,8 +129,100 @@ class RowsTest {
       assertThat(
               Rows.in(
                   pipe,
+                  true,
                   new Columns(WriteKind.POST, List.of(), new PrintWriter(Writer.nullWriter()))))
           .isInstanceOf(start.startsWith("lat") ? CsvRows.class : JsonRows.class);
+    }
+  }
+
+  @Test
+  void aHeadingMayHaveALineBreak() throws Exception {
+    assertThat(read(WriteKind.POST, "Sale\nid,\"Size\n(cm)\",lat,lon,text,who\nb,40,1,2,Desk,\n"))
+        .containsExactly("4 {'id':'b','lat':1,'lon':2,'text':'Desk','data':{'Size\\n(cm)':'40'}}");
+  }
+
+  @Test
+  void aRowWithMoreCellsThanTheHeaderIsRejectedEvenIfTheLastIsEmpty() throws Exception {
+    assertThat(read(WriteKind.POST, "text,size,lat,lon,who\nDesk, oak,40,1,2,\n"))
+        .singleElement(STRING)
+        .startsWith("2 the row has 6 cells and the header 5");
+  }
+
+  @Test
+  void aRowAboveTheHeaderIsRejectedAndATitleIsNot() throws Exception {
+    assertThat(read(WriteKind.POST, "Rows,2\ndesk,1,2\nlamp,,2\ntext,lat,lon\nvase,3,4\n"))
+        .containsExactly(
+            "2 the row stands above the header, which is on line 4",
+            "3 the row stands above the header, which is on line 4",
+            "5 {'lat':3,'lon':4,'text':'vase'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"lon,lat,text", "\uFEFF\"Lng\",\"Latitude\",\"title\"", "lon,lat,text,who"})
+  void anotherHeaderHoldsForTheRowsBelowIt(String header) throws Exception {
+    assertThat(read(WriteKind.POST, "lat,lon,text\n1,2,a\n" + header + "\n4,3,b\n"))
+        .containsExactly("2 {'lat':1,'lon':2,'text':'a'}", "4 {'lat':3,'lon':4,'text':'b'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\nx,y,text", "lon,lat,text", "id,lon,lat,text"})
+  void anotherHeaderThatCannotBeReadEndsTheFile(String header) {
+    assertThatThrownBy(() -> read(WriteKind.POST, "lat,lon,text\n1,2,a" + header + "\n4,3,b\n"))
+        .hasMessageContaining("seems to hold another header");
+  }
+
+  @Test
+  void aRowThatOnlyMentionsColumnsIsNoHeader() throws Exception {
+    String file = "lat,lon,text,keywords\n1,2,lat,long\ndeg,deg,,\nn/a,n/a,a,long\n3,4,b,\n";
+    assertThat(read(WriteKind.POST, file))
+        .hasSize(4)
+        .startsWith("2 {'lat':1,'lon':2,'text':'lat','keywords':['long']}")
+        .endsWith("5 {'lat':3,'lon':4,'text':'b'}");
+  }
+
+  @Test
+  void theFirstHalfOfARowThatALineBreakCutsIsRejectedToo() throws Exception {
+    assertThat(read(WriteKind.POST, "lat,lon,text,size\n1,2,Oak\ndesk,40\n3,4,Lamp\n5,6,Vase\n"))
+        .hasSize(4)
+        .endsWith("4 {'lat':3,'lon':4,'text':'Lamp'}", "5 {'lat':5,'lon':6,'text':'Vase'}")
+        .first(STRING)
+        .startsWith("2 the row seems to go on in line 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void aPipeThatEndsInsideARowLosesOnlyThatRow(String end) throws Exception {
+    String table = String.join(end, "text,lat,lon", "a,1,2", "b,3,4");
+    assertThat(read(WriteKind.POST, table, true))
+        .hasSize(2)
+        .startsWith("2 {'lat':1,'lon':2,'text':'a'}")
+        .last(STRING)
+        .startsWith("3 the input ends without a line break");
+    assertThat(read(WriteKind.POST, table + end, true))
+        .isEqualTo(read(WriteKind.POST, table))
+        .endsWith("3 {'lat':3,'lon':4,'text':'b'}");
+  }
+
+  @Test
+  @Timeout(60)
+  void aShortRowDoesNotWaitForTheNextOnASlowPipe() throws IOException {
+    try (var writer = new PipedOutputStream();
+        var pipe = new PipedInputStream(writer)) {
+      writer.write("lat,lon,text,size\n1,2,Desk\n".getBytes(UTF_8));
+      var columns = new Columns(WriteKind.POST, List.of(), new PrintWriter(Writer.nullWriter()));
+      var stopAtOnce =
+          new Rows.Sink() {
+            @Override
+            public void accept(Rows.Row row) throws IOException {
+              throw new IOException("took line " + row.line());
+            }
+
+            @Override
+            public void reject(long line, String cause) {}
+          };
+      assertThatThrownBy(() -> Rows.in(pipe, true, columns).readInto(stopAtOnce))
+          .hasMessage("took line 2");
     }
   }
 
@@ -140,10 +233,16 @@ class RowsTest {
 
   static List<String> read(WriteKind kind, String file, String... choices)
       throws IOException, InterruptedException {
+    return read(kind, file, false, choices);
+  }
+
+  private static List<String> read(WriteKind kind, String file, boolean isPipe, String... choices)
+      throws IOException, InterruptedException {
     List<String> rows = new ArrayList<>();
     PrintWriter notes = new PrintWriter(Writer.nullWriter());
     Rows.in(
             new ByteArrayInputStream(file.getBytes(UTF_8)),
+            isPipe,
             new Columns(kind, List.of(choices), notes))
         .readInto(
             new Rows.Sink() {
