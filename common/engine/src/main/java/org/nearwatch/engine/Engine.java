@@ -67,10 +67,11 @@ public final class Engine {
 
   /**
    * Applies some records of a batch, which may span any number of ticks. Calls {@link
-   * RecordBatch#keep} for each post that a result now holds, and for some that one held on the way.
-   * An unsubscribe of an unknown subscription does nothing.
+   * RecordBatch#keep} for each subscribe, for each post that a result now holds, and for some that
+   * one held on the way. An unsubscribe of an unknown subscription does nothing.
    *
-   * @throws IllegalStateException unless positions rise, within the batch and from the last call
+   * @throws IllegalStateException unless positions rise, within the batch and from the last call,
+   *     but for a post that the batch {@link RecordBatch#resumes}
    */
   public void apply(RecordBatch batch, Picks picks) {
     if (picks.size() == 0) {
@@ -114,7 +115,10 @@ public final class Engine {
   private void advance(RecordBatch batch, Picks picks) {
     long first = batch.position(picks.first());
     long last = batch.position(picks.last());
-    if (!batch.positionsRise() || first <= lastPosition || last >= Results.POSITION_LIMIT) {
+    boolean again = first == lastPosition && picks.first() == 0 && batch.resumes();
+    if (!batch.positionsRise()
+        || (first <= lastPosition && !again)
+        || last >= Results.POSITION_LIMIT) {
       throw new IllegalStateException(
           "an engine got positions %d to %d after %d, or got them out of order"
               .formatted(first, last, lastPosition));
@@ -125,6 +129,7 @@ public final class Engine {
   private void subscribe(RecordBatch batch, int pick) {
     int record = store.add(batch, pick);
     summaries.noteArrival(store.index, page(record), Arena.at(record));
+    batch.keep(pick);
     arrivals++;
   }
 

@@ -34,12 +34,27 @@ public final class Picks {
         picks.add(record);
         continue;
       }
-      picks.addPost(record);
-      for (int term = batch.firstTerm(record); term < batch.firstTerm(record + 1); term++) {
-        picks.addTerm(record, term);
-      }
+      picks.addWhole(batch, record);
     }
     return picks;
+  }
+
+  /** Adds every post of a batch with all its terms, and the group's own changes. */
+  public void addAll(RecordBatch batch, int group) {
+    for (int record = 0; record < batch.size(); record++) {
+      if (batch.kind(record) == Records.POST) {
+        addWhole(batch, record);
+      } else if (Records.group(batch.array(record), batch.offset(record)) == group) {
+        add(record);
+      }
+    }
+  }
+
+  private void addWhole(RecordBatch batch, int post) {
+    addPost(post);
+    for (int term = batch.firstTerm(post); term < batch.firstTerm(post + 1); term++) {
+      addTerm(post, term);
+    }
   }
 
   /** Adds a record that is no post. */

@@ -244,7 +244,7 @@ class EnginePropertiesTest {
 
       for (int i = 0; i < batch.size(); i++) {
         long position = batch.position(i);
-        if (batch.isKept(i) || events.get(i) instanceof Subscribe) {
+        if (batch.isKept(i)) {
           stored.add(position);
         }
         if (position % 5 == 0 && engine.setWatched(position, true)) {

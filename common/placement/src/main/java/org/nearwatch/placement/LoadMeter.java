@@ -72,13 +72,13 @@ public final class LoadMeter {
 
   /** See {@link MatcherMeter#observe}. */
   public void observe(
-      int group,
-      RecordBatch batch,
-      Picks picks,
-      long endPosition,
-      long feedMillis,
-      long engineNanos) {
-    meter.observe(group, batch, picks, endPosition, feedMillis, engineNanos);
+      int group, RecordBatch batch, Picks picks, long endPosition, long feedMillis) {
+    meter.observe(group, batch, picks, endPosition, feedMillis);
+  }
+
+  /** See {@link MatcherMeter#charge}. */
+  public void charge(int group, long cpuNanos) {
+    meter.charge(group, cpuNanos);
   }
 
   /** See {@link MatcherMeter#ran}. */

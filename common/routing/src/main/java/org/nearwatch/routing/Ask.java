@@ -15,6 +15,9 @@ final class Ask {
   /** Null until it has come. */
   @Nullable TickMessage tickMessage;
 
+  /** What its tick message takes of the heap; 0 until one has come. */
+  int bytes;
+
   /** The router that has it now; null while none will take it. */
   @Nullable RouterLink link;
 
@@ -46,6 +49,21 @@ final class Ask {
 
   boolean isWanted() {
     return routes.stream().anyMatch(route -> route.open);
+  }
+
+  /** Whether some copy has yet to take its tick. */
+  boolean isAwaited() {
+    for (ClientRoute route : routes) {
+      if (route.open && route.tick < tick) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether no copy needs another tick before this one. */
+  boolean isNext() {
+    return routes.stream().allMatch(route -> !route.open || route.tick >= tick - 1);
   }
 
   /** The hindmost of the copies that still wait for it, or any if none does. */

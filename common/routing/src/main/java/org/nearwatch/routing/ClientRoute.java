@@ -33,6 +33,9 @@ final class ClientRoute {
   /** The routers that it narrows for, each with the number that it was given there. */
   final Map<RouterLink, Long> audience = new LinkedHashMap<>();
 
+  /** Its engine's count of subscribes when it last sent a narrowing. */
+  long arrivalsAtStamp;
+
   boolean open = true;
   boolean caughtUp;
 

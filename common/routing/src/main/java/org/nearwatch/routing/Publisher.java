@@ -17,6 +17,12 @@ final class Publisher {
    */
   private static final long OWED_POSITIONS = 1_000_000;
 
+  /**
+   * A router remembers each subscribe's terms until a narrowing with a later stamp comes. With no
+   * posts there is none, so an empty one is sent after so many subscribes.
+   */
+  private static final int ARRIVALS_TO_A_STAMP = 256;
+
   private record Order(
       RouterLink link, ClientRoute route, long source, long leastStamp, boolean whole) {
     boolean isDue() {
@@ -107,20 +113,25 @@ final class Publisher {
   void narrow(List<ClientRoute> moved) {
     List<ClientRoute> sources = new ArrayList<>();
     for (ClientRoute route : moved) {
-      if (!route.audience.isEmpty() && route.engine.hasNarrowings()) {
+      if (!route.audience.isEmpty() && (route.engine.hasNarrowings() || owesStamp(route))) {
         sources.add(route);
       }
     }
     int others = sources.size();
     for (ClientRoute route : sources) {
       budget.drain(route.engine, --others, boxes.clear());
-      if (boxes.size() > 0) {
+      if (boxes.size() > 0 || owesStamp(route)) {
         queue(route);
       }
     }
   }
 
+  private static boolean owesStamp(ClientRoute route) {
+    return route.engine.arrivals() - route.arrivalsAtStamp >= ARRIVALS_TO_A_STAMP;
+  }
+
   private void queue(ClientRoute route) {
+    route.arrivalsAtStamp = route.engine.arrivals();
     boxesSent += boxes.size();
     encoded.clear().varint(route.position).varint(route.engine.termCount());
     boxes.write(encoded, 0, boxes.size());

@@ -30,7 +30,8 @@ public final class RouteClient {
    */
   public interface Listener {
     /**
-     * Must apply each copy's picks to its engine before it returns, unless it closes that route.
+     * Must apply each copy's picks from each batch to its engine before it returns, unless it
+     * closes that route.
      */
     void onStep(RouteStep step);
 
@@ -255,7 +256,7 @@ public final class RouteClient {
       route.stalledMillis = 0;
       route.caughtUp = lagTicks <= (route.caughtUp ? FALLEN_BEHIND_TICKS : CAUGHT_UP_TICKS);
     }
-    recordsReceived += step.batch().size();
+    recordsReceived += step.records();
     listener.onStep(step);
     step.end();
     for (Step planned : stride.tickMessages().getLast().steps) {
@@ -319,8 +320,7 @@ public final class RouteClient {
         throw new MalformedException("a delivery is not what was asked for");
       }
       pool.settle(ask);
-      ask.tickMessage = tickMessage;
-      window.delivered(tickMessage.bytes());
+      window.delivered(ask, tickMessage);
       wake();
     }
 

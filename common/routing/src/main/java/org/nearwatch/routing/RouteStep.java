@@ -2,20 +2,31 @@ package org.nearwatch.routing;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.WholeTick;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Picks;
 
 /**
- * One or more ticks for copies that stand together: a batch of records that they share, and each
- * one's picks from it. It is valid only during the listener's call.
+ * One or more ticks for copies that stand together. Their records come in one batch or several,
+ * which the copies share, and each copy has its picks from each batch. Those are unpacked for one
+ * copy at a time, so the memory does not grow with the copies. It is valid only during the
+ * listener's call.
  */
 public final class RouteStep {
   /** The router has found each post's terms, so this batch looks for no phrases. */
   private final RecordBatch batch = new RecordBatch(new Phrases());
 
-  private final List<Picks> picks = new ArrayList<>();
+  /** A tick message, where its items lie in the batch, and each copy's share of it. */
+  private record Part(TickMessage message, int[] placed, int[] shares) {}
+
+  private final Picks picks = new Picks();
+  private final List<Part> parts = new ArrayList<>();
+  private WholeTick.@Nullable Slices slices;
+  private int batches;
+  private int records;
   private List<ClientRoute> routes = List.of();
   private long tick;
   private long position;
@@ -27,22 +38,23 @@ public final class RouteStep {
   void begin(List<ClientRoute> moving) {
     routes = moving;
     batch.clear();
-    for (int copy = 0; copy < moving.size(); copy++) {
-      if (copy == picks.size()) {
-        picks.add(new Picks());
-      }
-      picks.get(copy).clear();
-    }
+    batches = 0;
+    records = 0;
   }
 
   /** Takes the tick message that each of the routes awaits next, and moves them to its end. */
   void add(TickMessage tickMessage) {
     int[] placed = tickMessage.addRecordsTo(batch);
     Engine.prepare(batch);
+    int[] shares = new int[routes.size()];
+    parts.add(new Part(tickMessage, placed, shares));
+    WholeTick whole = tickMessage.whole;
+    slices = whole == null ? null : whole.slices(batch);
+    records = whole == null ? batch.size() : whole.tick().count();
     for (int copy = 0; copy < routes.size(); copy++) {
       ClientRoute route = routes.get(copy);
       int share = route.awaited.removeFirst().share();
-      tickMessage.addPicksTo(picks.get(copy), share, placed);
+      shares[copy] = share;
       route.exactAt = Math.max(route.exactAt, tickMessage.exactAt(share));
       route.tick = tickMessage.tick;
       route.position = tickMessage.end;
@@ -57,7 +69,19 @@ public final class RouteStep {
   /** Lets go of the tick messages and the engines. */
   void end() {
     routes = List.of();
+    parts.clear();
+    slices = null;
     batch.clear();
+  }
+
+  /** Moves on to the first batch or the next, and returns whether there is one. */
+  public boolean nextBatch() {
+    return slices == null ? batches++ == 0 : slices.next();
+  }
+
+  /** The number of records in all its batches. */
+  public int records() {
+    return records;
   }
 
   public RecordBatch batch() {
@@ -73,8 +97,16 @@ public final class RouteStep {
     return routes.get(copy).group;
   }
 
+  /** The copy's picks from the present batch, which are valid until the next call. */
   public Picks picks(int copy) {
-    return picks.get(copy);
+    picks.clear();
+    if (slices != null) {
+      picks.addAll(batch, group(copy));
+    }
+    for (Part part : parts) {
+      part.message().addPicksTo(picks, part.shares()[copy], part.placed());
+    }
+    return picks;
   }
 
   /**

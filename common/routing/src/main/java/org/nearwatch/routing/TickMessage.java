@@ -1,9 +1,11 @@
 package org.nearwatch.routing;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.WholeTick;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.engine.Picks;
@@ -17,6 +19,7 @@ import org.nearwatch.engine.Picks;
  *   items:   their count, then each record: position - previous position, bytes,
  *            and for a post the count of its items, then each: offset in the record, length
  *   shares:  count, then each: how far exactAt is past the end, count, each item - previous item
+ *   and in place of any items, if there would be too many: a {@link WholeTick}
  * </pre>
  */
 public final class TickMessage {
@@ -29,6 +32,10 @@ public final class TickMessage {
   final int checksumBefore;
   final int checksumAfter;
   final List<Step> steps;
+
+  /** If it is here, every share is all its posts and the group's own changes. */
+  public final @Nullable WholeTick whole;
+
   private final byte[] data;
   private final int bytes;
 
@@ -66,6 +73,13 @@ public final class TickMessage {
     shares = new int[in.count(2)];
     exactAt = new long[shares.length];
     checkShares(in);
+    whole = in.hasMore() ? WholeTick.read(in) : null;
+    require(
+        whole == null
+            || (items.length == 0
+                && whole.tick().startPosition() == start
+                && whole.tick().endPosition() == end),
+        "holds another tick");
   }
 
   private void readItems(WireReader in) {
@@ -126,8 +140,9 @@ public final class TickMessage {
     return shares.length;
   }
 
+  /** A whole tick counts as more than any step may have, so that it makes one alone. */
   int pickCount() {
-    return pickCount;
+    return whole == null ? pickCount : Integer.MAX_VALUE;
   }
 
   /** About how much of the heap it holds. */

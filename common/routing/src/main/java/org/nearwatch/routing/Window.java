@@ -2,6 +2,8 @@ package org.nearwatch.routing;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -10,6 +12,9 @@ import java.util.List;
  *
  * <p>Each copy near the front has a window of its own. Those further behind share one that starts
  * at the oldest, so a hundred copies at a hundred checkpoints replay in one pass.
+ *
+ * <p>A window is sized by the latest tick messages, and the next may be far larger. One that finds
+ * no room is <em>shelved</em>: thrown away, and asked for again when there is.
  */
 final class Window {
   /** What the tick messages of a full window may take of the heap, going by the latest ones. */
@@ -18,7 +23,16 @@ final class Window {
   /** Fewer would not cover the time between an ask and its answer. */
   private static final int LEAST_TICKS = 8;
 
+  /** What all the tick messages may take, beside those that can be applied at once. */
+  private static final long MOST_BYTES = Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 8);
+
   private final Pool pool;
+
+  /** The asks whose tick messages are here, or have room kept for them. */
+  private final List<Ask> admitted = new ArrayList<>();
+
+  private final List<Ask> shelved = new ArrayList<>();
+  private long admittedBytes;
   private long lastId;
   private long usualBytes;
 
@@ -30,12 +44,48 @@ final class Window {
     return Math.clamp(WINDOW_BYTES / (1 + usualBytes), LEAST_TICKS, RouteProtocol.WINDOW_TICKS);
   }
 
-  void delivered(int bytes) {
-    usualBytes += (bytes - usualBytes) / LEAST_TICKS;
+  void delivered(Ask ask, TickMessage tickMessage) {
+    boolean hasRoomKept = ask.bytes > 0;
+    admittedBytes -= ask.bytes;
+    ask.bytes = tickMessage.bytes();
+    usualBytes += (ask.bytes - usualBytes) / LEAST_TICKS;
+    if (hasRoomKept) {
+      admittedBytes += ask.bytes;
+    } else if (!admit(ask)) {
+      shelved.add(ask);
+      shelved.sort(Comparator.comparingLong(each -> each.tick));
+      return;
+    }
+    ask.tickMessage = tickMessage;
+  }
+
+  private boolean admit(Ask ask) {
+    boolean fits = admittedBytes + ask.bytes <= MOST_BYTES || ask.isNext();
+    if (fits) {
+      admitted.add(ask);
+      admittedBytes += ask.bytes;
+    }
+    return fits;
+  }
+
+  /** Frees the room of the ticks that have been taken, and gives it to the shelved ones. */
+  private void unshelve() {
+    admitted.removeIf(ask -> !ask.isAwaited());
+    admittedBytes = admitted.stream().mapToLong(ask -> ask.bytes).sum();
+    for (Iterator<Ask> asks = shelved.iterator(); asks.hasNext(); ) {
+      Ask ask = asks.next();
+      if (!ask.isAwaited()) {
+        asks.remove();
+      } else if (admit(ask)) {
+        asks.remove();
+        pool.deal(ask);
+      }
+    }
   }
 
   /** Asks for each tick that has come into a window, once for all the copies that need it. */
   void fill(Collection<ClientRoute> all) {
+    unshelve();
     long front = -1;
     long rear = Long.MAX_VALUE;
     for (ClientRoute route : all) {

@@ -146,26 +146,32 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
 
   @Override
   public void onStep(RouteStep step) {
-    RecordBatch batch = step.batch();
     feedMark.saw(step.position(), step.checksum());
-    meter.received(batch.size());
-    applyAll(step);
-    for (int i = 0; i < batch.size(); i++) {
-      postsReceived += batch.kind(i) == Records.POST ? 1 : 0;
+    int records = step.records();
+    meter.received(records);
+    for (int i = 0; i < step.copies(); i++) {
+      begin(step, i);
     }
-    storeBodies(batch);
+    while (step.nextBatch()) {
+      RecordBatch batch = step.batch();
+      applyAll(step);
+      for (int i = batch.resumes() ? 1 : 0; i < batch.size(); i++) {
+        postsReceived += batch.kind(i) == Records.POST ? 1 : 0;
+      }
+      storeBodies(batch);
+    }
     for (int i = 0; i < step.copies(); i++) {
       delivery.advanced(step.group(i), step.tick(), step.position());
       changes.copies().advanced(step.group(i), step.tick(), step.position());
     }
     delivery.flush();
-    unloader.afterStep(batch.size());
+    unloader.afterStep(records);
   }
 
   /** Stores the records that engines may name, once they have applied the batch. */
   void storeBodies(RecordBatch batch) {
     for (int i = 0; i < batch.size(); i++) {
-      if (batch.isKept(i) || batch.kind(i) == Records.SUBSCRIBE) {
+      if (batch.isKept(i)) {
         bodies.put(batch.position(i), batch.array(i), batch.offset(i), batch.length(i));
       }
     }
@@ -183,28 +189,35 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
 
   /** The processor's clock is a system call, so a step's time is shared out by the other clock. */
   private void applyAll(RouteStep step) {
-    long[] endNanos = new long[step.copies() + 1];
+    long[] engineNanos = new long[step.copies()];
     long cpuNanos = -loop.cpuNanos();
-    endNanos[0] = loop.nowNanos();
+    long nanos = -loop.nowNanos();
     for (int i = 0; i < step.copies(); i++) {
-      apply(step, i);
-      endNanos[i + 1] = loop.nowNanos();
+      Picks picks = step.picks(i);
+      if (picks.size() > 0) {
+        engineNanos[i] = apply(running(step.group(i)).engine(), step.batch(), picks);
+      }
+      meter.observe(step.group(i), step.batch(), picks, step.position(), step.wallMillis());
     }
+    nanos += loop.nowNanos();
     cpuNanos += loop.cpuNanos();
-    meter.ran(cpuNanos, endNanos[step.copies()] - endNanos[0]);
-    double share = (double) cpuNanos / (double) Math.max(1, endNanos[step.copies()] - endNanos[0]);
+    meter.ran(cpuNanos, nanos);
+    double share = (double) cpuNanos / (double) Math.max(1, nanos);
     for (int i = 0; i < step.copies(); i++) {
-      meter.observe(
-          step.group(i),
-          step.batch(),
-          step.picks(i),
-          step.position(),
-          step.wallMillis(),
-          (long) (share * (double) (endNanos[i + 1] - endNanos[i])));
+      meter.charge(step.group(i), (long) (share * (double) engineNanos[i]));
     }
   }
 
-  private void apply(RouteStep step, int index) {
+  /** Returns the nanoseconds that it took. */
+  private long apply(Engine engine, RecordBatch batch, Picks picks) {
+    long began = loop.nowNanos();
+    countWork(engine, -1);
+    engine.apply(batch, picks);
+    countWork(engine, 1);
+    return loop.nowNanos() - began;
+  }
+
+  private void begin(RouteStep step, int index) {
     Copy copy = running(step.group(index));
     if (step.position() < copy.position) {
       throw new IllegalStateException(
@@ -217,13 +230,6 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       delivery.remove(copy.group);
       changes.copies().remove(copy.group);
       withdrawn++;
-    }
-    Picks picks = step.picks(index);
-    if (picks.size() > 0) {
-      Engine engine = copy.engine();
-      countWork(engine, -1);
-      engine.apply(step.batch(), picks);
-      countWork(engine, 1);
     }
     copy.position = step.position();
   }

@@ -1,7 +1,5 @@
 package org.nearwatch.matcher;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,10 +13,12 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.record.WholeTick;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.feed.FeedReader;
 import org.slf4j.Logger;
@@ -103,10 +103,12 @@ final class Rebuilder {
   }
 
   Copy.Weight weight() {
+    long phraseBytes =
+        passesByOrigin.values().stream().mapToLong(pass -> pass.phrases.bytes()).sum();
     return passesByOrigin.values().stream()
         .flatMap(pass -> pass.parts.values().stream())
         .map(part -> Copy.Weight.of(part.engine()))
-        .reduce(Copy.Weight.NOTHING, Copy.Weight::plus);
+        .reduce(new Copy.Weight(phraseBytes, 0), Copy.Weight::plus);
   }
 
   /** How many groups with parents have been rebuilt. */
@@ -114,13 +116,14 @@ final class Rebuilder {
     return rebuiltCount;
   }
 
-  private record Part(Group group, Engine engine, IntArrayList picks) {}
+  private record Part(Group group, Engine engine) {}
 
   private final class Pass implements FeedReader.Listener {
     final long origin;
     final SortedMap<Integer, Part> parts = new TreeMap<>();
     private final FeedReader reader;
-    private final RecordBatch batch = new RecordBatch();
+    private final RecordBatch batch = new RecordBatch(new Phrases());
+    private final Phrases phrases = new Phrases();
 
     Pass(long origin) {
       this.origin = origin;
@@ -132,17 +135,16 @@ final class Rebuilder {
       if (parts.isEmpty()) {
         takeWaiting();
       }
-      batch.clear();
-      tick.forEach(this::add);
-      List<Part> done = new ArrayList<>();
-      for (Part part : parts.values()) {
-        part.engine().apply(batch, part.picks().elements(), part.picks().size());
-        part.picks().clear();
-        if (tick.endPosition() >= part.group().bornAt()) {
-          done.add(part);
+      if (!tick.isPlan()) {
+        tick.forEach(this::learn);
+        for (var slices = WholeTick.of(tick, phrases).slices(batch); slices.next(); ) {
+          applyBatch();
         }
       }
-      matching.storeBodies(batch);
+      List<Part> done =
+          parts.values().stream()
+              .filter(part -> tick.endPosition() >= part.group().bornAt())
+              .toList();
       done.forEach(this::finish);
       while (!parts.isEmpty() && matching.isOverfull()) {
         LOG.warn("the heap is full, so group {} is rebuilt later", parts.pollLastEntry().getKey());
@@ -161,28 +163,36 @@ final class Rebuilder {
       for (Group group : List.copyOf(waiting.values())) {
         if (plan.origin(group) == origin) {
           waiting.remove(group.id());
-          parts.put(group.id(), new Part(group, new Engine(), new IntArrayList()));
+          parts.put(group.id(), new Part(group, new Engine()));
         }
       }
     }
 
-    private void add(long position, byte[] data, int at, int length) {
-      byte kind = Records.kind(data, at);
-      if (kind == Records.POST) {
-        int index = batch.add(position, data, at, length);
-        parts.values().forEach(part -> pick(part, position, index));
-      } else if (kind != Records.PLAN) {
-        Part part = partOf(Records.key(data, at, position));
-        if (part != null) {
-          pick(part, position, batch.add(position, data, at, length));
-        }
+    private void learn(long position, byte[] data, int at, int length) {
+      if (Records.kind(data, at) == Records.SUBSCRIBE
+          && partOf(Records.key(data, at, position)) != null) {
+        phrases.addKeywordsOf(data, at);
       }
     }
 
-    private static void pick(Part part, long position, int index) {
-      if (position < part.group().bornAt()) {
-        part.picks().add(index);
+    private void applyBatch() {
+      @Nullable Part[] owners = new Part[batch.size()];
+      for (int i = 0; i < owners.length; i++) {
+        if (batch.kind(i) != Records.POST) {
+          owners[i] = partOf(Records.key(batch.array(i), batch.offset(i), batch.position(i)));
+        }
       }
+      int[] picks = new int[batch.size()];
+      for (Part part : parts.values()) {
+        int count = 0;
+        for (int i = 0; i < owners.length && batch.position(i) < part.group().bornAt(); i++) {
+          if (batch.kind(i) == Records.POST || part.equals(owners[i])) {
+            picks[count++] = i;
+          }
+        }
+        part.engine().apply(batch, picks, count);
+      }
+      matching.storeBodies(batch);
     }
 
     private @Nullable Part partOf(SubscriptionKey key) {

@@ -36,7 +36,14 @@ final class BoxTable {
   /**
    * Some sixty summaries of a large cluster, which give each term about ten boxes. It takes 55 MB.
    */
-  private static final int GATHERED_CHANGES = 1 << 21;
+  private static final int GATHERED_CHANGES =
+      Math.min(1 << 21, RouterHeap.OWN.mostGatheredChanges());
+
+  /** A term's places in the map, which is 30% full just after it has doubled, and before that. */
+  private static final int TERM_BYTES = 40;
+
+  /** An array's header, and what rounds it up. */
+  private static final int ARRAY_BYTES = 24;
 
   /** A shorter run of one term's changes says too little about how many slots will have it. */
   private static final int TELLING_RUN = 8;
@@ -69,6 +76,7 @@ final class BoxTable {
   private int swept;
   private long sweepsPutOff;
   private long boxes;
+  private long entryBytes;
   private final int[] boxesBySlot = new int[MAX_SLOTS];
 
   private final ChangeQueue queue = new ChangeQueue(QUEUED_CHANGES);
@@ -351,11 +359,26 @@ final class BoxTable {
   private void replace(int term, Object before, int sizeBefore, Object after) {
     boxes += size(after) - sizeBefore;
     if (size(after) == 0 && sizeBefore > 0) {
-      entries.remove(term);
+      entryBytes -= bytes(entries.remove(term));
       termGone.accept(term);
     } else if (!after.equals(before)) {
-      entries.put(term, after);
+      entryBytes += bytes(after) - bytes(entries.put(term, after));
     }
+  }
+
+  private static long bytes(Object entry) {
+    if (entry.equals(BoxList.NONE)) {
+      return 0;
+    }
+    return ARRAY_BYTES
+        + (entry instanceof byte[] roll
+            ? roll.length
+            : (long) Short.BYTES * ((short[]) entry).length);
+  }
+
+  /** The heap that its entries hold, spare places included. It leaves queued changes waiting. */
+  long bytes() {
+    return entryBytes + (long) TERM_BYTES * entries.size();
   }
 
   int terms() {

@@ -50,7 +50,6 @@ final class Dispatcher implements TickFetcher.Listener {
   private final Outline outline;
   private final Coverage coverage;
   private final TickFetcher fetcher;
-  private final RouterHeap heap = new RouterHeap(Runtime.getRuntime().maxMemory());
   private final long maxKeptBytes;
   private final TickMessageWriter writer = new TickMessageWriter();
   private final NavigableMap<Long, List<Ask>> waiting = new TreeMap<>();
@@ -65,6 +64,8 @@ final class Dispatcher implements TickFetcher.Listener {
   private final NavigableSet<Long> passed = new TreeSet<>();
 
   private long keptBytes;
+  private long tableBytes;
+  private long ticksWhole;
   private long highestRouted;
   private boolean awake;
   private long ticksRouted;
@@ -83,7 +84,7 @@ final class Dispatcher implements TickFetcher.Listener {
     this.table = table;
     this.outline = outline;
     this.coverage = coverage;
-    this.maxKeptBytes = Math.min(maxKeptBytes, heap.keptTickBytes());
+    this.maxKeptBytes = maxKeptBytes;
     loop = env.loop();
     fetcher = new TickFetcher(env, logs, this);
   }
@@ -257,6 +258,7 @@ final class Dispatcher implements TickFetcher.Listener {
    */
   private boolean answer(RoutedTick routed, boolean fresh) {
     boolean needed = false;
+    ticksWhole += fresh && routed.whole != null ? 1 : 0;
     for (Ask ask : List.copyOf(waiting.getOrDefault(routed.tick.number(), List.of()))) {
       Session session = ask.session();
       if (!session.isWritable()) {
@@ -283,16 +285,28 @@ final class Dispatcher implements TickFetcher.Listener {
   private void keep(RoutedTick routed) {
     kept.put(routed.tick.number(), routed);
     keptBytes += routed.bytes();
-    while (keptBytes > maxKeptBytes) {
+    dropKept();
+  }
+
+  /** Weighs the table, which goes through every group, and makes room for it. */
+  void weighTable() {
+    tableBytes = table.bytes();
+    dropKept();
+  }
+
+  private void dropKept() {
+    while (keptBytes > Math.min(maxKeptBytes, RouterHeap.OWN.keptTickBytes(tableBytes))) {
       keptBytes -= kept.pollFirstEntry().getValue().bytes();
     }
   }
 
   void report(NodeStatus.Builder status) {
+    weighTable();
     status
+        .figure("ticks_whole_total", ticksWhole)
         .figure("ticks_routed_total", ticksRouted)
         .figure("ticks_replayed_total", ticksReplayed)
-        .figure(Room.LEFT, heap.leftFor(table))
+        .figure(Room.LEFT, RouterHeap.OWN.leftBeside(tableBytes))
         .figure("posts_routed_total", postsRouted)
         .figure("deliveries_total", deliveries)
         .figure("route_bytes_total", bytesSent)

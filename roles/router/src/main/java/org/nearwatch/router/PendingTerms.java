@@ -3,6 +3,7 @@ package org.nearwatch.router;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Room;
 
 /**
  * The keywords of a group's subscribes that its boxes do not cover yet, oldest first. Every router
@@ -23,6 +24,7 @@ final class PendingTerms {
   /** A position and then a term, for each from {@code head} up to {@code tail}. */
   private long[] pairs = new long[LEAST_LONGS];
 
+  private long phraseBytes;
   private int head;
   private int tail;
 
@@ -34,6 +36,7 @@ final class PendingTerms {
     pairs[tail++] = Integer.toUnsignedLong(term) | (phrase == null ? 0 : PHRASE);
     if (phrase != null) {
       phrases.add(phrase);
+      phraseBytes += Room.ofPhraseOnRouter(phrase.length);
     }
   }
 
@@ -69,7 +72,16 @@ final class PendingTerms {
         pairs = new long[LEAST_LONGS];
       }
     }
-    return phrase ? phrases.removeFirst() : null;
+    if (!phrase) {
+      return null;
+    }
+    phraseBytes -= Room.ofPhraseOnRouter(phrases.getFirst().length);
+    return phrases.removeFirst();
+  }
+
+  /** What its terms take of the heap, or will in the table if all are new there. */
+  long bytes() {
+    return (long) Long.BYTES * pairs.length + (long) Room.TERM_ON_ROUTER * size() + phraseBytes;
   }
 
   int size() {

@@ -2,10 +2,12 @@ package org.nearwatch.router;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.record.WholeTick;
 import org.nearwatch.engine.Picks;
 
 /**
@@ -21,11 +23,19 @@ public final class RoutedTick {
   /** The rising items from {@code items[from]} up to {@code to}, and the summary's stamp. */
   record Share(int[] items, int from, int to, long stamp) {
     static final Share NOTHING = new Share(new int[0], 0, 0, 0);
+
+    /** The share of a tick that goes whole. */
+    static Share whole(long stamp) {
+      return new Share(NOTHING.items, 0, 0, stamp);
+    }
   }
 
   final Tick tick;
   final List<Step> steps;
   final int posts;
+
+  /** What every group gets in place of items, if there would have been too many. */
+  final @Nullable WholeTick whole;
 
   /** For each record: its offset in the tick's array, and its length. */
   private final int[] records;
@@ -43,6 +53,22 @@ public final class RoutedTick {
       int[] records,
       int[] items,
       Int2ObjectMap<Share> shares) {
+    this(tick, steps, posts, records, items, shares, null);
+  }
+
+  RoutedTick(WholeTick whole, int posts, Int2ObjectMap<Share> shares) {
+    this(whole.tick(), List.of(), posts, new int[0], new int[0], shares, whole);
+  }
+
+  private RoutedTick(
+      Tick tick,
+      List<Step> steps,
+      int posts,
+      int[] records,
+      int[] items,
+      Int2ObjectMap<Share> shares,
+      @Nullable WholeTick whole) {
+    this.whole = whole;
     this.tick = tick;
     this.steps = steps;
     this.posts = posts;
@@ -53,7 +79,11 @@ public final class RoutedTick {
     for (Share share : shares.values()) {
       ints += share.to() - share.from();
     }
-    bytes = tick.data().length + Integer.BYTES * ints + (long) SHARE_BYTES * (1 + shares.size());
+    bytes =
+        tick.data().length
+            + (whole == null ? 0 : whole.spanBytes())
+            + Integer.BYTES * ints
+            + (long) SHARE_BYTES * (1 + shares.size());
   }
 
   /** Whether the tick was routed for the group. */
@@ -73,6 +103,9 @@ public final class RoutedTick {
    * Adds a group's share to the picks, for a batch that holds the whole tick and knows its phrases.
    */
   public void addPicksTo(Picks picks, int group, RecordBatch batch) {
+    if (whole != null) {
+      picks.addAll(batch, group);
+    }
     Share share = share(group);
     for (int i = share.from(); i < share.to(); i++) {
       int item = share.items()[i];

@@ -1,29 +1,35 @@
 package org.nearwatch.router;
 
 /**
- * How a router divides its heap: half for the table, a quarter for routed ticks, and the rest for
- * summaries that are being replaced, messages and garbage.
+ * How a router divides its heap. The table may take half. It can outgrow that with no subscribe, as
+ * when groups are split, and then the kept ticks give way. The rest is for the tick in hand,
+ * summaries that are being gathered, messages and garbage.
  */
 record RouterHeap(long bytes) {
-  /** A box takes 9 to 11 bytes, and lists have room to grow. */
-  private static final int BOX_BYTES = 16;
+  static final RouterHeap OWN = new RouterHeap(Runtime.getRuntime().maxMemory());
 
-  /** A term's place in the map and its shortest list; a phrase's bytes and its beginnings. */
-  private static final int TERM_BYTES = 64;
+  /** The table and the kept ticks together. */
+  private static final double HELD = 0.6;
 
-  /** Roughly a phrase's bytes, and the marks of its beginnings. */
-  private static final int PHRASE_BYTES = 256;
+  /** So many picks, at two bytes each, leave a message room for the largest tick. */
+  private static final int PICKS_IN_A_MESSAGE = 8 << 20;
 
-  long keptTickBytes() {
-    return bytes / 4;
+  /** A sixteenth of the heap, at 16 bytes for each pair of an item and a group. */
+  int mostPicks() {
+    return (int) Math.min(PICKS_IN_A_MESSAGE, bytes / 16 / 16);
+  }
+
+  /** A sixteenth of the heap, at 32 bytes for each change that waits and is sorted. */
+  int mostGatheredChanges() {
+    return (int) Long.highestOneBit(Math.min(Integer.MAX_VALUE, bytes / 16 / 32));
+  }
+
+  long keptTickBytes(long tableBytes) {
+    return Math.clamp((long) (HELD * (double) bytes) - tableBytes, 0, bytes / 4);
   }
 
   /** What the table may still grow by; negative if it has outgrown its share. */
-  long leftFor(SummaryTable table) {
-    long used =
-        BOX_BYTES * table.boxes()
-            + (long) TERM_BYTES * table.terms()
-            + (long) PHRASE_BYTES * table.phrases();
-    return bytes / 2 - used;
+  long leftBeside(long tableBytes) {
+    return bytes / 2 - tableBytes;
   }
 }

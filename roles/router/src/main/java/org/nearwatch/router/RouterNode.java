@@ -109,6 +109,7 @@ public final class RouterNode implements Node {
 
   private void tidy() {
     parts.coverage.sources.dropIdle();
+    parts.dispatcher.weighTable();
     if (!parts.dispatcher.isReplaying()) {
       parts.outline.prune();
     }

@@ -21,6 +21,12 @@ final class Summary {
   /** The {@link #readThrough} of a group that has been split or merged. */
   static final long RETIRED = Long.MAX_VALUE;
 
+  /** Its objects, and its entries in the router's other maps. */
+  private static final long OWN_BYTES = 1024;
+
+  /** An entry of a map from terms to positions that has just doubled. */
+  private static final long NOTE_BYTES = 32;
+
   int slot;
 
   /** The position at which the boxes were true. For a tick before it they are from the future. */
@@ -103,6 +109,7 @@ final class Summary {
     }
     if (widenedThrough <= newStamp && !widenedAt.isEmpty()) {
       widenedAt.clear();
+      widenedAt.trim(Widenings.KEPT_PLACES);
     } else if (widenedAt.size() > 2 * widenedAtKept + Widenings.KEPT_PLACES) {
       widenedAt.values().removeIf(position -> position <= newStamp);
       widenedAtKept = widenedAt.size();
@@ -158,6 +165,11 @@ final class Summary {
     return arrivals.size() + widenedAt.size() + narrowedAhead.size();
   }
 
+  /** The heap that it holds beside its boxes, and what its waiting terms will add to the table. */
+  long bytes() {
+    return OWN_BYTES + arrivals.bytes() + widenedAt.bytes() + NOTE_BYTES * narrowedAhead.size();
+  }
+
   /** For a term, the last subscribe that widened it. Only those after the stamp matter. */
   @SuppressWarnings("serial")
   private static final class Widenings extends Int2LongOpenHashMap {
@@ -166,6 +178,10 @@ final class Summary {
 
     Widenings() {
       super(0);
+    }
+
+    long bytes() {
+      return (long) (Integer.BYTES + Long.BYTES) * n;
     }
 
     @Override

@@ -35,7 +35,16 @@ public final class SummaryTable {
   private final Phrases phrases = new Phrases();
   private final BoxTable table = new BoxTable(phrases::remove);
   private final Int2ObjectLinkedOpenHashMap<Summary> byGroup = new Int2ObjectLinkedOpenHashMap<>();
-  private final TickRouter router = new TickRouter(table, phrases, byGroup);
+  private final TickRouter router;
+
+  public SummaryTable() {
+    this(RouterHeap.OWN.mostPicks());
+  }
+
+  /** A tick goes whole if it has more than {@code mostPicks} pairs of an item and a group. */
+  SummaryTable(int mostPicks) {
+    router = new TickRouter(table, phrases, byGroup, mostPicks);
+  }
 
   /** A summary that is still arriving. It must be installed or discarded. */
   public final class Draft {
@@ -298,6 +307,13 @@ public final class SummaryTable {
   public int phrases() {
     table.flush();
     return phrases.size();
+  }
+
+  /** The heap that it holds, and will once the subscribes that it has read have their boxes. */
+  public long bytes() {
+    return table.bytes()
+        + phrases.bytes()
+        + byGroup.values().stream().mapToLong(Summary::bytes).sum();
   }
 
   /** What the summaries remember beside their boxes, in entries. */

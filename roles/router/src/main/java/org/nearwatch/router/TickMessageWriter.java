@@ -38,6 +38,10 @@ public final class TickMessageWriter {
     for (int group : groups) {
       writeShare(routed.share(group), tick.endPosition());
     }
+    if (routed.whole != null) {
+      routed.whole.write(out);
+      posts = routed.posts;
+    }
     return out;
   }
 

@@ -7,18 +7,34 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.record.WholeTick;
 
 /**
  * Takes one tick through the boxes, and sorts what passes by group. It reuses its scratch space.
+ *
+ * <p>A tick is bounded in bytes, but what passes is its terms times the groups. Where that is too
+ * much to hold or to send, every group gets the {@link WholeTick} instead.
  */
 final class TickRouter {
   private static final int CHANGE = -1;
+
+  /**
+   * A matcher takes about 130 bytes for each. A tick of 540,000 posts a second has half as many.
+   */
+  private static final int MOST_ITEMS = 200_000;
+
+  /** The batch is emptied once it has so many terms. */
+  private static final int BATCH_TERMS = 1 << 16;
+
+  private final Phrases phrases;
+  private final int mostPicks;
 
   private final BoxTable table;
   private final Int2ObjectMap<Summary> summaries;
@@ -34,6 +50,12 @@ final class TickRouter {
   private final int[] probedTerms = new int[BoxScan.PROBES];
   private int probes;
 
+  /** How many of the tick's records went before those of the batch. */
+  private int recordsBefore;
+
+  private int posts;
+  private boolean overflowed;
+
   /** As {@link RoutedTick} keeps them. */
   private final IntArrayList items = new IntArrayList();
 
@@ -43,7 +65,9 @@ final class TickRouter {
   private int hitCount;
   private final IntArrayList hitEnds = new IntArrayList();
 
-  TickRouter(BoxTable table, Phrases phrases, Int2ObjectMap<Summary> summaries) {
+  TickRouter(BoxTable table, Phrases phrases, Int2ObjectMap<Summary> summaries, int mostPicks) {
+    this.phrases = phrases;
+    this.mostPicks = mostPicks;
     this.table = table;
     this.summaries = summaries;
     batch = new RecordBatch(phrases);
@@ -58,34 +82,59 @@ final class TickRouter {
     items.clear();
     hitEnds.clear();
     hitCount = 0;
+    recordsBefore = 0;
+    posts = 0;
+    overflowed = false;
+    IntArrayList records = new IntArrayList(2 * tick.count());
     if (!tick.isPlan()) {
-      tick.forEach(batch::add);
+      tick.forEach(
+          (position, data, at, length) -> {
+            records.add(at);
+            records.add(length);
+            take(position, data, at, length);
+          });
     }
-    int posts = 0;
-    for (int record = 0; record < batch.size(); record++) {
-      if (batch.kind(record) == Records.POST) {
-        routePost(record);
-        posts++;
-      } else {
-        routeChange(record);
+    emptyBatch();
+    if (!overflowed) {
+      int[] picks = new int[hitCount];
+      int[] slotEnds = sortBySlot(picks);
+      if (hitCount + inheritedPicks(groups, slotEnds) <= mostPicks) {
+        return new RoutedTick(
+            tick,
+            tick.isPlan() ? PlanChange.of(tick).steps() : List.of(),
+            posts,
+            records.elements(),
+            items.toIntArray(),
+            shares(groups, tick.endPosition(), summary -> share(summary, picks, slotEnds)));
       }
     }
-    runProbes();
-    int[] records = new int[2 * batch.size()];
-    for (int record = 0; record < batch.size(); record++) {
-      records[2 * record] = batch.offset(record);
-      records[2 * record + 1] = batch.length(record);
-    }
-    batch.clear();
-    int[] picks = new int[hitCount];
-    int[] slotEnds = sortBySlot(picks);
     return new RoutedTick(
-        tick,
-        tick.isPlan() ? PlanChange.of(tick).steps() : List.of(),
+        WholeTick.of(tick, phrases),
         posts,
-        records,
-        items.toIntArray(),
-        shares(groups, tick.endPosition(), picks, slotEnds));
+        shares(groups, tick.endPosition(), summary -> RoutedTick.Share.whole(summary.stamp)));
+  }
+
+  private void take(long position, byte[] data, int at, int length) {
+    boolean post = Records.kind(data, at) == Records.POST;
+    posts += post ? 1 : 0;
+    overflowed = overflowed || !batch.tryAdd(position, data, at, length, MOST_ITEMS);
+    if (overflowed) {
+      return;
+    }
+    if (post) {
+      routePost(batch.size() - 1);
+    } else {
+      routeChange(batch.size() - 1);
+    }
+    if (batch.firstTerm(batch.size()) >= BATCH_TERMS) {
+      emptyBatch();
+    }
+  }
+
+  private void emptyBatch() {
+    runProbes();
+    recordsBefore += batch.size();
+    batch.clear();
   }
 
   private void choose(Summary summary) {
@@ -98,7 +147,7 @@ final class TickRouter {
   private void routePost(int post) {
     int row = Box.row(batch.latE7(post));
     int column = Box.column(batch.lonE7(post));
-    for (int t = batch.firstTerm(post); t < batch.firstTerm(post + 1); t++) {
+    for (int t = batch.firstTerm(post); t < batch.firstTerm(post + 1) && !overflowed; t++) {
       probe(post, t, batch.term(t), row, column);
     }
   }
@@ -122,7 +171,10 @@ final class TickRouter {
     for (int probe = 0, from = 0; probe < probes; from = scan.end(probe++)) {
       int t = probedTerms[probe];
       int found = scan.end(probe) - from;
-      if (t == CHANGE) {
+      overflowed |= hitCount + found > mostPicks || hitEnds.size() == MOST_ITEMS;
+      if (overflowed) {
+        break;
+      } else if (t == CHANGE) {
         addChange(probedRecords[probe]);
       } else if (found > 0) {
         makeRoom(found);
@@ -144,12 +196,12 @@ final class TickRouter {
 
   private void makeRoom(int more) {
     if (hitCount + more > hits.length) {
-      hits = Arrays.copyOf(hits, 2 * (hitCount + more));
+      hits = Arrays.copyOf(hits, Math.min(2 * (hitCount + more), mostPicks + more));
     }
   }
 
   private void addItem(int record, int from, int to, int found) {
-    items.add(record);
+    items.add(recordsBefore + record);
     items.add(from);
     items.add(to);
     hitCount += found;
@@ -176,15 +228,36 @@ final class TickRouter {
     return next;
   }
 
+  /** The picks that the groups which rest on their parents will hold once more. */
+  private static long inheritedPicks(Int2ObjectMap<Summary> groups, int[] slotEnds) {
+    long count = 0;
+    for (Summary summary : groups.values()) {
+      count += summary.parents.isEmpty() ? 0 : picksWithParents(summary, slotEnds);
+    }
+    return count;
+  }
+
+  private static long picksWithParents(Summary summary, int[] slotEnds) {
+    long count = slotEnds[summary.slot] - firstPick(summary, slotEnds);
+    for (Summary parent : summary.parents) {
+      count += picksWithParents(parent, slotEnds);
+    }
+    return count;
+  }
+
+  private static int firstPick(Summary summary, int[] slotEnds) {
+    return summary.slot == 0 ? 0 : slotEnds[summary.slot - 1];
+  }
+
   private static Int2ObjectMap<RoutedTick.Share> shares(
-      Int2ObjectMap<Summary> groups, long end, int[] picks, int[] slotEnds) {
+      Int2ObjectMap<Summary> groups, long end, Function<Summary, RoutedTick.Share> share) {
     Int2ObjectMap<RoutedTick.Share> shares = new Int2ObjectOpenHashMap<>(groups.size());
     for (Int2ObjectMap.Entry<Summary> entry : Int2ObjectMaps.fastIterable(groups)) {
       Summary summary = entry.getValue();
       if (summary.retiredAt < end) {
         shares.put(entry.getIntKey(), RoutedTick.Share.NOTHING);
       } else if (summary.covers(end)) {
-        shares.put(entry.getIntKey(), share(summary, picks, slotEnds));
+        shares.put(entry.getIntKey(), share.apply(summary));
       }
     }
     return shares;
@@ -192,7 +265,7 @@ final class TickRouter {
 
   /** A parent's stamp is never past its heir's birth, so only the heir's own counts. */
   private static RoutedTick.Share share(Summary summary, int[] picks, int[] slotEnds) {
-    int from = summary.slot == 0 ? 0 : slotEnds[summary.slot - 1];
+    int from = firstPick(summary, slotEnds);
     int to = slotEnds[summary.slot];
     if (summary.parents.isEmpty()) {
       return new RoutedTick.Share(picks, from, to, summary.stamp);

@@ -34,6 +34,17 @@ class NeverMissesTest {
     assertThat(withheld).as("steps in which a box withheld a post").isGreaterThan(10L * SEEDS);
   }
 
+  @Test
+  void soHasEveryCopyWhenManyTicksGoWhole() {
+    long wholeSteps = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      PoolModel model = new PoolModel(seed, PoolModel.Bug.NONE, seed % 8);
+      model.run();
+      wholeSteps += model.wholeSteps;
+    }
+    assertThat(wholeSteps).isGreaterThan(10L * SEEDS);
+  }
+
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
   void aPlantedBugGivesAWrongResult(PoolModel.Bug bug) {

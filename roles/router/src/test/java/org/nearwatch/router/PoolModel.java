@@ -60,12 +60,13 @@ final class PoolModel {
   private record Source(Copy copy, ArrayDeque<Narrowing> underWay) {}
 
   private static final class Router {
-    final SummaryTable table = new SummaryTable();
+    final SummaryTable table;
     final List<Source> sources = new ArrayList<>();
     final @Nullable RoutedTick[] kept;
     int read;
 
-    Router(int ticks) {
+    Router(int ticks, SummaryTable table) {
+      this.table = table;
       kept = new RoutedTick[ticks];
     }
   }
@@ -74,9 +75,11 @@ final class PoolModel {
   int inexactSteps;
   int retirements;
   int withheld;
+  int wholeSteps;
 
   private final ShiftingFeed feed;
   private final Bug bug;
+  private final int mostPicks;
   private final SplittableRandom random;
   private final List<Router> routers = new ArrayList<>();
   private final List<Copy> copies = new ArrayList<>();
@@ -85,11 +88,17 @@ final class PoolModel {
   private int published;
 
   PoolModel(long seed, Bug bug) {
+    this(seed, bug, Integer.MAX_VALUE);
+  }
+
+  /** Its routers send a tick whole if it has more than {@code mostPicks}. */
+  PoolModel(long seed, Bug bug, int mostPicks) {
     this.bug = bug;
+    this.mostPicks = mostPicks;
     random = new SplittableRandom(seed);
     feed = new ShiftingFeed(seed);
     for (int i = 0; i < ROUTERS; i++) {
-      routers.add(new Router(feed.ticks.size()));
+      routers.add(new Router(feed.ticks.size(), new SummaryTable(mostPicks)));
     }
     copies.add(new Copy(1, new Engine(), 0));
     copies.add(new Copy(1, new Engine(), 0));
@@ -111,7 +120,7 @@ final class PoolModel {
       } else if (dice < 450) {
         takeNarrowing(router);
       } else if (dice < 452) {
-        routers.set(routers.indexOf(router), new Router(last));
+        routers.set(routers.indexOf(router), new Router(last, new SummaryTable(mostPicks)));
       } else if (dice < 457) {
         move(copy);
       } else if (dice < 467 || router.table.readThrough(copy.group) < 0) {
@@ -227,6 +236,14 @@ final class PoolModel {
     Picks picks = new Picks();
     tickMessage.addPicksTo(picks, 0, tickMessage.addRecordsTo(batch));
     copy.engine.apply(batch, picks);
+    if (tickMessage.whole != null) {
+      wholeSteps++;
+      for (var slices = tickMessage.whole.slices(batch); slices.next(); ) {
+        picks.clear();
+        picks.addAll(batch, copy.group);
+        copy.engine.apply(batch, picks);
+      }
+    }
     withheld += feed.wantedPosts(copy.group, tick) - writer.posts() > 0 ? 1 : 0;
     copy.exactAt = Math.max(copy.exactAt, tickMessage.exactAt(0));
     copy.taken++;

@@ -215,6 +215,8 @@ final class RoutingCluster {
     final NodeSpec spec;
     final RouteClient client;
     final List<String> events = new ArrayList<>();
+    int mostTermsInABatch;
+    boolean held;
     private final Map<Integer, Copy> copies = new TreeMap<>();
 
     private Matcher(NodeSpec spec) {
@@ -244,15 +246,28 @@ final class RoutingCluster {
 
     @Override
     public void onStep(RouteStep step) {
+      while (step.nextBatch()) {
+        mostTermsInABatch =
+            Math.max(mostTermsInABatch, step.batch().firstTerm(step.batch().size()));
+        for (int i = 0; i < step.copies(); i++) {
+          Objects.requireNonNull(copies.get(step.group(i)))
+              .engine
+              .apply(step.batch(), step.picks(i));
+        }
+      }
       for (int i = 0; i < step.copies(); i++) {
         Copy copy = Objects.requireNonNull(copies.get(step.group(i)), "a step for an ended copy");
         assertThat(step.position()).isGreaterThan(copy.position);
-        copy.engine.apply(step.batch(), step.picks(i));
         copy.position = step.position();
         copy.exactAt = step.exactAt(i);
         copy.tick = step.tick();
         copy.stepEnds.add(step.tick());
       }
+    }
+
+    @Override
+    public boolean isHeld() {
+      return held;
     }
 
     @Override

@@ -113,7 +113,7 @@ public abstract class RouteTap implements SimNetwork.Tap {
       }
       out.list(gaps, (gap, _) -> out.varint(gap));
     }
-    return out.toBytes();
+    return out.raw(in.array(), in.offset(), in.remaining()).toBytes();
   }
 
   /** Says of each item whether it is a post's. */

@@ -86,7 +86,8 @@ final class SimMatcher implements CopyStates {
     for (Copy copy : copies.values()) {
       SimGroup group = copy.group;
       if (copy.running) {
-        meter.observe(group.id, batch, group.picks, endPosition, endMillis, group.applyNanos);
+        meter.observe(group.id, batch, group.picks, endPosition, endMillis);
+        meter.charge(group.id, group.applyNanos);
         spent += group.applyNanos + group.narrowNanos;
         for (int i = 0; i < group.picks.postCount(); i++) {
           wanted.set(group.picks.post(i));

@@ -11,7 +11,15 @@ public enum Room {
    */
   public static final String LEFT = "room_left_bytes";
 
+  /** What a keyword adds to a router's heap if it is new there: a list, and places in two maps. */
+  public static final int TERM_ON_ROUTER = 128;
+
   private final String label;
+
+  /** What a phrase of so many bytes adds beside that, if its words are as short as can be. */
+  public static long ofPhraseOnRouter(int length) {
+    return 104 + 5L * length;
+  }
 
   Room(String label) {
     this.label = label;

@@ -2,7 +2,6 @@ package org.nearwatch.core.record;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,13 +32,18 @@ public final class Phrases {
   /** It takes 2 KiB, and spares a filter of few phrases from being rebuilt as each one comes. */
   private static final int LEAST_CELLS = 256;
 
-  /** How many phrases have each mark: one for itself, and one for each run that it goes on from. */
-  private final Long2IntOpenHashMap marks = new Long2IntOpenHashMap();
+  /** A phrase's array, its list, and its places in the map while that doubles. */
+  private static final int PHRASE_BYTES = 24 + 48 + 32;
 
   private long[] cells = new long[LEAST_CELLS];
 
+  /** A phrase has a mark for itself, and one for each run that it goes on from. */
+  private long marks;
+
   /** The marks that have gone, but whose bits are still set. */
-  private int stale;
+  private long stale;
+
+  private long phraseBytes;
 
   private final Int2ObjectOpenHashMap<List<byte[]>> byTerm = new Int2ObjectOpenHashMap<>();
 
@@ -55,6 +59,19 @@ public final class Phrases {
     if (known.stream().noneMatch(other -> Arrays.equals(other, phrase))) {
       known.add(phrase);
       count(phrase, 1);
+      mark(phrase);
+      refit();
+    }
+  }
+
+  /** Adds those of a subscribe's keywords that have several words. */
+  public void addKeywordsOf(byte[] data, int at) {
+    int to = Records.wordsTo(data, at);
+    for (int start = Records.wordsFrom(data, at), end; start < to; start = end + 1) {
+      end = Terms.fieldEnd(data, start, to);
+      if (isPhrase(data, start, end)) {
+        add(Arrays.copyOfRange(data, start, end));
+      }
     }
   }
 
@@ -63,32 +80,40 @@ public final class Phrases {
     List<byte[]> known = byTerm.remove(term);
     if (known != null) {
       known.forEach(phrase -> count(phrase, -1));
+      refit();
     }
   }
 
   private void count(byte[] phrase, int sign) {
+    int gaps = 0;
+    for (byte b : phrase) {
+      gaps += Terms.isGap(b) ? 1 : 0;
+    }
+    marks += (long) sign * gaps;
+    stale += sign < 0 ? gaps : 0;
+    phraseBytes += (long) sign * (PHRASE_BYTES + phrase.length);
+  }
+
+  private void mark(byte[] phrase) {
     long run = 0;
     for (int start = 0, end; start < phrase.length; start = end + 1) {
       end = Terms.wordEnd(phrase, start, phrase.length);
       run = extend(run, Terms.longHash(phrase, start, end));
       if (start > 0) {
-        count(end < phrase.length ? run : run ^ WHOLE, sign);
+        set(end < phrase.length ? run : run ^ WHOLE);
       }
-    }
-    if (marks.size() > MARKS_A_CELL * cells.length || stale > marks.size() / 4) {
-      cells = new long[Math.max(LEAST_CELLS, HashCommon.nextPowerOfTwo(marks.size() / 2))];
-      stale = 0;
-      marks.keySet().forEach(this::set);
     }
   }
 
-  private void count(long mark, int sign) {
-    int before = marks.addTo(mark, sign);
-    if (before == 0) {
-      set(mark);
-    } else if (before + sign == 0) {
-      marks.remove(mark);
-      stale++;
+  /**
+   * The marks are worked out again from the phrases, since to keep them takes ten times as much.
+   */
+  private void refit() {
+    if (marks > (long) MARKS_A_CELL * cells.length || stale > marks / 4) {
+      cells =
+          new long[Math.toIntExact(Math.max(LEAST_CELLS, HashCommon.nextPowerOfTwo(marks / 2)))];
+      stale = 0;
+      byTerm.values().forEach(known -> known.forEach(this::mark));
     }
   }
 
@@ -107,6 +132,11 @@ public final class Phrases {
   /** The number of terms that are phrases. */
   public int size() {
     return byTerm.size();
+  }
+
+  /** The heap that it holds, with room for the filter to double. */
+  public long bytes() {
+    return phraseBytes + Math.max(marks, cells.length) * Long.BYTES;
   }
 
   /** The hash of a run with one more word. That of no words is 0. */

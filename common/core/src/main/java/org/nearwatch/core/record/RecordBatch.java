@@ -30,6 +30,7 @@ public final class RecordBatch {
 
   private Object filling = new Object();
   private boolean positionsRise = true;
+  private boolean resumes;
   private int termCount;
   private final Phrases phrases;
   private final boolean learns;
@@ -56,8 +57,23 @@ public final class RecordBatch {
     size = 0;
     located = 0;
     positionsRise = true;
+    resumes = false;
     filling = new Object();
     termCount = 0;
+  }
+
+  /** Clears all but the last record, which is a post with more terms to come. */
+  void resume() {
+    int last = size - 1;
+    byte[] data = arrays[last];
+    clear();
+    addBare(positions[last], data, offsets[last], lengths[last]);
+    resumes = true;
+  }
+
+  /** Whether the first record is a post that ended the batch before, with other terms. */
+  public boolean resumes() {
+    return resumes;
   }
 
   /**
@@ -70,13 +86,26 @@ public final class RecordBatch {
 
   /** Adds a record, and returns its index. */
   public int add(long position, byte[] data, int at, int length) {
-    int i = addBare(position, data, at, length);
+    var _ = tryAdd(position, data, at, length, Integer.MAX_VALUE);
+    return size - 1;
+  }
+
+  /**
+   * Adds a record, and returns whether it has all its terms. A post may lack some phrases if it has
+   * more than {@code mostTerms}, which can be dozens for each of its words.
+   */
+  public boolean tryAdd(long position, byte[] data, int at, int length, int mostTerms) {
+    addBare(position, data, at, length);
     if (data[at] == Records.POST) {
-      finder.find(position, data, Records.wordsFrom(data, at), Records.wordsTo(data, at));
+      int from = Records.wordsFrom(data, at);
+      return finder.find(position, data, from, Records.wordsTo(data, at), mostTerms);
     } else if (data[at] == Records.SUBSCRIBE) {
       addKeywords(data, Records.wordsFrom(data, at), Records.wordsTo(data, at));
+      if (learns) {
+        phrases.addKeywordsOf(data, at);
+      }
     }
-    return i;
+    return true;
   }
 
   public int add(long position, byte[] record) {
@@ -126,9 +155,6 @@ public final class RecordBatch {
     for (int start = from, end; start < to; start = end + 1) {
       end = Terms.fieldEnd(data, start, to);
       addTerm(start, end);
-      if (learns && Phrases.isPhrase(data, start, end)) {
-        phrases.add(Arrays.copyOfRange(data, start, end));
-      }
     }
   }
 
@@ -217,7 +243,7 @@ public final class RecordBatch {
     return termTos[t];
   }
 
-  /** Notes that a result refers to this post, so its body must be stored. */
+  /** Notes that an engine refers to this record, so its body must be stored. */
   public void keep(int i) {
     kept[i] = true;
   }

@@ -8,6 +8,11 @@ import java.util.Arrays;
  * word can cost is a probe for each word of the longest phrase.
  */
 final class TermFinder {
+  /** Hears where a phrase starts and ends. */
+  interface Spans {
+    void accept(int from, int to);
+  }
+
   private final RecordBatch batch;
   private final Phrases phrases;
 
@@ -38,8 +43,12 @@ final class TermFinder {
     this.phrases = phrases;
   }
 
-  /** Gives the batch's last record, which is a post, the terms of these words. */
-  void find(long position, byte[] data, int from, int to) {
+  /**
+   * Gives the batch's last record, which is a post, the terms of these words.
+   *
+   * @return false if it gave up on the phrases, having found more than {@code mostTerms}
+   */
+  boolean find(long position, byte[] data, int from, int to, int mostTerms) {
     int words = split(data, from, to);
     salt = Terms.mix(salt + position) | 1;
     firstTerm = batch.firstTerm(batch.size());
@@ -57,6 +66,24 @@ final class TermFinder {
       int word = openers[i];
       fieldEnd = word < fieldEnd ? fieldEnd : fieldEnd(data, word, words);
       addPhrases(data, word, walk(word, fieldEnd));
+      if (found > mostTerms) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Gives the longest phrase that begins at each of a post's words, if any does. */
+  void findLongest(byte[] data, int from, int to, Spans spans) {
+    int words = split(data, from, to);
+    int count = phrases.size() == 0 ? 0 : findOpeners(words);
+    for (int i = 0, fieldEnd = 0; i < count; i++) {
+      int word = openers[i];
+      fieldEnd = word < fieldEnd ? fieldEnd : fieldEnd(data, word, words);
+      int wholes = walk(word, fieldEnd);
+      if (wholes > 0) {
+        spans.accept(starts[word], starts[wholeEnds[wholes - 1]] - 1);
+      }
     }
   }
 

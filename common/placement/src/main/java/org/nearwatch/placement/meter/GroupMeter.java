@@ -59,7 +59,7 @@ final class GroupMeter {
     startedAtMillis = nowMillis;
   }
 
-  void observe(RecordBatch batch, Picks picks, long end, long feedMillis, long nanos) {
+  void observe(RecordBatch batch, Picks picks, long end, long feedMillis) {
     position = end;
     feedToMillis = feedMillis;
     if (feedFromMillis == 0) {
@@ -76,6 +76,9 @@ final class GroupMeter {
     int posts = picks.postCount();
     done.add(Cause.STEP, 1).add(Cause.PROBE, posts).add(Cause.ARRIVAL, count - posts);
     done.add(Cause.TERM, Math.max(0, picks.termCount() - posts)).add(Cause.RECEIPT, count);
+  }
+
+  void charge(long nanos) {
     cpuNanos += nanos;
   }
 

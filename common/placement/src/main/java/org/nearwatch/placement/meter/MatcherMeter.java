@@ -71,13 +71,20 @@ public final class MatcherMeter {
    * Counts one step of a copy, after its engine has applied it.
    *
    * @param feedMillis the log's time of day at {@code endPosition}
-   * @param cpuNanos the engine's time for the step
    */
   public void observe(
-      int group, RecordBatch batch, Picks picks, long endPosition, long feedMillis, long cpuNanos) {
+      int group, RecordBatch batch, Picks picks, long endPosition, long feedMillis) {
     GroupMeter meter = meters.get(group);
     if (meter != null) {
-      meter.observe(batch, picks, endPosition, feedMillis, cpuNanos);
+      meter.observe(batch, picks, endPosition, feedMillis);
+    }
+  }
+
+  /** Counts the processor time that a copy's engine took for a step. */
+  public void charge(int group, long cpuNanos) {
+    GroupMeter meter = meters.get(group);
+    if (meter != null) {
+      meter.charge(cpuNanos);
     }
   }
 

@@ -77,7 +77,8 @@ class MatcherMeterTest implements CopyStates {
     engine.apply(batch, picks);
     feedMillis += ofTheFeedMillis;
     meter.received(picks.size());
-    meter.observe(GROUP, batch, picks, position, feedMillis, 1);
+    meter.observe(GROUP, batch, picks, position, feedMillis);
+    meter.charge(GROUP, 1);
     batch.clear();
     WireWriter out = new WireWriter();
     nowMillis += 1000;

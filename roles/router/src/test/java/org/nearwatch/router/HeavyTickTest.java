@@ -1,0 +1,95 @@
+package org.nearwatch.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.router.RoutingCluster.Matcher;
+
+/** Legal ticks of which far more passes the summaries than the ticks themselves hold. */
+class HeavyTickTest {
+  private final Random random = new Random(1);
+  private final RoutingCluster cluster = new RoutingCluster(1, 1);
+  private final FeedBuilder feed = cluster.feed.builder;
+
+  private int coordinate() {
+    return random.nextInt(800_000_000);
+  }
+
+  private void subscribe(int group, List<String> keywords) {
+    int lat = coordinate();
+    int lon = coordinate();
+    String joined = String.join("\n", keywords);
+    long position = feed.subscribe(group, lat, lon, 3, joined);
+    var _ = cluster.feed.truth.subscribe(position, group, lat, lon, 3, joined);
+  }
+
+  /** Copies that are opened together are asked for together. */
+  private Matcher settled(int groups) {
+    cluster.publish(feed.tick());
+    Matcher matcher = cluster.matcher(IntStream.rangeClosed(1, groups).toArray());
+    matcher.awaitExact();
+    return matcher;
+  }
+
+  private void postCopies(int count, List<String> words) {
+    for (int i = 0; i < count; i++) {
+      feed.post(coordinate(), coordinate(), String.join(" ", words));
+    }
+    cluster.publish(feed.tick());
+  }
+
+  @Test
+  void wordyPostsReachHundredsOfNewGroups() {
+    List<String> words = IntStream.range(0, 60).mapToObj(i -> "w" + i).toList();
+    for (int group = 1; group <= 400; group++) {
+      for (int first = 0; first < words.size(); first += 5) {
+        subscribe(group, words.subList(first, first + 5));
+      }
+    }
+    Matcher matcher = settled(400);
+    postCopies(1500, words);
+    matcher.awaitExact();
+    assertThat(cluster.total("route_bytes_total")).isLessThan(2 << 20);
+  }
+
+  @Test
+  void postsWithDozensOfPhrasesAtEachWordAreMatchedInSmallBatches() {
+    List<String> words = random.ints(6000, 'a', 'z' + 1).mapToObj(Character::toString).toList();
+    for (int first = 0; first + 50 <= words.size(); first++) {
+      for (int length = 5; length < 50; length += 5) {
+        int from = first;
+        subscribe(
+            1 + first % 2,
+            IntStream.range(length, length + 5)
+                .mapToObj(n -> String.join(" ", words.subList(from, from + n)))
+                .toList());
+      }
+      if (first % 100 == 0) {
+        cluster.publish(feed.tick());
+      }
+    }
+    Matcher matcher = settled(2);
+    postCopies(4, words);
+    matcher.awaitExact();
+    assertThat(matcher.mostTermsInABatch).isBetween(10_000, 50_000);
+  }
+
+  @Test
+  void aHeldMatcherKeepsOnlySomeOfAWindowOfLargeTicks() {
+    subscribe(1, List.of("sofa"));
+    Matcher matcher = settled(1);
+    matcher.held = true;
+    for (int tick = 0; tick < 50; tick++) {
+      feed.post(coordinate(), coordinate(), "sofa", 1 << 20);
+      cluster.publish(feed.tick());
+    }
+    cluster.world.await(
+        "all are delivered", 60_000, () -> cluster.total("route_bytes_total") >= 50 << 20);
+    matcher.held = false;
+    matcher.awaitExact();
+    assertThat(cluster.total("ticks_routed_total")).as("with those sent again").isGreaterThan(60);
+  }
+}
