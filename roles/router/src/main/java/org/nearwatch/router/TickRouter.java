@@ -238,7 +238,7 @@ final class TickRouter {
   }
 
   private static long picksWithParents(Summary summary, int[] slotEnds) {
-    long count = slotEnds[summary.slot] - firstPick(summary, slotEnds);
+    long count = (long) slotEnds[summary.slot] - firstPick(summary, slotEnds);
     for (Summary parent : summary.parents) {
       count += picksWithParents(parent, slotEnds);
     }
