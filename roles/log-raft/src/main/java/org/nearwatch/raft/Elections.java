@@ -71,6 +71,7 @@ final class Elections implements PortGuard.Listener {
   private final Method changeToCandidate;
   private final Method checkLeadership;
   private final Method keepBusy;
+  private final Method checkStaging;
   private final AtomicReference<?> leadership;
   private final AtomicReference<?> election;
   private final Field electionThread;
@@ -100,6 +101,7 @@ final class Elections implements PortGuard.Listener {
       leadership = (AtomicReference<?>) Reach.get(role, "leaderState");
       Class<?> leader = Class.forName(server.getPackageName() + ".LeaderStateImpl");
       keepBusy = Reach.method(leader, "submitUpdateCommitEvent");
+      checkStaging = Reach.method(leader, "checkStaging");
       checkLeadership = Reach.method(leader, "checkLeadership");
     } catch (ReflectiveOperationException e) {
       throw Reach.changed(e);
@@ -112,6 +114,19 @@ final class Elections implements PortGuard.Listener {
 
   void stop() {
     stopped = true;
+  }
+
+  /**
+   * Has a leader give up filling a peer that has been silent for the staging time-out. Ratis looks
+   * at that only when that peer answers, or when it has nothing else to do, which is never.
+   */
+  void dropSilentNewcomer() {
+    synchronized (division) {
+      Object leader = leadership.get();
+      if (leader != null && isRunning()) {
+        call(checkStaging, leader);
+      }
+    }
   }
 
   @Override

@@ -9,7 +9,6 @@ import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
@@ -50,6 +49,7 @@ final class PeerStore {
   private final RatisFiles ratis;
   private final List<Peer> founders;
   private @Nullable Peer peer;
+  private @Nullable LogEntryProto appliedMembers;
   private volatile LogPoint released = LogPoint.NONE;
   private volatile ClusterId cluster = ClusterId.UNKNOWN;
 
@@ -79,9 +79,14 @@ final class PeerStore {
     return cluster;
   }
 
-  /** Reads the disk, and cuts off whatever is torn or corrupt. */
-  synchronized Standing inspect() throws IOException {
-    readPeer();
+  /** Reads the disk, and cuts off whatever is torn or corrupt. A read that fails is thrown. */
+  Standing inspect() throws IOException {
+    return inspect(/* unreadableIsDamaged= */ false);
+  }
+
+  synchronized Standing inspect(boolean unreadableIsDamaged) throws IOException {
+    appliedMembers = null;
+    readPeer(unreadableIsDamaged);
     sprout();
     if (peer == null) {
       return Standing.EMPTY;
@@ -89,24 +94,36 @@ final class PeerStore {
     if (!peer.name().equals(name)) {
       throw new ForeignDiskException("the log node " + Text.printable(peer.name()), name);
     }
-    RatisFiles.Log log;
     try {
-      log = ratis.mend(released);
-    } catch (InvalidProtocolBufferException e) {
+      RatisFiles.Log log = ratis.mend(released, unreadableIsDamaged);
+      LogEntryProto configuration = log.configuration();
+      List<Peer> members = configuration == null ? firstMembers(peer) : peersOf(configuration);
+      appliedMembers = log.applied();
+      return new Standing(peer, Math.max(ratis.term(), log.end().term()), log.end(), members);
+    } catch (RatisFiles.MembersLostException e) {
       LOG.warn("the record of the log's members is damaged, so this disk counts as empty");
       cluster = ClusterId.UNKNOWN;
       return Standing.EMPTY;
     }
-    LogEntryProto configuration = log.configuration();
-    return new Standing(
-        peer,
-        Math.max(ratis.term(), log.end().term()),
-        log.end(),
-        configuration == null ? firstMembers(peer) : peersOf(configuration));
+  }
+
+  /** What another node lacks of this log, or the first part of that. Not while Ratis runs. */
+  synchronized List<LogEntryProto> lend(LogPoint end) throws IOException {
+    return ratis.entriesAfter(end, released);
+  }
+
+  /** Takes what another node has lent, in place of any entries that the best log lacks. */
+  synchronized void adopt(LogPoint end, List<LogEntryProto> entries) throws IOException {
+    ratis.renewNewestSegment();
+    if (entries.getFirst().getIndex() <= end.index()) {
+      ratis.cutAfter(entries.getFirst().getIndex() - 1);
+    }
+    ratis.append(entries);
   }
 
   /** The first step of giving up a peer. A crash after it finds an empty disk. */
   synchronized void forget() throws IOException {
+    appliedMembers = null;
     peer = null;
     released = LogPoint.NONE;
     cluster = ClusterId.UNKNOWN;
@@ -124,6 +141,9 @@ final class PeerStore {
   synchronized void enterTerm(Peer self, long term) throws IOException {
     ratis.renewNewestSegment();
     ratis.enterTerm(term, self);
+    if (appliedMembers != null) {
+      ratis.renewMembers(appliedMembers);
+    }
   }
 
   /** Ignored if the peer has been given up meanwhile, or more has been released already. */
@@ -147,7 +167,6 @@ final class PeerStore {
             .setLogData(ByteString.copyFrom(leap));
     ratis.renewNewestSegment();
     ratis.append(
-        end,
         List.of(
             entry.clone().setIndex(end.index() + 1).setConfigurationEntry(alone).build(),
             entry.clone().setIndex(end.index() + 2).setStateMachineLogEntry(data).build()));
@@ -185,14 +204,23 @@ final class PeerStore {
     }
   }
 
-  private void readPeer() throws IOException {
+  private void readPeer(boolean unreadableIsDamaged) throws IOException {
     peer = null;
     released = LogPoint.NONE;
     cluster = ClusterId.UNKNOWN;
     if (!disk.list().contains(FILE)) {
       return;
     }
-    byte[] data = disk.readAll(FILE);
+    byte[] data;
+    try {
+      data = disk.readAll(FILE);
+    } catch (IOException e) {
+      if (!unreadableIsDamaged) {
+        throw e;
+      }
+      LOG.warn("{} cannot be read, so this disk counts as empty: {}", FILE, e.toString());
+      return;
+    }
     int length = data.length - Integer.BYTES;
     try {
       if (length < 0 || Bytes.checksum(data, 0, length) != Bytes.getInt(data, length)) {
@@ -221,12 +249,16 @@ final class PeerStore {
     released = point;
   }
 
-  private static List<Peer> peersOf(LogEntryProto entry) {
+  private static List<Peer> peersOf(LogEntryProto entry) throws IOException {
     RaftConfigurationProto configuration = entry.getConfigurationEntry();
-    return Stream.concat(
-            configuration.getPeersList().stream(), configuration.getOldPeersList().stream())
-        .map(proto -> Peer.of(ProtoUtils.toRaftPeer(proto)))
-        .distinct()
-        .toList();
+    try {
+      return Stream.concat(
+              configuration.getPeersList().stream(), configuration.getOldPeersList().stream())
+          .map(proto -> Peer.of(ProtoUtils.toRaftPeer(proto)))
+          .distinct()
+          .toList();
+    } catch (IllegalArgumentException e) {
+      throw new RatisFiles.MembersLostException(e);
+    }
   }
 }

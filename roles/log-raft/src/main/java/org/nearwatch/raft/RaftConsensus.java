@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Keys;
@@ -19,6 +20,7 @@ import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.io.Network;
 import org.nearwatch.log.Consensus;
 import org.nearwatch.log.LogPoint;
 import org.slf4j.Logger;
@@ -59,6 +61,7 @@ final class RaftConsensus implements Consensus {
   }
 
   private final Loop loop;
+  private final Network network;
   private final NodeSpec self;
   private final Settings settings;
   private final @Nullable Keys keys;
@@ -84,6 +87,8 @@ final class RaftConsensus implements Consensus {
   private long askedAtMillis;
   private long starts;
   private boolean refused;
+  private boolean borrowing;
+  private boolean triedBorrowing;
 
   RaftConsensus(
       Env env,
@@ -94,6 +99,7 @@ final class RaftConsensus implements Consensus {
       Set<String> without,
       Replica replica) {
     this.loop = env.loop();
+    this.network = env.network();
     this.self = self;
     this.settings = spec.settings();
     this.keys = keys;
@@ -106,6 +112,7 @@ final class RaftConsensus implements Consensus {
     gate = new StartGate(self, others);
     members = new Members(env, others, new Conversation());
     probe = new DiskProbe(env);
+    Loans.serve(network, this::lend);
     loop.every(POLL_MILLIS, this::poll);
     inspect();
   }
@@ -197,14 +204,21 @@ final class RaftConsensus implements Consensus {
   }
 
   private void inspect() {
+    // A read may fail for a moment on all disks at once, and nothing may be given up for that.
+    boolean othersHaveTheLog =
+        refused
+            && members.allAnswer()
+            && members.answers().values().stream().noneMatch(each -> each.standing().isBlank());
     offLoop(
         () -> {
           closeRatis();
-          return new Inspected(store.inspect(), store.hasOrder(!ordered.isEmpty()));
+          return new Inspected(store.inspect(othersHaveTheLog), store.hasOrder(!ordered.isEmpty()));
         },
         inspected -> {
           members.forget();
-          refused = false;
+          // The gate finds it anew, and the only log that reached it may be gone.
+          floor = LogPoint.NONE;
+          triedBorrowing = false;
           atGate = inspected.standing();
           without = inspected.ordered() ? ordered : Set.of();
           gateSinceMillis = loop.nowMillis();
@@ -216,16 +230,23 @@ final class RaftConsensus implements Consensus {
   private record Inspected(Standing standing, boolean ordered) {}
 
   private void poll() {
-    // A node that cannot write still answers, since no other can start without that.
-    if (atGate != null && probe.isSound()) {
+    // A node that cannot write or start still answers, since no other can start without that.
+    refused &= atGate == null || loop.nowMillis() - gateSinceMillis < RETRY_MILLIS;
+    if (atGate != null && couldStart() && !borrowing) {
       tryGate(atGate);
     }
-    if (atGate != null) {
-      members.ask(new Members.Question(atGate, floor, false));
+    if (atGate != null || refused) {
+      Standing own = Objects.requireNonNullElse(atGate, Standing.EMPTY);
+      members.ask(
+          new Members.Question(own, resuming == null ? LogPoint.NONE : resuming.floor(), false));
     }
     if (running != null) {
       watch(running);
     }
+  }
+
+  private boolean couldStart() {
+    return probe.isSound() && !refused;
   }
 
   private void tryGate(Standing own) {
@@ -247,9 +268,50 @@ final class RaftConsensus implements Consensus {
         LOG.warn("{}: rejoining the log as {} at {}", reason, fresh.id(), fresh.address());
         replaceDisk(fresh, cluster, () -> start(fresh, 0, best));
       }
-      case StartGate.Resume resume -> resume(Objects.requireNonNull(own.peer()), resume);
+      case StartGate.Resume resume -> {
+        NodeSpec lender = gate.lender(own, resume.floor(), members.answers());
+        if (lender != null && !triedBorrowing) {
+          borrow(lender, own.end());
+        } else {
+          resume(Objects.requireNonNull(own.peer()), resume);
+        }
+      }
       case StartGate.GoOnAlone(long term) -> goOnAlone(own, term);
     }
+  }
+
+  private void borrow(NodeSpec lender, LogPoint end) {
+    borrowing = true;
+    triedBorrowing = true;
+    Loans.borrow(
+        network,
+        lender.address(),
+        end,
+        entries -> {
+          borrowing = false;
+          if (!entries.isEmpty()) {
+            LOG.info("taking the last entries of {}, which cannot start", lender.name());
+            leaveGate();
+            offLoop(() -> store.adopt(end, entries), this::inspect);
+          }
+        });
+  }
+
+  private void lend(LogPoint end, Consumer<List<LogEntryProto>> reply) {
+    if (atGate == null || couldStart()) {
+      reply.accept(List.of());
+      return;
+    }
+    offLoop(
+        () -> {
+          try {
+            return store.lend(end);
+          } catch (IOException e) {
+            LOG.error("cannot read the Raft log for another node: {}", e.toString());
+            return List.of();
+          }
+        },
+        reply);
   }
 
   /** The first verdict stands: a busy log's end moves on faster than a floor could follow it. */
@@ -440,8 +502,10 @@ final class RaftConsensus implements Consensus {
   }
 
   private void retryLater() {
+    members.forget();
+    // The wait is spent at the gate if it can be, where this node answers.
+    loop.schedule(refused ? RETRY_MILLIS : 0, this::inspect);
     refused = true;
-    loop.schedule(RETRY_MILLIS, this::inspect);
   }
 
   private final class Conversation implements Members.Listener {

@@ -46,15 +46,25 @@ final class RatisFiles {
   private static final String TERM = "term";
   private static final String VOTED_FOR = "votedFor";
 
-  /** The end of the log, and the newest configuration entry, if there is one. */
-  record Log(LogPoint end, @Nullable LogEntryProto configuration) {}
+  /** The end of the log, its newest configuration entry, and the last one that was applied. */
+  record Log(
+      LogPoint end, @Nullable LogEntryProto configuration, @Nullable LogEntryProto applied) {}
+
+  /** Nothing on the disk says reliably who the log's members are. */
+  static final class MembersLostException extends IOException {
+    MembersLostException(Exception cause) {
+      super(cause);
+    }
+  }
 
   private final Path root;
   private final Path current;
+  private final MembersRecord members;
 
   RatisFiles(Path root) {
     this.root = root;
     current = root.resolve(RatisSettings.GROUP.getUuid().toString()).resolve("current");
+    members = new MembersRecord(current);
   }
 
   Path root() {
@@ -67,7 +77,7 @@ final class RatisFiles {
   }
 
   /** The term on disk. A damaged record counts as an old one, which the gate makes good. */
-  long term() throws IOException {
+  long term() {
     String term = readVote().getProperty(TERM, "");
     return term.matches("\\d{1,18}") ? Long.parseLong(term) : 0;
   }
@@ -109,18 +119,31 @@ final class RatisFiles {
     return all.getLast().getPath();
   }
 
-  /** Checks that the record of the members has this entry or a later one, and syncs its name. */
+  /** Checks that the record of the members has this entry or a later one, and makes it last. */
   void syncMembers(long index) throws IOException {
-    LogEntryProto recorded = readMembers();
+    LogEntryProto recorded = members.readPlain();
     if (recorded == null || recorded.getIndex() < index) {
       throw new IOException("the log's members could not be recorded in " + current);
     }
+    members.seal(recorded);
     sync(current);
   }
 
-  private @Nullable LogEntryProto readMembers() throws IOException {
-    Path file = current.resolve("raft-meta.conf");
-    return Files.exists(file) ? LogEntryProto.parseFrom(Files.readAllBytes(file)) : null;
+  /** Makes the record of the members what {@link #mend} found it should be. */
+  void renewMembers(LogEntryProto applied) throws IOException {
+    members.renew(applied);
+    sync(current);
+  }
+
+  private @Nullable LogEntryProto readMembers(boolean unreadableIsDamaged) throws IOException {
+    LogEntryProto sealed = members.readSealed();
+    try {
+      return sealed != null ? sealed : members.readPlain();
+    } catch (InvalidProtocolBufferException e) {
+      throw new MembersLostException(e);
+    } catch (IOException e) {
+      throw unreadableIsDamaged ? new MembersLostException(e) : e;
+    }
   }
 
   /**
@@ -147,12 +170,12 @@ final class RatisFiles {
     sync(current);
   }
 
-  private Properties readVote() throws IOException {
+  private Properties readVote() {
     Properties vote = new Properties();
     if (Files.exists(current.resolve("raft-meta"))) {
       try (InputStream in = Files.newInputStream(current.resolve("raft-meta"))) {
         vote.load(in);
-      } catch (IllegalArgumentException e) {
+      } catch (IOException | IllegalArgumentException e) {
         vote.clear();
       }
     }
@@ -163,27 +186,30 @@ final class RatisFiles {
    * Cuts the log back to its longest sound beginning, and drops it if it then does not lead up to
    * {@code released}. What is left is a log that this peer could have had earlier.
    *
-   * @throws InvalidProtocolBufferException if the record of the members is damaged
+   * @param unreadableIsDamaged otherwise a read that fails is thrown, and that file left as it is
    */
-  Log mend(LogPoint released) throws IOException {
-    LogEntryProto appliedConfiguration = readMembers();
+  Log mend(LogPoint released, boolean unreadableIsDamaged) throws IOException {
+    Scan scan = new Scan(released, readMembers(unreadableIsDamaged));
     finishPurge(released);
-    Scan scan = new Scan(released, appliedConfiguration);
     boolean sound = true;
     for (LogSegmentPath segment : segments()) {
       if (sound) {
+        if (!unreadableIsDamaged) {
+          // Ratis's reader takes a failed read for the end of what is sound.
+          Files.readAllBytes(segment.getPath());
+        }
         sound = scan.read(segment);
       } else {
         Files.delete(segment.getPath());
       }
     }
     if (scan.end.index() >= released.index() && !scan.contradictsReleased) {
-      return new Log(scan.end, scan.configuration);
+      return new Log(scan.end, scan.configuration, scan.applied);
     }
     for (LogSegmentPath segment : segments()) {
       Files.delete(segment.getPath());
     }
-    return new Log(released, appliedConfiguration);
+    return new Log(released, scan.applied, scan.applied);
   }
 
   /**
@@ -214,23 +240,95 @@ final class RatisFiles {
     return RaftLog.INVALID_LOG_INDEX;
   }
 
-  /** Adds entries that follow {@code end}, all or none, as a segment of their own. */
-  void append(LogPoint end, List<LogEntryProto> entries) throws IOException {
+  /**
+   * One segment's worth of what a log that ends at {@code end} lacks of this one. It begins where
+   * this log leaves that one's last term, or is empty if it has no entry of that term. Not while
+   * Ratis runs.
+   */
+  List<LogEntryProto> entriesAfter(LogPoint end, LogPoint released) throws IOException {
+    LogPoint shared = end.isBefore(released) ? LogPoint.NONE : released;
+    for (LogSegmentPath segment : segments()) {
+      List<LogEntryProto> later = new ArrayList<>();
+      for (LogEntryProto entry : readSound(segment)) {
+        if (end.isBefore(pointOf(entry))) {
+          later.add(entry);
+        } else {
+          shared = pointOf(entry);
+        }
+      }
+      if (!later.isEmpty()) {
+        boolean joins =
+            shared.term() == end.term() && later.getFirst().getIndex() == shared.index() + 1;
+        return joins ? later : List.of();
+      }
+    }
+    return List.of();
+  }
+
+  /** Drops the entries after this one, the newest first. */
+  void cutAfter(long index) throws IOException {
+    for (LogSegmentPath segment : segments().reversed()) {
+      Path path = segment.getPath();
+      if (firstIndex(segment) > index) {
+        Files.delete(path);
+        sync(current);
+        continue;
+      }
+      long kept =
+          readSound(segment).stream()
+              .filter(entry -> entry.getIndex() <= index)
+              .mapToLong(RatisFiles::storedBytes)
+              .sum();
+      try (FileChannel file = FileChannel.open(path, WRITE)) {
+        file.truncate(SegmentedRaftLogFormat.getHeaderLength() + kept);
+        file.force(true);
+      }
+      Files.move(path, closedName(firstIndex(segment), index), ATOMIC_MOVE);
+      sync(current);
+      return;
+    }
+  }
+
+  private static List<LogEntryProto> readSound(LogSegmentPath segment) throws IOException {
+    List<LogEntryProto> entries = new ArrayList<>();
+    LogSegment.readSegmentFile(
+        segment.getPath().toFile(),
+        segment.getStartEnd(),
+        RatisSettings.MAX_ENTRY,
+        CorruptionPolicy.WARN_AND_RETURN,
+        null,
+        entries::add);
+    return entries;
+  }
+
+  private static LogPoint pointOf(LogEntryProto entry) {
+    return new LogPoint(entry.getTerm(), entry.getIndex());
+  }
+
+  private static int storedBytes(LogEntryProto entry) {
+    int size = entry.getSerializedSize();
+    return CodedOutputStream.computeUInt32SizeNoTag(size) + size + Integer.BYTES;
+  }
+
+  /** Adds entries at the end of the log, all or none, as a segment of their own. */
+  void append(List<LogEntryProto> entries) throws IOException {
+    long last = entries.getFirst().getIndex() - 1;
     for (LogSegmentPath segment : segments()) {
       if (isOpen(segment)) {
-        Files.move(segment.getPath(), closedName(firstIndex(segment), end.index()), ATOMIC_MOVE);
+        Files.move(segment.getPath(), closedName(firstIndex(segment), last), ATOMIC_MOVE);
       }
     }
     Path draft = Files.createDirectories(current).resolve("forced.tmp");
     Files.deleteIfExists(draft);
+    int room = entries.stream().mapToInt(RatisFiles::storedBytes).reduce(1 << 16, Math::max);
     try (var out =
         new SegmentedRaftLogOutputStream(
-            draft.toFile(), false, Long.MAX_VALUE, 1, ByteBuffer.allocateDirect(1 << 16))) {
+            draft.toFile(), false, Long.MAX_VALUE, 1, ByteBuffer.allocateDirect(room))) {
       for (LogEntryProto entry : entries) {
         out.write(entry);
       }
     }
-    Files.move(draft, closedName(end.index() + 1, entries.getLast().getIndex()), ATOMIC_MOVE);
+    Files.move(draft, closedName(last + 1, entries.getLast().getIndex()), ATOMIC_MOVE);
     sync(current);
   }
 
@@ -286,11 +384,13 @@ final class RatisFiles {
     private final LogPoint released;
     private LogPoint end = LogPoint.NONE;
     private @Nullable LogEntryProto configuration;
+    private @Nullable LogEntryProto applied;
     private boolean contradictsReleased;
 
-    Scan(LogPoint released, @Nullable LogEntryProto configuration) {
+    Scan(LogPoint released, @Nullable LogEntryProto applied) {
       this.released = released;
-      this.configuration = configuration;
+      this.applied = applied;
+      configuration = applied;
     }
 
     /** Keeps what is sound of a segment, and says whether the log may go on after it. */
@@ -298,18 +398,10 @@ final class RatisFiles {
       Path path = segment.getPath();
       long first = firstIndex(segment);
       boolean follows = end.index() < 0 ? first <= released.index() + 1 : first == end.index() + 1;
-      List<LogEntryProto> entries = new ArrayList<>();
+      List<LogEntryProto> entries;
       // A file that cannot be opened is a fault of the machine, and must not pass for damage.
       try (FileChannel file = FileChannel.open(path, WRITE)) {
-        if (follows) {
-          LogSegment.readSegmentFile(
-              path.toFile(),
-              segment.getStartEnd(),
-              RatisSettings.MAX_ENTRY,
-              CorruptionPolicy.WARN_AND_RETURN,
-              null,
-              entries::add);
-        }
+        entries = follows ? readSound(segment) : List.of();
         file.truncate(SegmentedRaftLogFormat.getHeaderLength() + take(entries));
         file.force(true);
       }
@@ -329,14 +421,17 @@ final class RatisFiles {
     private long take(List<LogEntryProto> entries) {
       long bytes = 0;
       for (LogEntryProto entry : entries) {
-        end = new LogPoint(entry.getTerm(), entry.getIndex());
+        end = pointOf(entry);
         contradictsReleased |= end.index() == released.index() && !end.equals(released);
-        if (entry.hasConfigurationEntry()
-            && (configuration == null || entry.getIndex() > configuration.getIndex())) {
-          configuration = entry;
+        if (entry.hasConfigurationEntry()) {
+          // A folder from an earlier release has the record without a checksum only.
+          boolean recorded = applied != null && pointOf(applied).equals(end);
+          applied = recorded ? entry : applied;
+          if (recorded || configuration == null || entry.getIndex() > configuration.getIndex()) {
+            configuration = entry;
+          }
         }
-        int size = entry.getSerializedSize();
-        bytes += CodedOutputStream.computeUInt32SizeNoTag(size) + size + Integer.BYTES;
+        bytes += storedBytes(entry);
       }
       return bytes;
     }

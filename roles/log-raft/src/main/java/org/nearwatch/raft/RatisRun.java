@@ -252,6 +252,11 @@ final class RatisRun {
             client, peer.raftId(), RatisSettings.GROUP, ++calls, arguments));
   }
 
+  /** Fails the {@link #swapIn} that is under way, if its peer no longer answers. It may block. */
+  void dropSilentNewcomer() {
+    elections.dropSilentNewcomer();
+  }
+
   CompletableFuture<RaftClientReply> handOver(Peer heir) throws IOException {
     return server.transferLeadershipAsync(
         new TransferLeadershipRequest(

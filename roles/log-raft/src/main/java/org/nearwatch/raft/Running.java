@@ -305,6 +305,8 @@ final class Running {
 
   private void swapIn(Peer fresh) {
     if (swapping) {
+      // Ratis fills one peer at a time, and that one may be dead, or this node's last.
+      control.execute(ratis::dropSilentNewcomer);
       return;
     }
     swapping = true;

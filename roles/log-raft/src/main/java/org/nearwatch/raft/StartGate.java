@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.log.LogPoint;
 
@@ -123,6 +124,22 @@ final class StartGate {
           "the disk lacks entries that it acknowledged", common, known, best.countedEnd());
     }
     return new Resume(term, best.countedEnd(), List.copyOf(answers.keySet()));
+  }
+
+  /** The node that alone reaches the floor, if it is not running and so may never stand. */
+  @Nullable NodeSpec lender(Standing own, LogPoint floor, Map<String, Answer> answers) {
+    List<NodeSpec> reaching = new ArrayList<>();
+    boolean resting = true;
+    for (NodeSpec other : others) {
+      Answer answer = answers.get(other.name());
+      if (answer != null && !answer.standing().countedEnd().isBefore(floor)) {
+        reaching.add(other);
+        resting &= answer.run() == 0;
+      }
+    }
+    return own.end().isBefore(floor) && reaching.size() == 1 && resting
+        ? reaching.getFirst()
+        : null;
   }
 
   private static void noteHolder(

@@ -59,11 +59,12 @@ class FolderSyncTest {
       RatisFiles files = new RatisFiles(log.folder(0).resolve("raft"));
       List<Path> segments = log.segments(0);
       long released = RealLog.firstIndex(segments.get(2)) - 1;
-      LogPoint end = files.mend(new LogPoint(0, RealLog.firstIndex(segments.getFirst()) - 1)).end();
+      LogPoint end =
+          files.mend(new LogPoint(0, RealLog.firstIndex(segments.getFirst()) - 1), false).end();
       Files.delete(segments.get(1));
 
       assertThat(end.index()).isGreaterThan(released);
-      assertThat(files.mend(new LogPoint(end.term(), released)).end()).isEqualTo(end);
+      assertThat(files.mend(new LogPoint(end.term(), released), false).end()).isEqualTo(end);
     }
   }
 

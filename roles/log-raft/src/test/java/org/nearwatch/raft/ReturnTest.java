@@ -1,0 +1,161 @@
+package org.nearwatch.raft;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.log.LogPoint;
+import org.nearwatch.log.Samples;
+
+/** Nodes that come back, or fail to, in ways that must not keep the log from healing. */
+@Execution(ExecutionMode.CONCURRENT)
+class ReturnTest {
+  @TempDir Path root;
+
+  @Test
+  void aPeerThatDiesWhileItIsFilledMakesWayForTheNext() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      int leader = log.awaitReady(0, 1, 2);
+      int replaced = (leader + 1) % 3;
+      log.write(10);
+      log.stop(replaced);
+      log.wipe(replaced);
+      askToBeFilledAndVanish(log, log.spec.nodes().get(replaced));
+      log.start(replaced);
+
+      log.awaitReady(0, 1, 2);
+      log.assertNothingLost(0, 0, 1, 2);
+    }
+  }
+
+  @Test
+  void aNodeThatCannotStartPassesOnWhatOnlyItHas() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      leaveWritesOnTheFirstAlone(log);
+      // As a full disk does, this keeps the probe from passing.
+      Path probe = log.folder(0).resolve("files/raft.probe");
+      Files.delete(probe);
+      Files.createDirectory(probe);
+      log.start(0, 1, 2);
+
+      log.awaitReady(1, 2);
+      log.assertNothingLost(0, 1, 2);
+      Files.delete(probe);
+      log.assertNothingLost(0, 0);
+    }
+  }
+
+  @Test
+  void aDamagedRecordOfTheMembersIsNeitherBelievedNorFatal() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      log.awaitReady(0, 1, 2);
+      log.write(10);
+      log.stop(0, 1, 2);
+      String address = Peer.founder(log.spec.nodes().getFirst()).toRaft().getAddress();
+      List<String> wrong = List.of("127.0.0.2", "127.0.0.3", "127.0.0.1:x");
+      for (int node = 0; node < 3; node++) {
+        Path record = log.ratisFolder(node).resolve("raft-meta.conf");
+        String spoilt = wrong.get(node) + address.substring(wrong.get(node).length());
+        Files.writeString(record, read(record).replace(address, spoilt), ISO_8859_1);
+      }
+      // As an earlier release leaves it.
+      Files.deleteIfExists(log.ratisFolder(2).resolve("members"));
+      log.start(0, 1, 2);
+
+      log.awaitReady(0, 1, 2);
+      log.assertNothingLost(0, 0, 1, 2);
+      for (int node = 0; node < 3; node++) {
+        assertThat(read(log.ratisFolder(node).resolve("raft-meta.conf"))).contains(address);
+      }
+    }
+  }
+
+  @Test
+  void aPeerFileThatCannotBeReadIsGivenUpOnlyOnceTheOthersHaveTheLog() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      log.awaitReady(0, 1, 2);
+      log.write(10);
+      log.stop(0, 1, 2);
+      Path aside = root.resolve("aside");
+      for (int node = 0; node < 2; node++) {
+        Path file = log.folder(node).resolve("files/" + PeerStore.FILE);
+        Files.move(file, aside, REPLACE_EXISTING);
+        Files.createDirectory(file);
+      }
+      log.start(0, 1, 2);
+      assertThat(log.tryWrite(List.of(Samples.post("too soon"))))
+          .extracting(Outcome::status)
+          .containsExactly(Outcome.Status.UNKNOWN);
+      assertThat(log.segments(0)).isNotEmpty();
+      log.stop(1);
+      Files.move(aside, log.folder(1).resolve("files/" + PeerStore.FILE), REPLACE_EXISTING);
+      log.start(1);
+
+      log.awaitReady(0, 1, 2);
+      log.assertNothingLost(0, 0, 1, 2);
+    }
+  }
+
+  private static String read(Path file) throws IOException {
+    return Files.readString(file, ISO_8859_1);
+  }
+
+  /** Node 1 acknowledged those writes too, but its disk is put back to before them. */
+  private static void leaveWritesOnTheFirstAlone(RealLog log) throws IOException {
+    log.start(0, 1, 2);
+    log.awaitReady(0, 1, 2);
+    log.stop(1);
+    Path old = log.copyDisk(1);
+    log.start(1);
+    log.awaitReady(0, 1, 2);
+    log.stop(2);
+    log.write(2000);
+    log.stop(0, 1);
+    log.restore(1, old);
+  }
+
+  private static void askToBeFilledAndVanish(RealLog log, NodeSpec node) {
+    Peer fresh = Peer.successor(node, List.of(Peer.founder(node)), 7);
+    Members.Question question =
+        new Members.Question(new Standing(fresh, 0, LogPoint.NONE, List.of()), LogPoint.NONE, true);
+    AtomicBoolean heard = new AtomicBoolean();
+    Members.Listener listener =
+        new Members.Listener() {
+          @Override
+          public void asked(Members.Question other, Consumer<Answer> reply) {}
+
+          @Override
+          public void answered(Answer answer, Answer before, long silenceMillis) {
+            heard.compareAndSet(false, answer.leading());
+          }
+        };
+    log.onClient(
+        env -> {
+          Members members = new Members(env, log.spec.nodes(), listener);
+          return env.loop()
+              .every(
+                  50,
+                  () -> {
+                    if (!heard.get()) {
+                      members.ask(question);
+                    }
+                  });
+        });
+    log.await("the leader's answer", heard::get);
+  }
+}
