@@ -6,6 +6,9 @@ tests:
     input_series:
       - { series: 'nearwatch_cluster_healthy{instance="a"}', values: 1x60 }
       - { series: 'nearwatch_cluster_healthy{instance="b"}', values: 0x60 }
+      - { series: 'nearwatch_cluster_fresh{instance="a"}', values: 1x60 }
+      - { series: 'nearwatch_cluster_fresh{instance="b"}', values: 0x60 }
+      - { series: 'nearwatch_node_certificate_end_seconds{node="m"}', values: 3e6x60 }
       - { series: 'nearwatch_node_up{instance="a",node="m"}', values: 1x60 }
       - { series: 'nearwatch_node_up{instance="b",node="m"}', values: 0x60 }
       - &logLeads { series: 'nearwatch_node_leader{node="l1",role="log"}', values: 1x60 }
@@ -96,6 +99,36 @@ tests:
           - { labels: '{alertname="NearwatchRoomLow"}', value: 1 }
           - { labels: '{alertname="NearwatchHeapHigh",node="m"}', value: 1 }
 
+  - name: results stand still, so that no update is timed
+    interval: 1m
+    input_series:
+      - { series: nearwatch_cluster_fresh, values: 0x60 }
+      - { series: nearwatch_cluster_healthy, values: 0x60 }
+      - { series: 'nearwatch_node_up{node="r"}', values: 0x60 }
+      - *logLeads
+      - *plannerLeads
+      - { series: 'nearwatch_gateway_freshness_seconds_bucket{le="2.0"}', values: 1000x60 }
+      - { series: 'nearwatch_gateway_freshness_seconds_bucket{le="+Inf"}', values: 1000x60 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1h
+        exp_samples:
+          - { labels: '{alertname="NearwatchResultsLate"}', value: 1 }
+          - { labels: '{alertname="NearwatchNodeDown",node="r"}', value: 1 }
+
+  - name: a certificate ends in three weeks
+    interval: 1m
+    input_series:
+      - { series: nearwatch_cluster_healthy, values: 1x60 }
+      - *logLeads
+      - *plannerLeads
+      - { series: 'nearwatch_node_certificate_end_seconds{node="g"}', values: 1.8e6x60 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1h
+        exp_samples:
+          - { labels: '{alertname="NearwatchCertificateEnding",node="g"}', value: 1 }
+
   - name: a log node forks, and is mended at once
     interval: 1m
     input_series:
@@ -121,6 +154,7 @@ tests:
       - { series: 'nearwatch_node_feed_oldest_position{node="l1"}', values: 500x60 }
       - { series: 'nearwatch_node_disk_free_bytes{node="l1",role="log"}', values: 1e8x60 }
       - { series: 'nearwatch_node_feed_disk_short{node="l1"}', values: 1x60 }
+      - { series: 'nearwatch_node_disk_failing{node="l1"}', values: 0x60 }
       - { series: 'nearwatch_node_disk_failing{node="m"}', values: 1x60 }
     promql_expr_test:
       - expr: *firing

@@ -31,9 +31,10 @@ groups:
         expr: >-
           histogram_quantile(0.99,
             sum by (le) (rate(nearwatch_gateway_freshness_seconds_bucket[5m]))) > 2
+            or max(nearwatch_cluster_fresh) == 0
         for: 5m
         labels: { severity: page }
-        annotations: { summary: More than one update in a hundred takes over 2 s. }
+        annotations: { summary: "More than one update in a hundred takes over 2 s, or results stand still." }
 
       - alert: NearwatchRefusing
         expr: >-
@@ -45,7 +46,7 @@ groups:
 
       - alert: NearwatchDiskFailing
         expr: >-
-          max by (node) (nearwatch_node_disk_failing or nearwatch_node_feed_disk_short) > 0
+          max by (node) (nearwatch_node_disk_failing > 0 or nearwatch_node_feed_disk_short > 0)
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.node }} cannot write to its disk." }
@@ -80,10 +81,10 @@ groups:
         expr: max(nearwatch_cluster_healthy) == 0 unless min(max by (node) (nearwatch_node_up)) == 0
         for: 15m
         labels: { severity: ticket }
-        annotations: { summary: "All nodes are up, but one is behind, or copies are lacking or share a host." }
+        annotations: { summary: "All nodes are up, but `nearwatch status` names a problem." }
 
       - alert: NearwatchNodeLagging
-        expr: max by (node) (nearwatch_node_route_lag_millis or nearwatch_node_lag_millis) > 2000
+        expr: max by (node) (nearwatch_node_route_lag_millis > 2000 or nearwatch_node_lag_millis > 2000)
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.node }} is more than 2 s behind the feed." }
@@ -107,6 +108,11 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "Subscriptions take over 85% of the matchers' room." }
+
+      - alert: NearwatchCertificateEnding
+        expr: min by (node) (nearwatch_node_certificate_end_seconds) - time() < 30 * 24 * 3600
+        labels: { severity: ticket }
+        annotations: { summary: "A certificate of {{ $labels.node }} ends within 30 days." }
 
       - alert: NearwatchHeapHigh
         expr: max by (node) (nearwatch_node_heap_bytes / nearwatch_node_heap_limit_bytes) > 0.85

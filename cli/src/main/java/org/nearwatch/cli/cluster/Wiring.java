@@ -1,5 +1,7 @@
 package org.nearwatch.cli.cluster;
 
+import org.nearwatch.gateway.access.Certificates;
+import java.time.Instant;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -42,6 +44,7 @@ record Wiring(
 
   void start(Consumer<Throwable> fatal, @Nullable DemoControls demo) throws IOException {
     NodeRuntime runtime = new NodeRuntime(dir, keys, fatal);
+    Instant certifiedUntil = keys == null ? null : Certificates.firstEnd(keys, self.role());
     warmUp();
     LogAddresses logs = new LogAddresses(cluster);
     NameClaim claim = claimName(runtime, logs, fatal);
@@ -53,7 +56,7 @@ record Wiring(
       Runtime.getRuntime().addShutdownHook(new Thread(front::close));
     }
     // Last, so that the cluster never counts as healthy with a gateway that does not listen yet.
-    runtime.start(env -> announce(node, env, claim, logs));
+    runtime.start(env -> announce(node, env, claim, logs, certifiedUntil));
     LoggerFactory.getLogger(Wiring.class).info("{} listens on {}", self.name(), self.address());
   }
 
@@ -93,8 +96,16 @@ record Wiring(
     };
   }
 
-  private Node announce(Node node, Env env, NameClaim claim, LogAddresses logs) {
-    claim.announce(new ProcessFigures(node, env.loop(), dir), logs);
+  private Node announce(Node node, Env env, NameClaim claim, LogAddresses logs, @Nullable Instant certifiedUntil) {
+    Node measured = new ProcessFigures(node, env.loop(), dir);
+    claim.announce(
+        status -> {
+          measured.report(status);
+          if (certifiedUntil != null) {
+            status.figure("certificate_end_seconds", (double) certifiedUntil.getEpochSecond());
+          }
+        },
+        logs);
     return node;
   }
 }

@@ -1,5 +1,6 @@
 package org.nearwatch.gateway.http;
 
+import org.nearwatch.gateway.access.Certificates;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBufAllocator;
@@ -94,20 +95,10 @@ final class ApiTls {
 
   /** Netty cannot give BoringSSL other kinds of key, such as Ed25519 and RSA-PSS. */
   private static SslProvider providerFor(File certificate) throws IOException {
-    String text = Files.readString(certificate.toPath(), ISO_8859_1);
-    String chain = text.substring(Math.max(0, text.indexOf("-----BEGIN CERTIFICATE")));
-    try (var pem = new ByteArrayInputStream(chain.getBytes(ISO_8859_1))) {
-      String algorithm =
-          CertificateFactory.getInstance("X.509")
-              .generateCertificate(pem)
-              .getPublicKey()
-              .getAlgorithm();
-      return algorithm.equals("EC") || algorithm.equals("RSA")
-          ? SslContext.defaultServerProvider()
-          : SslProvider.JDK;
-    } catch (CertificateException e) {
-      throw new IOException(certificate + " must be a PEM certificate chain: " + e.getMessage(), e);
-    }
+    String algorithm = Certificates.read(certificate.toPath()).getPublicKey().getAlgorithm();
+    return algorithm.equals("EC") || algorithm.equals("RSA")
+        ? SslContext.defaultServerProvider()
+        : SslProvider.JDK;
   }
 
   private static boolean relay(EmbeddedChannel from, EmbeddedChannel to) {

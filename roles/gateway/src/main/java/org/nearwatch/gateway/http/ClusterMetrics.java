@@ -27,6 +27,7 @@ final class ClusterMetrics {
 
   ClusterMetrics(ClusterView view) {
     put("cluster_healthy", Labels.EMPTY, view.problems().isEmpty());
+    put("cluster_fresh", Labels.EMPTY, view.fresh());
     put("cluster_planner_paused", Labels.EMPTY, view.plan().paused());
     put("cluster_position", Labels.EMPTY, (double) view.position());
     put("cluster_groups", Labels.EMPTY, view.plan().groups().size());

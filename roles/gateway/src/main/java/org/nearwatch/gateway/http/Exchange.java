@@ -197,7 +197,7 @@ final class Exchange {
     boolean passing = problem.status() == 429 || problem.status() == 503;
     if (passing && isForEventSource()) {
       // Any other status would stop it for good.
-      shared.metrics().streamDeferred();
+      shared.metrics().answered(problem.status());
       String text = ": " + problem.detail() + "\n" + jitteredRetry();
       answer(200, EVENT_STREAM, text.getBytes(UTF_8));
       return;

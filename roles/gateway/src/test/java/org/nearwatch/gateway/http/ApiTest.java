@@ -208,7 +208,7 @@ class ApiTest {
     client.call("DELETE", "/v1/nodes/router-9", "").expect(200);
     await("health", () -> client.get("/v1/cluster").json().get("healthy").asBoolean());
     assertThat(client.get("/metrics").body())
-        .contains("nearwatch_cluster_healthy 1")
+        .contains("nearwatch_cluster_healthy 1", "nearwatch_cluster_fresh 1")
         .contains("nearwatch_node_posts_received_total{node=\"matcher-1\",role=\"matcher\"}");
   }
 
