@@ -28,6 +28,9 @@ export class Liveness {
   /** The worst of the cluster's problems, for a visitor who may see them. */
   clusterProblem = "";
 
+  /** A read has found that the cluster does not know the subscription. */
+  onUnknown = () => {};
+
   /** @param {Session} session */
   constructor(session) {
     this.#session = session;
@@ -66,7 +69,7 @@ export class Liveness {
 
   async refresh() {
     const id = this.#id;
-    if (!id || this.#broken) return;
+    if (!id || this.#broken?.state === "stopped") return;
     const atMs = Date.now();
     try {
       const { position } = await this.#session.impatientClient().read(id);
@@ -77,7 +80,9 @@ export class Liveness {
       this.#settle();
     } catch (failure) {
       if (!(failure instanceof NearwatchError)) throw failure;
-      if (id === this.#id) this.#readFailure = failure.message;
+      if (id !== this.#id) return;
+      this.#readFailure = failure.message;
+      if (failure.status === 404 && this.#position > 0) this.onUnknown();
     }
   }
 

@@ -3,6 +3,8 @@
 import { byId, distance, element, figure, inputById, say } from "./dom.js";
 import { Liveness } from "./liveness.js";
 import { NearestMap } from "./nearest-map.js";
+import { NearwatchError } from "./nearwatch.js";
+import { Stored } from "./stored.js";
 
 /** @import { Match, Result, Watch } from "./nearwatch.js" */
 /** @import { Session } from "./session.js" */
@@ -14,6 +16,9 @@ const STORED_AS = `nearwatch ${new URL(".", location.href).pathname}`;
 
 /** A comma between digits belongs to a number, as in "2,5 Zimmer". */
 const BETWEEN_KEYWORDS = /[;，、；،]|(?<!\d),|,(?!\d)/;
+
+/** A healthy cluster has long answered by then. */
+const PUZZLING_MS = 2000;
 
 const ENDINGS = {
   unsubscribed: "The subscription was ended elsewhere.",
@@ -28,6 +33,12 @@ export class Nearest {
   /** @type {{search: Search, watch: Watch} | undefined} */
   #current;
   #asked = 0;
+  /** The id that Stop is ending, whose end is no surprise. */
+  #stopping = "";
+  /** @type {Stored<Search>} */
+  #stored = new Stored(STORED_AS);
+  /** @type {Stored<string[]>} The ids that were replaced, until the cluster has ended them. */
+  #replaced = new Stored(`${STORED_AS} replaced`);
 
   /**
    * @param {Session} session
@@ -47,10 +58,10 @@ export class Nearest {
       event.preventDefault();
       this.#ask();
     });
-    byId("stop").addEventListener("click", () => {
-      this.#asked++;
-      this.#replace(undefined);
-    });
+    byId("ask").addEventListener("input", () => say("problem", ""));
+    byId("stop").addEventListener("click", () => this.#stop());
+    // A stream that was resumed waits for its position, which another cluster may never reach.
+    this.liveness.onUnknown = () => this.#watch(this.#current?.search);
     addEventListener("storage", ({ key }) => key === STORED_AS && this.resume());
     session.onToken = () => this.resume();
   }
@@ -64,12 +75,13 @@ export class Nearest {
 
   /** Shows the subscription that this browser has, if any. */
   resume() {
-    const search = JSON.parse(localStorage.getItem(STORED_AS) ?? "null") ?? undefined;
+    const search = this.#stored.get();
     if (search) {
       inputById("keywords").value = search.keywords.join(", ");
       inputById("k").value = search.k;
     }
     this.#watch(search);
+    for (const id of this.#replaced.get() ?? []) this.#drop(id);
   }
 
   /** The old subscription and its list stay until the new one is stored. */
@@ -87,6 +99,10 @@ export class Nearest {
     const asked = ++this.#asked;
     say("problem", "");
     byId("ask").ariaBusy = "true";
+    const puzzling = setTimeout(
+      () => asked === this.#asked && say("problem", "The cluster has not taken the subscription yet. Still trying."),
+      PUZZLING_MS,
+    );
     try {
       const { id } = await this.#session.client.subscribe(wish);
       if (asked === this.#asked) this.#replace({ ...wish, id });
@@ -94,9 +110,32 @@ export class Nearest {
     } catch (failure) {
       if (asked !== this.#asked) return;
       byId("ask").ariaBusy = "false";
-      say("problem", `${this.#session.explain(failure)}.${this.#current ? " The list is unchanged." : ""}`);
+      const unchanged = this.#current ? " The list is unchanged." : "";
+      say("problem", `Watch failed: ${this.#session.explain(failure)}.${unchanged}`);
       this.#keepPin();
+    } finally {
+      clearTimeout(puzzling);
     }
+  }
+
+  /** The list stays until the cluster has ended its subscription. */
+  async #stop() {
+    const id = this.#current?.search.id ?? "";
+    this.#asked++;
+    this.#stopping = id;
+    byId("ask").ariaBusy = "false";
+    try {
+      await unsubscribe(this.#session.impatientClient(), id);
+      this.#forget(id);
+    } catch (failure) {
+      if (id === this.#current?.search.id) say("problem", `Stop failed: ${this.#session.explain(failure)}.`);
+    }
+  }
+
+  /** @param {string} id It has ended. */
+  #forget(id) {
+    if (this.#stored.get()?.id === id) this.#stored.set(undefined);
+    if (this.#current?.search.id === id) this.#watch(undefined);
   }
 
   /** After a click that came to nothing, the pin goes back to where the list has it. */
@@ -106,17 +145,24 @@ export class Nearest {
     inputById("pin").value = placeText(this.#current.search);
   }
 
-  /** @param {Search | undefined} search */
+  /** @param {Search} search */
   #replace(search) {
-    if (this.#current) this.#drop(this.#current.search.id);
-    if (search) localStorage.setItem(STORED_AS, JSON.stringify(search));
-    else localStorage.removeItem(STORED_AS);
+    for (const old of new Set([this.#current?.search.id, this.#stored.get()?.id])) if (old) this.#drop(old);
+    this.#stored.set(search);
     this.#watch(search);
   }
 
   /** @param {string} id */
-  #drop(id) {
-    this.#session.client.unsubscribe(id).catch((failure) => console.warn("could not unsubscribe", failure));
+  async #drop(id) {
+    const others = () => (this.#replaced.get() ?? []).filter((each) => each !== id);
+    this.#replaced.set([...others(), id]);
+    try {
+      await unsubscribe(this.#session.client, id);
+      this.#replaced.set(others().length > 0 ? others() : undefined);
+    } catch (failure) {
+      const cause = this.#session.explain(failure);
+      say("problem", `An earlier subscription could not be ended: ${cause}. The next visit tries again.`);
+    }
   }
 
   /**
@@ -161,9 +207,8 @@ export class Nearest {
       },
       onInterruption: (cause) => this.liveness.interrupt(cause.message),
       onEnd: (id, reason) => {
-        if (localStorage.getItem(STORED_AS)?.includes(id)) localStorage.removeItem(STORED_AS);
-        this.#watch(undefined);
-        say("problem", `${ENDINGS[reason]} Press Watch to start again.`);
+        this.#forget(id);
+        if (id !== this.#stopping) say("problem", `${ENDINGS[reason]} Press Watch to start again.`);
       },
     };
   }
@@ -196,6 +241,19 @@ export class Nearest {
   }
 }
 
+/**
+ * One that the cluster does not know is as good as ended.
+ * @param {import("./nearwatch.js").Nearwatch} client
+ * @param {string} id
+ */
+async function unsubscribe(client, id) {
+  try {
+    await client.unsubscribe(id);
+  } catch (failure) {
+    if (!(failure instanceof NearwatchError && failure.status === 404)) throw failure;
+  }
+}
+
 /** @param {Match} match */
 function row(match) {
   return element(
@@ -209,5 +267,5 @@ function row(match) {
 
 /** @param {Pin} place */
 function placeText({ lat, lon }) {
-  return `${lat}, ${lon}`;
+  return [lat, lon].map((degrees) => degrees.toLocaleString("en", { maximumFractionDigits: 7 })).join(", ");
 }

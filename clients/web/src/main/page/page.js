@@ -23,9 +23,12 @@ const cluster = new ClusterPanel(session, partition, nearest.liveness);
 keepFresh(cluster);
 keepFresh(nearest.liveness);
 
-const answer = await fetch("demo");
-if (answer.ok) {
-  const demo = new Demo(await answer.json(), session, map, nearest, cluster);
+const demoState = await session
+  .impatientClient()
+  .call("GET", "/demo")
+  .catch(() => undefined);
+if (demoState) {
+  const demo = new Demo(demoState, session, map, nearest, cluster);
   partition.frame(demo.bounds);
   keepFresh(demo);
 }

@@ -1,0 +1,119 @@
+// The page in a real browser, when its calls or its storage fail.
+
+import assert from "node:assert/strict";
+import { rmSync } from "node:fs";
+import { test } from "node:test";
+import { until } from "../until.js";
+import { openPage } from "./browser.js";
+import { PORT, scratchPath, startCluster } from "./processes.js";
+
+const SMALLEST = ["--matchers", "1", "--gateways", "1"];
+
+test("the page under faults", async (t) => {
+  /** @type {import("playwright-core").Page} */
+  let page;
+  let complaints;
+  const url = `http://127.0.0.1:${PORT}`;
+  const subscription = () => page.getAttribute("#matches", "data-subscription");
+  const shows = (selector, hasText) => page.locator(selector, { hasText }).waitFor();
+  const status = async (id) => (await fetch(`${url}/v1/subscriptions/${id}`)).status;
+
+  async function watch(pin) {
+    const before = await subscription();
+    await page.fill("#keywords", "bike");
+    await page.fill("#pin", pin);
+    await page.click("#ask .primary");
+    await until(async () => assert.notEqual((await subscription()) || before, before));
+    await shows("#link", "live");
+    return subscription();
+  }
+
+  const refuseUnsubscribes = () =>
+    page.route("**/v1/batch", (route) =>
+      route.request().postData().includes("unsubscribe")
+        ? route.fulfill({ status: 403, json: { detail: "not with this token" } })
+        : route.fallback(),
+    );
+
+  await t.test("on a first cluster", async (first) => {
+    await startCluster(first, ...SMALLEST);
+    ({ page, complaints } = await openPage(t, url));
+
+    await first.test("takes back a pin that it has written", async () => {
+      await watch("0.0000001, 0");
+      assert.equal(await page.inputValue("#pin"), "0.0000001, 0");
+    });
+
+    await first.test("keeps a subscription that Stop could not end", async () => {
+      const id = await watch("1, 1");
+      await refuseUnsubscribes();
+      await page.click("#stop");
+      await shows("#problem", "not with this token");
+      assert.equal(await subscription(), id);
+      await page.unrouteAll({ behavior: "wait" });
+      await page.click("#stop");
+      await shows("#link", "no pin");
+      assert.equal(await status(id), 410);
+      assert.equal(await page.textContent("#problem"), "");
+    });
+
+    await first.test("ends a replaced subscription at the next visit, if it could not at once", async () => {
+      const old = await watch("2, 2");
+      await refuseUnsubscribes();
+      await watch("3, 3");
+      await shows("#problem", "earlier subscription");
+      await page.unrouteAll({ behavior: "wait" });
+      await page.reload();
+      await until(async () => assert.equal(await status(old), 410));
+    });
+
+    await first.test("finds its subscription though the call for the demo fails", async () => {
+      const id = await watch("4, 4");
+      await page.route("**/demo", (route) => route.abort());
+      await page.reload();
+      await shows("#link", "live");
+      assert.equal(await subscription(), id);
+      await page.unrouteAll({ behavior: "wait" });
+    });
+
+    await first.test("says that it waits for the cluster, and takes that back", async () => {
+      await page.route("**/v1/batch", (route) => route.abort());
+      await page.click("#ask .primary");
+      await shows("#problem", "Still trying");
+      await page.unrouteAll({ behavior: "wait" });
+      await until(async () => assert.equal(await page.textContent("#problem"), ""));
+    });
+
+    await first.test("takes back a complaint about the form when that is edited", async () => {
+      await page.fill("#pin", "here");
+      await page.click("#ask .primary");
+      await shows("#problem", "latitude");
+      await page.fill("#pin", "5, 5");
+      assert.equal(await page.textContent("#problem"), "");
+    });
+
+    await first.test("works with storage blocked, and marks a post that it cuts", async () => {
+      await page.addInitScript(() =>
+        Object.defineProperty(window, "localStorage", {
+          get() {
+            throw new DOMException("blocked", "SecurityError");
+          },
+        }),
+      );
+      await page.reload();
+      await watch("6, 6");
+      const body = JSON.stringify({ id: "long", lat: 6, lon: 6, text: "a long bike ".repeat(100) });
+      await until(async () => assert.ok((await fetch(`${url}/v1/posts`, { method: "POST", body })).ok));
+      const clamp = await page.locator("#matches .text").evaluate((text) => getComputedStyle(text).webkitLineClamp);
+      assert.equal(clamp, "3");
+    });
+  });
+
+  await t.test("lets go of its subscription when the cluster is replaced by an empty one", async (second) => {
+    rmSync(scratchPath("cluster"), { recursive: true });
+    await startCluster(second, ...SMALLEST);
+    await shows("#problem", "does not know the subscription");
+  });
+
+  await t.test("threw nothing", () => assert.deepEqual(complaints, []));
+});
