@@ -78,7 +78,7 @@ export class Nearest {
     const search = this.#stored.get();
     if (search) {
       inputById("keywords").value = search.keywords.join(", ");
-      inputById("k").value = search.k;
+      inputById("k").valueAsNumber = search.k;
     }
     this.#watch(search);
     for (const id of this.#replaced.get() ?? []) this.#drop(id);

@@ -1,10 +1,9 @@
 package org.nearwatch.cli.cluster;
 
-import org.nearwatch.gateway.access.Certificates;
-import java.time.Instant;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +18,7 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.engine.WarmUp;
 import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.gateway.access.Certificates;
 import org.nearwatch.gateway.http.DemoControls;
 import org.nearwatch.gateway.http.HttpFront;
 import org.nearwatch.matcher.MatcherNode;
@@ -96,7 +96,8 @@ record Wiring(
     };
   }
 
-  private Node announce(Node node, Env env, NameClaim claim, LogAddresses logs, @Nullable Instant certifiedUntil) {
+  private Node announce(
+      Node node, Env env, NameClaim claim, LogAddresses logs, @Nullable Instant certifiedUntil) {
     Node measured = new ProcessFigures(node, env.loop(), dir);
     claim.announce(
         status -> {

@@ -1,18 +1,16 @@
 package org.nearwatch.gateway.access;
 
-import java.security.cert.CertificateFactory;
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.Role;

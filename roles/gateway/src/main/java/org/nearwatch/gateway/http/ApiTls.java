@@ -1,8 +1,5 @@
 package org.nearwatch.gateway.http;
 
-import org.nearwatch.gateway.access.Certificates;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -15,14 +12,11 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
-import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.util.List;
 import org.nearwatch.core.cluster.Keys;
+import org.nearwatch.gateway.access.Certificates;
 
 /**
  * The API's side of TLS. Netty takes BoringSSL where the jar has a build of it, whose handshakes

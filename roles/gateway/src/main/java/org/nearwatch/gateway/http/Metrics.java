@@ -39,7 +39,10 @@ final class Metrics {
       seconds("handshake_queue", "The part of a handshake that waits for a thread.");
   private final Histogram loopDelay =
       seconds("loop_delay", "How long a task waits for a loop that serves connections.");
-  private final Counter answers = byStatus("answers", "HTTP answers. A stream that is told to return later also counts as 429 or 503.");
+  private final Counter answers =
+      byStatus(
+          "answers",
+          "HTTP answers. A stream that is told to return later also counts as 429 or 503.");
   private final Counter refusedLines = byStatus("refused_lines", "Lines of batches that failed.");
   private final LongAdder refusals = new LongAdder();
   private final TreeMap<Long, Stored> storedByFirst = new TreeMap<>();
