@@ -47,7 +47,7 @@ The same record takes all addresses out of the plan. Otherwise a rehearsal with 
 ## What is left
 
 A forced recovery goes up to 2^41 ahead, which is 12.4 days of this clock. A restore of a backup from before it, within those days, gets lower positions than
-clients have seen. The cure is to make forced recoveries go by the clock too, once nothing judges a leap by its distance.
+clients have seen. That was cured later: [every leap goes by the clock](leaps-by-the-clock.md).
 
 `BackupIT` takes a backup while groups split and move and the log keeps only 200 kB. It restores it twice, once beside the running original and once with a log node and a matcher left out, and holds
 every result to brute force.

@@ -12,6 +12,10 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.log.FeedBackup;
+import org.nearwatch.matcher.store.ClusterMark;
+import org.nearwatch.matcher.store.FeedMark;
+import org.nearwatch.raft.Seed;
 import org.nearwatch.runtime.Durably;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -26,7 +30,7 @@ import picocli.CommandLine.Parameters;
       "Writes after the backup are lost. Positions leap, so that none is used again."
     })
 public final class RestoreCommand implements Callable<Integer> {
-  /** A node's files get their real folder only once all are there. */
+  /** The files get their real folders only once all nodes' are there. */
   private static final String DRAFT = "restoring";
 
   @Parameters(paramLabel = "BACKUP", description = "A folder that `backup` made.")
@@ -57,8 +61,15 @@ public final class RestoreCommand implements Callable<Integer> {
     for (String name : names) {
       requireEmpty(dir.resolve(name));
     }
+    FeedBackup.Origin origin = FeedBackup.Origin.read(backup.resolve(BackupManifest.FILES));
     for (String name : names) {
-      fill(Durably.createDirectories(dir.resolve(name)), name, manifest);
+      Durably.createDirectories(dir.resolve(name).resolve(DRAFT));
+    }
+    for (String name : names) {
+      fill(dir.resolve(name).resolve(DRAFT), name, manifest, origin);
+    }
+    for (String name : names) {
+      finish(dir.resolve(name), name);
     }
     System.out.printf(
         "restored %s through position %d into %s%n",
@@ -66,6 +77,15 @@ public final class RestoreCommand implements Callable<Integer> {
         manifest.position(),
         dir);
     return 0;
+  }
+
+  /** A node must not take a folder whose restore was cut short for an empty one. */
+  static void requireFinished(Path folder) throws IOException {
+    if (Files.exists(folder.resolve(DRAFT))) {
+      throw new IOException(
+          "the restore into %s did not finish; run `nearwatch restore` again, or delete the folder"
+              .formatted(folder));
+    }
   }
 
   private List<String> chosen(BackupManifest manifest) throws IOException {
@@ -102,8 +122,8 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void fill(Path folder, String node, BackupManifest manifest) throws IOException {
-    Path draft = Files.createDirectories(folder.resolve(DRAFT));
+  private void fill(Path draft, String node, BackupManifest manifest, FeedBackup.Origin origin)
+      throws IOException {
     try (Stream<Path> leftOver = Files.list(draft)) {
       for (Path file : leftOver.toList()) {
         Files.delete(file);
@@ -118,8 +138,24 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       Durably.sync(draft.resolve(name));
     }
+    if (Files.notExists(draft.resolve(Seed.FILE))) {
+      markMatcher(draft, origin);
+    }
     Durably.sync(draft);
-    Files.move(draft, folder.resolve(BackupManifest.FILES), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static void markMatcher(Path draft, FeedBackup.Origin origin) throws IOException {
+    var end = new FeedMark.Point(origin.end(), origin.checksum());
+    for (var mark : ClusterMark.ofBackup(origin.cluster(), end).entrySet()) {
+      Durably.sync(Files.write(draft.resolve(mark.getKey()), mark.getValue()));
+    }
+  }
+
+  private static void finish(Path folder, String node) throws IOException {
+    Files.move(
+        folder.resolve(DRAFT),
+        folder.resolve(BackupManifest.FILES),
+        StandardCopyOption.ATOMIC_MOVE);
     FolderOwner.claim(folder, node);
     Durably.sync(folder);
   }

@@ -43,6 +43,7 @@ record Wiring(
     Set<String> without) {
 
   void start(Consumer<Throwable> fatal, @Nullable DemoControls demo) throws IOException {
+    RestoreCommand.requireFinished(dir);
     NodeRuntime runtime = new NodeRuntime(dir, keys, fatal);
     Instant certifiedUntil = keys == null ? null : Certificates.firstEnd(keys, self.role());
     warmUp();

@@ -1,5 +1,6 @@
 package org.nearwatch.delivery;
 
+import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.Format;
 
 /**
@@ -14,15 +15,16 @@ import org.nearwatch.core.wire.Format;
  *
  * <pre>
  * to the matcher
- *   READ      id serial subscription floor
+ *   READ      id serial subscription check floor
  *                              answer once, at or past floor
- *   WATCH     id serial subscription floor known flags width
+ *   WATCH     id serial subscription check floor known flags width
  *                              answer, and again after each change; width is that of its stream
  *   FORGET    id
  *   PACE      millis bytes     the time that news may wait for a frame, and the credit
  *   CREDIT                     all before the oldest MARK has been dealt with
  *
  * to the gateway
+ *   LEAPT     position                            where the latest leap landed; first, if at all
  *   COPIES    count (serial group)*               all that the matcher now offers
  *   POSITIONS tick highest count behind*          every other copy has sent all up to highest
  *   CUT       tick position (position - before)   applies to the entries after it in this frame
@@ -31,10 +33,12 @@ import org.nearwatch.core.wire.Format;
  *   HOLD      id                                  it has changed, and an answer will follow
  *   FOUND     id subscribe result                 the answer to a READ
  *   GONE      id
+ *   OTHER     id                                  another subscription has its position
  *   FULL      id                                  the matcher has no room for the request
  *   MARK                                          asks for a CREDIT
  *
  *   result    count (position - post)* mask body*  mask has a bit for each rank that has a body
+ *   check     four bytes: the {@link SubscriptionKey#check} of the id
  *   behind    index (highest - position) (position - sent), in the order of COPIES
  *   body      0 record, or n for the nth body of this frame
  * </pre>
@@ -44,7 +48,7 @@ import org.nearwatch.core.wire.Format;
  * to {@code sent}, of each watch that has been answered, was either sent or announced by a HOLD.
  */
 public final class Protocol {
-  public static final Format SERVICE = new Format("nearwatch-delivery", 4);
+  public static final Format SERVICE = new Format("nearwatch-delivery", 5);
 
   public static final int WATCH = 1;
   public static final int READ = 3;
@@ -62,6 +66,8 @@ public final class Protocol {
   public static final int FULL = 23;
   public static final int SAME = 24;
   public static final int MARK = 25;
+  public static final int LEAPT = 26;
+  public static final int OTHER = 27;
 
   /** A flag of WATCH: its reader was being served, so it goes before those that start. */
   public static final int RESUMES = 1;

@@ -68,7 +68,7 @@ public final class Engine {
   /**
    * Applies some records of a batch, which may span any number of ticks. Calls {@link
    * RecordBatch#keep} for each subscribe, for each post that a result now holds, and for some that
-   * one held on the way. An unsubscribe of an unknown subscription does nothing.
+   * one held on the way. An unsubscribe does nothing unless a subscription has its whole key.
    *
    * @throws IllegalStateException unless positions rise, within the batch and from the last call,
    *     but for a post that the batch {@link RecordBatch#resumes}
@@ -90,7 +90,7 @@ public final class Engine {
       switch (batch.kind(pick)) {
         case Records.SUBSCRIBE -> subscribe(batch, pick);
         case Records.UNSUBSCRIBE ->
-            departures |= unsubscribe(Records.target(batch.array(pick), batch.offset(pick)));
+            departures |= unsubscribe(Records.key(batch.array(pick), batch.offset(pick), 0));
         default -> {}
       }
     }
@@ -133,9 +133,9 @@ public final class Engine {
     arrivals++;
   }
 
-  private boolean unsubscribe(long position) {
-    int record = store.subscriptions.find(position);
-    if (record == Blocks.NONE) {
+  private boolean unsubscribe(SubscriptionKey key) {
+    int record = store.subscriptions.find(key.position());
+    if (record == Blocks.NONE || !key.equals(Subscriptions.key(page(record), Arena.at(record)))) {
       return false;
     }
     judge.changes.note(page(record), Arena.at(record));
@@ -169,6 +169,12 @@ public final class Engine {
     return record == Blocks.NONE
         ? UNKNOWN
         : Subscriptions.copyResult(page(record), Arena.at(record), out, 0);
+  }
+
+  /** The key of a subscription that is here. */
+  public SubscriptionKey key(long subscription) {
+    int record = store.subscriptions.find(subscription);
+    return Subscriptions.key(page(record), Arena.at(record));
   }
 
   public boolean contains(long subscription) {

@@ -2,7 +2,9 @@ package org.nearwatch.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
@@ -27,14 +29,16 @@ sealed interface Event {
   /** Decodes one feed. Like a router, it knows the phrases of all groups' subscribes so far. */
   final class Decoder {
     private final Phrases phrases = new Phrases();
+    private final Map<Long, SubscriptionKey> keys = new HashMap<>();
 
     RecordBatch batch(List<? extends Event> events) {
       RecordBatch batch = new RecordBatch(phrases);
       for (Event event : events) {
         if (event instanceof Subscribe subscribe) {
           learnPhrases(subscribe);
+          keys.put(subscribe.position, subscribe.key());
         }
-        batch.add(event.position(), encode(event));
+        batch.add(event.position(), encode(event, keys));
       }
       return batch;
     }
@@ -46,7 +50,7 @@ sealed interface Event {
     }
   }
 
-  private static byte[] encode(Event event) {
+  private static byte[] encode(Event event, Map<Long, SubscriptionKey> keys) {
     byte[] body = "body".getBytes(UTF_8);
     return switch (event) {
       case Post(long _, Place place, List<String> fields) ->
@@ -57,7 +61,9 @@ sealed interface Event {
         Records.stamp(record, 0, s.key().anchor(), s.key().lane(), 7);
         yield record;
       }
-      case Unsubscribe u -> Records.unsubscribe(new SubscriptionKey(u.target, 0, 0, 0, 0));
+      case Unsubscribe u ->
+          Records.unsubscribe(
+              keys.getOrDefault(u.target, new SubscriptionKey(u.target, 0, 0, 0, 0)));
     };
   }
 

@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -67,7 +69,11 @@ class SnapshotTest {
       engine.summarize((_, _) -> {});
       assertThat(Engine.read(new WireReader(snapshot(engine))).size()).isEqualTo(engine.size());
       for (long position : engine.referencedPositions()) {
-        engine.apply(decoder.batch(List.of(new Event.Unsubscribe(++later, position))));
+        if (engine.contains(position)) {
+          RecordBatch batch = new RecordBatch();
+          batch.add(++later, Records.unsubscribe(engine.key(position)));
+          engine.apply(batch);
+        }
       }
       assertThat(engine.size() + engine.termCount()).isZero();
     }

@@ -217,7 +217,8 @@ public final class FeedWriter {
         && batch.writes.stream().anyMatch(FeedWriter::isSubscribe)) {
       message.u8(2).list(batch.closed.groups(), (group, out) -> out.varint(group));
     }
-    Request request = new Request(id, batch, to, message, loop.nowMillis() + GIVE_UP_MILLIS);
+    Request request =
+        new Request(id, batch, to, message, loop.nowMillis() + GIVE_UP_MILLIS, position);
     if (leader != null && request.isBarrier()) {
       send(request, leader);
     } else {
@@ -308,6 +309,10 @@ public final class FeedWriter {
     }
     take(id);
     arrivals.answered();
+    if (request.isContradictedBy(end, outcomes)) {
+      fail(batch, Status.UNKNOWN);
+      return;
+    }
     position = Math.max(position, end);
     batch.end = end;
     // A retry whose attempt bits are by chance those of the first try looks like a resend, and the
@@ -457,14 +462,26 @@ public final class FeedWriter {
     final int to;
     final WireWriter message;
     final long deadlineMillis;
+
+    /** How far the feed was known to go before this was first sent. */
+    final long seen;
+
     int sends;
 
-    Request(long id, Batch batch, int to, WireWriter message, long deadlineMillis) {
+    Request(long id, Batch batch, int to, WireWriter message, long deadlineMillis, long seen) {
+      this.seen = seen;
       this.id = id;
       this.batch = batch;
       this.to = to;
       this.message = message;
       this.deadlineMillis = deadlineMillis;
+    }
+
+    /** Whether the answer is from a log that has lost writes, and has not yet heard so. */
+    boolean isContradictedBy(long end, List<Outcome> outcomes) {
+      return end < seen
+          || outcomes.stream()
+              .anyMatch(each -> each.status() == Status.STORED && each.position() <= seen);
     }
 
     boolean isBarrier() {

@@ -10,6 +10,7 @@ import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.io.Redial;
+import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.record.Tick;
@@ -19,8 +20,6 @@ import org.nearwatch.core.wire.WireWriter;
 
 /** Keeps the latest plan and the key that seals ids, from any log node. Confined to its loop. */
 public final class PlanFollower {
-  /** 256 bits. */
-  public static final int SEAL_KEY_BYTES = 32;
 
   /** Three of a log node's confirmations. */
   private static final long SILENCE_MILLIS = 1000;
@@ -38,7 +37,7 @@ public final class PlanFollower {
   private final Redial link;
   private final Loop.Timer watch;
   private Plan plan = Plan.EMPTY;
-  private byte @Nullable [] sealKey;
+  private @Nullable ClusterKey cluster;
   private int checksum;
   private long confirmedAt;
   private int turn;
@@ -72,7 +71,7 @@ public final class PlanFollower {
 
   /** Whether a log node has answered yet. */
   public boolean isKnown() {
-    return sealKey != null;
+    return cluster != null;
   }
 
   /** The latest plan heard of; {@link Plan#EMPTY} until {@link #isKnown}. */
@@ -87,7 +86,12 @@ public final class PlanFollower {
 
   /** The cluster's secret for sealing ids, which never changes; null until {@link #isKnown}. */
   public byte @Nullable [] sealKey() {
-    return sealKey;
+    return cluster == null ? null : cluster.secret();
+  }
+
+  /** Null until {@link #isKnown}. */
+  public @Nullable ClusterKey cluster() {
+    return cluster;
   }
 
   public void close() {
@@ -109,34 +113,34 @@ public final class PlanFollower {
     }
   }
 
-  private void readWhole(WireReader in) {
+  private void readWhole(List<Losses.Gap> gaps, WireReader in) {
     byte[] key = in.bytes();
     Plan whole = Plan.read(in);
     int wholeChecksum = in.i32();
     requireSameCluster(key);
-    if (startsOver(whole.version(), whole.position())) {
+    if (startsOver(gaps)) {
       return;
     }
     if (!isKnown() || whole.version() > plan.version()) {
-      sealKey = key;
+      cluster = new ClusterKey(key);
       advance(whole, wholeChecksum);
     }
   }
 
   /** The log nodes may all have been given empty folders, or another cluster's. */
   private void requireSameCluster(byte[] key) {
-    if (isKnown() && !Arrays.equals(key, sealKey)) {
+    if (cluster != null && !Arrays.equals(key, cluster.bytes())) {
       throw new IllegalStateException(
           "the log nodes now keep another cluster's feed than when this node started");
     }
   }
 
-  private void readChange(WireReader in) {
+  private void readChange(List<Losses.Gap> gaps, WireReader in) {
     if (!isKnown()) {
       throw new MalformedException("a change came before the whole plan");
     }
     Tick tick = Tick.read(in);
-    if (startsOver(plan.version() + 1, tick.endPosition()) || !agrees(in.i32())) {
+    if (startsOver(gaps) || !agrees(in.i32())) {
       return;
     }
     try {
@@ -146,24 +150,21 @@ public final class PlanFollower {
     }
   }
 
-  private void readSame(WireReader in) {
+  private void readSame(List<Losses.Gap> gaps, WireReader in) {
     requireSameCluster(in.bytes());
     long version = in.varlong();
-    if (!startsOver(version, in.varlong())
-        && version == plan.version()
-        && isKnown()
-        && agrees(in.i32())) {
+    if (!startsOver(gaps) && version == plan.version() && isKnown() && agrees(in.i32())) {
       confirmedAt = Math.max(confirmedAt, in.varlong());
     }
   }
 
-  /** Deals with a leap, given the version and the position of a log node's plan. */
-  private boolean startsOver(long version, long position) {
-    if (plan.version() == 0 || !Tick.isLeap(plan.position(), position)) {
+  /** Deals with a leap, given the gaps of a log node's plan. */
+  private boolean startsOver(List<Losses.Gap> gaps) {
+    if (plan.version() == 0 || gaps.isEmpty() || gaps.getLast().before() <= plan.position()) {
       return false;
     }
     if (startOver == null) {
-      if (version <= plan.version()) {
+      if (gaps.stream().anyMatch(gap -> gap.covers(plan.position()))) {
         throw new IllegalStateException(
             "the log was forced on, and has lost the plan that this node knows; start it again");
       }
@@ -209,10 +210,12 @@ public final class PlanFollower {
     public void onMessage(Link from, WireReader in) {
       heardAtMillis = loop.nowMillis();
       patienceMillis = SILENCE_MILLIS;
-      switch (in.oneOf(REPLIES)) {
-        case WHOLE -> readWhole(in);
-        case CHANGE -> readChange(in);
-        case SAME -> readSame(in);
+      PlanProtocol.Reply reply = in.oneOf(REPLIES);
+      List<Losses.Gap> gaps = in.list(Losses.Gap::read);
+      switch (reply) {
+        case WHOLE -> readWhole(gaps, in);
+        case CHANGE -> readChange(gaps, in);
+        case SAME -> readSame(gaps, in);
       }
     }
   }

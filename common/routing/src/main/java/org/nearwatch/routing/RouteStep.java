@@ -30,6 +30,7 @@ public final class RouteStep {
   private List<ClientRoute> routes = List.of();
   private long tick;
   private long position;
+  private long leaptTo;
   private int checksum;
   private long wallMillis;
 
@@ -56,6 +57,7 @@ public final class RouteStep {
       int share = route.awaited.removeFirst().share();
       shares[copy] = share;
       route.exactAt = Math.max(route.exactAt, tickMessage.exactAt(share));
+      leaptTo = tickMessage.start > route.position ? Math.max(leaptTo, tickMessage.end) : leaptTo;
       route.tick = tickMessage.tick;
       route.position = tickMessage.end;
       route.checksum = tickMessage.checksumAfter;
@@ -126,6 +128,11 @@ public final class RouteStep {
   /** The end of the last tick, where all these copies stand afterwards. */
   public long position() {
     return position;
+  }
+
+  /** Where the latest leap landed that this or an earlier step has crossed, or 0. */
+  public long leaptTo() {
+    return leaptTo;
   }
 
   /** The feed's running checksum at {@link #position}. */

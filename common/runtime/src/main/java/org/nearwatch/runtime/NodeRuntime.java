@@ -15,6 +15,7 @@ import org.nearwatch.core.io.Env;
 public final class NodeRuntime implements AutoCloseable {
   private final EventLoopAdapter loop;
   private final TcpNetwork network;
+  private final Membership membership = new Membership();
   private final FolderDisk disk;
   private final @Nullable LinkSecurity security;
 
@@ -28,7 +29,7 @@ public final class NodeRuntime implements AutoCloseable {
     security = keys == null ? null : new LinkSecurity(keys);
     disk = new FolderDisk(folder);
     loop = new EventLoopAdapter(fatal);
-    network = new TcpNetwork(loop, security);
+    network = new TcpNetwork(loop, security, membership);
   }
 
   /** Builds the node's logic on its loop. */
@@ -40,7 +41,7 @@ public final class NodeRuntime implements AutoCloseable {
   /** A world for logic on another event loop, which can dial but accepts no links. */
   public Env envOn(EventLoop other) {
     EventLoopAdapter adapter = new EventLoopAdapter(other, loop);
-    return new Env(adapter, new TcpNetwork(adapter, security), disk);
+    return new Env(adapter, new TcpNetwork(adapter, security, membership), disk);
   }
 
   /** Starts to accept links for the services that the logic has registered. */

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.wire.Format;
@@ -23,7 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One end of a link. The dialler's first frame names the service and its version. The answer is a
- * string: empty to accept, or the reason for refusing. An empty frame only keeps the link alive.
+ * string: empty to accept, or the reason for refusing. Each is followed by its sender's {@link
+ * Membership.Badge}. An empty frame only keeps the link alive.
  */
 final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link {
   /** Several fit in the silence that closes a link, so one late pulse is harmless. */
@@ -35,11 +37,16 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   private static final Logger LOG = LoggerFactory.getLogger(TcpLink.class);
   private static final LinkHandler DEAF = (_, _) -> {};
 
+  private record Call(Address address, Format service) {}
+
   private final EventLoopAdapter loop;
   private final Warnings warnings;
+  private final Membership membership;
   private final FrameAssembler frames = new FrameAssembler();
   private final Map<Format, Function<Link, LinkHandler>> services;
-  private final @Nullable Format wanted;
+  private final @Nullable Call wanted;
+  private Membership.@Nullable Badge shown;
+  private long peersCluster;
   private LinkHandler handler;
   private @Nullable Channel channel;
   private boolean open;
@@ -52,9 +59,11 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   private TcpLink(
       EventLoopAdapter loop,
       Warnings warnings,
+      Membership membership,
       Map<Format, Function<Link, LinkHandler>> services,
-      @Nullable Format wanted,
+      @Nullable Call wanted,
       LinkHandler handler) {
+    this.membership = membership;
     this.loop = loop;
     this.warnings = warnings;
     this.services = services;
@@ -63,13 +72,21 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   }
 
   static TcpLink dialled(
-      EventLoopAdapter loop, Warnings warnings, Format service, LinkHandler handler) {
-    return new TcpLink(loop, warnings, Map.of(), service, handler);
+      EventLoopAdapter loop,
+      Warnings warnings,
+      Membership membership,
+      Address address,
+      Format service,
+      LinkHandler handler) {
+    return new TcpLink(loop, warnings, membership, Map.of(), new Call(address, service), handler);
   }
 
   static TcpLink accepted(
-      EventLoopAdapter loop, Warnings warnings, Map<Format, Function<Link, LinkHandler>> services) {
-    return new TcpLink(loop, warnings, services, null, DEAF);
+      EventLoopAdapter loop,
+      Warnings warnings,
+      Membership membership,
+      Map<Format, Function<Link, LinkHandler>> services) {
+    return new TcpLink(loop, warnings, membership, services, null, DEAF);
   }
 
   @Override
@@ -77,9 +94,26 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     if (length < 1 || length > MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException("a message cannot have " + length + " bytes");
     }
-    if (isOpen()) {
+    if (isOpen() && isStillTrusted()) {
       write(data, from, length);
     }
+  }
+
+  /**
+   * Closes a link that was opened before this node knew what it knows now, unless the other end
+   * named this very cluster. The next one is then judged afresh.
+   */
+  private boolean isStillTrusted() {
+    Membership.Badge own = membership.own();
+    if (own.cluster() != peersCluster && !own.equals(shown)) {
+      fail();
+    }
+    return !closed;
+  }
+
+  private void introduce(WireWriter greeting) {
+    shown = membership.own();
+    write(shown.write(greeting));
   }
 
   private void write(WireWriter frame) {
@@ -141,7 +175,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   void pulse() {
     if (++silentPulses > SILENCE_MILLIS / PULSE_MILLIS) {
       fail();
-    } else if (isOpen() && !sentSincePulse) {
+    } else if (isOpen() && isStillTrusted() && !sentSincePulse) {
       write(new WireWriter(0));
     }
     sentSincePulse = false;
@@ -155,7 +189,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   @Override
   public void channelActive(ChannelHandlerContext context) {
     if (wanted != null) {
-      write(wanted.write(new WireWriter()));
+      introduce(wanted.service().write(new WireWriter()));
     }
   }
 
@@ -170,11 +204,13 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
         continue;
       }
       if (open) {
-        handler.onMessage(this, new WireReader(frame));
+        if (isStillTrusted()) {
+          handler.onMessage(this, new WireReader(frame));
+        }
       } else if (wanted == null) {
         greet(new WireReader(frame));
       } else {
-        hearAnswer(new WireReader(frame).string());
+        hearAnswer(wanted, new WireReader(frame));
       }
     }
   }
@@ -182,13 +218,16 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   private void greet(WireReader greeting) {
     Format asked = new Format(greeting.string(), greeting.varint());
     Function<Link, LinkHandler> acceptor = services.get(asked);
+    Membership.Badge caller = Membership.Badge.read(greeting);
+    peersCluster = caller.cluster();
     open = true;
-    if (acceptor == null) {
-      write(new WireWriter().string(refusal(asked)));
+    boolean stranger = caller.isStrangerTo(membership.own());
+    if (stranger || acceptor == null) {
+      introduce(new WireWriter().string(stranger ? "it is of another cluster" : refusal(asked)));
       close();
       return;
     }
-    write(new WireWriter().string(""));
+    introduce(new WireWriter().string(""));
     LinkHandler accepted = acceptor.apply(this);
     if (!closed) {
       handler = accepted;
@@ -204,12 +243,18 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
         .orElse("the node does not serve that");
   }
 
-  private void hearAnswer(String refusal) {
-    if (refusal.isEmpty()) {
+  private void hearAnswer(Call call, WireReader answer) {
+    String refusal = answer.string();
+    Membership.Badge called = Membership.Badge.read(answer);
+    peersCluster = called.cluster();
+    boolean welcome = membership.meets(call.address(), called);
+    if (!refusal.isEmpty()) {
+      warn("it refused " + call.service() + ": " + Text.printable(refusal));
+      fail();
+    } else if (welcome) {
       open = true;
       handler.onOpen(this);
     } else {
-      warn("it refused " + wanted + ": " + Text.printable(refusal));
       fail();
     }
   }

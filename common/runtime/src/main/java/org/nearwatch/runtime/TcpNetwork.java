@@ -32,10 +32,12 @@ final class TcpNetwork implements Network {
   private final EventLoopAdapter loop;
   private final @Nullable LinkSecurity security;
   private final Map<Format, Function<Link, LinkHandler>> services = new HashMap<>();
+  private final Membership membership;
   private final Warnings warnings;
   private final Set<TcpLink> links = new HashSet<>();
 
-  TcpNetwork(EventLoopAdapter loop, @Nullable LinkSecurity security) {
+  TcpNetwork(EventLoopAdapter loop, @Nullable LinkSecurity security, Membership membership) {
+    this.membership = membership;
     this.loop = loop;
     this.security = security;
     warnings = new Warnings(loop);
@@ -52,7 +54,7 @@ final class TcpNetwork implements Network {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    attach(channel, TcpLink.accepted(loop, warnings, services));
+                    attach(channel, TcpLink.accepted(loop, warnings, membership, services));
                     if (security != null) {
                       security.secureAccepted(channel);
                     }
@@ -70,7 +72,7 @@ final class TcpNetwork implements Network {
 
   @Override
   public Link connect(Address address, Format service, LinkHandler handler) {
-    TcpLink link = TcpLink.dialled(loop, warnings, service, handler);
+    TcpLink link = TcpLink.dialled(loop, warnings, membership, address, service, handler);
     // A name server can be slow, so the name is looked up off the loop.
     loop.offload(
         () -> new InetSocketAddress(address.host(), address.port()),
@@ -117,5 +119,10 @@ final class TcpNetwork implements Network {
   @Override
   public void serve(Format service, Function<Link, LinkHandler> acceptor) {
     services.put(service, acceptor);
+  }
+
+  @Override
+  public void keepsLogOf(long cluster, boolean vouched) {
+    membership.keepLogOf(cluster, vouched);
   }
 }

@@ -30,6 +30,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.io.Network;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -110,6 +111,62 @@ class NodeRuntimeTest {
   }
 
   @Test
+  void aNodeTakesItsClusterFromALogNodeAndThenHasNoLinkWithAnotherOnes() throws Exception {
+    NodeRuntime ours = memberOf(log(1));
+    NodeRuntime theirs = memberOf(log(2));
+
+    assertThat(callFrom(ours, serveEcho(memberOf(log(1))), ECHO)).isEqualTo(LONG_TEXT);
+    assertThat(callFrom(ours, serveEcho(theirs), ECHO)).isEqualTo("closed");
+    assertThat(callFrom(ours, echo(null), ECHO)).as("one that has no log yet").isEqualTo("closed");
+    assertThat(callFrom(ours, log(2), ECHO)).isEqualTo("closed");
+    assertThat(fatal).isEmpty();
+  }
+
+  @Test
+  void aNodeStopsOnceTwoLogNodesAreOfAnotherCluster() throws Exception {
+    NodeRuntime node = memberOf(log(1));
+    for (Address stranger : List.of(log(2), log(2))) {
+      node.start(env -> env.network().connect(stranger, ECHO, (_, _) -> {}));
+    }
+
+    assertThat(fatal.poll(30, SECONDS)).hasMessageContaining("another cluster's feed");
+  }
+
+  @Test
+  void aLogNodeThatLearnsItsClusterSendsNothingOnTheLinksThatItTookBefore() throws Exception {
+    NodeRuntime late = runtime(null);
+    Address address = serveEcho(late);
+    Network network = late.start(Env::network);
+    network.keepsLogOf(0, false);
+    Format naming = new Format("naming", 1);
+    late.start(
+        env -> {
+          network.serve(
+              naming,
+              _ ->
+                  (link, _) -> {
+                    network.keepsLogOf(2, true);
+                    link.send(new WireWriter().string("a tick"));
+                  });
+          return env;
+        });
+
+    assertThat(callFrom(memberOf(log(1)), address, naming)).isEqualTo("closed");
+  }
+
+  private Address log(long cluster) throws IOException {
+    NodeRuntime runtime = runtime(null);
+    runtime.start(Env::network).keepsLogOf(cluster, true);
+    return serveEcho(runtime);
+  }
+
+  private NodeRuntime memberOf(Address log) throws Exception {
+    NodeRuntime runtime = runtime(null);
+    assertThat(callFrom(runtime, log, ECHO)).isEqualTo(LONG_TEXT);
+    return runtime;
+  }
+
+  @Test
   void strayBytesCloseTheLinkAndSpareTheNode() throws Exception {
     Address server = echo(null);
     try (Socket socket = new Socket(server.host(), server.port())) {
@@ -148,7 +205,10 @@ class NodeRuntimeTest {
   }
 
   private Address echo(Keys keys) throws IOException {
-    NodeRuntime runtime = runtime(keys);
+    return serveEcho(runtime(keys));
+  }
+
+  private Address serveEcho(NodeRuntime runtime) throws IOException {
     runtime
         .start(Env::network)
         .serve(ECHO, _ -> (link, in) -> link.send(new WireWriter().string(in.string())));
@@ -162,6 +222,10 @@ class NodeRuntimeTest {
   }
 
   private String call(Address server, Keys keys, Format service) throws Exception {
+    return callFrom(runtime(keys), server, service);
+  }
+
+  private String callFrom(NodeRuntime runtime, Address server, Format service) throws Exception {
     BlockingQueue<String> heard = new LinkedBlockingQueue<>();
     LinkHandler caller =
         new LinkHandler() {
@@ -180,7 +244,7 @@ class NodeRuntimeTest {
             heard.add("closed");
           }
         };
-    runtime(keys).start(env -> env.network().connect(server, service, caller));
+    runtime.start(env -> env.network().connect(server, service, caller));
     return heard.poll(30, SECONDS);
   }
 }

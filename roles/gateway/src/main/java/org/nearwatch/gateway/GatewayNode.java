@@ -223,7 +223,15 @@ public final class GatewayNode implements Node {
    * fewer at the feed's end or past a few megabytes. The first may begin before {@code after}.
    */
   public void feed(long after, int limit, Consumer<List<Tick>> done, Consumer<Problem> failed) {
-    pages.read(after, limit, done, failed);
+    long kept = plans.plan().losses().lastKept(after);
+    if (kept == after) {
+      pages.read(after, limit, done, failed);
+    } else {
+      String words =
+          "after must not lie in lost history, got %d; a restore or a forced recovery went on from %d"
+              .formatted(after, kept);
+      loop.execute(() -> failed.accept(new Problem(410, words)));
+    }
   }
 
   /**

@@ -13,6 +13,7 @@ import org.nearwatch.log.LogPoint;
  * @param run names this run of its Ratis server, or is 0 while none runs
  * @param fit its disk works and has room, so it may be given the lead
  * @param cluster whose log it has
+ * @param ordered it waits at the gate with an order to go on alone
  */
 record Answer(
     Standing standing,
@@ -22,10 +23,11 @@ record Answer(
     long appliedIndex,
     long run,
     boolean fit,
-    ClusterId cluster) {
+    ClusterId cluster,
+    boolean ordered) {
   /** From a node whose server is not running. */
-  static Answer resting(Standing standing, LogPoint floor, ClusterId cluster) {
-    return new Answer(standing, floor, false, -1, -1, 0, false, cluster);
+  static Answer resting(Standing standing, LogPoint floor, ClusterId cluster, boolean ordered) {
+    return new Answer(standing, floor, false, -1, -1, 0, false, cluster, ordered);
   }
 
   void write(WireWriter out) {
@@ -36,7 +38,8 @@ record Answer(
         .i64(appliedIndex)
         .i64(run)
         .bool(fit)
-        .i64(cluster.number());
+        .i64(cluster.number())
+        .bool(ordered);
   }
 
   static Answer read(WireReader in) {
@@ -48,6 +51,7 @@ record Answer(
         in.i64(),
         in.i64(),
         in.bool(),
-        new ClusterId(in.i64()));
+        new ClusterId(in.i64()),
+        in.bool());
   }
 }

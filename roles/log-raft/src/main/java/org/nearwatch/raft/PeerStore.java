@@ -156,10 +156,19 @@ final class PeerStore {
   /**
    * Ends the log with two entries of a far higher term: one that makes this peer the only member,
    * and {@code leap}. Ratis then elects it, and commits them before anything else.
+   *
+   * @param feed how far the replica has come. It ignores entries up to there, so a log that ends
+   *     sooner, as after damage, is given up for it.
    */
-  synchronized void goOnAlone(Peer self, LogPoint end, long highestTerm, byte[] leap)
-      throws IOException {
-    LogEntryProto.Builder entry = LogEntryProto.newBuilder().setTerm(highestTerm + FORCED_TERMS);
+  synchronized void goOnAlone(
+      Peer self, LogPoint logEnd, LogPoint feed, long highestTerm, byte[] leap) throws IOException {
+    LogPoint end = logEnd;
+    if (feed.index() > logEnd.index()) {
+      release(self, feed);
+      end = inspect().end();
+    }
+    long term = Math.max(highestTerm, feed.term()) + FORCED_TERMS;
+    LogEntryProto.Builder entry = LogEntryProto.newBuilder().setTerm(term);
     var alone = RaftConfigurationProto.newBuilder().addPeers(self.toRaft().getRaftPeerProto());
     var data =
         StateMachineLogEntryProto.newBuilder()
@@ -186,7 +195,13 @@ final class PeerStore {
     if (!given) {
       disk.delete(ORDER_SPENT);
     }
-    return given && !disk.list().contains(ORDER_SPENT);
+    boolean spent = given && disk.list().contains(ORDER_SPENT);
+    if (spent) {
+      LOG.warn(
+          "--without is ignored, since it has been given before and acts only once. Remove it; to"
+              + " use it again, first start this node without it");
+    }
+    return given && !spent;
   }
 
   /** Makes a restored folder a founder's, whose log is to go on from the backup's state. */

@@ -358,10 +358,14 @@ final class RaftConsensus implements Consensus {
         without);
     leaveGate();
     Peer peer = Objects.requireNonNull(own.peer());
-    byte[] leap = replica.leapEntry();
-    offLoop(
-        () -> store.goOnAlone(peer, own.end(), term, leap),
-        () -> offLoop(store::inspect, forced -> start(peer, forced.term(), forced.end())));
+    replica.reach(
+        store.released().index(),
+        feed -> {
+          byte[] leap = replica.leapEntry();
+          offLoop(
+              () -> store.goOnAlone(peer, own.end(), feed, term, leap),
+              () -> offLoop(store::inspect, forced -> start(peer, forced.term(), forced.end())));
+        });
   }
 
   private void start(Peer peer, long term, LogPoint joinPoint) {
@@ -513,7 +517,7 @@ final class RaftConsensus implements Consensus {
     public void asked(Members.Question question, Consumer<Answer> reply) {
       floor = floor.max(question.floor());
       if (atGate != null) {
-        reply.accept(Answer.resting(atGate, floor, store.cluster()));
+        reply.accept(Answer.resting(atGate, floor, store.cluster(), !without.isEmpty()));
       } else if (running != null) {
         running.answer(question, floor, isFit(), reply);
         handOverIfStarving(running, question);

@@ -151,7 +151,15 @@ final class Running {
     long acknowledged = leading && asker != null ? ratis.acknowledgedBy(asker) : -1;
     Answer answer =
         new Answer(
-            standing, floor, leading, acknowledged, appliedIndex(), id, fit, store.cluster());
+            standing,
+            floor,
+            leading,
+            acknowledged,
+            appliedIndex(),
+            id,
+            fit,
+            store.cluster(),
+            false);
     replyOnceSynced(answer, reply, loop.nowMillis() + SYNC_PATIENCE_MILLIS);
   }
 

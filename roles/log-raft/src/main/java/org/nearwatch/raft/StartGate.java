@@ -102,9 +102,11 @@ final class StartGate {
       return new Wait("waiting for an answer from " + String.join(" and ", awaited));
     }
     if (forced) {
-      return own.end().isBefore(best.countedEnd())
-          ? new Wait("another log node has a longer log: go on from that one, and not from this")
-          : new GoOnAlone(term);
+      return mayGoOn(own, best, answers)
+          ? new GoOnAlone(term)
+          : new Wait(
+              "another log node has a longer log, or one as long and --without too: go on from that"
+                  + " one, and start this one without the option");
     }
     if (all.stream().allMatch(Standing::isBlank)) {
       return found(own, cluster, answers);
@@ -140,6 +142,15 @@ final class StartGate {
     return own.end().isBefore(floor) && reaching.size() == 1 && resting
         ? reaching.getFirst()
         : null;
+  }
+
+  /** Of two with the same log and an order each, only the first by name may go on. */
+  private boolean mayGoOn(Standing own, Standing best, Map<String, Answer> answers) {
+    return !own.end().isBefore(best.countedEnd())
+        && answers.entrySet().stream()
+            .filter(other -> other.getKey().compareTo(self.name()) < 0)
+            .map(Map.Entry::getValue)
+            .noneMatch(other -> other.ordered() && other.standing().countedEnd().equals(own.end()));
   }
 
   private static void noteHolder(

@@ -27,7 +27,7 @@ class ForeignDiskTest {
       for (int node = 0; node < 3; node++) {
         log.wipe(node);
       }
-      log.acknowledged.clear();
+      log.startAfresh();
       runAndStop(log, 100);
       log.restore(0, foreign);
 

@@ -3,6 +3,7 @@ package org.nearwatch.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -89,6 +90,25 @@ class ForgetfulDiskTest {
       log.awaitReady(A, B, C);
       assertThat(log.write(1)).isEqualTo(end + 1);
       assertThat(log.read(A, 0, end).records.headMap(1L << 40)).hasSize(200);
+    }
+  }
+
+  @Test
+  void aSurvivorWhoseRaftLogEndsBeforeItsFeedLeapsAllTheSame() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      log.start(A, B, C);
+      log.awaitReady(A, B, C);
+      long kept = log.write(100);
+      Path checkpoint = log.folder(C).resolve("files/feed.checkpoint");
+      log.await("a checkpoint", () -> Files.exists(checkpoint));
+      log.stop(A, B, C);
+      for (Path segment : log.segments(C)) {
+        Files.delete(segment);
+      }
+      log.startWithout(C, Set.of("log-0", "log-1"));
+      log.awaitReady(C);
+
+      assertThat(log.write(1)).isGreaterThan(kept + (1L << 40));
     }
   }
 

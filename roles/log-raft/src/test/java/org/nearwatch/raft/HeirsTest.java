@@ -77,7 +77,15 @@ class HeirsTest {
         latest.clear();
         latest.add(
             new Answer(
-                standing, LogPoint.NONE, false, -1, now - appliedLag, run, fit, ClusterId.UNKNOWN));
+                standing,
+                LogPoint.NONE,
+                false,
+                -1,
+                now - appliedLag,
+                run,
+                fit,
+                ClusterId.UNKNOWN,
+                false));
         heirs.hear(latest.getFirst(), now);
       }
     }

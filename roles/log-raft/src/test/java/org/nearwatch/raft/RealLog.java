@@ -55,7 +55,7 @@ final class RealLog implements Closeable {
   private static final int PROBE_MILLIS = Integer.getInteger("raft.probe", 20);
 
   final ClusterSpec spec;
-  final FeedWriter writer;
+  volatile FeedWriter writer;
   final Map<Long, byte[]> acknowledged = new TreeMap<>();
   private final Path root;
   private final Keys keys;
@@ -283,6 +283,17 @@ final class RealLog implements Closeable {
   private void fail(Throwable cause) {
     failures.add(cause);
     firstFailure.complete(cause);
+  }
+
+  /** For a new cluster at the same addresses, whose positions the old writer would not take. */
+  void startAfresh() {
+    acknowledged.clear();
+    writer =
+        onClient(
+            env -> {
+              writer.close();
+              return new FeedWriter(env, spec.logAddresses());
+            });
   }
 
   /** Tries once, and notes what is acknowledged. */

@@ -36,9 +36,10 @@ class StartGateTest {
 
   @Test
   void onlyTheLeaderOfTheHighestTermCanProveThatTheDiskForgot() {
-    Answer leader = new Answer(member(1, 2, 2, 30), LogPoint.NONE, true, 25, 30, 1, true, OURS);
+    Answer leader =
+        new Answer(member(1, 2, 2, 30), LogPoint.NONE, true, 25, 30, 1, true, OURS, false);
     for (int term : new int[] {2, 3}) {
-      Answer other = Answer.resting(member(2, term, 2, 30), LogPoint.NONE, OURS);
+      Answer other = Answer.resting(member(2, term, 2, 30), LogPoint.NONE, OURS, false);
       assertThat(
               gate.decide(
                   member(0, 2, 2, 20), OURS, Map.of("log-1", leader, "log-2", other), Set.of()))
@@ -71,6 +72,19 @@ class StartGateTest {
   }
 
   @Test
+  void ofTwoSurvivorsWithTheSameLogAndAnOrderEachOnlyOneGoesOn() {
+    assertThat(meetSurvivor(0, 1, true)).isInstanceOf(StartGate.GoOnAlone.class);
+    assertThat(meetSurvivor(1, 0, true)).isInstanceOf(StartGate.Wait.class);
+    assertThat(meetSurvivor(1, 0, false)).isInstanceOf(StartGate.GoOnAlone.class);
+  }
+
+  private StartGate.Verdict meetSurvivor(int self, int other, boolean otherIsOrdered) {
+    Answer answer = Answer.resting(member(other, 1, 1, 20), LogPoint.NONE, OURS, otherIsOrdered);
+    return new StartGate(nodes.get(self), List.of(nodes.get(other), nodes.get(2)))
+        .decide(member(self, 1, 1, 20), OURS, Map.of("log-" + other, answer), Set.of("log-2"));
+  }
+
+  @Test
   void whileDisksOfTwoClustersMeetNobodyStartsOrIsEmptied() {
     Standing own = member(0, 1, 1, 10);
 
@@ -81,7 +95,7 @@ class StartGateTest {
             wait -> assertThat(wait.reason()).contains("[log-1] against [log-0, log-2]"));
     assertThat(meet(Standing.EMPTY, ClusterId.UNKNOWN, THEIRS, OURS))
         .isInstanceOf(StartGate.Wait.class);
-    Answer foreign = Answer.resting(member(1, 1, 1, 5), LogPoint.NONE, THEIRS);
+    Answer foreign = Answer.resting(member(1, 1, 1, 5), LogPoint.NONE, THEIRS, false);
     assertThat(gate.decide(own, OURS, Map.of("log-1", foreign), Set.of("log-2")))
         .as("nor does an order to go on")
         .isInstanceOf(StartGate.Wait.class);
@@ -156,8 +170,8 @@ class StartGateTest {
         own,
         cluster,
         Map.of(
-            "log-1", Answer.resting(member(1, 1, 1, 20), LogPoint.NONE, one),
-            "log-2", Answer.resting(member(2, 1, 1, 20), LogPoint.NONE, two)),
+            "log-1", Answer.resting(member(1, 1, 1, 20), LogPoint.NONE, one, false),
+            "log-2", Answer.resting(member(2, 1, 1, 20), LogPoint.NONE, two, false)),
         Set.of());
   }
 
@@ -166,15 +180,15 @@ class StartGateTest {
         member(0, 0, 0, -1),
         own,
         Map.of(
-            "log-1", Answer.resting(member(1, 0, 0, -1), LogPoint.NONE, one),
-            "log-2", Answer.resting(member(2, 0, 0, -1), LogPoint.NONE, two)),
+            "log-1", Answer.resting(member(1, 0, 0, -1), LogPoint.NONE, one, false),
+            "log-2", Answer.resting(member(2, 0, 0, -1), LogPoint.NONE, two, false)),
         Set.of());
   }
 
   private StartGate.Verdict decide(Standing own, Set<String> gone, Standing... others) {
     Map<String, Answer> answers = new TreeMap<>();
     for (int i = 0; i < others.length; i++) {
-      answers.put("log-" + (i + 1), Answer.resting(others[i], LogPoint.NONE, OURS));
+      answers.put("log-" + (i + 1), Answer.resting(others[i], LogPoint.NONE, OURS, false));
     }
     return gate.decide(own, OURS, answers, gone);
   }

@@ -1,6 +1,7 @@
 package org.nearwatch.log;
 
 import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
@@ -12,7 +13,7 @@ import org.nearwatch.core.wire.WireWriter;
  *   SEAL_KEY  the key, which counts only if there is none yet
  *   LEAP      positions go on from far higher
  *   WRITES_BUT_SUBSCRIBES  as WRITES, but a subscribe is only looked up by its key, never stored
- *   RULES     the {@link Rules} from here on; first in all but a leap, and in none of version 1
+ *   RULES     the {@link Rules} from here on; first, but not in version 1 or an old leap
  *   WRITES_OUTSIDE  some groups, then as WRITES, but a subscribe that falls into one is rejected
  * </pre>
  *
@@ -34,16 +35,18 @@ final class Entry {
   private Entry() {}
 
   static WireWriter begin(long id, long wallMillis, Rules rules, int itemBytes) {
-    WireWriter out = head(id, wallMillis, itemBytes).u8(Item.RULES.ordinal());
-    rules.write(out);
+    WireWriter out = FORMAT.write(new WireWriter(itemBytes + 96)).i64(id).varint(wallMillis);
+    rules.write(out.u8(Item.RULES.ordinal()));
     return out;
   }
 
-  private static WireWriter head(long id, long wallMillis, int itemBytes) {
-    return FORMAT.write(new WireWriter(itemBytes + 96)).i64(id).varint(wallMillis);
+  static byte[] leap(long wallMillis, Rules rules) {
+    return begin(0, wallMillis, rules, 1).u8(Item.LEAP.ordinal()).toBytes();
   }
 
-  static byte[] leap(long wallMillis) {
-    return head(0, wallMillis, 1).u8(Item.LEAP.ordinal()).toBytes();
+  /** Whether the items that come next name rules by which leaps go by the clock. It takes none. */
+  static boolean leapsByClock(WireReader items) {
+    WireReader in = new WireReader(items.array(), items.offset(), items.remaining());
+    return in.hasMore() && in.u8() == Item.RULES.ordinal() && Rules.read(in).leapByClock();
   }
 }

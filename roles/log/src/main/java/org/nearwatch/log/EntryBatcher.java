@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Env;
@@ -18,8 +19,8 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.ClusterKey;
 import org.nearwatch.feed.Fingerprint;
-import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.feed.StallDetector;
 import org.nearwatch.feed.WriteProtocol;
 import org.nearwatch.feed.WriteProtocol.Reply;
@@ -75,7 +76,12 @@ final class EntryBatcher {
     }
   }
 
-  private record Proposal(long id, long sinceMillis, List<Request> requests, int bytes) {}
+  private record Proposal(
+      long id,
+      long sinceMillis,
+      List<Request> requests,
+      int bytes,
+      @Nullable NodeStatus suspicion) {}
 
   private final Loop loop;
   private final Consensus consensus;
@@ -83,6 +89,7 @@ final class EntryBatcher {
   private final Rules rules;
   private final BooleanSupplier needsSealKey;
   private final BooleanSupplier diskIsFull;
+  private final Shortfall shortfall;
 
   /** The id of the last request that came over each link. */
   private final Map<Link, Long> writers = new LinkedHashMap<>();
@@ -104,7 +111,9 @@ final class EntryBatcher {
       Consensus consensus,
       Settings settings,
       BooleanSupplier needsSealKey,
-      BooleanSupplier diskIsFull) {
+      BooleanSupplier diskIsFull,
+      Shortfall shortfall) {
+    this.shortfall = shortfall;
     this.loop = env.loop();
     this.consensus = consensus;
     tickMillis = settings.get(Setting.TICK_MILLIS);
@@ -124,7 +133,10 @@ final class EntryBatcher {
     proposed.clear();
     waitingBytes = 0;
     proposedBytes = 0;
-    pace = term == consensus.leadingTerm() ? pace : new Pace(loop.nowMillis());
+    if (term != consensus.leadingTerm()) {
+      pace = new Pace(loop.nowMillis());
+      shortfall.clear();
+    }
     term = consensus.leadingTerm();
     writers.keySet().forEach(this::announce);
     arm();
@@ -146,6 +158,12 @@ final class EntryBatcher {
       if (proposed.stream().anyMatch(later -> later.id() == entryId)) {
         restart();
       }
+      return;
+    }
+    boolean took = takesWrites();
+    shortfall.judge(oldest.suspicion(), endPosition);
+    if (took != takesWrites()) {
+      restart();
       return;
     }
     boolean wasBlocked = !hasRoom();
@@ -187,8 +205,12 @@ final class EntryBatcher {
     link.send(new WireWriter().u8(Reply.ALIVE.ordinal()).i64(lastId));
   }
 
+  private boolean takesWrites() {
+    return term > 0 && !shortfall.isProven();
+  }
+
   private void announce(Link link) {
-    Reply reply = term > 0 ? Reply.LEADING : Reply.NOT_LEADING;
+    Reply reply = takesWrites() ? Reply.LEADING : Reply.NOT_LEADING;
     link.send(new WireWriter().u8(reply.ordinal()).varint(term));
   }
 
@@ -210,17 +232,20 @@ final class EntryBatcher {
 
   private void tick() {
     proposedAtMillis = loop.nowMillis();
+    NodeStatus suspicion = shortfall.suspicion();
     do {
-      propose();
-    } while (!waiting.isEmpty() && hasRoom());
+      propose(suspicion);
+    } while (suspicion == null && !waiting.isEmpty() && hasRoom());
     arm();
   }
 
-  private void propose() {
+  /** Under a suspicion the requests wait, and an empty entry settles it. */
+  private void propose(@Nullable NodeStatus suspicion) {
     List<Request> requests = new ArrayList<>();
     int bytes = 0;
     // Routers take ticks in turn, so what needs several entries is split evenly.
-    long share = waitingBytes / Math.max(1, Math.ceilDiv(waitingBytes, ENTRY_BYTES));
+    long share =
+        suspicion != null ? 0 : waitingBytes / Math.max(1, Math.ceilDiv(waitingBytes, ENTRY_BYTES));
     while (bytes < share && (bytes == 0 || bytes + waiting.getFirst().cost() <= ENTRY_BYTES)) {
       bytes += waiting.getFirst().cost();
       requests.add(waiting.removeFirst());
@@ -228,7 +253,7 @@ final class EntryBatcher {
     waitingBytes -= bytes;
     WireWriter entry = Entry.begin(nextId, loop.wallMillis(), rules, bytes);
     if (needsSealKey.getAsBoolean()) {
-      byte[] key = new byte[PlanFollower.SEAL_KEY_BYTES];
+      byte[] key = new byte[ClusterKey.SECRET_BYTES];
       loop.random().nextBytes(key);
       entry.u8(Entry.Item.SEAL_KEY.ordinal()).bytes(key);
     }
@@ -237,7 +262,7 @@ final class EntryBatcher {
       entry.raw(request.data(), request.from(), request.to() - request.from());
     }
     long sinceMillis = requests.isEmpty() ? loop.nowMillis() : requests.getFirst().atMillis();
-    proposed.addLast(new Proposal(nextId++, sinceMillis, requests, bytes));
+    proposed.addLast(new Proposal(nextId++, sinceMillis, requests, bytes, suspicion));
     proposedBytes += bytes;
     consensus.propose(entry.toBytes());
   }
@@ -293,7 +318,7 @@ final class EntryBatcher {
 
     @Override
     public void onMessage(Link link, WireReader in) {
-      if (term == 0) {
+      if (!takesWrites()) {
         return;
       }
       long id = in.varlong();

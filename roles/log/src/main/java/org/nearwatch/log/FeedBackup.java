@@ -1,6 +1,8 @@
 package org.nearwatch.log;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +14,9 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.ClusterKey;
 import org.nearwatch.log.Checkpoint.Listed;
 
 /**
@@ -28,6 +32,21 @@ public final class FeedBackup {
     /** Whether a state at this position can be brought to the end. */
     public boolean leadsOnFrom(long position) {
       return position >= start && position <= end && !plan.losses().isLost(position);
+    }
+  }
+
+  /** The cluster that a backup is of, and the end of its feed. */
+  public record Origin(ClusterKey cluster, long end, int checksum) {
+    /** Reads it from the folder that has the backup's files. */
+    public static Origin read(Path files) throws IOException {
+      Path file = files.resolve(Checkpoint.FILE);
+      try {
+        FeedState state =
+            Checkpoint.decode(Files.readAllBytes(file)).readState(Settings.DEFAULTS, 0);
+        return new Origin(new ClusterKey(state.sealKey()), state.position(), state.checksum());
+      } catch (MalformedException e) {
+        throw new IOException(file + " is damaged, so nothing was restored", e);
+      }
     }
   }
 

@@ -16,6 +16,7 @@ import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.ClusterKey;
 import org.nearwatch.feed.Fingerprint;
 import org.nearwatch.feed.WriteProtocol.Verdict;
 
@@ -110,7 +111,7 @@ final class FeedState {
     return plan;
   }
 
-  /** Empty until the first entry. */
+  /** The bytes of the {@link ClusterKey}; empty until the first entry. */
   byte[] sealKey() {
     return sealKey;
   }
@@ -146,11 +147,12 @@ final class FeedState {
     admission.beginTick(wallMillis);
     records = new WireWriter(in.remaining());
     tickFrom = 0;
-    if (restored) {
-      leap(
-          Restoration.target(position, lastWallMillis, wallMillis),
-          Restoration.steps(plan),
-          effects);
+    if (restored && Entry.leapsByClock(in)) {
+      leap(Leaps.target(position, wallMillis), Restoration.steps(plan), effects);
+      sealKey = new ClusterKey(sealKey).restoredAt(position).bytes();
+    } else if (restored) {
+      long target = Leaps.oldRestoredTarget(position, lastWallMillis, wallMillis);
+      leap(target, Restoration.steps(plan), effects);
     }
     int request = 0;
     while (in.hasMore()) {
@@ -166,9 +168,14 @@ final class FeedState {
           byte[] offered = in.bytes();
           sealKey = sealKey.length == 0 ? offered : sealKey;
         }
-        case LEAP ->
-            leap((position / Tick.LEAP_POSITIONS + 2) * Tick.LEAP_POSITIONS, List.of(), effects);
-        case RULES -> adopt(Rules.read(in));
+        case LEAP -> {
+          if (!rules.leapByClock()) {
+            leap(Leaps.oldForcedTarget(position), List.of(), effects);
+          } else if (!restored) {
+            leap(Leaps.target(position, wallMillis), List.of(), effects);
+          }
+        }
+        case RULES -> adopt(Rules.read(in), effects);
       }
     }
     endTick(effects);
@@ -176,7 +183,8 @@ final class FeedState {
     return id;
   }
 
-  private void adopt(Rules next) {
+  private void adopt(Rules next, Effects effects) {
+    boolean entersOldLeaps = next.leapByClock() && !rules.leapByClock();
     if (next.version() != rules.version()) {
       // Nodes may have come to differ before there was a checksum to show it.
       WireWriter state = new WireWriter();
@@ -188,6 +196,21 @@ final class FeedState {
     }
     keys.resize(next.retryWindow());
     rules = next;
+    if (entersOldLeaps) {
+      enterOldLeaps(effects);
+    }
+  }
+
+  /** Gives the plan the gaps of the leaps that were made before it had any. */
+  private void enterOldLeaps(Effects effects) {
+    List<Step> steps =
+        leaps.stream()
+            .filter(leap -> !plan.losses().isLost(leap.to()))
+            .<Step>map(leap -> new Step.LeaptEarlier(leap.from(), leap.to() + 1))
+            .toList();
+    if (!steps.isEmpty()) {
+      storeOwnPlan(steps, effects);
+    }
   }
 
   private void applyWrites(
@@ -329,7 +352,8 @@ final class FeedState {
         subscribes
             ? admission.admit(plan, position + 1, data, at)
             : Records.key(data, at, position + 1);
-    Group group = plan.locate(subscription);
+    Group group =
+        rules.unsubscribeLostIds() ? plan.answerer(subscription) : plan.locate(subscription);
     if (group == null || (subscribes && closed.contains(group.id()))) {
       return false;
     }
@@ -358,8 +382,12 @@ final class FeedState {
     }
     leaps.add(new Leap(position, to));
     position = to;
+    storeOwnPlan(steps, effects);
+  }
+
+  private void storeOwnPlan(List<Step> steps, Effects effects) {
     byte[] mark = new PlanChange(plan.version(), steps).toRecord();
-    storePlan(to, 0, mark, 0, mark.length, effects);
+    storePlan(position, 0, mark, 0, mark.length, effects);
   }
 
   private void endTick(Effects effects) {

@@ -48,7 +48,7 @@ final class Keeper {
     long unneededPosition(Ledger ledger);
 
     /** A ledger has been opened, perhaps past entries that were never applied here. */
-    void opened();
+    void opened(Ledger ledger);
 
     void durable(LogPoint point);
 
@@ -331,7 +331,7 @@ final class Keeper {
     worthless = false;
     mender.startOver();
     then.run();
-    owner.opened();
+    owner.opened(opened);
     step();
   }
 

@@ -1,6 +1,7 @@
 package org.nearwatch.log;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.ClusterKey;
 
 /**
  * One of the nodes that keep the feed. Writes come in through the {@link EntryBatcher}, the
@@ -27,6 +29,7 @@ public final class LogNode implements Node {
   private static final long QUIET_MILLIS = 1000;
 
   private final Env env;
+  private final Rules rules;
   private final PresenceBoard board;
   private final DiskSpace space;
   private final RaftRetention backlog;
@@ -38,8 +41,14 @@ public final class LogNode implements Node {
   private final PlanServer plans;
   private final Consensus consensus;
   private final EntryBatcher gatherer;
+  private final Shortfall shortfall;
   private final Shedding shedding;
   private long appliedAtMillis;
+
+  /** The consensus has accepted this node's disk. */
+  private boolean vouched;
+
+  private byte[] namedKey = {};
   private long entries;
   private long records;
   private long duplicates;
@@ -48,6 +57,8 @@ public final class LogNode implements Node {
     this.env = env;
     List<Address> peers =
         spec.logAddresses().stream().filter(other -> !other.equals(self.address())).toList();
+    env.network().keepsLogOf(0, /* vouched= */ false);
+    rules = Rules.proposed(spec.settings());
     board = new PresenceBoard(env);
     space = new DiskSpace(env, spec, self, board);
     backlog = new RaftRetention(spec.settings());
@@ -59,8 +70,10 @@ public final class LogNode implements Node {
     plans = new PlanServer(env);
     consensus = factory.start(new State());
 
+    shortfall = new Shortfall(board, this::appliedPosition);
     gatherer =
-        new EntryBatcher(env, consensus, spec.settings(), this::needsSealKey, space::isShort);
+        new EntryBatcher(
+            env, consensus, spec.settings(), this::needsSealKey, space::isShort, shortfall);
     var _ = new FetchServer(env, keeper, escrow, () -> consensus.leadingTerm() > 0);
     DetourServer.start(env.network(), peers);
     appliedAtMillis = env.loop().nowMillis() - QUIET_MILLIS;
@@ -111,6 +124,7 @@ public final class LogNode implements Node {
     status.figure("roster_sent_bytes_total", board.bytesSent());
     keeper.report(status);
     escrow.report(status);
+    shortfall.report(status);
     shedding.report(status);
     space.report(status);
     consensus.report(status);
@@ -124,6 +138,26 @@ public final class LogNode implements Node {
     consensus.noteCommitted(point);
   }
 
+  private long appliedPosition() {
+    Ledger ledger = keeper.ledger();
+    return ledger == null ? 0 : ledger.state().position();
+  }
+
+  /** To be called before anything is served from a state. A backup's is of no cluster yet. */
+  private void nameCluster(FeedState state) {
+    byte[] key = state.sealKey();
+    if (key.length > 0
+        && !state.applied().equals(Restoration.POINT)
+        && !Arrays.equals(key, namedKey)) {
+      namedKey = key;
+      showCluster();
+    }
+  }
+
+  private void showCluster() {
+    env.network().keepsLogOf(namedKey.length == 0 ? 0 : new ClusterKey(namedKey).name(), vouched);
+  }
+
   private boolean needsSealKey() {
     Ledger ledger = keeper.ledger();
     return ledger == null || ledger.state().sealKey().length == 0;
@@ -135,6 +169,7 @@ public final class LogNode implements Node {
     long duplicatesBefore = state.duplicates();
     Publisher publisher = new Publisher(ledger);
     long id = state.apply(point, entry, publisher);
+    nameCluster(state);
     backlog.applied(entry.length);
     shedding.applied(entry.length);
     entries++;
@@ -202,6 +237,8 @@ public final class LogNode implements Node {
 
     @Override
     public void reach(long index, Consumer<LogPoint> done) {
+      vouched = true;
+      showCluster();
       keeper.reach(index, done);
     }
 
@@ -224,7 +261,7 @@ public final class LogNode implements Node {
 
     @Override
     public byte[] leapEntry() {
-      return Entry.leap(env.loop().wallMillis());
+      return Entry.leap(env.loop().wallMillis(), rules);
     }
 
     @Override
@@ -258,7 +295,8 @@ public final class LogNode implements Node {
     }
 
     @Override
-    public void opened() {
+    public void opened(Ledger ledger) {
+      nameCluster(ledger.state());
       gatherer.restart();
     }
 

@@ -68,7 +68,7 @@ final class PlanServer {
   /** Passes on the plan record that made {@code plan} out of one with the given checksum. */
   void changed(Plan plan, Tick tick, int extendedChecksum) {
     standAt(plan.version() - 1);
-    WireWriter change = new WireWriter(tick.length() + 48).u8(PlanProtocol.Reply.CHANGE.ordinal());
+    WireWriter change = PlanProtocol.Reply.CHANGE.begin(new WireWriter(tick.length() + 48), plan);
     tick.write(change);
     change.i32(extendedChecksum);
     changes.put(version++, change);
@@ -98,11 +98,10 @@ final class PlanServer {
     }
     if (now - sameAtMillis >= SAME_MILLIS) {
       sameAtMillis = now;
-      same.clear()
-          .u8(PlanProtocol.Reply.SAME.ordinal())
+      PlanProtocol.Reply.SAME
+          .begin(same.clear(), plan)
           .bytes(sealKey)
           .varint(version)
-          .varint(plan.position())
           .i32(checksum)
           .varint(feedEnd);
       followers.forEach(follower -> follower.owedWord = true);
@@ -145,7 +144,7 @@ final class PlanServer {
 
   private WireWriter whole(Plan plan, int checksum, byte[] sealKey) {
     if (wholeVersion != plan.version()) {
-      plan.write(whole.clear().u8(PlanProtocol.Reply.WHOLE.ordinal()).bytes(sealKey));
+      plan.write(PlanProtocol.Reply.WHOLE.begin(whole.clear(), plan).bytes(sealKey));
       whole.i32(checksum);
       wholeVersion = plan.version();
     }

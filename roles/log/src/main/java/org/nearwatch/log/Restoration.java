@@ -1,6 +1,5 @@
 package org.nearwatch.log;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -18,23 +17,7 @@ public final class Restoration {
   /** Where a backup's state stands in its new consensus log. No other log has such an entry. */
   public static final LogPoint POINT = new LogPoint(1 << 20, 1);
 
-  /** Twice the most that a log has been seen to take, and little enough to last for 139 years. */
-  private static final long POSITIONS_A_MILLI = 2048;
-
-  private static final long EPOCH_MILLIS = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
-
   private Restoration() {}
-
-  /**
-   * The position to leap to. Restores know nothing of each other, so only the time of day can set
-   * them apart: this rises faster than any feed does, and so lies past every history before it. The
-   * second term counts for a feed that a forced recovery has taken ahead of the clock.
-   */
-  static long target(long position, long backedUpAtMillis, long nowMillis) {
-    return Math.max(
-        POSITIONS_A_MILLI * (nowMillis - EPOCH_MILLIS),
-        position + POSITIONS_A_MILLI * Math.max(1, nowMillis - backedUpAtMillis));
-  }
 
   /**
    * Takes all addresses out of the plan, since the cluster that was backed up may still run there.

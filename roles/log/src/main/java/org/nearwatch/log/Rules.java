@@ -16,11 +16,12 @@ import org.nearwatch.core.wire.WireWriter;
  *
  * @param version 1 has no checksum, and its entries name no rules; 2 has both; with 3 the mark of a
  *     leap says where that began; with 4 a request that has stored something stores no more; with 5
- *     each surge has an allowance of its own
+ *     each surge has an allowance of its own; with 6 every leap goes by the clock and has its gap
+ *     in the plan, a restore makes another cluster, and a lost id can be unsubscribed
  * @param retryWindow for how many records a retry key is remembered
  */
 record Rules(int version, int retryWindow) {
-  static final int VERSION = 5;
+  static final int VERSION = 6;
 
   private static final Format KNOWN = new Format("feed-rules", VERSION);
 
@@ -44,6 +45,14 @@ record Rules(int version, int retryWindow) {
 
   boolean renewAllowances() {
     return version > 4;
+  }
+
+  boolean leapByClock() {
+    return version > 5;
+  }
+
+  boolean unsubscribeLostIds() {
+    return version > 5;
   }
 
   void write(WireWriter out) {

@@ -107,12 +107,11 @@ class BackupTest {
 
   @Test
   void restoresOfAFeedThatIsAheadOfTheClockAreApartToo() {
-    long ahead = Restoration.target(0, 0, IN_2030_MILLIS + 10 * DAY_MILLIS);
-    long earlier = Restoration.target(ahead, IN_2030_MILLIS, IN_2030_MILLIS + 1000);
+    long ahead = Leaps.target(0, IN_2030_MILLIS + 10 * DAY_MILLIS);
+    long earlier = Leaps.target(ahead, IN_2030_MILLIS + 1000);
 
     assertThat(earlier).isGreaterThan(ahead + 1_000_000);
-    assertThat(Restoration.target(ahead, IN_2030_MILLIS, IN_2030_MILLIS + 2000))
-        .isGreaterThan(earlier + 1_000_000);
+    assertThat(Leaps.target(ahead, IN_2030_MILLIS + 2000)).isGreaterThan(earlier + 1_000_000);
   }
 
   private FeedState startAt(long wallMillis) throws IOException {

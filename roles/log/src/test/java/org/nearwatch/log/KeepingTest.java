@@ -21,7 +21,6 @@ import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
-import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireWriter;
@@ -241,7 +240,7 @@ class KeepingTest {
     log.consensus().leap();
     long after = log.append(posts("q", 1)).getFirst().position();
 
-    assertThat(after).isGreaterThan(Tick.LEAP_POSITIONS);
+    assertThat(after).isGreaterThan(1L << 40);
     assertThat(log.append(List.of(post("p2"), post("q0"))))
         .extracting(Outcome::position)
         .containsExactly(3L, after);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.testkit.SimWorld;
@@ -65,7 +66,7 @@ public final class ModelConsensus {
 
   /** Commits an entry as an operator's forced recovery does. */
   public void leap() {
-    commit(Entry.leap(0));
+    commit(Entry.leap(world.nowMillis(), Rules.proposed(Settings.DEFAULTS)));
   }
 
   /** Forgets committed entries, as the loss of two disks does. No node may be running. */

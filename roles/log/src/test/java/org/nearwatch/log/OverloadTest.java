@@ -24,6 +24,7 @@ class OverloadTest {
   private final SimWorld world = new SimWorld(1);
   private final ArrayDeque<Runnable> answers = new ArrayDeque<>();
   private int stored;
+  private long position;
 
   /** The leader takes 20 requests a second, so a writer's full queue would last it 8 s. */
   @Test
@@ -70,8 +71,10 @@ class OverloadTest {
 
     @Override
     public void onMessage(Link link, WireReader in) {
-      WireWriter done = new WireWriter().u8(Reply.DONE.ordinal()).varint(1).varint(in.varlong());
-      done.bytes(new WireWriter().u8(WriteProtocol.Verdict.STORED.ordinal()).varint(1).toBytes());
+      WireWriter done =
+          new WireWriter().u8(Reply.DONE.ordinal()).varint(++position).varint(in.varlong());
+      done.bytes(
+          new WireWriter().u8(WriteProtocol.Verdict.STORED.ordinal()).varint(position).toBytes());
       answers.add(
           () -> {
             answers.remove();

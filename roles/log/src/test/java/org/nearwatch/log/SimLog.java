@@ -149,6 +149,12 @@ public final class SimLog {
     return writer;
   }
 
+  /** The next {@link #writer} has seen nothing of the feed. */
+  public void restartWriter() {
+    world.node(CLIENT).kill();
+    writer = null;
+  }
+
   /** Appends, and runs the world until the answer comes. */
   public List<Outcome> append(List<Write> writes) {
     List<List<Outcome>> answers = new ArrayList<>();

@@ -35,6 +35,7 @@ import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.ClusterKey;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.PlanFollower;
@@ -139,7 +140,7 @@ class WritingTest {
     PlanFollower after = new PlanFollower(client, log.addresses(), _ -> {});
     world.await("the key", 5000, after::isKnown);
 
-    assertThat(after.sealKey()).hasSize(PlanFollower.SEAL_KEY_BYTES).isEqualTo(before.sealKey());
+    assertThat(after.sealKey()).hasSize(ClusterKey.SECRET_BYTES).isEqualTo(before.sealKey());
   }
 
   @Test

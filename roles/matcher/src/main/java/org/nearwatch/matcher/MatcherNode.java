@@ -85,7 +85,7 @@ public final class MatcherNode implements Node {
 
     /** No checkpoint is loaded before the reconciler has a plan. */
     private void onPlan(Plan plan) {
-      storage.mark().require(Objects.requireNonNull(plans.sealKey()));
+      storage.mark().require(Objects.requireNonNull(plans.cluster()));
       FeedMark.Point mark = storage.feedMark().atStart();
       if (mark == null || vouched) {
         disk.follow(plan);

@@ -101,6 +101,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
 
   void follow(Plan plan) {
     planPosition = plan.position();
+    delivery.leapt(plan.losses().leaptTo());
     routes.follow(plan);
     unloader.follow(plan);
   }
@@ -147,6 +148,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   @Override
   public void onStep(RouteStep step) {
     feedMark.saw(step.position(), step.checksum());
+    delivery.leapt(step.leaptTo());
     int records = step.records();
     meter.received(records);
     for (int i = 0; i < step.copies(); i++) {

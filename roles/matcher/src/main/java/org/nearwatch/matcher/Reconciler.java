@@ -11,7 +11,6 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
-import org.nearwatch.core.record.Tick;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.matcher.store.Checkpoint;
 import org.nearwatch.matcher.store.Claims;
@@ -56,12 +55,6 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
   private final Handover handover;
   private final Forebears forebears;
 
-  /** A plan older than one known before the restart comes from a log node that is behind. */
-  private final long leastPlanVersion;
-
-  /** Unless the feed has leapt to here since, and so may have lost the plan that was known. */
-  private final long nextLeap;
-
   /** The groups that are fetched although they, or an ancestor, are here. */
   private final SortedSet<Integer> replacing = new TreeSet<>();
 
@@ -88,15 +81,11 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
     rebuilder = new Rebuilder(env, logs, matching, this::onRebuilt);
     forebears = new Forebears(self.name(), copies);
     handover = new Handover(env, self, this);
-    leastPlanVersion =
-        storage.checkpoints().stream().mapToLong(Checkpoint::planVersion).max().orElse(0);
-    long newest = storage.checkpoints().stream().mapToLong(Checkpoint::position).max().orElse(0);
-    nextLeap = (newest / Tick.LEAP_POSITIONS + 1) * Tick.LEAP_POSITIONS;
     loop.every(PASS_MILLIS, this::pass);
   }
 
   void onPlan(Plan latest) {
-    if (latest.version() >= leastPlanVersion || latest.position() >= nextLeap) {
+    if (hasPlan || !isOutdated(latest)) {
       long now = loop.nowMillis();
       firstPlanAtMillis = hasPlan ? firstPlanAtMillis : now;
       nextOfferAtMillis = now;
@@ -106,6 +95,18 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
       matching.follow(latest);
       passSoon();
     }
+  }
+
+  /**
+   * A plan older than one known before the restart comes from a log node that is behind, unless the
+   * feed has leapt since, and so may have lost the plan that was known.
+   */
+  private boolean isOutdated(Plan heard) {
+    return storage.checkpoints().stream()
+        .anyMatch(
+            each ->
+                each.planVersion() > heard.version()
+                    && each.position() >= heard.losses().leaptTo());
   }
 
   boolean hasPlan() {

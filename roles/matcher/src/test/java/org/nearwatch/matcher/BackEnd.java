@@ -92,7 +92,7 @@ final class BackEnd {
     List.of("r1", "r2", "m1", "m2", "m3").forEach(this::start);
     client = world.node(address("client")).boot();
     gateway = new DeliveryClient(client, 0);
-    history = new History(log.writer(), world.random().split());
+    history = new History(log::writer, world.random().split());
 
     Branch halves = new Branch.Fork(new Split.Longitude(0), leaf(1), leaf(2));
     steps.add(new Step.AddLane(halves, List.of(List.of("m1", "m2"), List.of("m1", "m2"))));
@@ -250,6 +250,7 @@ final class BackEnd {
     log.addresses().forEach(address -> world.node(address).kill());
     log.addresses().forEach(address -> world.node(address).replaceDisk(new SimDisk()));
     log.consensus().loseFrom(entries);
+    log.restartWriter();
     log.specs().forEach(log::start);
     plan = survivor;
   }

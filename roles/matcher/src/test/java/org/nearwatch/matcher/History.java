@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Records;
@@ -31,7 +32,7 @@ final class History {
 
   private record Wish(String word, int k) {}
 
-  private final FeedWriter writer;
+  private final Supplier<FeedWriter> writer;
   private final RandomGenerator random;
   private final TreeMap<Long, Listing> posts = new TreeMap<>();
   private final Map<SubscriptionKey, Wish> wishes = new HashMap<>();
@@ -41,7 +42,7 @@ final class History {
   private Predicate<SubscriptionKey> lost = _ -> false;
   private int pending;
 
-  History(FeedWriter writer, RandomGenerator random) {
+  History(Supplier<FeedWriter> writer, RandomGenerator random) {
     this.writer = writer;
     this.random = random;
   }
@@ -110,7 +111,7 @@ final class History {
   }
 
   long position() {
-    return writer.position();
+    return writer.get().position();
   }
 
   List<SubscriptionKey> standing() {
@@ -145,13 +146,15 @@ final class History {
 
   private void append(byte[] record, Consumer<Outcome> stored) {
     pending++;
-    writer.append(
-        List.of(new Write(record, null)),
-        outcomes -> {
-          assertThat(outcomes.getFirst().isInFeed()).isTrue();
-          pending--;
-          stored.accept(outcomes.getFirst());
-        });
+    writer
+        .get()
+        .append(
+            List.of(new Write(record, null)),
+            outcomes -> {
+              assertThat(outcomes.getFirst().isInFeed()).isTrue();
+              pending--;
+              stored.accept(outcomes.getFirst());
+            });
   }
 
   private int coordinate() {

@@ -2,7 +2,9 @@ package org.nearwatch.router;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.RecordBatch;
@@ -14,6 +16,7 @@ import org.nearwatch.core.wire.WireWriter;
 /** Writes a feed by hand. Each write returns its position. */
 final class FeedBuilder {
   private final WireWriter records = new WireWriter();
+  private final Map<Long, SubscriptionKey> keys = new HashMap<>();
   private int count;
   private long number;
   private long position;
@@ -29,11 +32,12 @@ final class FeedBuilder {
   long subscribe(int group, int latE7, int lonE7, int k, String keywords) {
     byte[] record = Records.subscribe(latE7, lonE7, k, keywords.getBytes(UTF_8), new byte[0]);
     Records.stamp(record, 0, 0, 0, group);
+    keys.put(position + 1, Records.key(record, 0, position + 1));
     return add(record);
   }
 
   long unsubscribe(int group, long subscription) {
-    byte[] record = Records.unsubscribe(new SubscriptionKey(subscription, 0, 0, 0, 0));
+    byte[] record = Records.unsubscribe(keys.get(subscription));
     Records.stamp(record, 0, 0, 0, group);
     return add(record);
   }

@@ -189,7 +189,7 @@ class RoutesTest {
     long from = writes.position();
     matcher.copy(2).position = from + 7;
     matcher.open(2);
-    while (writes.position() < from + Tick.LEAP_POSITIONS) {
+    while (writes.position() < from + (1L << 40)) {
       writes.leap();
     }
     cluster.play(100);

@@ -68,6 +68,7 @@ class StoredClusterIT {
     run("tar", "-xzf", "src/test/fixtures/backup-" + release + ".tar.gz", "-C", dir);
     Ledger ledger = Ledger.read(dir.resolve(LEDGER));
     run(Programs.nearwatch(List.of("restore", dir.resolve(BACKUP).toString(), "--dir=" + dir)));
+    assertThat(dir.resolve("matcher-1/files").toFile().list()).contains("cluster", "feed-mark");
     try (var cluster = open(dir, RETENTION, 1000)) {
       cluster.awaitHealthy();
       ledger.assertResults(cluster);

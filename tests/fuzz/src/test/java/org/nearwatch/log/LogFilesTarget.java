@@ -46,7 +46,7 @@ public final class LogFilesTarget implements Target {
     Disk disk = new SimDisk();
     Ledger ledger = Ledger.create(disk, SETTINGS, 0);
     apply(ledger, entry(1, Samples.firstPlan().toRecord()));
-    apply(ledger, Entry.leap(0));
+    apply(ledger, Entry.leap(0, Rules.proposed(Settings.DEFAULTS)));
     write(ledger, 2);
     Checkpoint checkpoint = ledger.describe();
     WireWriter files = new WireWriter();
@@ -177,7 +177,7 @@ public final class LogFilesTarget implements Target {
     }
 
     @Override
-    public void opened() {}
+    public void opened(Ledger ledger) {}
 
     @Override
     public void durable(LogPoint point) {}

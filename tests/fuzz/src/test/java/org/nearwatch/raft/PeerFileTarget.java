@@ -59,7 +59,7 @@ public final class PeerFileTarget implements Target {
 
   private static Answer answer(int node) {
     Standing standing = new Standing(FOUNDERS.get(node), 3, new LogPoint(3, 9), FOUNDERS);
-    return Answer.resting(standing, LogPoint.NONE, CLUSTER);
+    return Answer.resting(standing, LogPoint.NONE, CLUSTER, false);
   }
 
   private static byte[] fileOf(Peer peer) throws IOException {

@@ -17,7 +17,8 @@ public final class StandingTarget implements Target {
     List<Peer> peers = SimLog.threeNodes().stream().map(Peer::founder).toList();
     Standing standing = new Standing(peers.getFirst(), 3, new LogPoint(3, 9), peers);
     return List.of(
-        bytesOf(new Answer(standing, new LogPoint(2, 5), true, 8, 7, 6, true, new ClusterId(5))));
+        bytesOf(
+            new Answer(standing, new LogPoint(2, 5), true, 8, 7, 6, true, new ClusterId(5), true)));
   }
 
   @Override

@@ -22,10 +22,13 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.EventSink;
 import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.Watching;
+import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Streamer;
 import org.nearwatch.log.SimLog;
 import org.nearwatch.matcher.MatcherNode;
@@ -108,10 +111,107 @@ class ForcedLogTest {
     assertThat(gateway.view().plan().paused()).isFalse();
   }
 
-  private void forceOnFrom(long entries) {
+  @Test
+  void aStreamThatResumesFromBeforeALeapGetsItsResultAgainThoughNoCopyHasLeaptYet() {
+    SubscriptionKey key = write(Records.subscribe(0, 0, 1, WORD, new byte[8])).key();
+    long kept = post(200);
+    long entries = log.consensus().nextIndex();
+    world.runFor(1000);
+    world.node(others.get(1).address()).kill();
+    long lost = post(100);
+    forceOnFrom(entries);
+
+    Stream resumed = new Stream(new Watching(List.of(key), lost, kept, false, 50));
+    world.runFor(1000);
+    start(others.get(1));
+    world.await("an event", LIMIT_MILLIS, () -> resumed.position > lost);
+
+    assertThat(resumed.order).containsExactly(kept);
+  }
+
+  @Test
+  void anIdOfALostLaneReadsAsLostAndCanBeUnsubscribed() {
+    long entries = log.consensus().nextIndex();
+    SubscriptionKey key = new SubscriptionKey(post(100), 0, 0, 1, 40);
+    world.node(others.getLast().address()).kill();
+    forceOnFrom(entries);
+
+    assertThat(read(key)).isInstanceOf(ReadOutcome.Lost.class);
+    assertThat(write(Records.unsubscribe(key)).isInFeed()).isTrue();
+  }
+
+  @Test
+  void anIdNeitherReadsNorEndsAnotherSubscriptionAtItsPosition() {
+    SubscriptionKey bob = write(Records.subscribe(0, 0, 1, WORD, new byte[8])).key();
+    SubscriptionKey alice = new SubscriptionKey(bob.position(), 1, 0, bob.anchor(), bob.lane());
+
+    assertThat(read(alice)).isInstanceOf(ReadOutcome.Lost.class);
+    write(Records.unsubscribe(alice));
+    assertThat(read(bob)).isInstanceOf(ReadOutcome.Found.class);
+  }
+
+  @Test
+  void aLogThatHasForgottenWhatOthersSawTakesNoWritesAndSaysWhyUntilItLeaps() {
+    long entries = log.consensus().nextIndex();
+    long lost = post(100);
+    world.runFor(1000);
+    forgetFrom(entries);
+    log.specs().forEach(log::start);
+    world.runFor(3000);
+    List<Outcome> outcomes = new ArrayList<>();
+    new FeedWriter(world.node(new Address("newcomer", 1)).boot(), log.addresses())
+        .append(List.of(new Write(Records.post(0, 0, WORD, new byte[8]), null)), outcomes::addAll);
+    world.await("an outcome", LIMIT_MILLIS, () -> !outcomes.isEmpty());
+
+    assertThat(outcomes).noneMatch(Outcome::isInFeed);
+    assertThat(read(new SubscriptionKey(1, 0, 0, 1, 0)))
+        .isInstanceOf(ReadOutcome.Unavailable.class);
+    assertThat(gateway.view().problems().toString()).contains("lost acknowledged writes");
+
+    log.consensus().leap();
+    awaitHealth();
+    assertThat(post(200)).isGreaterThan(lost);
+  }
+
+  @Test
+  void aWriterTakesNoPositionThatItHasSeenEvenIfTheLogHearsFromNobody() {
+    long entries = log.consensus().nextIndex();
+    post(100);
+    others.forEach(node -> world.node(node.address()).kill());
+    forgetFrom(entries);
+    log.specs().forEach(log::start);
+
+    assertThat(write(Records.post(0, 0, WORD, new byte[8])).isInFeed()).isFalse();
+  }
+
+  @Test
+  void theFeedSaysWhereALostHistoryLeftIt() {
+    long kept = post(200);
+    long entries = log.consensus().nextIndex();
+    long lost = post(100);
+    forceOnFrom(entries);
+    List<Problem> problems = new ArrayList<>();
+    gateway.feed(lost, 1, _ -> {}, problems::add);
+    world.await("a refusal", LIMIT_MILLIS, () -> !problems.isEmpty());
+
+    assertThat(problems.getFirst()).hasMessageContaining("went on from " + kept);
+  }
+
+  private ReadOutcome read(SubscriptionKey key) {
+    List<ReadOutcome> outcomes = new ArrayList<>();
+    gateway.read(key, GatewayNode.NEWEST, outcomes::add);
+    world.await("a read", LIMIT_MILLIS, () -> !outcomes.isEmpty());
+    return outcomes.getFirst();
+  }
+
+  private void forgetFrom(long entries) {
     log.addresses().forEach(address -> world.node(address).kill());
     log.addresses().forEach(address -> world.node(address).replaceDisk(new SimDisk()));
     log.consensus().loseFrom(entries);
+  }
+
+  private void forceOnFrom(long entries) {
+    forgetFrom(entries);
     log.consensus().leap();
     log.specs().forEach(log::start);
     world.runFor(3000);
@@ -158,7 +258,11 @@ class ForcedLogTest {
     boolean ended;
 
     Stream(SubscriptionKey key) {
-      streamer.watch(new Watching(List.of(key), GatewayNode.NEWEST, 0, false, 50), this, _ -> {});
+      this(new Watching(List.of(key), GatewayNode.NEWEST, 0, false, 50));
+    }
+
+    Stream(Watching request) {
+      streamer.watch(request, this, _ -> {});
     }
 
     @Override

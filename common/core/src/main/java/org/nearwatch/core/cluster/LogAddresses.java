@@ -52,6 +52,11 @@ public final class LogAddresses {
           public void serve(Format service, Function<Link, LinkHandler> acceptor) {
             env.network().serve(service, acceptor);
           }
+
+          @Override
+          public void keepsLogOf(long cluster, boolean vouched) {
+            env.network().keepsLogOf(cluster, vouched);
+          }
         };
     return new Env(env.loop(), network, env.disk());
   }

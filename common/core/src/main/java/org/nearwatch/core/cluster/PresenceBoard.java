@@ -67,6 +67,20 @@ public final class PresenceBoard {
     return up ? last(name) : null;
   }
 
+  /** Of the nodes that are up, other than log nodes, the one that has seen the most of the feed. */
+  public @Nullable NodeStatus furthest() {
+    NodeStatus furthest = null;
+    for (Heard each : heard.values()) {
+      NodeStatus status = each.status();
+      if (status.node().role() != Role.LOG
+          && loop.nowMillis() - each.atMillis() < Roster.DOWN_AFTER_MILLIS
+          && (furthest == null || status.position() > furthest.position())) {
+        furthest = status;
+      }
+    }
+    return furthest;
+  }
+
   public long bytesSent() {
     return bytesSent;
   }

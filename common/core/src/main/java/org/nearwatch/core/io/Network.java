@@ -15,4 +15,14 @@ public interface Network {
 
   /** Accepts links. The acceptor gives each its handler, whose {@code onOpen} is then called. */
   void serve(Format service, Function<Link, LinkHandler> acceptor);
+
+  /**
+   * Says that this is a log node, and whose feed it has. Other nodes learn their cluster from the
+   * log nodes, and links between two clusters are refused. A network that has only one cluster, as
+   * a simulated one does, needs to do nothing.
+   *
+   * @param cluster its name, or 0 if this node cannot tell yet
+   * @param vouched the other log nodes have agreed that this one's disk belongs among them
+   */
+  default void keepsLogOf(long cluster, boolean vouched) {}
 }

@@ -2,6 +2,7 @@ package org.nearwatch.core.plan;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,12 +37,24 @@ public record Losses(List<Area> areas, List<Gap> gaps, SortedMap<Integer, Long> 
   }
 
   /** No record between these two positions is in the feed, though some may have been. */
-  public record Gap(long after, long before) {}
+  public record Gap(long after, long before) {
+    public boolean covers(long position) {
+      return position > after && position < before;
+    }
+
+    public void write(WireWriter out) {
+      out.varint(after).varint(before);
+    }
+
+    public static Gap read(WireReader in) {
+      return new Gap(in.varlong(), in.varlong());
+    }
+  }
 
   /** The position at which a subscription was given up, or 0 if it never was. */
   public long lostAt(SubscriptionKey key) {
     for (Gap gap : gaps) {
-      if (key.position() > gap.after() && key.position() < gap.before()) {
+      if (gap.covers(key.position())) {
         return gap.before();
       }
     }
@@ -58,10 +71,18 @@ public record Losses(List<Area> areas, List<Gap> gaps, SortedMap<Integer, Long> 
     return lastKept(position) != position;
   }
 
+  /**
+   * Where the latest leap landed, or 0. Whoever stood before it may have seen what is now lost,
+   * even if its own position was kept.
+   */
+  public long leaptTo() {
+    return gaps.isEmpty() ? 0 : gaps.getLast().before();
+  }
+
   /** The last position that this feed has in common with a history that reached the given one. */
   public long lastKept(long position) {
     for (Gap gap : gaps) {
-      if (position > gap.after() && position < gap.before()) {
+      if (gap.covers(position)) {
         return gap.after();
       }
     }
@@ -69,7 +90,8 @@ public record Losses(List<Area> areas, List<Gap> gaps, SortedMap<Integer, Long> 
   }
 
   Losses with(Gap gap) {
-    return new Losses(areas, Stream.concat(gaps.stream(), Stream.of(gap)).toList(), emptyAt);
+    Stream<Gap> all = Stream.concat(gaps.stream(), Stream.of(gap));
+    return new Losses(areas, all.sorted(Comparator.comparingLong(Gap::after)).toList(), emptyAt);
   }
 
   /**
@@ -124,13 +146,13 @@ public record Losses(List<Area> areas, List<Gap> gaps, SortedMap<Integer, Long> 
 
   void write(WireWriter out) {
     out.list(areas, (area, _) -> area.tree().write(out.varint(area.position()).u16(area.lane())));
-    out.list(gaps, (gap, _) -> out.varint(gap.after()).varint(gap.before()));
+    out.list(gaps, Gap::write);
     out.list(emptyAt.entrySet(), (each, _) -> out.varint(each.getKey()).varint(each.getValue()));
   }
 
   static Losses read(WireReader in) {
     List<Area> areas = in.list(_ -> new Area(in.varlong(), in.u16(), Branch.read(in)));
-    List<Gap> gaps = in.list(_ -> new Gap(in.varlong(), in.varlong()));
+    List<Gap> gaps = in.list(Gap::read);
     SortedMap<Integer, Long> emptyAt = new TreeMap<>();
     for (int left = in.count(2); left > 0; left--) {
       emptyAt.put(in.varint(), in.varlong());

@@ -111,6 +111,17 @@ public record Plan(
     return groups.get(tree.locate(key));
   }
 
+  /**
+   * The group that answers for an id, or null if this plan is too old. A lane may have been lost
+   * together with the subscribe, and any group can then say that it has no such subscription.
+   */
+  public @Nullable Group answerer(SubscriptionKey key) {
+    Group group = locate(key);
+    return group == null && !groups.isEmpty() && losses.isLost(key.position())
+        ? groups.firstEntry().getValue()
+        : group;
+  }
+
   /** For each lane, one tree that places all its keys, those in the annex too. */
   List<Branch> wholeLanes() {
     return IntStream.range(0, lanes.size())

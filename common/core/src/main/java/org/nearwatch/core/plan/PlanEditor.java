@@ -123,6 +123,7 @@ final class PlanEditor {
         moves += endsMove ? 1 : 0;
       }
       case Step.Leapt(long from) -> losses = losses.with(new Losses.Gap(from, position));
+      case Step.LeaptEarlier(long from, long to) -> losses = losses.with(new Losses.Gap(from, to));
       case Step.CloseLanes(long before) -> closing = new Split.Since(before);
       case Step.SetPaused(boolean value) -> paused = value;
       case Step.SetCopies(int value) -> copies = value;

@@ -34,6 +34,9 @@ public sealed interface Step {
   /** Says that the feed has leapt to here from a position, and lost whatever followed that. */
   record Leapt(long from) implements Step {}
 
+  /** Enters a leap that 0.1.0 made, whose mark did not say where it began. */
+  record LeaptEarlier(long from, long to) implements Step {}
+
   /**
    * Moves into the {@link Annex} all that was dealt into lanes before a position. No key changes
    * its group, so the lanes' groups must have been split at that position, in this change or
@@ -85,6 +88,7 @@ public sealed interface Step {
       case SetPlanner(String name) -> out.u8(9).string(name);
       case GiveUp(int group, int fresh) -> out.u8(10).varint(group).varint(fresh);
       case Leapt(long from) -> out.u8(11).varint(from);
+      case LeaptEarlier(long from, long to) -> out.u8(13).varint(from).varint(to);
       case CloseLanes(long before) -> out.u8(12).varint(before);
     }
   }
@@ -104,6 +108,7 @@ public sealed interface Step {
       case 10 -> new GiveUp(in.varint(), in.varint());
       case 11 -> new Leapt(in.varlong());
       case 12 -> new CloseLanes(in.varlong());
+      case 13 -> new LeaptEarlier(in.varlong(), in.varlong());
       default -> throw new MalformedException("unknown kind of plan step");
     };
   }

@@ -11,6 +11,12 @@ import org.nearwatch.core.wire.WireWriter;
  * @param lane 0, or the branch of the plan into which a surge dealt it; below 65,536
  */
 public record SubscriptionKey(long position, int latE7, int lonE7, int anchor, int lane) {
+  /** A hash of all but the position, which a log that has lost writes may give out again. */
+  public int check() {
+    long place = Terms.mix(((long) latE7 << 32) ^ Integer.toUnsignedLong(lonE7));
+    return (int) Terms.mix(place ^ ((long) anchor << 32) ^ lane);
+  }
+
   public void write(WireWriter out) {
     out.varint(position).i32(latE7).i32(lonE7).i32(anchor).u16(lane);
   }

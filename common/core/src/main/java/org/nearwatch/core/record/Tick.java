@@ -26,22 +26,12 @@ public record Tick(
     int length,
     int checksumBefore,
     int checksumAfter) {
-  /**
-   * When an operator forces the log on, positions leap to a multiple of this. No feed gets through
-   * so many while one of its log nodes is unaware.
-   */
-  public static final long LEAP_POSITIONS = 1L << 40;
 
   /**
    * Every copy stops at the ticks whose numbers are multiples of this power of two, however far
    * behind it is, so that gateways find positions at which they know every result.
    */
   public static final int LONGEST_STRIDE = 32;
-
-  /** Whether the feed leapt between two sightings of it. Running so far would take months. */
-  public static boolean isLeap(long from, long to) {
-    return to - from >= LEAP_POSITIONS / 2;
-  }
 
   /** Receives records in order. */
   public interface Visitor {

@@ -58,14 +58,16 @@ public final class DeliveryClient {
     loop = env.loop();
     tally = new ClientTally(limits, watches);
     streams = new Streams(loop, tally);
-    Runnable onLeap = () -> streams.all().forEach(WatchStream::refuseIfLost);
-    directory = new Directory(env, seat, tally, streams.scheduler::afterTurns, onLeap);
+    directory = new Directory(env, seat, tally, streams.scheduler::afterTurns);
     clock = new FeedClock(loop.nowMillis());
     passes = loop.every(Directory.PASS_MILLIS, directory::pass);
     reviews = loop.every(REVIEW_MILLIS, this::review);
   }
 
-  /** Takes a newer plan. An older one is ignored. */
+  /**
+   * Takes a newer plan. An older one is ignored. After a leap, all that a client has heard may be
+   * lost, so it must be closed and replaced.
+   */
   public void follow(Plan plan) {
     directory.follow(plan);
   }
@@ -153,7 +155,8 @@ public final class DeliveryClient {
       return;
     }
     long timeoutMillis = Math.max(0, Math.ceilDiv(timeoutNanos, 1_000_000));
-    directory.attach(new Read(key, minPosition, timeoutMillis, loop, tally, callback));
+    long floor = Math.max(minPosition, directory.leaptTo());
+    directory.attach(new Read(key, floor, timeoutMillis, loop, tally, callback));
   }
 
   /** Whether a stream of this many subscriptions fits under the limit. */

@@ -18,7 +18,6 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
-import org.nearwatch.core.record.Tick;
 import org.nearwatch.delivery.CopyLag;
 import org.nearwatch.delivery.Protocol;
 
@@ -82,7 +81,6 @@ final class Directory implements Source.Attention {
 
   final Appointments appointments = new Appointments();
 
-  private final Runnable onLeap;
   private final Env env;
   private final int seat;
   private final ClientTally tally;
@@ -122,9 +120,8 @@ final class Directory implements Source.Attention {
   private int hurryAllowance = MOST_HURRIED;
   private int looksOwed;
 
-  Directory(Env env, int seat, ClientTally tally, Executor afterTurns, Runnable onLeap) {
+  Directory(Env env, int seat, ClientTally tally, Executor afterTurns) {
     this.afterTurns = afterTurns;
-    this.onLeap = onLeap;
     this.env = env;
     this.seat = seat;
     this.tally = tally;
@@ -164,14 +161,9 @@ final class Directory implements Source.Attention {
     return position >= feedEnd() && endAskedMillis > nowMillis - REST_PROOF_MILLIS;
   }
 
-  /** Whether a restore or a forced recovery may have lost the history that had this position. */
-  boolean isLost(long position) {
-    return plan.losses().isLost(position) || Tick.isLeap(position, highest);
-  }
-
-  /** A position of the present history, past all that were lost. */
-  long pastLosses() {
-    return Math.max(highest, plan.position());
+  /** Where the plan's latest leap landed. A copy that stands before it may be in a lost history. */
+  long leaptTo() {
+    return plan.losses().leaptTo();
   }
 
   /** The position through which every group of the plan had been served at the last review. */
@@ -223,12 +215,10 @@ final class Directory implements Source.Attention {
   }
 
   void reached(long tick, long position) {
-    boolean leapt = highest > 0 && Tick.isLeap(highest, position);
-    highestTick = leapt ? tick : Math.max(highestTick, tick);
-    highest = Math.max(highest, position);
-    appointments.reached(feedEnd());
-    if (leapt) {
-      onLeap.run();
+    if (position >= leaptTo()) {
+      highestTick = Math.max(highestTick, tick);
+      highest = Math.max(highest, position);
+      appointments.reached(feedEnd());
     }
   }
 
@@ -244,7 +234,7 @@ final class Directory implements Source.Attention {
 
   void attach(Interest interest) {
     interest.lostAt = plan.losses().lostAt(interest.key);
-    Group group = plan.locate(interest.key);
+    Group group = plan.answerer(interest.key);
     source(group == null ? NOWHERE : group.id()).add(interest);
   }
 

@@ -19,8 +19,8 @@ abstract class Interest {
   long id;
 
   /**
-   * Where an operator gave it up, or 0. The group that took the lost one's place never had it, and
-   * so says that it is gone.
+   * Where it was given up or leapt over, or 0. The group that took the lost one's place never had
+   * it, and so says that it is gone.
    */
   long lostAt;
 
@@ -43,6 +43,12 @@ abstract class Interest {
   abstract void result(Cut cut, byte @Nullable [] subscribe, long[] order, @Nullable Post[] posts);
 
   abstract void gone(Cut cut);
+
+  /** The log lost its subscribe, and gave the position to another. */
+  final void displaced(Cut cut) {
+    lostAt = key.position();
+    gone(cut);
+  }
 
   /** The matcher has no room for the request. */
   abstract void refused(String reason);

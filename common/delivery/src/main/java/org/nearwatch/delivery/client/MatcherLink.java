@@ -62,6 +62,9 @@ final class MatcherLink implements LinkHandler {
   private int resets;
   private boolean sendScheduled;
 
+  /** The matcher is past a leap that the plan here lacks, so nothing that it says can be used. */
+  private boolean pastUnknownLeap;
+
   MatcherLink(Env env, NodeSpec node, Directory directory, PostCache posts, ClientTally tally) {
     this.name = node.name();
     this.address = node.address();
@@ -117,7 +120,7 @@ final class MatcherLink implements LinkHandler {
     interest.asked = copy;
     asked.put(interest.id, interest);
     out.u8(kind).varint(interest.id).varint(copy.serial);
-    out.varint(interest.key.position()).varint(floor);
+    out.varint(interest.key.position()).i32(interest.key.check()).varint(floor);
   }
 
   void forget(Interest interest) {
@@ -139,16 +142,20 @@ final class MatcherLink implements LinkHandler {
 
   @Override
   public void onMessage(Link link, WireReader in) {
+    if (pastUnknownLeap) {
+      return;
+    }
     quietReviews = 0;
     quietReviewsOnLink = 0;
     cut = null;
     Arrivals arrivals = new Arrivals(asked, tally);
-    while (in.hasMore()) {
+    while (in.hasMore() && !pastUnknownLeap) {
       int kind = in.u8();
       if (kind != Protocol.RESULT) {
         arrivals.handOver();
       }
       switch (kind) {
+        case Protocol.LEAPT -> pastUnknownLeap = in.varlong() > directory.leaptTo();
         case Protocol.COPIES -> readCopies(in);
         case Protocol.POSITIONS -> readPositions(in);
         case Protocol.CUT -> readCut(in);
@@ -156,6 +163,7 @@ final class MatcherLink implements LinkHandler {
         case Protocol.SAME -> tell(asked.get(in.varlong()), Interest::same);
         case Protocol.HOLD -> tell(asked.get(in.varlong()), Interest::held);
         case Protocol.GONE -> tell(asked.remove(in.varlong()), Interest::gone);
+        case Protocol.OTHER -> tell(asked.remove(in.varlong()), Interest::displaced);
         case Protocol.MARK -> creditAfterTurns();
         case Protocol.FULL -> {
           Interest interest = asked.remove(in.varlong());
@@ -313,6 +321,7 @@ final class MatcherLink implements LinkHandler {
     asked.clear();
     out.clear();
     told = null;
+    pastUnknownLeap = false;
     resets++;
     quietReviewsOnLink = 0;
   }

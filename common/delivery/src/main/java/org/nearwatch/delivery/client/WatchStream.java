@@ -147,13 +147,6 @@ public final class WatchStream {
     }
   }
 
-  /** Each result builds on the last, which may have had posts that the log has now lost. */
-  void refuseIfLost() {
-    if (started > 0 && directory.isLost(position)) {
-      refuse("the log was forced on, so this stream must begin again");
-    }
-  }
-
   /** The position through which it has sent all that its copies have told, or should have. */
   long reviewServed() {
     boolean writable = sink.isWritable();
@@ -438,8 +431,9 @@ public final class WatchStream {
       return false;
     }
     directory.appointments.cancel(position, waker);
-    knownAt = directory.isLost(knownAt) ? 0 : knownAt;
-    position = directory.isLost(position) ? directory.pastLosses() : position;
+    // The reader may hold results from any later position, and so from a lost history.
+    knownAt = knownAt < directory.leaptTo() ? 0 : knownAt;
+    position = Math.max(position, directory.leaptTo());
     return true;
   }
 

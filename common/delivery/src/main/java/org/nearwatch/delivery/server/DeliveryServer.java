@@ -43,6 +43,7 @@ public final class DeliveryServer {
   private int links;
   private int copiesVersion;
   private long steps;
+  private long leaptTo;
   private boolean closed;
 
   /** Starts to accept gateways. */
@@ -79,6 +80,21 @@ public final class DeliveryServer {
       copy.advance(tick, position);
       steps++;
     }
+  }
+
+  /**
+   * Notes where the feed has leapt to, before any copy is advanced or added past that. What the
+   * gateways have had may be lost, so they must dial again, and are then told first of all.
+   */
+  public void leapt(long position) {
+    if (position > leaptTo) {
+      leaptTo = position;
+      List.copyOf(gateways).forEach(GatewayTrunk::close);
+    }
+  }
+
+  long leaptTo() {
+    return leaptTo;
   }
 
   /** Sends the frames that are due, and sees to the rest. Call it after a step's last copy. */

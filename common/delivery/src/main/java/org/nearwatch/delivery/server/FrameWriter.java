@@ -74,6 +74,11 @@ final class FrameWriter {
       mark(Protocol.GONE, request, before);
       return Outcome.GONE;
     }
+    if (request.state != Request.State.DIRTY
+        && request.copy.engine.key(request.subscription).check() != request.check) {
+      mark(Protocol.OTHER, request, before);
+      return Outcome.GONE;
+    }
     long newest = 0;
     for (int rank = 0; rank < count; rank++) {
       newest = Math.max(newest, order[rank]);
@@ -118,6 +123,12 @@ final class FrameWriter {
   void full(long id) {
     out.u8(Protocol.FULL).varint(id);
     sendIfFull();
+  }
+
+  void leapt(long position) {
+    if (position > 0) {
+      out.u8(Protocol.LEAPT).varint(position);
+    }
   }
 
   void copies(Collection<ServedCopy> copies) {

@@ -70,6 +70,7 @@ final class GatewayLink {
     this.bodies = bodies;
     this.tally = tally;
     frame = new FrameWriter(loop, channel, bodies, credit, tally);
+    frame.leapt(server.leaptTo());
   }
 
   void read(WireReader in) {
@@ -196,6 +197,7 @@ final class GatewayLink {
     long id = in.varlong();
     ServedCopy copy = server.copy(in.varint());
     long subscription = in.varlong();
+    int check = in.i32();
     // A copy that has not reached the subscribe would take it for gone.
     long floor = Math.max(subscription, in.varlong());
     long known = isRead ? 0 : in.varlong();
@@ -207,7 +209,7 @@ final class GatewayLink {
     if (copy == null) {
       return; // The list of copies that says so is on its way.
     }
-    Request request = new Request(this, id, isRead, copy, subscription, floor);
+    Request request = new Request(this, id, isRead, copy, subscription, check, floor);
     request.known = known;
     request.flags = flags;
     request.width = width;

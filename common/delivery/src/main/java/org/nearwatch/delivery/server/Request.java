@@ -38,6 +38,7 @@ final class Request {
   final boolean isRead;
   final ServedCopy copy;
   final long subscription;
+  final int check;
   final long floor;
   State state = State.EARLY;
 
@@ -61,12 +62,14 @@ final class Request {
       boolean isRead,
       ServedCopy copy,
       long subscription,
+      int check,
       long floor) {
     this.gateway = gateway;
     this.id = id;
     this.isRead = isRead;
     this.copy = copy;
     this.subscription = subscription;
+    this.check = check;
     this.floor = floor;
   }
 

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.core.record.Tick;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.Watching;
 import org.nearwatch.gateway.GatewayNode;
@@ -135,12 +134,6 @@ final class ReadCalls {
         results.read(scratch.clear(), id, key, found);
         exchange.answer(200, Exchange.JSON, scratch.toBytes());
       }
-      case ReadOutcome.Gone(long position) when Tick.isLeap(key.position(), position) ->
-          exchange.fail(
-              new Problem(
-                  410,
-                  "id \"%s\" was unsubscribed by position %d, or lost when an operator forced the log on"
-                      .formatted(id, position)));
       case ReadOutcome.Gone(long position) ->
           exchange.fail(
               new Problem(410, "id \"" + id + "\" was unsubscribed by position " + position));
@@ -148,7 +141,8 @@ final class ReadCalls {
           exchange.fail(
               new Problem(
                   410,
-                  "id \"%s\" was lost: an operator gave it up at position %d; subscribe again, with a new key"
+                  ("id \"%s\" was lost at position %d, with any record of whether it had been"
+                          + " unsubscribed; if it is still wanted, subscribe again with a new key")
                       .formatted(id, position)));
       case ReadOutcome.Unavailable(String reason) -> exchange.fail(Problem.unavailable(reason));
     }

@@ -35,6 +35,7 @@ import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.delivery.server.DeliveryServer;
@@ -64,6 +65,7 @@ final class TestCluster implements AutoCloseable {
   private final SimWorld world = new SimWorld(1);
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final SimLog log;
+  private final GatewayNode node;
   private final CompletableFuture<Void> driver;
   private final Path folder = Files.createTempDirectory("gateway");
   private final NodeRuntime runtime;
@@ -74,13 +76,13 @@ final class TestCluster implements AutoCloseable {
     log = new SimLog(world, Settings.DEFAULTS);
     log.awaitReady();
     List<Step> steps = new ArrayList<>();
-    for (NodeSpec node : List.of(GATEWAY, MATCHER, LOST, log.specs().getFirst())) {
-      steps.add(new Step.PutMember(new Member(node, false)));
+    for (NodeSpec member : List.of(GATEWAY, MATCHER, LOST, log.specs().getFirst())) {
+      steps.add(new Step.PutMember(new Member(member, false)));
     }
     steps.add(new Step.AddLane(new Branch.Leaf(1), List.of(List.of(MATCHER.name()))));
     startMatcher(log.spec(), log.propose(new PlanChange(0, steps)).position());
     Env env = world.node(GATEWAY.address()).boot();
-    var node =
+    node =
         new GatewayNode(
             new Env(shareable(env.loop()), env.network(), env.disk()), log.spec(), GATEWAY);
     PresenceReporter.start(env, log.spec(), GATEWAY, node);
@@ -120,6 +122,18 @@ final class TestCluster implements AutoCloseable {
       }
       Thread.sleep(10);
     }
+  }
+
+  /** Forces the log on, and waits until the gateway knows. Returns an id that this leapt over. */
+  String leap() throws InterruptedException {
+    CompletableFuture.runAsync(log.consensus()::leap, tasks::add).join();
+    await("the leap", () -> leaptTo() > 0);
+    return node.seal().idOf(new SubscriptionKey(leaptTo() - 1, 0, 0, 0, 0));
+  }
+
+  private long leaptTo() {
+    return CompletableFuture.supplyAsync(() -> node.view().plan().losses().leaptTo(), tasks::add)
+        .join();
   }
 
   void setLogPaused(boolean paused) {

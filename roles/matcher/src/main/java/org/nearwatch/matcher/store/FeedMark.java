@@ -11,10 +11,15 @@ import org.nearwatch.core.wire.WireWriter;
  * checkpoint names only its position, and a log that has forgotten writes gives that out again.
  */
 public final class FeedMark {
-  private static final Format FORMAT = new Format("nearwatch-feed-mark", 1);
+  static final String FILE = "feed-mark";
+  static final Format FORMAT = new Format("nearwatch-feed-mark", 1);
 
   /** The feed's running checksum at the end of a tick. */
-  public record Point(long position, int checksum) {}
+  public record Point(long position, int checksum) {
+    WireWriter fields() {
+      return new WireWriter().varint(position).i32(checksum);
+    }
+  }
 
   private final MarkFile file;
   private final @Nullable Point atStart;
@@ -24,7 +29,7 @@ public final class FeedMark {
 
   /** Reads the disk, and blocks. */
   FeedMark(Env env) throws IOException {
-    file = new MarkFile(env, "feed-mark", FORMAT);
+    file = new MarkFile(env, FILE, FORMAT);
     atStart = file.read(in -> new Point(in.varlong(), in.i32()));
     marked = atStart == null ? 0 : atStart.position();
   }
@@ -51,7 +56,7 @@ public final class FeedMark {
   private void writeIfDue() {
     if (marked < checkpointed && checkpointed <= newest.position()) {
       marked = newest.position();
-      file.write(new WireWriter().varint(marked).i32(newest.checksum()));
+      file.write(newest.fields());
     }
   }
 }

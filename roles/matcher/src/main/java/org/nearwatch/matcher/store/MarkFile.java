@@ -37,7 +37,7 @@ final class MarkFile {
     }
     try (DiskFile file = env.disk().open(name)) {
       WireReader in = Frames.read(file, 0);
-      format.expect(in);
+      var _ = format.expectSince(1, in);
       return decode.apply(in);
     } catch (MalformedException e) {
       LOG.warn("{} is damaged, and will be written again: {}", name, e.getMessage());
@@ -45,11 +45,16 @@ final class MarkFile {
     }
   }
 
-  void write(WireWriter fields) {
+  static WireWriter frame(Format format, WireWriter fields) {
     WireWriter content = format.write(new WireWriter()).raw(fields.array(), 0, fields.size());
+    WireWriter frame = new WireWriter();
+    Frames.write(frame, content.array(), 0, content.size());
+    return frame;
+  }
+
+  void write(WireWriter fields) {
     boolean idle = unwritten == null;
-    unwritten = new WireWriter();
-    Frames.write(unwritten, content.array(), 0, content.size());
+    unwritten = frame(format, fields);
     if (idle) {
       flush();
     }

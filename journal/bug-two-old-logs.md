@@ -1,0 +1,20 @@
+# A log that had forgotten writes gave their positions out again
+
+**Found by** a model reading the code, and shown by another on real processes.
+
+**How it showed.** Two log disks went back to old images. A gateway that had acknowledged position 302 then acknowledged position 3, and ids read
+other subscriptions.
+
+**Cause.** Nothing compared what running nodes had seen with the log, and an id was looked up by its position alone.
+
+**Fix.** The leader compares the positions in the nodes' reports with its feed, proposes only empty entries while one is ahead, and refuses writes
+once such an entry has been applied and the feed is still short (`Shortfall`). That needs no time limit. A writer drops an answer that goes back, for
+the moment before its report arrives. Reads, watches and unsubscribes compare the whole key. A check in each gateway was the first idea, but a
+restarted gateway would have gone on writing. Leaping by itself was the second, but that gives up writes which an operator may still have a disk for.
+
+**Test.** Three in `ForcedLogTest`: `aLogThatHasForgotten…`, `aWriterTakesNoPosition…` and `anIdNeitherReadsNorEnds…`.
+
+**What is left.** If no node that saw the writes is running and heard when the log returns, positions are given out again. Two subscriptions with the
+same position, pin, anchor and lane then have the same id.
+
+**Cost.** Four bytes in each read and watch between nodes, and one look through the roster for each tick. Not measured.

@@ -1,0 +1,16 @@
+# After `give-up`, ids that had been unsubscribed were told to subscribe again
+
+**Found by** a model testing suspected losses.
+
+**How it showed.** An id read "was unsubscribed", and after its area was given up "was lost; subscribe again".
+
+**Cause.** Which ids had ended is known only to the group and to the feed, and a group is lost only when both are gone.
+
+**Fix.** The answer no longer claims to know. It says that the id was lost together with any record of whether it had been unsubscribed, and to
+subscribe again only if it is still wanted. Knowing would take a record of every id that ever ended, on the log nodes, which would grow with the feed.
+
+**Test.** `GoneTest`.
+
+**What is left.** A stream still ends such an id with the reason `lost`.
+
+**Cost.** None.

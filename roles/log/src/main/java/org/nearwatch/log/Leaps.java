@@ -1,0 +1,44 @@
+package org.nearwatch.log;
+
+import java.time.Instant;
+
+/**
+ * Where positions go on after a restore or a forced recovery. This is part of the {@link Rules}.
+ * See journal/leaps-by-the-clock.md.
+ */
+final class Leaps {
+  /** Twice the most that a log has been seen to take, and little enough to last for 139 years. */
+  private static final long POSITIONS_A_MILLI = 2048;
+
+  private static final long EPOCH_MILLIS = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
+
+  /** Under older rules, a forced recovery went to the next multiple of this but one. */
+  private static final long OLD_STRIDE = 1L << 40;
+
+  /** 99 days of the clock, and further than eight forced recoveries went under older rules. */
+  private static final long STRIDE = 16 * OLD_STRIDE;
+
+  private Leaps() {}
+
+  /**
+   * Leaps know nothing of each other, so only the time of day can put them in order: it rises
+   * faster than any feed does, and so lies past every history before it. It counts from one stride
+   * on, and from further only if a wrong clock has left the feed ahead of that.
+   */
+  static long target(long position, long nowMillis) {
+    long clock = POSITIONS_A_MILLI * Math.max(0, nowMillis - EPOCH_MILLIS);
+    return clock + STRIDE * (Math.max(0, position - clock) / STRIDE + 1);
+  }
+
+  /** For an entry from before {@link Rules#leapByClock}. */
+  static long oldForcedTarget(long position) {
+    return (position / OLD_STRIDE + 2) * OLD_STRIDE;
+  }
+
+  /** For an entry from before {@link Rules#leapByClock}. */
+  static long oldRestoredTarget(long position, long backedUpAtMillis, long nowMillis) {
+    return Math.max(
+        POSITIONS_A_MILLI * (nowMillis - EPOCH_MILLIS),
+        position + POSITIONS_A_MILLI * Math.max(1, nowMillis - backedUpAtMillis));
+  }
+}

@@ -1,0 +1,48 @@
+package org.nearwatch.matcher.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.feed.ClusterKey;
+import org.nearwatch.testkit.SimWorld;
+
+class ClusterMarkTest {
+  private static final ClusterKey ORIGIN = key(1);
+
+  private final SimWorld world = new SimWorld(1);
+  private final Env env = world.node(new Address("matcher", 1)).boot();
+
+  @Test
+  void aRestoredFolderFitsOnlyItsBackupsClusterAndThenOnlyTheRestoreThatItJoined()
+      throws IOException {
+    FeedMark.Point end = new FeedMark.Point(70, 9);
+    for (var file : ClusterMark.ofBackup(ORIGIN, end).entrySet()) {
+      env.disk().writeAtomically(file.getKey(), file.getValue(), file.getValue().length);
+    }
+    assertThat(new FeedMark(env).atStart()).isEqualTo(end);
+    assertRefuses(key(2));
+
+    new ClusterMark(env).require(ORIGIN.restoredAt(1000));
+    world.runFor(1000);
+
+    new ClusterMark(env).require(ORIGIN.restoredAt(1000));
+    assertRefuses(ORIGIN.restoredAt(2000));
+    assertRefuses(ORIGIN);
+  }
+
+  private void assertRefuses(ClusterKey cluster) {
+    assertThatThrownBy(() -> new ClusterMark(env).require(cluster))
+        .hasMessageContaining("another cluster");
+  }
+
+  private static ClusterKey key(int fill) {
+    byte[] secret = new byte[ClusterKey.SECRET_BYTES];
+    Arrays.fill(secret, (byte) fill);
+    return new ClusterKey(secret);
+  }
+}
