@@ -7,6 +7,6 @@
 **Fix.** It goes back to 0 once every route is at the newest tick and no step has been taken for a second. To report 0 whenever the routes are current would have hidden ticks that
 all arrive late, and to compare positions in the rule would have failed for a matcher with no copies.
 
-**Test.** `RoutesTest.aMatcherThatHasReplayedAFeedAtRestReportsNoLag`.
+**Test.** `PoolTest.aMatcherThatHasReplayedAFeedAtRestReportsNoLag`.
 
 **Cost.** None.

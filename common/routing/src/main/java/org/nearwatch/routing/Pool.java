@@ -99,6 +99,11 @@ final class Pool {
     return links.stream().anyMatch(link -> link.isHeard(0));
   }
 
+  /** Whether one of these is. */
+  boolean isServedBy(List<Address> routers) {
+    return links.stream().anyMatch(link -> routers.contains(link.address) && isHeard(link));
+  }
+
   private boolean isHeard(RouterLink link) {
     return link.isHeard(graceMillis);
   }

@@ -86,6 +86,13 @@ public final class RouteClient {
   private boolean awake;
   private long recordsReceived;
   private long lagMillis;
+  private long steppedAtMillis;
+  private List<NodeSpec> everyRouter;
+
+  /** The plan's routers that are not draining. */
+  private List<NodeSpec> staying = List.of();
+
+  private long stayingSilentMillis;
 
   public RouteClient(Env env, ClusterSpec cluster, Listener listener) {
     this.listener = listener;
@@ -96,17 +103,30 @@ public final class RouteClient {
     pool = new Pool(router -> new RouterLink(env, router, replies));
     window = new Window(pool);
     publisher = new Publisher(loop);
-    use(listedRouters);
+    everyRouter = listedRouters;
+    chooseRouters();
     loop.every(Pool.REVIEW_MILLIS, this::review);
   }
 
-  /** Learns the routers. One that is draining is used only if there is no other. */
+  /** Learns the routers. Those that are draining are used only while no other is heard. */
   public void follow(Plan plan) {
     List<Member> all = plan.withRole(Role.ROUTER);
-    List<Member> staying = all.stream().filter(member -> !member.draining()).toList();
-    List<NodeSpec> routers =
-        (staying.isEmpty() ? all : staying).stream().map(Member::node).toList();
-    use(routers.isEmpty() ? listedRouters : routers);
+    everyRouter = all.isEmpty() ? listedRouters : all.stream().map(Member::node).toList();
+    staying = all.stream().filter(member -> !member.draining()).map(Member::node).toList();
+    chooseRouters();
+  }
+
+  private void chooseRouters() {
+    use(staying.isEmpty() || stayingSilentMillis >= STALL_MILLIS ? everyRouter : staying);
+  }
+
+  private void reviewRouters() {
+    boolean wasSilent = stayingSilentMillis >= STALL_MILLIS;
+    boolean heard = pool.isServedBy(staying.stream().map(NodeSpec::address).toList());
+    stayingSilentMillis = heard ? 0 : stayingSilentMillis + Pool.REVIEW_MILLIS;
+    if (wasSilent != (stayingSilentMillis >= STALL_MILLIS)) {
+      chooseRouters();
+    }
   }
 
   private void use(List<NodeSpec> routers) {
@@ -174,12 +194,18 @@ public final class RouteClient {
   }
 
   private void review() {
+    reviewRouters();
     pool.review();
     long newest = pool.newestTick();
     for (ClientRoute route : routes.values()) {
       boolean current = route.tick != ClientRoute.UNKNOWN && newest >= 0 && route.tick >= newest;
       route.stalledMillis = current ? 0 : route.stalledMillis + Pool.REVIEW_MILLIS;
       route.caughtUp = current || (route.caughtUp && route.stalledMillis < STALL_MILLIS);
+    }
+    if (loop.nowMillis() - steppedAtMillis >= STALL_MILLIS
+        && routes.values().stream().allMatch(route -> route.stalledMillis == 0)) {
+      // The feed rests, so no step will come to say that a replay is over.
+      lagMillis = 0;
     }
     work();
   }
@@ -216,6 +242,7 @@ public final class RouteClient {
     // While the foremost copies wait for a tick, the leader is one that replays.
     if (routes.values().stream().allMatch(route -> route.tick <= step.tick())) {
       lagMillis = loop.wallMillis() - step.wallMillis();
+      steppedAtMillis = loop.nowMillis();
     }
     while (owedTicks > 0) {
       ClientRoute behind = leader(frontTick, /* front= */ false);

@@ -152,6 +152,7 @@ final class Layout {
       PlannedMatcher matcher = new PlannedMatcher(matchers.size(), member, host, plan);
       LoadReport report = book.report(matcher.name);
       matcher.dead = liveness.isDead(matcher.name);
+      matcher.diskFailing = liveness.isDiskFailing(matcher.name);
       matcher.behind = lag.isBehind(matcher.name);
       matcher.congested = lag.isCongested();
       matcher.drowning = lag.isFarBehind(matcher.name);

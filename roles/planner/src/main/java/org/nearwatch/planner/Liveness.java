@@ -31,6 +31,7 @@ final class Liveness {
 
   private final Map<String, Long> downSince = new HashMap<>();
   private final Set<String> seenUp = new HashSet<>();
+  private final Set<String> diskFailing = new HashSet<>();
   private long now = Long.MIN_VALUE / 2;
   private long lastOutage = Long.MIN_VALUE / 2;
 
@@ -51,6 +52,13 @@ final class Liveness {
       }
     }
     List<Member> matchers = plan.withRole(Role.MATCHER);
+    diskFailing.clear();
+    for (Member matcher : matchers) {
+      Roster.Sighting sighting = roster.get(matcher.name());
+      if (sighting != null && sighting.status().figures().getOrDefault("disk_failing", 0.0) > 0) {
+        diskFailing.add(matcher.name());
+      }
+    }
     if (2 * matchers.stream().filter(each -> !isUp(each.name())).count() > matchers.size()) {
       lastOutage = now;
     }
@@ -58,6 +66,11 @@ final class Liveness {
 
   boolean isUp(String name) {
     return !downSince.containsKey(name);
+  }
+
+  /** Whether a matcher last said that its disk takes no writes. */
+  boolean isDiskFailing(String name) {
+    return diskFailing.contains(name);
   }
 
   long downMillis(String name) {

@@ -111,9 +111,13 @@ final class Moves {
   }
 
   /**
-   * While most of the cluster is behind, a copy that is catching up would do no better elsewhere.
+   * A new copy cannot land on a disk that takes no writes. But while most of the cluster is behind,
+   * one that is catching up would do no better elsewhere.
    */
   private boolean isStuck(PlannedGroup group, Copy copy) {
+    if (copy.matcher().diskFailing && !copy.isDurable() && !group.isHeir(copy)) {
+      return true;
+    }
     if (copy.isCatchingUp() && copy.matcher().congested) {
       return false;
     }

@@ -39,6 +39,9 @@ final class PlannedMatcher {
   boolean reporting;
   boolean dead;
 
+  /** It can give copies away, but could store none. */
+  boolean diskFailing;
+
   /** Some copy here is behind the feed. */
   boolean behind;
 
@@ -109,7 +112,7 @@ final class PlannedMatcher {
   }
 
   boolean canReceive() {
-    return isUsable() && incoming < INCOMING_BULK;
+    return isUsable() && !diskFailing && incoming < INCOMING_BULK;
   }
 
   /** Whether it and the cluster keep up, so that nothing is lost by giving them more to do. */
@@ -124,7 +127,7 @@ final class PlannedMatcher {
 
   /** The same for a sender in distress, which cannot wait for the cluster to catch up. */
   boolean tolerates() {
-    return welcomes() || (isUsable() && incoming == 0);
+    return welcomes() || (canReceive() && incoming == 0);
   }
 
   void expect(PlannedGroup group) {

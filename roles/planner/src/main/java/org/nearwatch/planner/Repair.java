@@ -139,7 +139,7 @@ final class Repair {
     double bestPenalty = Double.POSITIVE_INFINITY;
     for (PlannedMatcher matcher : layout.lightestFirst) {
       double fullness = matcher.fullness(group.bytes());
-      if (group.involves(matcher) || fullness > BURSTING) {
+      if (group.involves(matcher) || matcher.diskFailing || fullness > BURSTING) {
         continue;
       }
       double penalty =

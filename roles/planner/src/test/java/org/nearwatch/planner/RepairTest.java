@@ -232,4 +232,28 @@ class RepairTest {
     rig.run(5);
     assertThat(rig.plan.members()).doesNotContainKeys("m0", "r0");
   }
+
+  @Test
+  void noCopyIsSentToAMatcherWhoseDiskTakesNoWrites() {
+    Rig rig = Rig.settled(6);
+    rig.diskFailing.add("m5");
+    rig.down.add("m1");
+
+    rig.await(30, "repair", () -> rig.groupsOn("m1").isEmpty());
+
+    assertThat(rig.steps(Step.AddCopy.class)).map(Step.AddCopy::matcher).doesNotContain("m5");
+  }
+
+  @Test
+  void aCopyOnItsWayToADiskThatFailsIsMadeElsewhere() {
+    Rig rig = Rig.settled(6);
+    rig.join("new", Role.MATCHER, "new");
+    rig.neverDurable.add("new");
+    rig.await(60, "a copy to be sent", () -> !rig.groupsOn("new").isEmpty());
+
+    rig.diskFailing.add("new");
+    rig.restartPlanners();
+
+    rig.await(30, "it to be given up", () -> rig.groupsOn("new").isEmpty());
+  }
 }

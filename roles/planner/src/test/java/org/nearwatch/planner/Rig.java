@@ -52,6 +52,7 @@ final class Rig {
 
   final Set<String> down = new HashSet<>();
   final Set<String> neverDurable = new HashSet<>();
+  final Set<String> diskFailing = new HashSet<>();
   final Set<String> neverLive = new HashSet<>();
   final Set<String> behind = new HashSet<>();
   final Set<String> furtherBehind = new HashSet<>();
@@ -156,6 +157,7 @@ final class Rig {
               .figure(
                   "cpu_seconds_total",
                   cpuSeconds.merge(node.name(), use(node) * ROUND_MILLIS / 1e3, Double::sum))
+              .figure("disk_failing", diskFailing.contains(node.name()) ? 1 : 0)
               .leader(node.name().equals("log0"))
               .position(Math.max(0, now - lagMillis(node.name())))
               .liveGroups(node.role() == Role.MATCHER ? new int[] {1} : new int[0])

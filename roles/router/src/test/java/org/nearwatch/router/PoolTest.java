@@ -175,6 +175,39 @@ class PoolTest {
   }
 
   @Test
+  void aDrainedRouterServesWhileTheOnlyOtherIsDown() throws Plan.RejectedException {
+    RoutingCluster cluster = new RoutingCluster(2, 4);
+    List<Matcher> matchers = warmUp(cluster);
+    List<NodeSpec> all = cluster.routers;
+    cluster.plan(all.subList(1, 2), all.subList(0, 1));
+    playKeepingUp(cluster, matchers, 100);
+
+    cluster.node(all.getLast()).cutPower();
+    cluster.play(10);
+    cluster.awaitExact();
+
+    cluster.start(all.getLast());
+    cluster.world.await(
+        "the drained one to be let go",
+        10_000,
+        () -> cluster.figure(all.getFirst(), "matchers") == 0);
+    cluster.play(10);
+    cluster.awaitExact();
+  }
+
+  @Test
+  void aMatcherThatHasReplayedAFeedAtRestReportsNoLag() {
+    RoutingCluster cluster = new RoutingCluster(2, 4);
+    cluster.play(5);
+    cluster.world.runFor(5000);
+    Matcher matcher = cluster.matcher(1);
+    matcher.awaitExact();
+    assertThat(matcher.lagMillis()).isGreaterThan(2000);
+
+    cluster.world.await("the lag to end", 5000, () -> matcher.lagMillis() == 0);
+  }
+
+  @Test
   void aRouterIsAskedForNothingWhileItTakesInSummaries() throws Plan.RejectedException {
     int groups = 150;
     RoutingCluster cluster = new RoutingCluster(2, groups);

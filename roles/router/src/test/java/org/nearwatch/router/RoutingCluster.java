@@ -240,6 +240,10 @@ final class RoutingCluster {
       return figure(spec, client::report, "narrowed_boxes_total");
     }
 
+    long lagMillis() {
+      return figure(spec, client::report, "route_lag_millis");
+    }
+
     long dealtAgain() {
       return figure(spec, client::report, "ticks_dealt_again_total");
     }
