@@ -19,10 +19,9 @@ public interface Bodies {
    * answer has an element for each position, in the same order. Fetches take turns at the disk, so
    * a large one does not hold up a small one. The caller bounds how much it has asked for.
    *
-   * <p>The copy may move on or be dropped meanwhile. An element is null if its record is damaged or
-   * is no longer kept. If it is damaged, the copy has been removed from the server before the call.
-   * So if the group is still served, no result of it names that position any more, and the caller
-   * should look at the result afresh.
+   * <p>The copy may move on or be dropped meanwhile. An element is null if its record is no longer
+   * kept, or cannot be had just now. The caller should look at the result afresh, and if that still
+   * names the position, ask again later.
    *
    * @param positions not to be changed until the call back
    */

@@ -3,8 +3,11 @@ package org.nearwatch.gateway;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,32 @@ final class LostGroups {
   private SortedMap<Integer, Long> hopelessSinceMillis = new TreeMap<>();
   private final List<Integer> unserved = new ArrayList<>();
   private List<Integer> lost = List.of();
+
+  /** They serve most subscriptions, but no node has all their bodies. */
+  private Set<Integer> damaged = Set.of();
+
+  /** Finds the groups of which every holder says that it lacks bodies, while all nodes are up. */
+  void reviewDamage(Plan plan, Roster roster) {
+    Set<Integer> found = new HashSet<>();
+    for (Group group : plan.groups().values()) {
+      if (group.matchers().stream().allMatch(name -> lacksBodies(roster, name, group.id()))) {
+        found.add(group.id());
+      }
+    }
+    boolean heard =
+        found.isEmpty()
+            || plan.members().values().stream()
+                .filter(
+                    each -> each.node().role() == Role.MATCHER || each.node().role() == Role.LOG)
+                .allMatch(each -> roster.isUp(each.name()));
+    damaged = heard ? found : Set.of();
+  }
+
+  private static boolean lacksBodies(Roster roster, String matcher, int group) {
+    Roster.Sighting sighting = roster.get(matcher);
+    return sighting != null
+        && Arrays.stream(sighting.status().damagedGroups()).anyMatch(each -> each == group);
+  }
 
   /** Every group is known to have a live copy. */
   void clear() {
@@ -93,7 +122,7 @@ final class LostGroups {
   /**
    * The groups to give up: those named, or all that are lost if none is named.
    *
-   * @throws Problem unless every one of them is lost
+   * @throws Problem unless every one of them is lost, or lacks bodies on all its holders
    */
   List<Integer> choose(Plan plan, List<Integer> named) {
     List<Integer> groups =
@@ -109,7 +138,7 @@ final class LostGroups {
       if (!plan.groups().containsKey(group)) {
         throw new Problem(404, "the plan has no group " + group);
       }
-      if (!lost.contains(group)) {
+      if (!lost.contains(group) && !damaged.contains(group)) {
         throw new Problem(409, notLost(group));
       }
     }

@@ -15,7 +15,6 @@ import org.nearwatch.matcher.store.Storage;
 final class Copies {
   private final Storage storage;
   private final SortedMap<Integer, Copy> byGroup = new TreeMap<>();
-  private long changes;
 
   Copies(Storage storage) {
     this.storage = storage;
@@ -98,6 +97,7 @@ final class Copies {
     copy.hasOwnCheckpoint = own;
     copy.replaceable &= !copy.caughtUp;
     copy.storedAtBasis = storedBytes;
+    copy.witness = copy.lastStep;
     copy.durablePosition = checkpoint.position();
     release(contains(copy) ? old : copy.basis);
   }
@@ -115,13 +115,8 @@ final class Copies {
     return byGroup.values().stream().filter(Copy::isAheadOfBasis).toList();
   }
 
-  /** Rises whenever bodies may have become garbage. */
-  long changes() {
-    return changes;
-  }
-
   private void release(List<Checkpoint> checkpoints) {
-    changes++;
+
     for (Checkpoint checkpoint : checkpoints) {
       if (byGroup.values().stream().noneMatch(copy -> copy.basis.contains(checkpoint))) {
         storage.delete(checkpoint);

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.matcher.store.Checkpoint;
+import org.nearwatch.matcher.store.FeedMark;
 import org.nearwatch.matcher.store.Snapshot;
 
 /** What this matcher has of one group, which the plan may or may not still give to it. */
@@ -26,8 +27,18 @@ final class Copy {
     /** It follows the feed. */
     RUNNING,
 
-    /** It cannot be brought up to date. Its files stay until a fetched copy replaces them. */
+    /** It is out of service. Its files stay until another copy replaces them. */
     BROKEN
+  }
+
+  /** Why a broken copy is out of service, if that may pass. See {@link Revival}. */
+  enum Setback {
+    /** The disk failed to read its checkpoint. */
+    UNREADABLE,
+    /** A router has no feed that goes on from its position. */
+    REFUSED,
+    /** Nor has any log node that is up, from its checkpoint's. */
+    OUTDATED
   }
 
   /** An engine's bytes, and the places in its results. */
@@ -54,8 +65,16 @@ final class Copy {
   /** The parent whose engine it has, while it is half of a merge. */
   int firstParent;
 
+  @Nullable Setback setback;
+
   /** It has applied the feed through here. */
   long position;
+
+  /** The last step that it took, or that its parent did. */
+  FeedMark.@Nullable Point lastStep;
+
+  /** A step at or soon after its basis, which tells whether that is of the log's history. */
+  FeedMark.@Nullable Point witness;
 
   /** Its results may lack posts until it is here, since it was fed from a later summary. */
   long exactAt;
@@ -128,6 +147,8 @@ final class Copy {
   Copy heir(int child, State initial) {
     Copy heir = new Copy(child, initial, position, basis, durablePosition);
     heir.caughtUp = caughtUp;
+    heir.lastStep = lastStep;
+    heir.witness = witness;
     heir.replaceable = replaceable;
     heir.storedAtBasis = storedAtBasis;
     return heir;
@@ -186,7 +207,12 @@ final class Copy {
 
   /** Whether the log must keep the feed after its durable position. */
   boolean needsFeed() {
-    return !isBroken() && !(hopeless && isSavedHalf());
+    return isBroken() ? mayReturn() : !(hopeless && isSavedHalf());
+  }
+
+  /** Whether it is broken, but its checkpoints are not known to be useless. */
+  boolean mayReturn() {
+    return setback != null && setback != Setback.OUTDATED;
   }
 
   boolean isBroken() {

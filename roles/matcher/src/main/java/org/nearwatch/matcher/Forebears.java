@@ -34,7 +34,7 @@ final class Forebears {
     safeElsewhere.add(group);
   }
 
-  /** The groups for whose sake a replaceable, retired copy is kept. */
+  /** The groups for whose sake a retired copy is kept that is replaceable, or cannot be loaded. */
   List<Group> awaitedHeirs() {
     List<Copy> all = all();
     return plan.groups().values().stream()
@@ -50,7 +50,7 @@ final class Forebears {
 
   private List<Copy> all() {
     return copies.all().stream()
-        .filter(copy -> copy.replaceable && !copy.isBroken())
+        .filter(copy -> copy.isBroken() ? copy.mayReturn() : copy.replaceable)
         .filter(copy -> copy.group < plan.nextGroupId() && !plan.groups().containsKey(copy.group))
         .toList();
   }

@@ -57,7 +57,7 @@ final class Lineage {
 
   private void merge(Copy parent, Engine engine, int merged) {
     Copy heir = copies.get(merged);
-    if (heir == null || heir.isBroken()) {
+    if (heir == null || (heir.isBroken() && !heir.mayReturn())) {
       Copy half = parent.heir(merged, Copy.State.HALF);
       half.engine = engine;
       half.firstParent = parent.group;
@@ -76,6 +76,8 @@ final class Lineage {
       heir.durablePosition = Math.min(heir.durablePosition, parent.durablePosition);
       heir.storedAtBasis = Math.min(heir.storedAtBasis, parent.storedAtBasis);
       heir.caughtUp &= parent.caughtUp;
+      // Only a step after both parents' checkpoints can tell of both.
+      heir.witness = parent.lastStep;
       form(List.of(heir), () -> List.of(Engine.merge(other, engine)));
     }
   }

@@ -14,7 +14,6 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.feed.PlanFollower;
-import org.nearwatch.matcher.store.Checkpoint;
 import org.nearwatch.matcher.store.FeedMark;
 import org.nearwatch.matcher.store.Storage;
 import org.nearwatch.matcher.transfer.TransferServer;
@@ -71,16 +70,15 @@ public final class MatcherNode implements Node {
       reconciler = new Reconciler(env, cluster.logAddresses(), spec, storage, copies, matching);
       room.countRebuilds(reconciler.rebuilder()::weight);
       long period = cluster.settings().get(Setting.CHECKPOINT_MILLIS);
-      reclaimer =
-          new Reclaimer(env.loop(), storage, disk, copies, reconciler, period, this::onIncomplete);
+      reclaimer = new Reclaimer(env.loop(), storage, disk, copies, reconciler, period);
       matching.holdWhile(reclaimer::isBehind);
+      matching.mender().countClaims(reconciler::claims);
       new Checkpointer(
           env.loop(), storage, copies, period, () -> reconciler.plan().version(), reclaimer);
       new Stranding(env, cluster.logAddresses(), self, copies, reconciler::plan);
       new TransferServer(
-          env, storage.bodies(), new Peers(self, copies, matching.bodies(), reconciler));
+          env, storage.bodies(), new Peers(self, copies, matching.mender(), reconciler));
       plans = new PlanFollower(env, cluster.logAddresses(), this::onPlan);
-      storage.incompleteAtStart().forEach(this::onIncomplete);
     }
 
     /** No checkpoint is loaded before the reconciler has a plan. */
@@ -103,14 +101,6 @@ public final class MatcherNode implements Node {
 
     private void onChange() {
       reconciler.passSoon();
-    }
-
-    private void onIncomplete(Checkpoint checkpoint) {
-      for (Copy copy : copies.all()) {
-        if (copy.basis.contains(checkpoint)) {
-          matching.abandon(copy, checkpoint.file() + " names bodies that are lost");
-        }
-      }
     }
 
     void report(NodeStatus.Builder status) {

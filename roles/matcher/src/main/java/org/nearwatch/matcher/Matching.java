@@ -16,7 +16,6 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
-import org.nearwatch.delivery.Bodies;
 import org.nearwatch.delivery.server.DeliveryServer;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Picks;
@@ -41,7 +40,8 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
 
   private final Loop loop;
   private final BodyStore bodies;
-  private final Bodies copyBodies;
+  private final Mender mender;
+  private final Revival revival;
   private final FeedMark feedMark;
   private final Copies copies;
   private final Runnable changed;
@@ -89,10 +89,11 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     maxUnwrittenBytes =
         Math.min(cluster.settings().get(Setting.UNWRITTEN_BYTES), room.heap().unwrittenBytes());
     routes = new RouteClient(env, cluster, this);
-    copyBodies = new CopyBodies(bodies, copies, this::abandon);
-    delivery = new DeliveryServer(env, copyBodies, room.heap().requests());
+    mender = new Mender(env, cluster.logAddresses(), self, storage, copies, this::isHeld);
+    revival = new Revival(env, cluster.logAddresses(), storage, copies, changed);
+    delivery = new DeliveryServer(env, mender, room.heap().requests());
     room.countRequests(delivery::requests);
-    changes = new ChangeServer(env, copyBodies, bodies::readInBulk, room.heap().historyBytes());
+    changes = new ChangeServer(env, mender, bodies::readInBulk, room.heap().historyBytes());
     meter = new LoadMeter(env, this, room::engineRoomBytes);
     lineage = new Lineage(loop, copies, this::start);
     unloader = new Unloader(self, copies, room, this::stop);
@@ -104,6 +105,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     delivery.leapt(plan.losses().leaptTo());
     routes.follow(plan);
     unloader.follow(plan);
+    mender.follow(plan);
   }
 
   /** Follows the feed from the copy's position. It is served once it has caught up. */
@@ -139,7 +141,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   /** Takes a copy out of service, so that it is got anew if the plan still wants it. */
   void abandon(Copy copy, String reason) {
     if (copies.contains(copy) && !copy.isBroken()) {
-      LOG.warn("giving up the copy of group {}: {}", copy.group, reason);
+      LOG.warn("the copy of group {} is out of service: {}", copy.group, reason);
       abandoned++;
       stop(copy);
     }
@@ -234,6 +236,8 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       withdrawn++;
     }
     copy.position = step.position();
+    copy.lastStep = new FeedMark.Point(step.position(), step.checksum());
+    copy.witness = copy.witness == null ? copy.lastStep : copy.witness;
   }
 
   private void countWork(Engine engine, int sign) {
@@ -261,11 +265,12 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   public void onTrimmed(int group) {
     Copy copy = running(group);
 
-    abandon(copy, "the log no longer has the feed after position " + copy.position);
+    abandon(copy, "a router has no feed that goes on from position " + copy.position);
+    revival.onRefused(copy);
   }
 
-  Bodies bodies() {
-    return copyBodies;
+  Mender mender() {
+    return mender;
   }
 
   /** It runs on a timer, since a route can catch up with a resting feed and take no step. */
@@ -356,6 +361,8 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
         .figure("expected_load", meter.expectedLoad())
         .figure("measured_load", meter.measuredLoad());
     unloader.report(status);
+    mender.report(status);
+    revival.report(status);
     routes.report(status);
     delivery.report(status);
     changes.report(status);

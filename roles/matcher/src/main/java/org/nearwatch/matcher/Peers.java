@@ -1,16 +1,16 @@
 package org.nearwatch.matcher;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.wire.WireWriter;
-import org.nearwatch.delivery.Bodies;
 import org.nearwatch.matcher.store.Snapshot;
 import org.nearwatch.matcher.transfer.TransferServer;
 
 /** What this matcher tells other matchers about its copies. */
-record Peers(String self, Copies copies, Bodies bodies, Reconciler reconciler)
+record Peers(String self, Copies copies, Mender mender, Reconciler reconciler)
     implements TransferServer.Source {
 
   @Override
@@ -28,10 +28,14 @@ record Peers(String self, Copies copies, Bodies bodies, Reconciler reconciler)
         : null;
   }
 
-  /** Reading it once more on the copy's behalf abandons the copy if the body is damaged. */
   @Override
-  public void onUnreadable(int group, long position) {
-    bodies.fetch(group, new long[] {position}, _ -> {});
+  public void fetch(int group, long[] positions, Consumer<byte[] @Nullable []> done) {
+    mender.fetch(group, positions, done);
+  }
+
+  @Override
+  public boolean isVouchedFor() {
+    return reconciler.hasPlan();
   }
 
   /**
@@ -50,6 +54,7 @@ record Peers(String self, Copies copies, Bodies bodies, Reconciler reconciler)
         && planned.holder(from.name()) == null
         && copy != null
         && copy.isLive()
-        && copy.hasOwnCheckpoint;
+        && copy.hasOwnCheckpoint
+        && mender.isWhole(copy);
   }
 }

@@ -1,9 +1,7 @@
 package org.nearwatch.matcher;
 
-import java.util.function.Consumer;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.io.Loop;
-import org.nearwatch.matcher.store.Checkpoint;
 import org.nearwatch.matcher.store.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,14 +43,13 @@ final class Reclaimer {
   private final Copies copies;
   private final Reconciler reconciler;
   private final long periodMillis;
-  private final Consumer<Checkpoint> incomplete;
 
   /** These two are counts of {@code storedBytes}. */
   private long settledBytes;
 
   private long compactedAtBytes;
   private long compactedAtMillis;
-  private long changesCompacted = -1;
+
   private long unstuckAtMillis;
 
   /** It doubles each time, since copies are out of service while they replay, perhaps in vain. */
@@ -66,15 +63,14 @@ final class Reclaimer {
       DiskMeter disk,
       Copies copies,
       Reconciler reconciler,
-      long periodMillis,
-      Consumer<Checkpoint> incomplete) {
+      long periodMillis) {
     this.loop = loop;
     this.storage = storage;
     this.disk = disk;
     this.copies = copies;
     this.reconciler = reconciler;
     this.periodMillis = periodMillis;
-    this.incomplete = incomplete;
+
     unstuckAtMillis = loop.nowMillis();
     // Each matcher compacts at its own time, so that the work never comes in a wave.
     compactedAtMillis = loop.nowMillis() - loop.random().nextLong(periodMillis);
@@ -120,7 +116,8 @@ final class Reclaimer {
       return checkpointedBytes() == storedBytes();
     }
     return storedBytes() - compactedAtBytes >= periodBytes()
-        || (waited >= periodMillis && copies.changes() != changesCompacted);
+        || waited >= periodMillis
+        || storage.bodies().missing().wantsRecount();
   }
 
   /** No copy has a claim to what was stored up to here. */
@@ -135,13 +132,12 @@ final class Reclaimer {
     long settling = checkpointedBytes();
     compactedAtBytes = storedBytes();
     compactedAtMillis = loop.nowMillis();
-    changesCompacted = copies.changes();
+
     boolean urgent = isShort();
     storage.compact(
         reconciler.claims(),
         urgent,
         urgent ? 0 : (long) (SPREAD * (double) periodMillis),
-        incomplete,
         () -> {
           settledBytes = Math.max(settledBytes, settling);
           patienceMillis = disk.spareBytes() > 0 ? LEAST_PATIENCE_MILLIS : patienceMillis;

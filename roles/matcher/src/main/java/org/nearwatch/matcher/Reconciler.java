@@ -209,7 +209,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
       if (mine && copy.isReplaceable()) {
         replacing.add(copy.group);
       }
-      if (copy.isBroken() && known && !mine) {
+      if (copy.isBroken() && !copy.mayReturn() && known && !mine) {
         copies.remove(copy);
       } else if (group != null && !mine) {
         spares.add(group);
@@ -265,7 +265,13 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
         copy.basis.getFirst(),
         Engine::read,
         engine -> afterLoad(copy, () -> matching.start(copy, engine)),
-        damage -> afterLoad(copy, () -> matching.abandon(copy, damage)));
+        failure ->
+            afterLoad(
+                copy,
+                () -> {
+                  matching.abandon(copy, failure.words());
+                  copy.setback = failure.damaged() ? null : Copy.Setback.UNREADABLE;
+                }));
   }
 
   private void afterLoad(Copy copy, Runnable action) {

@@ -76,6 +76,7 @@ final class BackEnd {
   private Plan plan = Plan.EMPTY;
   private HeapShares heap = HeapShares.of(2L << 30);
   private boolean loaded = true;
+  private boolean watching;
 
   BackEnd(long seed, Settings settings) {
     world = new SimWorld(seed);
@@ -115,6 +116,7 @@ final class BackEnd {
   }
 
   private void watchFrom(long position) {
+    watching = true;
     watcher = new Watcher(history.standing());
     stream = gateway.watch(new Watching(history.standing(), position, 0, false, 50), watcher);
   }
@@ -126,6 +128,12 @@ final class BackEnd {
       history.churn();
     }
     world.after(40, this::writeMore);
+  }
+
+  /** Until the next {@link #assertExact}. */
+  void stopWatching() {
+    stream.close();
+    watching = false;
   }
 
   void setLoaded(boolean on) {
@@ -381,6 +389,9 @@ final class BackEnd {
   /** Holds the stream, and every copy on a running matcher, to the brute force. */
   void assertExact() {
     awaitCopies();
+    if (!watching) {
+      watchFrom(0);
+    }
     boolean wasLoaded = loaded;
     loaded = false;
     await("the writes", history::isQuiet);

@@ -98,7 +98,12 @@ final class History {
     lost = lost.or(givenUp);
   }
 
-  boolean isLost(SubscriptionKey key) {
+  /** The log has lost the post at this position. */
+void forget(long position) {
+posts.remove(position);
+}
+
+boolean isLost(SubscriptionKey key) {
     return lost.test(key);
   }
 

@@ -29,6 +29,43 @@ class LeapTest {
   }
 
   @Test
+  void runningCopiesThatSawALostWriteGoBackToTheirCheckpoints() {
+    BackEnd cluster = new BackEnd(4, BackEnd.PATIENT);
+    cluster.split(1, 2);
+    cluster.split(2, 2);
+    cluster.awaitCopies();
+
+    cluster.setLoaded(false);
+    cluster.await("the writes", cluster.history::isQuiet);
+    Plan survivor = cluster.plan();
+    long kept = cluster.entries();
+    cluster.stopWatching();
+cluster.history.post();
+cluster.await("the post", cluster.history::isQuiet);
+long lost = cluster.history.position();
+cluster.history.forget(lost);
+    cluster.await("m1 to see it", () -> cluster.status("m1").position() == lost);
+    cluster.await("m2 to see it", () -> cluster.status("m2").position() == lost);
+    List<String> routers = List.of("r1", "r2");
+    routers.forEach(name -> cluster.node(name).kill());
+
+    BackEnd.MATCHERS.forEach(cluster::cutFromLog);
+
+    cluster.loseAfter(kept, survivor);
+    cluster.leap();
+    cluster.world.network().heal();
+    routers.forEach(cluster::start);
+
+    cluster.setLoaded(true);
+    cluster.await("new writes", () -> cluster.history.position() > lost);
+    cluster.assertExact();
+    for (String matcher : List.of("m1", "m2")) {
+      assertThat(cluster.figure(matcher, "copies_abandoned_total")).isEqualTo(4);
+      assertThat(cluster.figure(matcher, "copies_rebuilt_total")).isZero();
+    }
+  }
+
+  @Test
   void anIdFromTheHistoryThatALeapPassedOverReadsAsLost() {
     BackEnd cluster = new BackEnd(3, BackEnd.PATIENT);
     cluster.setLoaded(false);

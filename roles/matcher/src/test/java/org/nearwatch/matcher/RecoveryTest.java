@@ -152,9 +152,12 @@ class RecoveryTest {
     }
 
     cluster.start("m1");
-
     cluster.assertExact();
-    assertThat(cluster.figure("m1", "copies_fetched_total")).isEqualTo(2);
+    assertThat(cluster.figure("m1", "copies_fetched_total"))
+        .isEqualTo(kind.equals("bodies") ? 0 : 2);
+    cluster.await("m1 to be whole", () -> cluster.figure("m1", "bodies_missing") == 0);
+    cluster.node("m2").kill();
+    cluster.assertExact();
   }
 
   @Test
@@ -173,7 +176,12 @@ class RecoveryTest {
 
     cluster.assertExact();
 
-    assertThat(cluster.figure("m1", "copies_abandoned_total")).isEqualTo(2);
+    assertThat(cluster.figure("m1", "copies_abandoned_total")).isZero();
+    assertThat(cluster.figure("m1", "bodies_mended_total")).isPositive();
+    cluster.world.runFor(3000);
+    cluster.node("m2").kill();
+    cluster.restartOn("m1", disk);
+    cluster.assertExact();
   }
 
   @Test

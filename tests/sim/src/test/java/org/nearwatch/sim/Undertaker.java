@@ -38,11 +38,23 @@ final class Undertaker {
     lossPossible = true;
   }
 
+  /** These still serve most of their subscriptions, so an operator must name them. */
+  private void giveUpDamaged(NodeSpec matcher) {
+    for (int group : cluster.status(matcher).damagedGroups()) {
+      cluster.call(
+          cluster.all(Role.GATEWAY).getFirst(),
+          gateway -> gateway.giveUp(List.of(group), (_, _) -> {}, _ -> {}));
+    }
+  }
+
   private void ask() {
     cluster.world.after(ASK_MILLIS, this::ask);
     if (asking) {
       for (NodeSpec node : cluster.all(Role.GATEWAY)) {
         cluster.call(node, gateway -> gateway.giveUp(List.of(), (_, _) -> {}, _ -> {}));
+      }
+      if (lossPossible) {
+        cluster.all(Role.MATCHER).forEach(this::giveUpDamaged);
       }
     }
   }

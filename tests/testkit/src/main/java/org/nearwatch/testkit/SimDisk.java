@@ -42,6 +42,7 @@ public final class SimDisk implements Disk {
   private final Map<Long, List<IOException>> failuresByCapacity = new HashMap<>();
   private long slowestMillis = 1;
   private boolean skipsSyncs;
+  private @Nullable String unreadablePrefix;
   private @Nullable String failingPrefix;
   private boolean losesOutOfOrder;
   private @Nullable Runnable crash;
@@ -82,6 +83,11 @@ public final class SimDisk implements Disk {
   /** Fails the next sync of a file whose name begins so, as {@link DiskFile#sync} describes. */
   public void failNextSync(@Nullable String prefix) {
     failingPrefix = prefix;
+  }
+
+  /** Fails every read of the files whose names begin so, and changes no byte. Null ends that. */
+  public void failReads(@Nullable String prefix) {
+    unreadablePrefix = prefix;
   }
 
   /** Makes a power cut keep or lose each unsynced name by itself, and leave holes in tails. */
@@ -230,6 +236,9 @@ public final class SimDisk implements Disk {
 
     @Override
     public void read(long offset, byte[] into, int from, int length) throws IOException {
+      if (unreadablePrefix != null && isNamed(unreadablePrefix)) {
+        throw new IOException("Input/output error");
+      }
       if (offset + length > size) {
         throw new EOFException("a read runs past the end of the file");
       }

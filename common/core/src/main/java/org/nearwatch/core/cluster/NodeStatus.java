@@ -19,6 +19,7 @@ import org.nearwatch.core.wire.WireWriter;
  * @param liveBytes the part of its heap that each of those needs, rounded up to KiB when sent
  * @param liveDiskBytes the same for its disk
  * @param comingGroups the groups of which a matcher has state that is not live, but may become so
+ * @param damagedGroups those of its live groups that name a body which it can get from nowhere
  * @param troubles what it knows to be wrong with itself; any makes the cluster unhealthy
  * @param figures numbers for operators; the names of running totals end in {@code _total}
  */
@@ -32,6 +33,7 @@ public record NodeStatus(
     int[] liveBytes,
     int[] liveDiskBytes,
     int[] comingGroups,
+    int[] damagedGroups,
     List<Trouble> troubles,
     Figures figures) {
   private static final int KIB = 1024;
@@ -59,7 +61,8 @@ public record NodeStatus(
       out.varint(liveGroups[i]).varint(Math.ceilDiv(liveBytes[i], KIB));
       out.varint(Math.ceilDiv(liveDiskBytes[i], KIB));
     }
-    out.ints(comingGroups, comingGroups.length).list(troubles, Trouble::write);
+    out.ints(comingGroups, comingGroups.length).ints(damagedGroups, damagedGroups.length);
+    out.list(troubles, Trouble::write);
   }
 
   static Builder readWithoutFigures(WireReader in) {
@@ -73,7 +76,7 @@ public record NodeStatus(
       bytes[i] = readKib(in);
       diskBytes[i] = readKib(in);
     }
-    status.liveGroups(groups, bytes, diskBytes).comingGroups(in.ints());
+    status.liveGroups(groups, bytes, diskBytes).comingGroups(in.ints()).damagedGroups(in.ints());
     status.troubles.addAll(in.list(Trouble::read));
     return status;
   }
@@ -93,6 +96,7 @@ public record NodeStatus(
         liveBytes,
         liveDiskBytes,
         comingGroups,
+        damagedGroups,
         troubles,
         others);
   }
@@ -110,6 +114,7 @@ public record NodeStatus(
     private int[] liveBytes = new int[0];
     private int[] liveDiskBytes = new int[0];
     private int[] comingGroups = new int[0];
+    private int[] damagedGroups = new int[0];
 
     public Builder(NodeSpec node) {
       this.node = node;
@@ -152,6 +157,11 @@ public record NodeStatus(
       return this;
     }
 
+    public Builder damagedGroups(int[] value) {
+      damagedGroups = value;
+      return this;
+    }
+
     /**
      * Adds a line to the cluster's problems, after this node's name and a colon. Nodes that say the
      * same words share a line.
@@ -182,6 +192,7 @@ public record NodeStatus(
           liveBytes,
           liveDiskBytes,
           comingGroups,
+          damagedGroups,
           List.copyOf(troubles),
           fixed);
     }

@@ -6,12 +6,14 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -32,6 +34,9 @@ final class GatewayLink {
   /** Keeps a disk busy, and holds at most 10 MiB of the largest results. */
   private static final int MOST_FETCHES = 32;
 
+  /** A request whose body is not to be had tries again this often, and holds no fetch meanwhile. */
+  private static final long RETRY_MILLIS = 250;
+
   private static final Long2ObjectFunction<byte[]> NOTHING_FETCHED = Long2ObjectMaps.emptyMap();
 
   /** One copy's dirty watches, and where it stood before the first of them changed. */
@@ -40,6 +45,7 @@ final class GatewayLink {
   final int number;
 
   private final DeliveryServer server;
+  private final Loop loop;
   private final Bodies bodies;
   private final ServerTally tally;
   private final Credit credit = new Credit();
@@ -66,6 +72,7 @@ final class GatewayLink {
       Bodies bodies,
       ServerTally tally) {
     this.server = server;
+    this.loop = loop;
     this.number = number;
     this.bodies = bodies;
     this.tally = tally;
@@ -124,7 +131,7 @@ final class GatewayLink {
     Request request = fetches < MOST_FETCHES ? cold.poll() : null;
     request = request == null ? owed.poll() : request;
     if (request != null) {
-      answer(request, NOTHING_FETCHED);
+      answer(request, NOTHING_FETCHED, _ -> false);
     }
     return request != null;
   }
@@ -224,9 +231,19 @@ final class GatewayLink {
     }
   }
 
-  private void answer(Request request, Long2ObjectFunction<byte[]> fetched) {
+  /** {@code unavailable} are the positions that its fetch, which has just ended, did not get. */
+  private void answer(
+      Request request, Long2ObjectFunction<byte[]> fetched, LongPredicate unavailable) {
     if (settle(request, frame.answer(request, request.copy.position, fetched))) {
       unreported = true;
+    } else if (Arrays.stream(frame.missing()).anyMatch(unavailable)) {
+      loop.schedule(
+          RETRY_MILLIS,
+          () -> {
+            if (request.state == State.FETCHING) {
+              owe(request);
+            }
+          });
     } else if (fetches < MOST_FETCHES) {
       fetch(request, fetched);
     } else {
@@ -260,7 +277,10 @@ final class GatewayLink {
           fetches--;
           if (request.state == State.FETCHING) {
             Long2ObjectMap<byte[]> fetched = new Long2ObjectArrayMap<>(positions, records);
-            answer(request, at -> fetched.getOrDefault(at, earlier.get(at)));
+            answer(
+                request,
+                at -> fetched.getOrDefault(at, earlier.get(at)),
+                at -> fetched.containsKey(at) && fetched.get(at) == null);
           }
           server.wake();
         });

@@ -59,6 +59,8 @@ public final class BodyStore {
   private final Env env;
   private final FileNames names;
   private final ColdReads coldReads;
+  private final MissingBodies missing;
+  private final DiskWork writes;
   private BodyBuffer open = new BodyBuffer();
 
   /** Sealed and not yet on disk, oldest first. The caller bounds it by {@link #unwrittenBytes}. */
@@ -104,6 +106,8 @@ public final class BodyStore {
     this.env = env;
     this.names = names;
     coldReads = new ColdReads(env.loop(), this);
+    missing = new MissingBodies(env.loop());
+    writes = new DiskWork(env.loop());
     replace(List.of(), found);
     found.stream().filter(file -> file.lastPosition() > vouchedThrough).forEach(doubted::add);
   }
@@ -113,6 +117,31 @@ public final class BodyStore {
     if (position <= sealedThrough && spared.spans(position) && isSealed(position)) {
       return;
     }
+    add(position, data, from, length);
+  }
+
+  /** Stores a record if it is {@link #missing}, whatever the files claim, and says if it was. */
+  public boolean mend(long position, byte[] data, int from, int length) {
+    boolean wanted = missing.remove(position);
+    if (wanted) {
+      add(position, data, from, length);
+    }
+    return wanted;
+  }
+
+  public MissingBodies missing() {
+    return missing;
+  }
+
+  DiskWork writes() {
+    return writes;
+  }
+
+  long longestReadMillis() {
+    return coldReads.longestMillis();
+  }
+
+  private void add(long position, byte[] data, int from, int length) {
     storedBytes -= open.bytes();
     open.put(position, data, from, length);
     storedBytes += open.bytes();
@@ -164,7 +193,12 @@ public final class BodyStore {
    * one that is missing, damaged or unreadable at the time of that call.
    */
   public void fetch(long[] positions, Consumer<byte[] @Nullable []> done) {
-    coldReads.fetch(positions, done);
+    coldReads.fetch(positions, /* patient= */ true, done);
+  }
+
+  /** The same, but a record that the disk takes too long for is null too. */
+  public void fetchPromptly(long[] positions, Consumer<byte[] @Nullable []> done) {
+    coldReads.fetch(positions, /* patient= */ false, done);
   }
 
   /** How many bodies {@link #fetch} has looked for in files. */
@@ -192,20 +226,6 @@ public final class BodyStore {
     return null;
   }
 
-  private static List<byte[]> readRun(List<BodySource> sources, long[] positions, int bytes) {
-    sources.removeIf(source -> !source.overlaps(positions[0], positions[positions.length - 1]));
-    List<byte[]> records = new ArrayList<>();
-    for (int i = 0, room = bytes; i < positions.length && room > 0; i++) {
-      byte[] record = search(sources, positions[i]);
-      if (record == null) {
-        break;
-      }
-      records.add(record);
-      room -= record.length;
-    }
-    return records;
-  }
-
   /** Makes all that was put so far visible to {@link #readInBulk}, and starts to write it. */
   public void seal() {
     if (!open.isEmpty()) {
@@ -223,30 +243,18 @@ public final class BodyStore {
 
   /**
    * Reads sealed bodies off the loop, in order from {@code positions[from]}, until they come to
-   * {@code bytes} or the positions run out. It stops short of a body that is missing or damaged, so
-   * an empty answer means that the first is.
+   * {@code bytes} or the positions run out. It stops short of a body that it cannot read, and gives
+   * none if the disk is slow. {@link #fetch} may still find those.
    */
   public void readInBulk(long[] positions, int from, int bytes, Consumer<List<byte[]>> done) {
-    List<Segment> asked = segments;
     List<BodySource> sources = new ArrayList<>(unwritten);
-    sources.addAll(asked);
+    sources.addAll(segments);
     int to = Math.min(positions.length, from + bytes / 64 + 1);
-    env.loop()
-        .offloadChore(
-            () -> readRun(sources, Arrays.copyOfRange(positions, from, to), bytes),
-            records -> {
-              if (records.isEmpty() && !segments.equals(asked)) {
-                // Compaction may have closed a file under the read.
-                readInBulk(positions, from, bytes, done);
-              } else {
-                done.accept(records);
-              }
-            },
-            _ -> done.accept(List.of()));
+    coldReads.readRun(sources, Arrays.copyOfRange(positions, from, to), bytes, done);
   }
 
   /** Calls back, perhaps at once, when all that was put so far is durable. Outwaits a full disk. */
-  void whenSynced(Runnable synced, Runnable dropped) {
+  public void whenSynced(Runnable synced, Runnable dropped) {
     seal();
     if (unwritten.isEmpty()) {
       synced.run();
@@ -276,11 +284,10 @@ public final class BodyStore {
     String name = nextName();
     BodyBuffer oldest = unwritten.getFirst();
     long keptFree = FILES_KEPT_FREE * freeUnitBytes;
-    env.loop()
-        .offloadChore(
-            () -> Segment.writeLeaving(Space.Margin.ofNeeded(keptFree), env.disk(), name, oldest),
-            segment -> onWritten(oldest, segment),
-            e -> onRefused(oldest, e));
+    writes.chore(
+        () -> Segment.writeLeaving(Space.Margin.ofNeeded(keptFree), env.disk(), name, oldest),
+        segment -> onWritten(oldest, segment),
+        e -> onRefused(oldest, e));
   }
 
   private void onRefused(BodyBuffer buffer, IOException cause) {

@@ -5,15 +5,15 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Which stored bodies are still needed, and which checkpoints name one that is not stored.
+ * Which stored bodies are still needed, and which needed ones are not stored.
  *
  * <p>A body is needed if a checkpoint names it, or it is among the {@link Claims}. Those cover all
  * that any copy needs now or after a restart, so the census need not look into a running engine.
  *
  * @param segments each file, with its needed bodies
- * @param incomplete the checkpoints that cannot be used
+ * @param absent the bodies that are named, and in no file
  */
-record Census(List<Usage> segments, List<Checkpoint> incomplete) {
+record Census(List<Usage> segments, PositionList absent) {
   /** The indexes of a file's needed bodies, and the room that they take. */
   record Usage(Segment segment, BitSet needed, long neededBytes) {}
 
@@ -48,10 +48,7 @@ record Census(List<Usage> segments, List<Checkpoint> incomplete) {
         }
       }
     }
-    PositionList lost = missing.build();
-    return new Census(
-        markers.stream().map(Marker::finish).toList(),
-        checkpoints.stream().filter(each -> each.bodies().intersects(lost)).toList());
+    return new Census(markers.stream().map(Marker::finish).toList(), missing.build());
   }
 
   /** The room that these bodies take, judged by an even sample of them. */

@@ -52,7 +52,7 @@ public final class Claims {
     return edges[index];
   }
 
-  boolean spans(long position) {
+  public boolean spans(long position) {
     int found = Arrays.binarySearch(edges, position);
     return (found >= 0 ? found : -found - 1) % 2 == 1;
   }

@@ -10,7 +10,9 @@ import org.nearwatch.core.io.Loop;
 
 /**
  * Reads bodies from files for those who wait, off the loop. Fetches take turns, a slice each, and
- * several slices are read at once, so a slow read or a long fetch delays little but itself.
+ * several slices are read at once, so a slow read or a long fetch delays little but itself. A fetch
+ * that is not patient does not wait for a disk that hangs: a read that is overdue counts as one
+ * that found nothing.
  */
 final class ColdReads {
   /** Worth a hand-over between threads when cached, and some 10 ms at the disk when not. */
@@ -22,6 +24,9 @@ final class ColdReads {
   /** Watchers of one place ask for the same bodies, mostly within a second of each other. */
   private static final int CACHE_BYTES = 2 << 20;
 
+  /** Far above a busy disk's time, and leaves a client's read the time to be served another way. */
+  private static final long PATIENCE_MILLIS = 1000;
+
   private static final class Fetch {
     final long[] positions;
     final byte[] @Nullable [] records;
@@ -30,6 +35,8 @@ final class ColdReads {
     /** The files when it began. While they are the store's, what they lack is not to be had. */
     final List<Segment> files;
 
+    final boolean patient;
+
     int next;
     int reading;
 
@@ -37,7 +44,9 @@ final class ColdReads {
         long[] positions,
         byte[] @Nullable [] records,
         Consumer<byte[] @Nullable []> done,
-        List<Segment> files) {
+        List<Segment> files,
+        boolean patient) {
+      this.patient = patient;
       this.positions = positions;
       this.records = records;
       this.done = done;
@@ -48,14 +57,69 @@ final class ColdReads {
   private final Loop loop;
   private final BodyStore store;
   private final ArrayDeque<Fetch> turns = new ArrayDeque<>();
+
+  /** Patient fetches, while all slices hang. */
+  private final List<Fetch> parked = new ArrayList<>();
+
   private BodyBuffer cache = new BodyBuffer();
   private BodyBuffer olderCache = new BodyBuffer();
+  private final DiskWork slices;
+  private final DiskWork runs;
   private int reading;
+
+  /** Those of the slices at the disk that have taken too long. */
+  private int overdue;
+
   private long reads;
 
   ColdReads(Loop loop, BodyStore store) {
     this.loop = loop;
     this.store = store;
+    slices = new DiskWork(loop);
+    runs = new DiskWork(loop);
+  }
+
+  /** How long the slowest read that is under way has taken. */
+  long longestMillis() {
+    return slices.longestMillis();
+  }
+
+  /** See {@link BodyStore#readInBulk}. */
+  void readRun(List<BodySource> sources, long[] positions, int bytes, Consumer<List<byte[]>> done) {
+    if (runs.longestMillis() >= PATIENCE_MILLIS) {
+      loop.execute(() -> done.accept(List.of()));
+      return;
+    }
+    boolean[] late = {false};
+    Loop.Timer patience =
+        loop.schedule(
+            PATIENCE_MILLIS,
+            () -> {
+              late[0] = true;
+              done.accept(List.of());
+            });
+    Consumer<List<byte[]>> ended =
+        records -> {
+          patience.cancel();
+          if (!late[0]) {
+            done.accept(records);
+          }
+        };
+    runs.chore(() -> run(sources, positions, bytes), ended, _ -> ended.accept(List.of()));
+  }
+
+  private static List<byte[]> run(List<BodySource> sources, long[] positions, int bytes) {
+    sources.removeIf(source -> !source.overlaps(positions[0], positions[positions.length - 1]));
+    List<byte[]> records = new ArrayList<>();
+    for (int i = 0, room = bytes; i < positions.length && room > 0; i++) {
+      byte[] record = BodyStore.search(sources, positions[i]);
+      if (record == null) {
+        break;
+      }
+      records.add(record);
+      room -= record.length;
+    }
+    return records;
   }
 
   /** A record that was read lately. */
@@ -69,14 +133,18 @@ final class ColdReads {
     return reads;
   }
 
-  void fetch(long[] positions, Consumer<byte[] @Nullable []> done) {
-    turns.add(new Fetch(positions, new byte[positions.length][], done, store.segments()));
+  void fetch(long[] positions, boolean patient, Consumer<byte[] @Nullable []> done) {
+    turns.add(new Fetch(positions, new byte[positions.length][], done, store.segments(), patient));
     takeTurns();
   }
 
   private void takeTurns() {
-    while (reading < SLICES_AT_ONCE && !turns.isEmpty()) {
+    while ((reading < SLICES_AT_ONCE || overdue == SLICES_AT_ONCE) && !turns.isEmpty()) {
       Fetch fetch = turns.removeFirst();
+      if (fetch.patient && overdue == SLICES_AT_ONCE) {
+        parked.add(fetch);
+        continue;
+      }
       int[] slice = new int[SLICE];
       int count = 0;
       for (; count < SLICE && fetch.next < fetch.positions.length; fetch.next++) {
@@ -88,7 +156,7 @@ final class ColdReads {
         turns.add(fetch);
       }
       fetch.reading++;
-      if (count == 0) {
+      if (count == 0 || overdue == SLICES_AT_ONCE) {
         loop.execute(() -> onSlice(fetch));
       } else {
         read(fetch, slice, count);
@@ -107,6 +175,19 @@ final class ColdReads {
     List<Segment> files = store.segments();
     reading++;
     reads += count;
+    boolean[] late = {false};
+    Loop.Timer patience =
+        loop.schedule(
+            PATIENCE_MILLIS,
+            () -> {
+              late[0] = true;
+              overdue++;
+              takeTurns();
+              if (!fetch.patient) {
+                onSlice(fetch);
+              }
+            });
+    Runnable end = slices.begin();
     loop.offload(
         () -> {
           List<Segment> byUse = new ArrayList<>(files);
@@ -117,13 +198,23 @@ final class ColdReads {
           return found;
         },
         found -> {
+          end.run();
+          patience.cancel();
           reading--;
+          overdue -= late[0] ? 1 : 0;
+          turns.addAll(parked);
+          parked.clear();
+          boolean awaited = fetch.patient || !late[0];
           for (int i = 0; i < count; i++) {
-            fetch.records[slice[i]] = found[i];
             remember(fetch.positions[slice[i]], found[i]);
+            if (awaited) {
+              fetch.records[slice[i]] = found[i];
+            }
           }
           takeTurns();
-          onSlice(fetch);
+          if (awaited) {
+            onSlice(fetch);
+          }
         },
         e -> {
           throw new UncheckedIOException(e);
@@ -152,7 +243,8 @@ final class ColdReads {
       fetch.done.accept(fetch.records);
     } else {
       // Compaction may have closed a file under the read, or a new file may have the body.
-      turns.add(new Fetch(fetch.positions, fetch.records, fetch.done, store.segments()));
+      turns.add(
+          new Fetch(fetch.positions, fetch.records, fetch.done, store.segments(), fetch.patient));
       takeTurns();
     }
   }

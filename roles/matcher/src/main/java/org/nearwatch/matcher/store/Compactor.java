@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
@@ -17,13 +16,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the body files in proportion to what results name. A round takes a {@link Census}, deletes
- * the files with nothing needed, and rewrites those that are mostly garbage, small, or damaged, one
- * new file at a time. All of the work is off the loop. A round can be spread over some time, so
- * that the matcher's use of the processor and the disk stays even.
+ * the files with nothing needed, and rewrites those that are mostly garbage or small, one new file
+ * at a time. All of the work is off the loop. A round can be spread over some time, so that the
+ * matcher's use of the processor and the disk stays even.
  *
  * <p>A round is safe beside anything that starts during it. A copy that replays stores again the
  * bodies that the round may drop, and a fetched one brings its own, in files that the round does
  * not know.
+ *
+ * <p>A file from which a needed body cannot be read stays, and the body is noted as missing. Once
+ * that is stored again, the newer file's counts, and the old one is like any other.
  */
 final class Compactor {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
@@ -71,15 +73,14 @@ final class Compactor {
     return rewrittenBytes;
   }
 
-  /** Starts a round, and tells of each checkpoint that names a body which is gone. */
+  /** Starts a round, which also notes the bodies that it finds missing. */
   void start(
       List<Checkpoint> checkpoints,
       Claims claims,
       boolean thorough,
       long spreadMillis,
-      Consumer<Checkpoint> incomplete,
       Runnable ended) {
-    record Survey(Census census, List<Usage> victims, long freeBytes) {}
+    record Survey(Census census, List<PositionList> unread, List<Usage> victims, long freeBytes) {}
     done = ended;
     hurried = spreadMillis == 0;
     bodies.setSpared(claims);
@@ -93,7 +94,8 @@ final class Compactor {
               Census census = Census.take(segments, checkpoints, claims);
               return new Survey(
                   census,
-                  choose(census, claims, leastNeeded, fileBytes, round),
+                  scrub(census, round),
+                  choose(census, claims, leastNeeded, fileBytes),
                   env.disk().freeBytes());
             },
             survey -> {
@@ -102,26 +104,37 @@ final class Compactor {
               victims.addAll(survey.victims());
               restMillisAByte =
                   (double) spreadMillis / (double) Math.max(1, neededBytes(survey.victims()));
-              survey.census().incomplete().forEach(incomplete);
+              bodies.missing().recount();
+              bodies.missing().addAll(survey.census().absent());
+              survey.unread().forEach(bodies.missing()::addAll);
               rewriteNext();
             },
             this::giveUp);
   }
 
+  /** Verifies the files whose turn it is, and those that have failed a read. */
+  private static List<PositionList> scrub(Census census, long round) {
+    return census.segments().stream()
+        .filter(usage -> !usage.needed().isEmpty())
+        .filter(
+            usage ->
+                usage.segment().hasFailed()
+                    || Math.floorMod(usage.segment().name().hashCode() + round, SCRUB_ROUNDS) == 0)
+        .map(usage -> usage.segment().copy(usage.needed(), (_, _, _, _) -> {}))
+        .toList();
+  }
+
   /** The files to rewrite, by position, so that neighbours end up together. */
   private static List<Usage> choose(
-      Census census, Claims claims, double leastNeeded, int fileBytes, long round)
-      throws IOException {
+      Census census, Claims claims, double leastNeeded, int fileBytes) {
     List<Usage> chosen = new ArrayList<>();
     List<Usage> small = new ArrayList<>();
     for (Usage usage : census.segments()) {
       Segment segment = usage.segment();
-      if (usage.needed().isEmpty()) {
+      if (usage.needed().isEmpty() || segment.hasFailed()) {
         continue;
       }
-      boolean scrub = Math.floorMod(segment.name().hashCode() + round, SCRUB_ROUNDS) == 0;
-      if (usage.neededBytes() < leastNeeded * segment.recordBytes()
-          || (scrub && !segment.copy(usage.needed(), (_, _, _, _) -> {}))) {
+      if (usage.neededBytes() < leastNeeded * segment.recordBytes()) {
         chosen.add(usage);
       } else if (segment.fileBytes() < fileBytes / 4 && !claims.spans(segment.lastPosition())) {
         small.add(usage);
@@ -155,9 +168,10 @@ final class Compactor {
     env.loop()
         .offloadChore(
             () -> rewrite(batch, name),
-            written -> {
-              rewrittenBytes += written.stream().mapToLong(Segment::fileBytes).sum();
-              bodies.replace(batch.stream().map(Usage::segment).toList(), written);
+            rewrite -> {
+              rewrittenBytes += rewrite.written().stream().mapToLong(Segment::fileBytes).sum();
+              bodies.replace(rewrite.copied(), rewrite.written());
+              rewrite.unread().forEach(bodies.missing()::addAll);
               restAfter(batch);
             },
             this::giveUp);
@@ -186,19 +200,24 @@ final class Compactor {
     return files.stream().mapToLong(Usage::neededBytes).sum();
   }
 
-  /** A damaged body is left out, so the next census names the checkpoints that needed it. */
-  private List<Segment> rewrite(List<Usage> batch, String name) throws IOException {
+  private record Rewrite(List<Segment> copied, List<Segment> written, List<PositionList> unread) {}
+
+  private Rewrite rewrite(List<Usage> batch, String name) throws IOException {
     BodyBuffer kept = new BodyBuffer((int) neededBytes(batch));
+    Rewrite rewrite = new Rewrite(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (Usage usage : batch) {
-      if (!usage.segment().copy(usage.needed(), kept::put)) {
-        LOG.warn("{} has damaged bodies", usage.segment().name());
+      PositionList unread = usage.segment().copy(usage.needed(), kept::put);
+      if (unread.size() == 0) {
+        rewrite.copied().add(usage.segment());
+      } else {
+        rewrite.unread().add(unread);
       }
     }
-    return kept.isEmpty()
-        ? List.of()
-        : List.of(
-            Segment.writeLeaving(
-                Space.Margin.ofOptional(kept.bytes() / 2), env.disk(), name, kept));
+    if (!kept.isEmpty()) {
+      Space.Margin margin = Space.Margin.ofOptional(kept.bytes() / 2);
+      rewrite.written().add(Segment.writeLeaving(margin, env.disk(), name, kept));
+    }
+    return rewrite;
   }
 
   private void end() {

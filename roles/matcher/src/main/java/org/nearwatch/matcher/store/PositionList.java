@@ -60,16 +60,18 @@ public final class PositionList {
     return new Cursor(this);
   }
 
-  boolean intersects(PositionList other) {
+  /** The positions that are in both. */
+  public PositionList within(PositionList other) {
+    Builder both = new Builder(0);
     Cursor a = new Cursor(this);
     Cursor b = new Cursor(other);
     while (a.position != END && b.position != END) {
       if (a.position == b.position) {
-        return true;
+        both.add(a.position);
       }
       (a.position < b.position ? a : b).advance();
     }
-    return false;
+    return both.build();
   }
 
   void write(WireWriter out) {

@@ -11,6 +11,8 @@ import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An immutable file of bodies in position order. Any thread may read it.
@@ -23,6 +25,8 @@ import org.nearwatch.core.wire.WireWriter;
  * a restart reads no bodies.
  */
 public final class Segment implements BodySource {
+  private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
+
   /** Worth a sync, and small enough to be read whole and rewritten in memory. */
   static final int TARGET_BYTES = 8 << 20;
 
@@ -38,7 +42,7 @@ public final class Segment implements BodySource {
   private final int recordBytes;
   private final int fileBytes;
 
-  /** Set by whichever thread meets damage, so that a copy that is rebuilt stores its own bodies. */
+  /** Set by whichever thread fails to read a body, until the file has been verified. */
   private volatile boolean failed;
 
   private Segment(String name, DiskFile file) throws IOException {
@@ -49,23 +53,30 @@ public final class Segment implements BodySource {
     FORMAT.expect(head);
     long[] positions = PositionList.read(head).toArray();
     int[] offsets = new int[positions.length + 1];
+    offsets[0] = (int) offset;
+    long size = file.size();
+    int whole = 0;
     for (int i = 0; i < positions.length; i++) {
-      offsets[i] = (int) offset;
       offset += head.varint() + (long) Integer.BYTES;
+      offsets[i + 1] = (int) offset;
+      whole += offset <= size ? 1 : 0;
     }
-    if (positions.length == 0 || offset != file.size() || offset > Integer.MAX_VALUE) {
+    if (whole == 0 || offset < size || offset > Integer.MAX_VALUE) {
       throw new MalformedException("the file's length does not match its index");
     }
-    offsets[positions.length] = (int) offset;
+    positions = Arrays.copyOf(positions, whole);
     index = new BodyIndex(positions, offsets);
-    fileBytes = (int) offset;
+    fileBytes = offsets[whole];
     recordBytes = fileBytes - offsets[0];
     filter = new PositionFilter(positions);
     firstPosition = positions[0];
     lastPosition = positions[positions.length - 1];
   }
 
-  /** Blocks. Throws {@link MalformedException} if the index is damaged or the file is cut short. */
+  /**
+   * Blocks. Throws {@link MalformedException} if the index is damaged. A file that is cut short has
+   * the bodies before the cut.
+   */
   static Segment open(Disk disk, String name) throws IOException {
     DiskFile file = disk.open(name);
     try {
@@ -89,7 +100,12 @@ public final class Segment implements BodySource {
     WireWriter head = new WireWriter(Frames.HEADER_BYTES + index.size());
     Frames.write(head, index.array(), 0, index.size());
     Space.write(disk, name, head.toBytes(), sorted.data(), sorted.bytes(), margin);
-    return open(disk, name);
+    try {
+      return open(disk, name);
+    } catch (IOException | MalformedException e) {
+      disk.delete(name);
+      throw new IOException(name + " cannot be read back: " + e.getMessage(), e);
+    }
   }
 
   /** Blocks. */
@@ -169,23 +185,41 @@ public final class Segment implements BodySource {
     return null;
   }
 
-  /** Blocks. Copies the chosen bodies, leaves out the damaged ones, and says if there were none. */
-  boolean copy(BitSet chosen, Sink sink) throws IOException {
+  boolean hasFailed() {
+    return failed;
+  }
+
+  /**
+   * Blocks. Copies the chosen bodies if it can read them all, and otherwise none.
+   *
+   * @return those that are damaged, or all of them if the file could not be read
+   */
+  PositionList copy(BitSet chosen, Sink sink) {
     byte[] image = new byte[fileBytes()];
-    file.read(0, image, 0, image.length);
-    boolean sound = true;
+    boolean read = true;
+    try {
+      file.read(0, image, 0, image.length);
+    } catch (IOException e) {
+      LOG.warn("{} cannot be read: {}", name, e.toString());
+      read = false;
+    }
+    PositionList.Builder faults = new PositionList.Builder(0);
     for (BodyIndex.Cursor body = cursor(); body.number < count(); body.advance()) {
-      if (!chosen.get(body.number)) {
-        continue;
-      }
-      int length = body.bytes - Integer.BYTES;
-      if (isSound(image, body.offset, length)) {
-        sink.put(body.position, image, body.offset, length);
-      } else {
-        sound = false;
+      if (chosen.get(body.number)
+          && !(read && isSound(image, body.offset, body.bytes - Integer.BYTES))) {
+        faults.add(body.position);
       }
     }
-    return sound;
+    PositionList unread = faults.build();
+    failed = unread.size() > 0;
+    for (BodyIndex.Cursor body = cursor();
+        unread.size() == 0 && body.number < count();
+        body.advance()) {
+      if (chosen.get(body.number)) {
+        sink.put(body.position, image, body.offset, body.bytes - Integer.BYTES);
+      }
+    }
+    return unread;
   }
 
   private static boolean isSound(byte[] data, int at, int length) {

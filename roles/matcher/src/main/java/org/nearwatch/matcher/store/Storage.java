@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.wire.MalformedException;
@@ -22,6 +23,12 @@ import org.slf4j.LoggerFactory;
 /** A matcher's checkpoints and bodies. Confined to the loop, which it never blocks on a write. */
 public final class Storage {
   private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
+
+  /** A read of a few bodies that has taken as long as a client waits. */
+  private static final long HUNG_READ_MILLIS = 5000;
+
+  /** Writes are of megabytes, and give way to the feed on a busy core. */
+  private static final long HUNG_WRITE_MILLIS = 30_000;
 
   private final Env env;
   private final ClusterMark mark;
@@ -38,7 +45,6 @@ public final class Storage {
   /** The group of each checkpoint that is on its way to the disk. */
   private final List<Integer> beingWritten = new ArrayList<>();
 
-  private final List<Checkpoint> incompleteAtStart;
   private final long freeBytesAtStart;
   private long checkpointBytes;
   private long checkpointsWritten;
@@ -71,6 +77,11 @@ public final class Storage {
       } catch (MalformedException e) {
         LOG.warn("{} is damaged, and will be replaced from a copy: {}", name, e.getMessage());
         useless.add(name);
+      } catch (IOException e) {
+        throw new IOException(
+            "%s cannot be read: %s. If the disk is sound but for this file, move the file away, and what it held is fetched from other nodes"
+                .formatted(name, e.getMessage()),
+            e);
       }
     }
     // Only now, so that a disk with a file of an unknown version is left untouched.
@@ -85,9 +96,10 @@ public final class Storage {
       unnamed.delete(disk);
       segments.remove(unnamed);
     }
-    incompleteAtStart = census.incomplete();
+
     FeedMark.Point seen = feedMark.atStart();
     bodies = new BodyStore(env, segmentNames, segments, seen == null ? 0 : seen.position());
+    bodies.missing().addAll(census.absent());
     compactor = new Compactor(env, bodies);
     ballast = new Ballast(env);
     freeBytesAtStart = disk.freeBytes();
@@ -100,7 +112,8 @@ public final class Storage {
             () -> new Storage(env),
             opened,
             e -> {
-              throw new UncheckedIOException("cannot read the matcher's folder", e);
+              throw new UncheckedIOException(
+                  "cannot read the matcher's folder: " + e.getMessage(), e);
             });
   }
 
@@ -123,11 +136,6 @@ public final class Storage {
   /** Every checkpoint on the disk, oldest first. At the start there is at most one to a group. */
   public List<Checkpoint> checkpoints() {
     return List.copyOf(checkpoints.values());
-  }
-
-  /** The checkpoints found at the start that name a body which was not. */
-  public List<Checkpoint> incompleteAtStart() {
-    return incompleteAtStart;
   }
 
   /**
@@ -169,8 +177,9 @@ public final class Storage {
     String name = names.next();
     Integer group = snapshot.group();
     beingWritten.add(group);
-    env.loop()
-        .offloadChore(
+    bodies
+        .writes()
+        .chore(
             () -> {
               Checkpoint checkpoint = CheckpointFile.write(env.disk(), name, snapshot, planVersion);
               return new Written(checkpoint, Census.bytesOf(checkpoint.bodies(), files));
@@ -195,12 +204,19 @@ public final class Storage {
             });
   }
 
-  /** Reads and decodes a checkpoint's state off the loop, or says why it cannot be used. */
+  /**
+   * Why a checkpoint was not loaded.
+   *
+   * @param damaged its bytes were read, and are wrong. Otherwise a later try may succeed.
+   */
+  public record LoadFailure(boolean damaged, String words) {}
+
+  /** Reads and decodes a checkpoint's state off the loop, or says why it could not. */
   public <T> void load(
       Checkpoint checkpoint,
       Function<WireReader, T> decode,
       Consumer<T> done,
-      Consumer<String> damaged) {
+      Consumer<LoadFailure> failed) {
     env.loop()
         .offloadChore(
             () -> {
@@ -211,7 +227,11 @@ public final class Storage {
               }
             },
             done,
-            e -> damaged.accept(checkpoint.file() + " is damaged: " + e.getMessage()));
+            e -> {
+              boolean damaged = e.getCause() instanceof MalformedException;
+              String what = damaged ? " is damaged: " : " cannot be read: ";
+              failed.accept(new LoadFailure(damaged, checkpoint.file() + what + e.getMessage()));
+            });
   }
 
   /** The room that a checkpoint and its bodies would take if it shared none with another. */
@@ -249,19 +269,13 @@ public final class Storage {
    *
    * @param thorough whether files with little garbage are rewritten too
    * @param spreadMillis how long it rests between files, in all
-   * @param incomplete told of each checkpoint that names a body which has been lost
    * @param ended run when it has done what it could
    */
-  public void compact(
-      Claims claims,
-      boolean thorough,
-      long spreadMillis,
-      Consumer<Checkpoint> incomplete,
-      Runnable ended) {
+  public void compact(Claims claims, boolean thorough, long spreadMillis, Runnable ended) {
     if (compactor.isRunning()) {
       throw new IllegalStateException("a round of compaction is under way");
     }
-    compactor.start(checkpoints(), claims, thorough, spreadMillis, incomplete, ended);
+    compactor.start(checkpoints(), claims, thorough, spreadMillis, ended);
   }
 
   public void hurryCompaction() {
@@ -317,13 +331,23 @@ public final class Storage {
   }
 
   public void report(NodeStatus.Builder status) {
+    boolean hangs =
+        bodies.longestReadMillis() > HUNG_READ_MILLIS
+            || bodies.writes().longestMillis() > HUNG_WRITE_MILLIS;
+    if (hangs) {
+      status.trouble(
+          Trouble.Harm.AT_RISK,
+          "its disk does not answer, so it relies on other nodes for what it has stored, and the"
+              + " log may have to keep ever more feed for it: mend the disk, or drain it");
+    }
     status
         .figure("disk_bytes", diskBytes())
-        .figure("disk_failing", isFailing() ? 1 : 0)
+        .figure("disk_failing", isFailing() || hangs ? 1 : 0)
         .figure("body_writes_refused_total", bodies.refusals())
         .figure("checkpoint_bytes", checkpointBytes())
         .figure("checkpoints_total", checkpointsWritten)
         .figure("bodies", bodies.count())
+        .figure("bodies_missing", bodies.missing().size())
         .figure("body_disk_reads_total", bodies.diskReads())
         .figure("compacted_bytes_total", compactor.rewrittenBytes());
   }

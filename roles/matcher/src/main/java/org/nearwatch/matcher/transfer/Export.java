@@ -1,8 +1,10 @@
 package org.nearwatch.matcher.transfer;
 
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongConsumer;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.Loop;
@@ -16,7 +18,9 @@ final class Export {
   private final Link link;
   private final BodyStore bodies;
   private final Snapshot snapshot;
-  private final LongConsumer unreadable;
+
+  /** The slow way to bodies that cannot be read in bulk. */
+  private final BiConsumer<long[], Consumer<byte[] @Nullable []>> fetch;
 
   /** Null until they are sorted. */
   private long @Nullable [] positions;
@@ -27,11 +31,16 @@ final class Export {
   private boolean reading;
   private boolean over;
 
-  Export(Loop loop, Link link, BodyStore bodies, Snapshot snapshot, LongConsumer unreadable) {
+  Export(
+      Loop loop,
+      Link link,
+      BodyStore bodies,
+      Snapshot snapshot,
+      BiConsumer<long[], Consumer<byte[] @Nullable []>> fetch) {
     this.link = link;
     this.bodies = bodies;
     this.snapshot = snapshot;
-    this.unreadable = unreadable;
+    this.fetch = fetch;
     bodies.seal();
     link.send(Message.BEGIN.start().varint(snapshot.position()).varint(snapshot.length()));
     loop.offloadChore(
@@ -76,14 +85,20 @@ final class Export {
   }
 
   private void onRead(long[] sorted, List<byte[]> records) {
-    reading = false;
     if (over) {
       return;
     }
     if (records.isEmpty()) {
-      unreadable.accept(sorted[bodiesSent]);
+      int to = Math.min(sorted.length, bodiesSent + Message.SINGLE_BODIES);
+      fetch.accept(
+          Arrays.copyOfRange(sorted, bodiesSent, to),
+          found ->
+              onRead(
+                  sorted,
+                  Arrays.stream(found).map(each -> each == null ? new byte[0] : each).toList()));
       return;
     }
+    reading = false;
     WireWriter chunk = Message.BODIES.start();
     for (byte[] record : records) {
       chunk.varint(sorted[bodiesSent++]).bytes(record);

@@ -20,6 +20,7 @@ import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.matcher.store.Checkpoint;
+import org.nearwatch.matcher.store.PositionList;
 import org.nearwatch.matcher.store.Storage;
 
 /**
@@ -210,7 +211,8 @@ public final class Fetcher {
     want.current = null;
     long now = env.loop().nowMillis();
     switch (outcome) {
-      case Import.Fetched(Engine engine, Checkpoint checkpoint) -> {
+      case Import.Fetched(Engine engine, Checkpoint checkpoint, PositionList lacking) -> {
+        storage.bodies().missing().addAll(lacking);
         wants.remove(want.group);
         fetched++;
         listener.onFetched(engine, checkpoint);

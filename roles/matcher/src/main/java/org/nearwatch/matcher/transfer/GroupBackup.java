@@ -26,8 +26,8 @@ public record GroupBackup(long position, List<String> files) {
    * Tries once to take a snapshot, at or past {@code leastPosition}, from a matcher.
    *
    * @param serial differs for each try on this disk, and keeps the names of their files apart
-   * @param done gets null if the matcher gave none. The caller deletes all files that it was not
-   *     told of. If this disk fails, the loop stops.
+   * @param done gets null if the matcher gave none, or one that lacks a body. The caller deletes
+   *     all files that it was not told of. If this disk fails, the loop stops.
    */
   public static void take(
       Env env,
@@ -45,7 +45,7 @@ public record GroupBackup(long position, List<String> files) {
           }
           corner.closeFiles();
           done.accept(
-              outcome instanceof Import.Fetched fetched
+              outcome instanceof Import.Fetched fetched && fetched.lacking().size() == 0
                   ? new GroupBackup(fetched.checkpoint().position(), corner.realNames())
                   : null);
         };

@@ -38,7 +38,8 @@ final class Import implements LinkHandler {
   /** How a try ended. */
   sealed interface Outcome {}
 
-  record Fetched(Engine engine, Checkpoint checkpoint) implements Outcome {}
+  /** {@code lacking} are bodies that the checkpoint names, and that the source could not give. */
+  record Fetched(Engine engine, Checkpoint checkpoint, PositionList lacking) implements Outcome {}
 
   enum Failure implements Outcome {
     ABSENT,
@@ -62,6 +63,7 @@ final class Import implements LinkHandler {
   private final Loop.Timer watchdog;
   private final WireWriter state = new WireWriter();
   private final LongArrayList positions = new LongArrayList();
+  private final LongArrayList lacking = new LongArrayList();
   private final List<Segment> files = new ArrayList<>();
   private BodyBuffer bodies = new BodyBuffer();
   private long position = -1;
@@ -122,12 +124,17 @@ final class Import implements LinkHandler {
       case BODIES -> onBodies(in);
       case END -> {
         require(begun && state.size() == stateBytes, "too little state");
+        if (request.replacing() && !lacking.isEmpty()) {
+          fail(Failure.LATER);
+          return;
+        }
         received = true;
         hangUp();
         writeBodies();
         checkOnceWritten();
       }
-      case FETCH, MORE, OFFER, SAFE -> throw new MalformedException(kind + " is out of turn");
+      case FETCH, MORE, OFFER, SAFE, BORROW, LENT ->
+          throw new MalformedException(kind + " is out of turn");
     }
   }
 
@@ -142,7 +149,11 @@ final class Import implements LinkHandler {
       long last = positions.isEmpty() ? 0 : positions.topLong();
       require(at > last && at <= position, "a body is out of order");
       int length = in.varint();
-      bodies.put(at, in.array(), in.skip(length), length);
+      if (length == 0) {
+        lacking.add(at);
+      } else {
+        bodies.put(at, in.array(), in.skip(length), length);
+      }
       positions.add(at);
     }
     if (storage.bodies().fillsAFile(bodies)) {
@@ -224,7 +235,7 @@ final class Import implements LinkHandler {
             storage.delete(checkpoint);
           } else {
             over = true;
-            done.accept(new Fetched(engine, checkpoint));
+            done.accept(new Fetched(engine, checkpoint, PositionList.of(lacking.toLongArray())));
           }
         },
         () -> fail(Failure.OWN_DISK));

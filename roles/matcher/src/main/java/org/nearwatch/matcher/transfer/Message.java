@@ -21,7 +21,10 @@ enum Message {
   /** A chunk of the engine's state. */
   STATE,
 
-  /** A chunk of bodies, in position order: {@code position, record} for each. */
+  /**
+   * A chunk of bodies, in position order: {@code position, record} for each. An empty record stands
+   * for one that the source could get from nowhere.
+   */
   BODIES,
 
   END,
@@ -33,9 +36,16 @@ enum Message {
   OFFER,
 
   /** {@code groups}: those of the offer that are safe here. */
-  SAFE;
+  SAFE,
+  /** {@code positions}: asks for single bodies. Another may follow the answer. */
+  BORROW,
+  /** The record at each of those positions, or an empty one if the source cannot read it. */
+  LENT;
 
-  static final Format SERVICE = new Format("nearwatch-copies", 1);
+  static final Format SERVICE = new Format("nearwatch-copies", 2);
+
+  /** Single bodies go this many at a time, which keeps a message of the longest near the window. */
+  static final int SINGLE_BODIES = 64;
 
   /*
    * The window is one megabyte. That fills an 80 MB/s link at a round trip of 12 ms, and bounds both

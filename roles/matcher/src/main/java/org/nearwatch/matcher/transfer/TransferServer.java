@@ -1,6 +1,8 @@
 package org.nearwatch.matcher.transfer;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.io.Env;
@@ -25,8 +27,13 @@ public final class TransferServer {
     /** The present state of a live copy, or null if there is none at or past the position. */
     @Nullable Snapshot snapshot(int group, long leastPosition);
 
-    /** A body that a snapshot of the group named could not be read. */
-    void onUnreadable(int group, long position);
+    /**
+     * Reads bodies that a snapshot names, from other nodes if need be. Null is one not to be had.
+     */
+    void fetch(int group, long[] positions, Consumer<byte[] @Nullable []> done);
+
+    /** Whether this disk is known to be of the log's history, so that its bodies may be lent. */
+    boolean isVouchedFor();
 
     /** Hears that a matcher has a spare copy, and says whether it may drop it. */
     boolean onOffer(int group, NodeSpec from, long planVersion);
@@ -46,6 +53,7 @@ public final class TransferServer {
 
   private final class Caller implements LinkHandler {
     private @Nullable Export export;
+    private boolean lending;
 
     @Override
     public void onMessage(Link link, WireReader in) {
@@ -56,6 +64,8 @@ public final class TransferServer {
         onFetch(link, in.varint(), in.varlong());
       } else if (export == null && kind == Message.OFFER) {
         onOffer(link, NodeSpec.read(in), in.varlong(), in.list(WireReader::varint));
+      } else if (export == null && !lending && kind == Message.BORROW) {
+        onBorrow(link, in);
       } else {
         throw new MalformedException(kind + " is out of turn");
       }
@@ -74,11 +84,30 @@ public final class TransferServer {
               link,
               bodies,
               snapshot,
-              position -> {
-                link.close();
-                onClosed(link);
-                source.onUnreadable(group, position);
-              });
+              (positions, done) -> source.fetch(group, positions, done));
+    }
+
+    private void onBorrow(Link link, WireReader in) {
+      long[] positions = new long[in.count(1)];
+      if (positions.length > Message.SINGLE_BODIES) {
+        throw new MalformedException("too many bodies are asked for at once");
+      }
+      Arrays.setAll(positions, _ -> in.varlong());
+      lending = true;
+      if (source.isVouchedFor()) {
+        bodies.fetch(positions, records -> lend(link, records));
+      } else {
+        lend(link, new byte[positions.length][]);
+      }
+    }
+
+    private void lend(Link link, byte[] @Nullable [] records) {
+      lending = false;
+      WireWriter answer = Message.LENT.start();
+      for (byte[] record : records) {
+        answer.bytes(record == null ? new byte[0] : record);
+      }
+      link.send(answer);
     }
 
     private void onOffer(Link link, NodeSpec from, long planVersion, List<Integer> groups) {

@@ -51,7 +51,7 @@ class StorageTest {
       node.cutPower();
       storage = open();
 
-      assertThat(storage.incompleteAtStart()).isEmpty();
+      assertThat(incomplete()).isEmpty();
       if (!storage.checkpoints().isEmpty()) {
         withCheckpoint++;
         assertStored(range(1, 50));
@@ -102,7 +102,7 @@ class StorageTest {
       save(1, 3000, named.clone());
       restart();
       node.disk().setSlowestMillis(20);
-      storage.compact(Claims.after(3000), false, 0, _ -> {}, () -> {});
+      storage.compact(Claims.after(3000), false, 0, () -> {});
       assertStored(named);
       world.runFor(200);
       assertThat(storage.bodies().count()).isEqualTo(1000);
@@ -201,7 +201,7 @@ class StorageTest {
     long[] named = LongStream.rangeClosed(1, 2000).map(half -> 2 * half).toArray();
     save(1, 4000, named.clone());
 
-    storage.compact(Claims.NONE, false, 10_000, _ -> {}, () -> {});
+    storage.compact(Claims.NONE, false, 10_000, () -> {});
     world.runFor(5000);
     assertThat(storage.bodies().count()).isBetween(2800L, 3200L);
     storage.hurryCompaction();
@@ -270,7 +270,7 @@ class StorageTest {
     save(2, 50);
     assertThat(storage.bodies().count()).isEqualTo(110);
 
-    storage.compact(Claims.after(70), false, 0, _ -> {}, () -> {});
+    storage.compact(Claims.after(70), false, 0, () -> {});
     put(51, 90);
     world.runFor(100);
     save(3, 90, range(51, 90));
@@ -343,7 +343,7 @@ class StorageTest {
 
         assertThat(countSoundParts()).as("%s cut to %d", name, size).isLessThan(4);
         if (name.startsWith("bodies")) {
-          assertThat(storage.incompleteAtStart()).hasSize(1);
+          assertThat(incomplete()).hasSize(1);
         }
       }
     }
@@ -508,10 +508,19 @@ class StorageTest {
   }
 
   private List<Checkpoint> compact(long floor) {
-    List<Checkpoint> incomplete = new ArrayList<>();
-    storage.compact(Claims.after(floor), false, 0, incomplete::add, () -> {});
+    storage.compact(Claims.after(floor), false, 0, () -> {});
     world.runFor(100);
-    return incomplete;
+    return incomplete();
+  }
+
+  /** The checkpoints that name a body which is known to be missing. */
+  private List<Checkpoint> incomplete() {
+    return storage.checkpoints().stream()
+        .filter(
+            each ->
+                Arrays.stream(each.bodies().toArray())
+                    .anyMatch(storage.bodies().missing()::contains))
+        .toList();
   }
 
   private void assertStored(long... positions) {

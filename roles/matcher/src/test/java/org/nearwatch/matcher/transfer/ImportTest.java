@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -146,8 +147,13 @@ class ImportTest {
               }
 
               @Override
-              public void onUnreadable(int group, long position) {
-                throw new AssertionError("the body at " + position + " was unreadable");
+              public void fetch(int group, long[] positions, Consumer<byte[] @Nullable []> done) {
+                throw new AssertionError("the body at " + positions[0] + " was unreadable");
+              }
+
+              @Override
+              public boolean isVouchedFor() {
+                return true;
               }
 
               @Override

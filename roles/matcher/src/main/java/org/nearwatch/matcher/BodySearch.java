@@ -1,0 +1,190 @@
+package org.nearwatch.matcher;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.record.Tick;
+import org.nearwatch.feed.FeedReader;
+import org.nearwatch.matcher.store.BodyStore;
+import org.nearwatch.matcher.transfer.Loan;
+
+/**
+ * Looks for the missing bodies wherever they may be: on this disk once more, on each other matcher,
+ * and in the log's feed. The record at a position is the same everywhere. Each place is gone
+ * through at its own pace, so one that is frozen holds up no other.
+ */
+final class BodySearch {
+  private final Env env;
+  private final List<Address> logs;
+  private final String self;
+  private final BodyStore store;
+  private final BooleanSupplier held;
+  private final Runnable found;
+  private final Sweep ownDisk = new Sweep(this::reread);
+  private final Sweep feed = new Sweep(this::readFeed);
+  private Map<Address, Sweep> peers = Map.of();
+  private long mended;
+
+  /**
+   * @param held true while no more bodies may be stored
+   * @param found run when some have been stored
+   */
+  BodySearch(
+      Env env,
+      List<Address> logs,
+      String self,
+      BodyStore store,
+      BooleanSupplier held,
+      Runnable found) {
+    this.env = env;
+    this.logs = logs;
+    this.self = self;
+    this.store = store;
+    this.held = held;
+    this.found = found;
+  }
+
+  void follow(Plan plan) {
+    Map<Address, Sweep> next = new LinkedHashMap<>();
+    for (Member member : plan.withRole(Role.MATCHER)) {
+      Address address = member.node().address();
+      if (!member.name().equals(self)) {
+        next.put(
+            address,
+            peers.getOrDefault(address, new Sweep(sweep -> Loan.start(env, address, sweep))));
+      }
+    }
+    peers = next;
+  }
+
+  /** Has every place gone through for all that are missing now. */
+  void start() {
+    ownDisk.start();
+    peers.values().forEach(Sweep::start);
+    feed.start();
+  }
+
+  long mended() {
+    return mended;
+  }
+
+  private void reread(Sweep sweep) {
+    long[] positions = sweep.next();
+    if (positions.length == 0) {
+      sweep.onEnd();
+      return;
+    }
+    store.fetch(
+        positions,
+        records -> {
+          sweep.onRecords(positions, records);
+          reread(sweep);
+        });
+  }
+
+  private void readFeed(Sweep sweep) {
+    long[] first = sweep.peek(1);
+    if (first.length == 0) {
+      sweep.onEnd();
+    } else {
+      new FeedPass(sweep, first[0]);
+    }
+  }
+
+  private void mend(long position, byte[] data, int from, int length) {
+    mended += store.mend(position, data, from, length) ? 1 : 0;
+  }
+
+  /** Goes through the missing bodies in rising order, at one place. */
+  private final class Sweep implements Loan.Borrower {
+    private final Consumer<Sweep> run;
+    private boolean running;
+    private boolean again;
+    private long passed;
+
+    Sweep(Consumer<Sweep> run) {
+      this.run = run;
+    }
+
+    void start() {
+      again = running;
+      if (!running) {
+        running = true;
+        passed = 0;
+        run.accept(this);
+      }
+    }
+
+    long[] peek(int most) {
+      return held.getAsBoolean() ? new long[0] : store.missing().after(passed, most);
+    }
+
+    @Override
+    public long[] next() {
+      long[] positions = peek(Loan.BODIES);
+      passed = positions.length == 0 ? passed : positions[positions.length - 1];
+      return positions;
+    }
+
+    @Override
+    public void onRecords(long[] positions, byte[] @Nullable [] records) {
+      for (int i = 0; i < positions.length; i++) {
+        byte[] record = records[i];
+        if (record != null) {
+          mend(positions[i], record, 0, record.length);
+        }
+      }
+      found.run();
+    }
+
+    @Override
+    public void onEnd() {
+      running = false;
+      if (again) {
+        start();
+      }
+    }
+  }
+
+  /** Reads on for as long as each tick has the next missing body, or that is near. */
+  private final class FeedPass implements FeedReader.Listener {
+    /** Reading through this many records costs about what a new link does. */
+    private static final int NEAR_POSITIONS = 1000;
+
+    private final Sweep sweep;
+    private final long first;
+    private final FeedReader reader;
+
+    FeedPass(Sweep sweep, long first) {
+      this.sweep = sweep;
+      this.first = first;
+      reader = new FeedReader(env, logs, first - 1, this);
+    }
+
+    @Override
+    public void onTick(Tick tick) {
+      tick.forEach(BodySearch.this::mend);
+      found.run();
+      sweep.passed = Math.max(sweep.passed, tick.endPosition());
+      long[] next = sweep.peek(1);
+      if (next.length == 0 || next[0] > sweep.passed + NEAR_POSITIONS) {
+        reader.close();
+        readFeed(sweep);
+      }
+    }
+
+    @Override
+    public void onTrimmed(long oldestPosition) {
+      sweep.passed = Math.max(sweep.passed, Math.max(first, oldestPosition));
+      readFeed(sweep);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package org.nearwatch.matcher.store;
+
+import java.io.IOException;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.nearwatch.core.io.Loop;
+
+/** The work of one kind that is at the disk, so that a disk which hangs is noticed. */
+final class DiskWork {
+  private final Loop loop;
+
+  /** When each piece began, by its number. */
+  private final SortedMap<Long, Long> beganAtMillis = new TreeMap<>();
+
+  private long begun;
+
+  DiskWork(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** Returns what to run when the work has ended. */
+  Runnable begin() {
+    long number = begun++;
+    beganAtMillis.put(number, loop.nowMillis());
+    return () -> beganAtMillis.remove(number);
+  }
+
+  /** {@link Loop#offloadChore}, counted here. */
+  <T> void chore(Loop.Work<T> work, Consumer<T> done, Consumer<IOException> failed) {
+    Runnable end = begin();
+    loop.offloadChore(
+        work,
+        result -> {
+          end.run();
+          done.accept(result);
+        },
+        e -> {
+          end.run();
+          failed.accept(e);
+        });
+  }
+
+  /** How long the oldest piece has taken so far, or 0 if there is none. */
+  long longestMillis() {
+    return beganAtMillis.isEmpty() ? 0 : loop.nowMillis() - beganAtMillis.firstEntry().getValue();
+  }
+}

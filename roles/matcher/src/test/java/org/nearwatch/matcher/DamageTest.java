@@ -1,0 +1,202 @@
+package org.nearwatch.matcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.testkit.SimDisk;
+
+/** Disks that fail their reads, hang or rot, when the feed can no longer rebuild a group. */
+class DamageTest {
+  private static final List<String> HOLDERS = List.of("m1", "m2");
+
+  private BackEnd cluster = BackEnd.pastItsStart(1);
+
+  @Test
+  void readsThatFailOnAllHoldersForAWhileLoseNothing() {
+    restartAtRest();
+    HOLDERS.forEach(name -> disk(name).failReads(""));
+    assertThat(cluster.readAll("m1").values()).anyMatch(ReadOutcome.Unavailable.class::isInstance);
+    assertThat(cluster.readAll("m2").values()).anyMatch(ReadOutcome.Unavailable.class::isInstance);
+    assertThat(cluster.status("m1").troubles()).isNotEmpty();
+
+    HOLDERS.forEach(name -> disk(name).failReads(null));
+
+    cluster.assertExact();
+    cluster.await("m1 to be well", () -> cluster.status("m1").troubles().isEmpty());
+  }
+
+  @Test
+  void aCheckpointThatCannotBeReadHoldsTheFeedUntilItCan() {
+    HOLDERS.forEach(name -> cluster.node(name).kill());
+    cluster.cutFromLog("m1");
+    cluster.start("m1");
+    cluster.world.runFor(1000);
+    disk("m1").failReads("checkpoint");
+    cluster.wipe("m2");
+    cluster.world.network().heal();
+    cluster.world.runFor(90_000);
+    assertThat(cluster.status("m1").comingGroups()).containsExactly(1, 2);
+    assertThat(cluster.status("m1").troubles()).asString().contains("fails to read checkpoint-");
+
+    disk("m1").failReads(null);
+
+    cluster.assertExact();
+  }
+
+  @Test
+  void aCheckpointThatStaysUnreadableIsReplacedFromAnotherHolder() {
+    cluster.node("m1").kill();
+    cluster.cutFromLog("m1");
+    cluster.start("m1");
+    cluster.world.runFor(1000);
+    disk("m1").failReads("checkpoint");
+    cluster.world.network().heal();
+
+    cluster.assertExact();
+    assertThat(cluster.status("m1").troubles()).isEmpty();
+  }
+
+  @Test
+  void holdersWithDifferentDamagedBodiesMendEachOther() throws IOException {
+    restartAtRest();
+    rot("m1", 0);
+    rot("m2", 1);
+
+    cluster.assertExact();
+
+    for (String name : HOLDERS) {
+      assertThat(cluster.figure(name, "copies_abandoned_total")).isZero();
+    }
+  }
+
+  @Test
+  void aFileThatCannotBeReadIsMendedThoughNobodyReadsOrWrites() throws IOException {
+    restartAtRest();
+    for (String file : cluster.files("m1", "bodies")) {
+      disk("m1").open(file).truncate(disk("m1").readAll(file).length / 2);
+    }
+    cluster.world.runFor(45_000);
+
+    cluster.wipe("m2");
+
+    cluster.assertExact();
+  }
+
+  @Test
+  void theOnlyHolderMendsABodyFromTheFeed() throws IOException {
+    cluster = new BackEnd(2, BackEnd.PATIENT.with(Setting.CHECKPOINT_MILLIS, 500));
+    restartAtRest();
+    cluster.node("m2").kill();
+    rot("m1", 0);
+
+    cluster.assertExact();
+
+    assertThat(cluster.figure("m1", "copies_abandoned_total")).isZero();
+  }
+
+  @Test
+  void aBodyThatNoNodeHasCostsOnlyTheSubscriptionThatNamesIt() throws IOException {
+    restartAtRest();
+    SubscriptionKey victim = rot("m1", 0);
+    cluster.node("m2").kill();
+    SimDisk sound = disk("m2");
+    cluster.wipe("m2");
+    cluster.awaitCopies();
+
+    for (String name : HOLDERS) {
+      Map<SubscriptionKey, ReadOutcome> outcomes = cluster.readAll(name);
+      assertThat(outcomes.remove(victim)).isInstanceOf(ReadOutcome.Unavailable.class);
+      assertThat(outcomes.values()).allMatch(ReadOutcome.Found.class::isInstance);
+      assertThat(cluster.status(name).damagedGroups())
+          .containsExactly(cluster.plan().locate(victim).id());
+    }
+
+    cluster.restartOn("m2", sound);
+    cluster.assertExact();
+  }
+
+  @Test
+  void aCopyIsNotHandedOverToOneThatLacksItsBodies() {
+    restartAtRest();
+    cluster.node("m2").kill();
+    disk("m1").failReads("bodies");
+    cluster.change(new Step.AddCopy(1, "m3", "test"));
+    cluster.await("m3's copy", () -> cluster.figure("m3", "copies_durable") == 1);
+    cluster.change(new Step.DropCopy(1, "m1", false));
+    cluster.world.runFor(5000);
+    assertThat(cluster.liveGroups("m1")).contains(1);
+
+    disk("m1").failReads(null);
+
+    cluster.assertExact();
+  }
+
+  @Test
+  void aMatcherWhoseDiskHangsServesWhatOthersLendIt() {
+    restartAtRest();
+    disk("m1").setSlowestMillis(1_000_000_000);
+
+    assertThat(cluster.readAll("m1").values()).allMatch(ReadOutcome.Found.class::isInstance);
+
+    cluster.await("the hang to be named", () -> cluster.figure("m1", "disk_failing") == 1);
+    assertThat(cluster.status("m1").troubles()).asString().contains("does not answer");
+  }
+
+  @Test
+  void aFileThatCannotBeReadAtTheStartIsNamed() {
+    disk("m1").failReads("checkpoint");
+
+    assertThatThrownBy(
+            () -> {
+              cluster.restartOn("m1", disk("m1"));
+              cluster.assertExact();
+            })
+        .hasStackTraceContaining(cluster.files("m1", "checkpoint").getFirst() + " cannot be read");
+  }
+
+  /** Afterwards no body is in memory, and no watcher brings one there. */
+  private void restartAtRest() {
+    cluster.setLoaded(false);
+    cluster.world.runFor(3000);
+    cluster.stopWatching();
+    HOLDERS.forEach(name -> cluster.restartOn(name, disk(name)));
+    cluster.awaitCopies();
+  }
+
+  /** Flips a bit in a standing subscribe, wherever the matcher has it. */
+  private SubscriptionKey rot(String name, int index) throws IOException {
+    SubscriptionKey key = cluster.history.standing().get(index);
+    int flipped = 0;
+    for (String file : cluster.files(name, "bodies")) {
+      WireReader head = new WireReader(disk(name).readAll(file));
+      int offset = 2 * Integer.BYTES + head.i32();
+      head.i32();
+      head.string();
+      head.varint();
+      long position = 0;
+      for (WireReader gaps = new WireReader(head.bytes()); gaps.hasMore(); ) {
+        position += gaps.varlong();
+        if (position == key.position()) {
+          disk(name).flipBit(file, offset, 0);
+          flipped++;
+        }
+        offset += head.varint() + Integer.BYTES;
+      }
+    }
+    assertThat(flipped).isPositive();
+    return key;
+  }
+
+  private SimDisk disk(String name) {
+    return cluster.node(name).disk();
+  }
+}
