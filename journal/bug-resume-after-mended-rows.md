@@ -14,4 +14,5 @@ it. Ids are printed by a thread of their own, since on a slow pipe each waited f
 A run that an earlier release began still goes by row number.
 
 **Cost.** The command parses each such row once more, and keeps 16 to 32 bytes for each place. A resumed run stores rows in another order
-than the file's, and waits up to 50 round trips for a crowded place.
+than the file's, and waits up to 50 round trips for a crowded place, or about 1,300 if its rows were reordered. On three cores shared with
+the cluster, resuming 100,000 rows took 13 s, and 4,000 shuffled rows at 60 places took 72 s.

@@ -36,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.Nearwatch;
+import org.nearwatch.testkit.KnownBug;
 
 /** Imports against a stand-in gateway that knows a repeat by its id. */
 class FileImportTest {
@@ -103,6 +104,14 @@ class FileImportTest {
     assertThat(post(table("1z 3x 2b 2y"), UTF_8)).isOne();
     assertThat(stored()).containsExactlyInAnyOrder("1a", "3x", "2b", "2c");
     assertThat(err.toString()).contains("line 2: this run stored another", "line 5: this run");
+  }
+
+  @Test
+  @KnownBug("a row is known by its location, so one that is moved counts as new")
+  void aStoredRowWhoseLocationWasEditedIsNotStoredAgain() throws Exception {
+    assertThat(post(table("1a 99x"), UTF_8)).isOne();
+    post(table("2a"), UTF_8);
+    assertThat(stored()).containsExactly("1a");
   }
 
   @Test
