@@ -1,66 +1,25 @@
 // The client against a scripted server, which stands in for two gateways under two paths.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { createServer } from "node:http";
-import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
 import { Nearwatch } from "../main/client/nearwatch.js";
 import { AWKWARD_DATA } from "./awkward-data.js";
-
-const POST = { lat: 1, lon: 2, text: "bike" };
-
-/** Each request takes the next step of the script. The last step is repeated. */
-async function scripted(t, script, options = {}) {
-  const requests = [];
-  const server = createServer(async (request, response) => {
-    const body = await text(request);
-    requests.push({ url: request.url, body, authorization: request.headers.authorization });
-    (script.length > 1 ? script.shift() : script[0])(response, body);
-  });
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  t.after(() => server.close().closeAllConnections());
-  const url = `http://127.0.0.1:${server.address().port}`;
-  return { requests, client: new Nearwatch([`${url}/a`, `${url}/b/`], options) };
-}
-
-const lines = (values) => values.map((value) => `${JSON.stringify(value)}\n`).join("");
-const answer =
-  (status, ...values) =>
-  (response) =>
-    response.writeHead(status).end(lines(values));
-const badGateway = (response) => response.writeHead(502).end("<html>Bad Gateway</html>");
-const cut = (response) => response.destroy();
-const closing =
-  (...events) =>
-  (response) =>
-    response.end(events.join(""));
-const hanging =
-  (...events) =>
-  (response) =>
-    response.write(events.join(""));
-
-const event = (name, data) => `event: ${name}\nid: ${data.position}\ndata: ${JSON.stringify(data)}\n\n`;
-const match = (position) => ({ id: `p${position}`, position, text: "vélo 🚲" });
-const delta = (position, order, added) => {
-  const insertions = added.flatMap((post, index) => [order.indexOf(post), index, 1.5]);
-  return event("results", { position, changes: [[0, order.length, ...insertions]], posts: added.map(match) });
-};
-const end = (position, id = "s") => event("end", { id, position, reason: "unsubscribed" });
-
-/** Everything that a watch tells its listener, once it is done. */
-async function hear(client, ids, options) {
-  const heard = { results: [], progress: [], ends: [], interruptions: [] };
-  const listener = {
-    onResult: ({ position, matches }) => heard.results.push([position, ...matches.map(({ id }) => id)]),
-    onProgress: (position) => heard.progress.push(position),
-    onEnd: (id) => heard.ends.push(id),
-    onInterruption: ({ message }) => heard.interruptions.push(message),
-  };
-  await client.watch(ids, listener, options).done;
-  return heard;
-}
+import {
+  answer,
+  badGateway,
+  closing,
+  cut,
+  delta,
+  end,
+  event,
+  hanging,
+  hear,
+  lines,
+  match,
+  POST,
+  scripted,
+} from "./scripted.js";
 
 test("writes made together share a batch, and a bad one fails alone", async (t) => {
   const refused = { error: { status: 400, detail: "k is 0" } };

@@ -1,5 +1,7 @@
 // A post's data as text. JSON.parse rounds long numbers and drops repeated keys, and Node 20 cannot give their source.
 
+/** @import { Match } from "./nearwatch.js" */
+
 /** A whole string, a bracket, a comma or a colon. What lies between these is numbers, words and spaces. */
 const TOKENS = /"[^"\\]*(?:\\.[^"\\]*)*"|[[\]{},:]/g;
 
@@ -7,8 +9,7 @@ const TOKENS = /"[^"\\]*(?:\\.[^"\\]*)*"|[[\]{},:]/g;
 const MATCH_DEPTH = 3;
 
 /**
- * Parses an event or the answer to a read, and gives each match that has `data` its `dataJson`. That
- * is not enumerable, so a match that is printed or copied has its data once.
+ * Parses an event or the answer to a read, and gives each match that has `data` its `dataJson`.
  * @param {string} json
  */
 export function parseResult(json) {
@@ -16,8 +17,42 @@ export function parseResult(json) {
   /** @type {object[]} */
   const matches = (result.posts ?? result.matches ?? []).filter((/** @type {object} */ match) => "data" in match);
   const texts = dataTexts(json);
-  for (const match of matches) Object.defineProperty(match, "dataJson", { value: texts.next().value });
+  for (const match of matches) withDataJson(match, texts.next().value);
   return result;
+}
+
+/**
+ * `dataJson` is not enumerable, so a post that is made from a match can be given other `data`. But
+ * `JSON.stringify` keeps it, since a saved match would otherwise lose its exact numbers.
+ * @template {object} T
+ * @param {T} match
+ * @param {string | void} dataJson
+ */
+function withDataJson(match, dataJson) {
+  return Object.defineProperties(match, { dataJson: { value: dataJson }, toJSON: { value: savedForm } });
+}
+
+/** @this {Match} */
+function savedForm() {
+  return { ...this, dataJson: this.dataJson };
+}
+
+/**
+ * A match that a caller has kept, as it was when it was heard.
+ * @param {Match} kept
+ * @returns {Match}
+ */
+export function restored(kept) {
+  const { dataJson, ...match } = kept;
+  return dataJson === undefined ? match : withDataJson({ ...match, data: JSON.parse(dataJson) }, dataJson);
+}
+
+/**
+ * False for a match that was kept without the text of its data.
+ * @param {Match} match
+ */
+export function isWhole(match) {
+  return match.data === undefined || match.dataJson !== undefined;
 }
 
 /**

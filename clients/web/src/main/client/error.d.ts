@@ -19,6 +19,16 @@ export declare function refusal(status: number, problem: {
     detail?: string;
 } | undefined): NearwatchError;
 /**
+ * Whether the request that failed may have taken effect.
+ * @param {NearwatchError} failure
+ */
+export declare function isInDoubt(failure: NearwatchError): boolean;
+/**
+ * A failure, as the outcome of a write of which some try may have taken effect.
+ * @param {NearwatchError} failure
+ */
+export declare function afterDoubt(failure: NearwatchError): NearwatchError;
+/**
  * A proxy's error page is not JSON.
  * @param {string} text
  */

@@ -24,6 +24,25 @@ export function refusal(status, problem) {
 }
 
 /**
+ * Whether the request that failed may have taken effect.
+ * @param {NearwatchError} failure
+ */
+export function isInDoubt(failure) {
+  return failure.passing && failure.status !== 429;
+}
+
+/**
+ * A failure, as the outcome of a write of which some try may have taken effect.
+ * @param {NearwatchError} failure
+ */
+export function afterDoubt(failure) {
+  if (isInDoubt(failure)) return failure;
+  const unknown = new NearwatchError(failure.status, `${failure.message}; an earlier try may have stored the write`);
+  unknown.passing = true;
+  return unknown;
+}
+
+/**
  * A proxy's error page is not JSON.
  * @param {string} text
  */

@@ -10,9 +10,9 @@ export const HELD_UP = "held\nup";
  * @param {() => Promise<Response>} open
  * @param {AbortController} connection
  * @param {Pulse} pulse
+ * @param {number} silenceMs How long to wait for a byte.
  */
-export async function* events(open, connection, pulse) {
-  const { silenceMs } = pulse;
+export async function* events(open, connection, pulse, silenceMs) {
   /** @type {<T>(pending: Promise<T>) => Promise<T>} */
   const inTime = (pending) => {
     const silent = () => connection.abort(new NearwatchError(0, `the stream was silent for ${silenceMs} ms`));

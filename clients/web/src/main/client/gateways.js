@@ -24,22 +24,40 @@ export class Gateways {
     this.current = Math.floor(Math.random() * urls.length);
   }
 
+  /** The same gateways, for a caller that moves among them by itself. */
+  fromNext() {
+    const other = new Gateways(this.urls, undefined, this.patienceMs);
+    other.headers = this.headers;
+    other.current = (this.current + 1) % this.urls.length;
+    return other;
+  }
+
   /**
-   * The body of a 2xx answer. Passing failures are retried, so the call must be repeatable.
+   * A call without a body. Passing failures are retried, so it must be repeatable.
    * @param {string} method
    * @param {string} path
-   * @param {string} [body]
    */
-  async call(method, path, body, patience = new Patience(this.patienceMs)) {
+  async call(method, path) {
+    const patience = new Patience(this.patienceMs);
     for (;;) {
       const gateway = this.current;
       try {
-        const answer = await this.send(gateway, path, { method, body, signal: AbortSignal.timeout(ANSWER_MS) });
-        return await answer.text();
+        return await this.ask(gateway, method, path);
       } catch (cause) {
         await patience.waitOut(this.blame(gateway, cause));
       }
     }
+  }
+
+  /**
+   * One try, which gives the body of a 2xx answer.
+   * @param {number} gateway
+   * @param {string} method
+   * @param {string} path
+   * @param {string} [body]
+   */
+  async ask(gateway, method, path, body) {
+    return (await this.send(gateway, path, { method, body, signal: AbortSignal.timeout(ANSWER_MS) })).text();
   }
 
   /**

@@ -129,7 +129,8 @@ export type Watch = {
  * @property {readonly Match[]} matches
  */
 /**
- * @typedef {object} Listener Positions never fall, even across reconnects.
+ * @typedef {object} Listener Positions never fall, even across reconnects. If a call returns a promise, the
+ *   next waits for it.
  * @property {(result: Result) => void} onResult First for each subscription, then on each change.
  * @property {(position: number) => void} [onProgress] Every latest result is still exact as of here.
  * @property {(position: number) => void} [onHeldUp] The connection lives, but has had no progress for too long:
@@ -161,7 +162,7 @@ export declare class Nearwatch {
      * @param {string | readonly string[]} urls The gateways.
      * @param {object} [options]
      * @param {string} [options.token] A bearer token.
-     * @param {number} [options.patienceMs] How long a write or a read is retried: a minute.
+     * @param {number} [options.patienceMs] How long a write or a read is retried, from the call: a minute.
      * @param {number} [options.silenceMs] How long a stream may be silent, or without progress: 8 s.
      */
     constructor(urls: string | readonly string[], { token, patienceMs, silenceMs }?: {

@@ -47,7 +47,8 @@ export { NearwatchError };
  */
 
 /**
- * @typedef {object} Listener Positions never fall, even across reconnects.
+ * @typedef {object} Listener Positions never fall, even across reconnects. If a call returns a promise, the
+ *   next waits for it.
  * @property {(result: Result) => void} onResult First for each subscription, then on each change.
  * @property {(position: number) => void} [onProgress] Every latest result is still exact as of here.
  * @property {(position: number) => void} [onHeldUp] The connection lives, but has had no progress for too long:
@@ -86,7 +87,7 @@ export class Nearwatch {
    * @param {string | readonly string[]} urls The gateways.
    * @param {object} [options]
    * @param {string} [options.token] A bearer token.
-   * @param {number} [options.patienceMs] How long a write or a read is retried: a minute.
+   * @param {number} [options.patienceMs] How long a write or a read is retried, from the call: a minute.
    * @param {number} [options.silenceMs] How long a stream may be silent, or without progress: 8 s.
    */
   constructor(urls, { token, patienceMs = 60_000, silenceMs = 8000 } = {}) {
@@ -137,7 +138,7 @@ export class Nearwatch {
     if (!(Number.isSafeInteger(known.position) && known.position >= 0)) {
       throw new TypeError(`known.position must be a position, got ${known.position}`);
     }
-    const silenceMs = this.#silenceMs + Math.max(0, progressMs - 1000);
+    const silenceMs = this.#silenceMs;
     const stream = new ResultStream(this.#gateways, live, listener, { progressMs, readToken, known, silenceMs });
     return { done: stream.run(), close: () => stream.close() };
   }

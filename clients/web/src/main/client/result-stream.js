@@ -1,4 +1,4 @@
-import { matchOf, parseResult } from "./data-json.js";
+import { isWhole, matchOf, parseResult, restored } from "./data-json.js";
 import { NearwatchError } from "./error.js";
 import { events, HELD_UP } from "./events.js";
 import { Patience } from "./patience.js";
@@ -23,6 +23,8 @@ export class ResultStream {
   #connection = new AbortController();
   #patience = new Patience(Infinity);
   #pulse;
+  /** Ends the wait for a step. */
+  #wake = () => {};
   /** @type {string | undefined} */
   #token;
 
@@ -37,10 +39,12 @@ export class ResultStream {
     this.live = live;
     this.listener = listener;
     this.options = options;
-    this.#pulse = new Pulse(options.silenceMs);
+    this.#pulse = new Pulse(options.silenceMs + Math.max(0, options.progressMs - 1000));
     this.#knownAt = options.known.position;
-    for (const { id, matches } of options.known.results ?? []) {
-      if (live.has(id)) this.#latest.set(id, [...matches]);
+    // The stream of a read token always begins with its result.
+    const kept = options.readToken === undefined ? options.known.results : [];
+    for (const { id, matches } of kept ?? []) {
+      if (live.has(id)) this.#latest.set(id, Array.from(matches, restored));
     }
     if (typeof options.readToken === "string") this.#token = options.readToken;
   }
@@ -48,15 +52,29 @@ export class ResultStream {
   close() {
     this.#closed = true;
     this.#connection.abort();
+    this.#wake();
   }
 
   async run() {
     while (this.live.size > 0 && !this.#closed) {
       for await (const step of this.#follow()) {
         if (this.#closed) return;
-        await step();
+        await this.#finish(step());
       }
     }
+  }
+
+  /**
+   * Waits for what a step has returned, but not beyond a close: a listener may be waiting for `done`.
+   * @param {unknown} returned
+   * @returns {Promise<unknown>}
+   */
+  #finish(returned) {
+    return new Promise((resolve, reject) => {
+      this.#wake = () => resolve(undefined);
+      Promise.resolve(returned).then(resolve, reject);
+      if (this.#closed) this.#wake();
+    });
   }
 
   /**
@@ -69,14 +87,15 @@ export class ResultStream {
     const connection = new AbortController();
     this.#connection = connection;
     try {
-      for await (const { name, data } of events(() => this.#open(gateway), connection, this.#pulse)) {
-        for (const step of this.#take(name, data)) yield () => void step();
+      const stream = events(() => this.#open(gateway), connection, this.#pulse, this.options.silenceMs);
+      for await (const { name, data } of stream) {
+        yield* this.#take(name, data);
         if (this.live.size === 0) return;
       }
     } catch (cause) {
       if (this.#closed) return;
       const failure = this.gateways.blame(gateway, cause);
-      if (failure.passing) yield () => void this.listener.onInterruption?.(failure);
+      if (failure.passing) yield () => this.listener.onInterruption?.(failure);
       yield () => this.#patience.waitOut(failure);
     } finally {
       connection.abort();
@@ -92,7 +111,7 @@ export class ResultStream {
       const body = JSON.stringify({
         subscriptions: this.#asked,
         // Changes can be asked for only if this holds the matches that the gateway will leave out.
-        compact: this.#knownAt === 0 || this.#asked.every((id) => this.#latest.has(id)),
+        compact: this.#knownAt === 0 || this.#asked.every((id) => this.#latest.get(id)?.every(isWhole)),
         min_position: this.#position || undefined,
         known_at: this.#knownAt || undefined,
       });
@@ -168,6 +187,7 @@ export class ResultStream {
   *#show(id, matches) {
     const position = this.#position;
     const before = this.#latest.get(id);
+    if (this.#knownAt === 0 && !before) this.#pulse.madeHeadway();
     this.#latest.set(id, Object.freeze(matches));
     const same = before?.length === matches.length && before.every((old, i) => old.position === matches[i].position);
     if (!same) yield () => this.listener.onResult({ id, position, matches });
@@ -183,7 +203,11 @@ export class ResultStream {
 async function fetchToken(source, signal) {
   const aborted = new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
   try {
-    return await Promise.race([aborted, Promise.resolve().then(source)]);
+    const token = await Promise.race([aborted, Promise.resolve().then(source)]);
+    if (typeof token !== "string" || !/^\s*[!-~]+\s*$/.test(token)) {
+      throw new TypeError("a token is one word of printable ASCII");
+    }
+    return token.trim();
   } catch (cause) {
     throw cause instanceof NearwatchError ? cause : new NearwatchError(0, `no read token could be had: ${cause}`);
   }

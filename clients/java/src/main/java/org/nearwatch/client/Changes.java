@@ -12,12 +12,13 @@ public final class Changes implements AutoCloseable {
 
   private final ChangeListener listener;
   private final EventReader reader;
+  final Pulse pulse;
   private ChangeQuery query;
 
   Changes(Gateways gateways, Duration silence, ChangeQuery query, ChangeListener listener) {
     this.query = query;
     this.listener = listener;
-    Pulse pulse = new Pulse(silence.plus(query.every()));
+    pulse = new Pulse(silence.plus(query.every()));
     reader = new EventReader(gateways, silence, pulse, new Events());
     reader.start("nearwatch-changes");
   }
@@ -48,6 +49,7 @@ public final class Changes implements AutoCloseable {
       } else if (event.equals("progress")) {
         long position = Json.answer(json, Progress.class).position();
         query = query.resumed(position);
+        pulse.progressed(position);
         reader.tell(() -> listener.onProgress(position));
       }
     }

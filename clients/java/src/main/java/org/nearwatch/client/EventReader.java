@@ -2,7 +2,6 @@ package org.nearwatch.client;
 
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads server-sent events on a thread of its own, and connects again until it is closed. */
@@ -32,7 +31,7 @@ final class EventReader {
   private final Source source;
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private final Thread thread = new Thread(this::run);
-  private Patience patience = endless();
+  private Patience patience = Patience.endless();
 
   EventReader(Gateways gateways, Duration silence, Pulse pulse, Source source) {
     this.gateways = gateways;
@@ -51,9 +50,12 @@ final class EventReader {
     return done;
   }
 
+  /** A listener that closes is not interrupted, since the reader sees the end when it returns. */
   void close() {
     done.complete(null);
-    thread.interrupt();
+    if (!thread.equals(Thread.currentThread())) {
+      thread.interrupt();
+    }
   }
 
   /** Whatever a listener throws ends the stream, and is never taken for a gateway's failure. */
@@ -65,10 +67,6 @@ final class EventReader {
     } catch (RuntimeException | Error e) {
       done.completeExceptionally(e);
     }
-  }
-
-  private static Patience endless() {
-    return new Patience(ChronoUnit.FOREVER.getDuration());
   }
 
   private boolean goesOn() {
@@ -126,7 +124,7 @@ final class EventReader {
         } else if (line.isBlank() && !data.isEmpty()) {
           source.take(event, data);
           data = "";
-          patience = endless();
+          patience = Patience.endless();
           pulse.heardEvent();
         }
       }

@@ -9,7 +9,9 @@ import java.net.http.HttpResponse;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +30,9 @@ final class Gateways {
   private final Duration patience;
   private final AtomicInteger current;
 
+  /** The URLs that have shown a bad certificate since any gateway last answered. */
+  private final Set<String> untrusted = ConcurrentHashMap.newKeySet();
+
   Gateways(HttpClient http, List<String> urls, @Nullable String token, Duration patience) {
     this.http = http;
     this.urls = urls;
@@ -36,21 +41,24 @@ final class Gateways {
     current = new AtomicInteger(ThreadLocalRandom.current().nextInt(urls.size()));
   }
 
-  Patience patience() {
-    return new Patience(patience);
+  /** The same gateways, for a caller that moves among them by itself. */
+  Gateways fromNext() {
+    var other = new Gateways(http, urls, token, patience);
+    other.current.set((current() + 1) % urls.size());
+    return other;
   }
 
-  /** The body of a 2xx answer. Passing failures are retried, so the call must be repeatable. */
-  String call(String method, String path, byte[] body, Patience waits) throws InterruptedException {
+  boolean isOutOfPatience(long sinceNanos) {
+    return Patience.isOver(patience, sinceNanos);
+  }
+
+  /** A call without a body. Passing failures are retried, so it must be repeatable. */
+  String call(String method, String path) throws InterruptedException {
+    var waits = new Patience(patience);
     while (true) {
       int gateway = current.get();
       try {
-        HttpResponse<String> answer =
-            send(gateway, method, path, body, HttpResponse.BodyHandlers.ofString());
-        if (answer.statusCode() / 100 == 2) {
-          return answer.body();
-        }
-        throw NearwatchException.of(answer.statusCode(), Json.orMissing(answer.body()));
+        return ask(gateway, method, path, new byte[0]);
       } catch (NearwatchException failure) {
         if (failure.isPassing()) {
           leave(gateway);
@@ -58,6 +66,16 @@ final class Gateways {
         waits.waitOut(failure);
       }
     }
+  }
+
+  /** One try, which gives the body of a 2xx answer. */
+  String ask(int gateway, String method, String path, byte[] body) throws InterruptedException {
+    HttpResponse<String> answer =
+        send(gateway, method, path, body, HttpResponse.BodyHandlers.ofString());
+    if (answer.statusCode() / 100 != 2) {
+      throw NearwatchException.of(answer.statusCode(), Json.orMissing(answer.body()));
+    }
+    return answer.body();
   }
 
   /**
@@ -95,7 +113,9 @@ final class Gateways {
     }
     CompletableFuture<HttpResponse<T>> answer = http.sendAsync(request.build(), handler);
     try {
-      return answer.get(ANSWER_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+      HttpResponse<T> response = answer.get(ANSWER_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+      untrusted.clear();
+      return response;
     } catch (TimeoutException e) {
       throw new NearwatchException(0, url + " did not answer in time");
     } catch (ExecutionException e) {
@@ -105,21 +125,30 @@ final class Gateways {
     }
   }
 
-  private static NearwatchException unreachable(String url, ExecutionException failure) {
+  private NearwatchException unreachable(String url, ExecutionException failure) {
     String why = "";
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof CertificateException) {
         String reason =
             cause.getCause() == null ? cause.getMessage() : cause.getCause().getMessage();
-        return new NearwatchException(
-            495, "the certificate of " + url + " is not trusted: " + reason);
+        return distrust(url, "the certificate of " + url + " is not trusted: " + reason);
       }
       if (cause instanceof ConnectException) {
-        return new NearwatchException(0, "cannot connect to " + url + "; is the cluster up?");
+        return NearwatchException.unsent(0, "cannot connect to " + url + "; is the cluster up?");
       }
       why = cause instanceof IOException ? ": " + cause.getMessage() : why;
     }
     String hint = url.startsWith("http:") ? " (a cluster with keys speaks only https)" : "";
     return new NearwatchException(0, "lost the connection to " + url + why + hint);
+  }
+
+  /** A bad certificate is one gateway's fault, until all have shown one. */
+  private NearwatchException distrust(String url, String message) {
+    untrusted.add(url);
+    if (!untrusted.containsAll(urls)) {
+      return NearwatchException.unsent(495, message);
+    }
+    untrusted.clear();
+    return new NearwatchException(495, message);
   }
 }

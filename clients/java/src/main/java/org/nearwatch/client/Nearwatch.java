@@ -93,7 +93,7 @@ public final class Nearwatch implements AutoCloseable {
   /** The result as of a position at or past all that was acknowledged or shown before. */
   public Result read(String id) throws InterruptedException {
     String path = "/v1/subscriptions/" + URLEncoder.encode(id, UTF_8);
-    return Json.answer(gateways.call("GET", path, new byte[0], gateways.patience()), Result.class);
+    return Json.answer(gateways.call("GET", path), Result.class);
   }
 
   /** Follows up to 100,000 subscriptions until the watch is closed. */
@@ -117,10 +117,13 @@ public final class Nearwatch implements AutoCloseable {
 
   /** Any other call that has no body and is safe to repeat, such as {@code GET /v1/cluster}. */
   public JsonNode call(String method, String path) throws InterruptedException {
-    return Json.orMissing(gateways.call(method, path, new byte[0], gateways.patience()));
+    return Json.orMissing(gateways.call(method, path));
   }
 
-  /** Waits for the writes that are under way. An open watch goes on until it is closed too. */
+  /**
+   * Waits until the future of every write is done, and what was chained to it has run. An open
+   * watch goes on until it is closed too.
+   */
   @Override
   public void close() {
     try {
@@ -196,7 +199,7 @@ public final class Nearwatch implements AutoCloseable {
       }
     }
 
-    /** How long a write or a read is retried. The default is a minute. */
+    /** How long a write or a read is retried, from the call. The default is a minute. */
     public Builder patience(Duration value) {
       patience = value;
       return this;

@@ -1,6 +1,7 @@
 package org.nearwatch.client;
 
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** The waits between the tries of one call: growing, jittered, and limited in all. */
@@ -19,10 +20,17 @@ final class Patience {
     this.limit = limit;
   }
 
+  static Patience endless() {
+    return new Patience(ChronoUnit.FOREVER.getDuration());
+  }
+
+  static boolean isOver(Duration limit, long sinceNanos) {
+    return Duration.ofNanos(System.nanoTime() - sinceNanos).compareTo(limit) > 0;
+  }
+
   /** Sleeps before the next try, or throws the failure if no try should follow. */
   void waitOut(NearwatchException failure) throws InterruptedException {
-    if (!failure.isPassing()
-        || Duration.ofNanos(System.nanoTime() - startNanos).compareTo(limit) > 0) {
+    if (!failure.isPassing() || isOver(limit, startNanos)) {
       throw failure;
     }
     Thread.sleep(millis / 2 + ThreadLocalRandom.current().nextLong(millis));

@@ -13,19 +13,23 @@ final class Pulse {
    */
   private static final int FIRST_SILENCES_TO_LEAVE = 4;
 
-  /** The wait doubles while leaving does not help, but a gateway that is cut off is still left. */
+  /**
+   * The wait doubles while leaving does not help, but a gateway that sends no event is still left.
+   * While events come it has no bound, or a stream that needs longer to catch up would never do so.
+   */
   private static final int MOST_SILENCES_TO_LEAVE = 16;
 
   /** All clients are held up at the same moment, so each leaves at a time of its own. */
   private final double jitter = ThreadLocalRandom.current().nextDouble(1, 1.5);
 
   private final long silenceNanos;
-  private int silencesToLeave = FIRST_SILENCES_TO_LEAVE;
+  private long silencesToLeave = FIRST_SILENCES_TO_LEAVE;
   private long progress;
   private boolean heldUp;
 
   // These describe the present connection.
   private long nanosSinceEvent;
+  private long nanosSinceHeadway;
   private long nanosSinceProgress;
   private boolean hasProgressed;
   private boolean hasWarned;
@@ -36,6 +40,7 @@ final class Pulse {
 
   void connected() {
     nanosSinceEvent = 0;
+    nanosSinceHeadway = 0;
     nanosSinceProgress = 0;
     hasProgressed = false;
     hasWarned = false;
@@ -49,8 +54,12 @@ final class Pulse {
   boolean waited(long nanos) {
     nanosSinceEvent += nanos;
     nanosSinceProgress += nanos;
-    if (nanosSinceEvent > jitter * silencesToLeave * silenceNanos) {
-      silencesToLeave = Math.min(2 * silencesToLeave, MOST_SILENCES_TO_LEAVE);
+    nanosSinceHeadway += nanos;
+    long bounded = Math.min(silencesToLeave, MOST_SILENCES_TO_LEAVE);
+    boolean isQuiet = nanosSinceEvent > jitter * bounded * silenceNanos;
+    if (isQuiet || nanosSinceHeadway > jitter * silencesToLeave * silenceNanos) {
+      silencesToLeave =
+          isQuiet ? Math.min(2 * bounded, MOST_SILENCES_TO_LEAVE) : 2 * silencesToLeave;
       throw new NearwatchException(0, "the stream made no progress");
     }
     boolean warns = !hasWarned && nanosSinceProgress > silenceNanos;
@@ -68,6 +77,11 @@ final class Pulse {
     nanosSinceEvent = 0;
   }
 
+  /** The stream has come nearer to its first progress, so this gateway is worth staying with. */
+  void madeHeadway() {
+    nanosSinceHeadway = 0;
+  }
+
   /**
    * Says whether to pass a progress on. Even a cluster that is held up begins a connection with the
    * position that it has reached, so that one must be new to count as a recovery.
@@ -77,6 +91,7 @@ final class Pulse {
       heldUp = false;
       hasWarned = false;
       nanosSinceProgress = 0;
+      nanosSinceHeadway = 0;
       silencesToLeave = FIRST_SILENCES_TO_LEAVE;
     }
     hasProgressed = true;

@@ -155,6 +155,9 @@ public final class Watch implements AutoCloseable {
   }
 
   private void show(String id, List<Match> result) {
+    if (knownAt == 0 && !latest.containsKey(id)) {
+      pulse.madeHeadway();
+    }
     if (!result.equals(latest.put(id, result))) {
       reader.tell(() -> listener.onResult(new Result(id, position, result)));
     }

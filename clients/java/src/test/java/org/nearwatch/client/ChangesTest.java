@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -49,6 +50,30 @@ class ChangesTest {
     assertThat(seen).hasSize(2);
     assertThat(seen.get(0).order()).containsExactly(11L, 3L);
     assertThat(seen.get(0).added()).map(Match::position).containsExactly(11L);
+  }
+
+  @Test
+  void aProgressCountsForThePulse() throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    var asked = new AtomicBoolean();
+    server.createContext(
+        "/v1/changes",
+        exchange -> {
+          exchange.sendResponseHeaders(asked.getAndSet(true) ? 403 : 200, 0);
+          exchange
+              .getResponseBody()
+              .write("event: progress\ndata: {\"position\":9}\n\n".getBytes(UTF_8));
+          exchange.close();
+        });
+    server.start();
+    try (Nearwatch client =
+            Nearwatch.at("http://127.0.0.1:" + server.getAddress().getPort()).connect();
+        Changes changes = client.changes(ChangeQuery.fromNow(), change -> {})) {
+      assertThatThrownBy(changes.done()::join).hasRootCauseMessage("HTTP status 403");
+      assertThat(changes.pulse.progress()).isEqualTo(9);
+    } finally {
+      server.stop(0);
+    }
   }
 
   @Test

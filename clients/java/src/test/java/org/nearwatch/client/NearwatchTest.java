@@ -216,6 +216,20 @@ class NearwatchTest {
   }
 
   @Test
+  void aListenerThatClosesItsWatchIsNotInterrupted() {
+    script.add(new Answer(200, delta(10, 1, 5), true));
+    var watch = new CompletableFuture<Watch>();
+    var interrupted = new CompletableFuture<Boolean>();
+    WatchListener closing =
+        result -> {
+          watch.join().close();
+          interrupted.complete(Thread.currentThread().isInterrupted());
+        };
+    watch.complete(client.watch(List.of("s"), closing));
+    assertThat(interrupted.join()).isFalse();
+  }
+
+  @Test
   void theListenerHearsThatASubscriptionWasLost() {
     script.add(
         new Answer(200, "event: end\ndata: {'id':'s','position':2,'reason':'lost'}\n\n", true));

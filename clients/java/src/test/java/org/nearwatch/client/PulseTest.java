@@ -44,15 +44,28 @@ class PulseTest {
     assertThat(waits.distinct().count()).isGreaterThan(10);
   }
 
+  @Test
+  void aBusyStreamWithoutProgressIsLeftButGetsEverLongerToCatchUp() {
+    for (int least = 32; least <= 512; least *= 2) {
+      assertThat(secondsToLeave(pulse, 7, pulse::heardEvent)).isBetween(least, least * 3 / 2 + 1);
+    }
+  }
+
   private static int secondsToLeave(Pulse pulse, long firstProgress) {
+    return secondsToLeave(pulse, firstProgress, () -> {});
+  }
+
+  private static int secondsToLeave(Pulse pulse, long firstProgress, Runnable eachSecond) {
     pulse.connected();
     pulse.progressed(firstProgress);
-    for (int seconds = 1; ; seconds++) {
+    for (int seconds = 1; seconds < 1000; seconds++) {
       try {
         pulse.waited(SECOND);
+        eachSecond.run();
       } catch (NearwatchException leaving) {
         return seconds;
       }
     }
+    return Integer.MAX_VALUE;
   }
 }

@@ -1,0 +1,226 @@
+package org.nearwatch.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sends what has gathered as one batch, one batch at a time, so that writes keep their order. */
+final class WriteQueue {
+  /** Four batches: the sender always has a full one, and a fast caller cannot fill the heap. */
+  private static final int QUEUED_LINES = 20_000;
+
+  /** Half of what a gateway takes in one batch. Long lines reach {@link #BATCH_BYTES} first. */
+  private static final int BATCH_LINES = 5000;
+
+  /** With one more line, a batch is still under the 1 MiB that nginx lets through. */
+  private static final int BATCH_BYTES = 768 << 10;
+
+  private final Gateways gateways;
+  private final @Nullable WriteQueue refused;
+  private final Deque<PendingWrite> queue = new ArrayDeque<>();
+  private final Thread sender = new Thread(this::run);
+  private boolean closed;
+
+  /** Callers that wait for room. Their writes are still taken after a close. */
+  private int blocked;
+
+  private Patience waits = Patience.endless();
+
+  /**
+   * Starts the sender.
+   *
+   * @param refused takes the writes that were refused singly; null if this is that queue
+   */
+  WriteQueue(String name, Gateways gateways, @Nullable WriteQueue refused) {
+    this.gateways = gateways;
+    this.refused = refused;
+    sender.setName(name);
+    sender.setDaemon(true);
+    sender.start();
+  }
+
+  /** Blocks while the queue is full. */
+  synchronized void put(PendingWrite write) throws InterruptedException {
+    if (closed) {
+      throw new IllegalStateException("the client is closed");
+    }
+    blocked++;
+    try {
+      while (!offer(write)) {
+        wait();
+      }
+    } finally {
+      blocked--;
+      notifyAll();
+    }
+  }
+
+  private synchronized boolean offer(PendingWrite write) {
+    if (queue.size() >= QUEUED_LINES) {
+      return false;
+    }
+    queue.add(write);
+    notifyAll();
+    return true;
+  }
+
+  /** Waits until every write has its outcome, or has been passed on as refused. */
+  void close() throws InterruptedException {
+    synchronized (this) {
+      closed = true;
+      notifyAll();
+    }
+    sender.join();
+  }
+
+  private void run() {
+    try {
+      for (List<PendingWrite> batch = take(); !batch.isEmpty(); batch = take()) {
+        send(batch);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Empty only at the end. */
+  private synchronized List<PendingWrite> take() throws InterruptedException {
+    while (queue.isEmpty() && (!closed || blocked > 0)) {
+      waits = Patience.endless();
+      wait();
+    }
+    List<PendingWrite> batch = new ArrayList<>();
+    for (int bytes = 0; !queue.isEmpty() && batch.size() < BATCH_LINES && bytes < BATCH_BYTES; ) {
+      bytes += queue.element().json.length + 1;
+      batch.add(queue.remove());
+    }
+    notifyAll();
+    return batch;
+  }
+
+  private void send(List<PendingWrite> batch) throws InterruptedException {
+    int gateway = gateways.current();
+    NearwatchException failure;
+    try {
+      failure = settle(batch, ask(gateway, batch));
+    } catch (NearwatchException whole) {
+      for (PendingWrite write : batch) {
+        write.inDoubt |= whole.isInDoubt();
+      }
+      if (!whole.isPassing()) {
+        batch.forEach(write -> write.giveUp(whole));
+        return;
+      }
+      failure = whole;
+    } catch (RuntimeException unforeseen) {
+      batch.forEach(write -> write.outcome.completeExceptionally(unforeseen));
+      return;
+    }
+    if (failure != null) {
+      gateways.leave(gateway);
+      if (requeue(batch, failure)) {
+        waits.waitOut(failure);
+      }
+    }
+  }
+
+  private List<JsonNode> ask(int gateway, List<PendingWrite> batch) throws InterruptedException {
+    var body = new ByteArrayOutputStream();
+    for (PendingWrite write : batch) {
+      body.writeBytes(write.json);
+      body.write('\n');
+    }
+    String text = gateways.ask(gateway, "POST", "/v1/batch", body.toByteArray());
+    List<JsonNode> answers = text.lines().map(Json::orMissing).toList();
+    if (answers.size() != batch.size()
+        || !answers.stream().allMatch(each -> isStored(each) || each.path("error").isObject())) {
+      throw new NearwatchException(502, "the answer to a batch was incomplete");
+    }
+    return answers;
+  }
+
+  /**
+   * Leaves in the batch only the writes that this queue must send again, and says why, or null if
+   * there are none. One that got a 5xx may have met a fault of the whole log, so it keeps its place
+   * until a later one is stored.
+   */
+  private @Nullable NearwatchException settle(List<PendingWrite> batch, List<JsonNode> answers) {
+    int lastStored = answers.size() - 1;
+    while (lastStored >= 0 && !isStored(answers.get(lastStored))) {
+      lastStored--;
+    }
+    List<PendingWrite> sent = List.copyOf(batch);
+    batch.clear();
+    NearwatchException failure = null;
+    for (int i = 0; i < sent.size(); i++) {
+      PendingWrite write = sent.get(i);
+      if (isStored(answers.get(i))) {
+        write.outcome.complete(receipt(answers.get(i)));
+        continue;
+      }
+      JsonNode error = answers.get(i).path("error");
+      NearwatchException refusal = NearwatchException.of(error.path("status").asInt(), error);
+      write.inDoubt |= refusal.isInDoubt();
+      if (!refusal.isPassing() && refusal.status() != 403) {
+        // The fault is in the write itself, so no earlier try stored it either.
+        write.outcome.completeExceptionally(refusal);
+      } else if (!refusal.isPassing() || gateways.isOutOfPatience(write.sinceNanos)) {
+        write.giveUp(refusal);
+        failure = refusal.isInDoubt() ? refusal : failure;
+      } else if (refused == null || (refusal.isInDoubt() && i > lastStored)) {
+        batch.add(write);
+        failure = refusal;
+      } else if (!refused.offer(write)) {
+        write.giveUp(refusal);
+      }
+    }
+    if (lastStored >= 0) {
+      moved();
+    }
+    return failure;
+  }
+
+  /** Waiting behind writes that are being stored takes no patience. */
+  private synchronized void moved() {
+    waits = Patience.endless();
+    if (refused != null) {
+      long now = System.nanoTime();
+      queue.forEach(write -> write.sinceNanos = now);
+    }
+  }
+
+  /** Fails all that are out of patience, sent or not, and says whether any are left. */
+  private synchronized boolean requeue(List<PendingWrite> batch, NearwatchException failure) {
+    if (refused == null) {
+      // These have lost their order already, and take turns.
+      queue.addAll(batch);
+    } else {
+      for (int i = batch.size() - 1; i >= 0; i--) {
+        queue.addFirst(batch.get(i));
+      }
+    }
+    for (PendingWrite write : queue) {
+      if (gateways.isOutOfPatience(write.sinceNanos)) {
+        write.giveUp(failure);
+      }
+    }
+    queue.removeIf(write -> write.outcome.isDone());
+    notifyAll();
+    return !queue.isEmpty();
+  }
+
+  private static boolean isStored(JsonNode answer) {
+    return answer.has("position");
+  }
+
+  private static Receipt receipt(JsonNode answer) {
+    return new Receipt(
+        answer.path("id").asText(),
+        answer.path("position").asLong(),
+        answer.path("duplicate").asBoolean());
+  }
+}

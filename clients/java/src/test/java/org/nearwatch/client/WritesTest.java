@@ -1,0 +1,194 @@
+package org.nearwatch.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ToIntBiFunction;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes to a server that refuses them singly or by the batch. It stands in for two gateways. */
+@Timeout(60)
+class WritesTest {
+  private final List<String> paths = new CopyOnWriteArrayList<>();
+  private final List<String> stored = new CopyOnWriteArrayList<>();
+
+  /** By the number of the request, from 1. */
+  private volatile IntUnaryOperator batchStatus = request -> 200;
+
+  /** By the request's path and the write's id. */
+  private volatile ToIntBiFunction<String, String> lineStatus = (path, id) -> 200;
+
+  private HttpServer server;
+
+  @BeforeEach
+  void start() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", this::answer);
+    server.start();
+  }
+
+  @AfterEach
+  void stop() {
+    server.stop(0);
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String path = exchange.getRequestURI().getPath();
+      paths.add(path);
+      String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      int status = batchStatus.applyAsInt(paths.size());
+      var out = new StringBuilder();
+      for (String line : status == 200 ? body.lines().toList() : List.<String>of()) {
+        String id = Json.orMissing(line).path("id").asText();
+        int own = lineStatus.applyAsInt(path, id);
+        if (own == 200) {
+          stored.add(id);
+        }
+        out.append(own == 200 ? "{\"position\":1}\n" : "{\"error\":{\"status\":" + own + "}}\n");
+      }
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(out.toString().getBytes(UTF_8));
+    }
+  }
+
+  private Nearwatch connect(Duration patience) {
+    String url = "http://127.0.0.1:" + server.getAddress().getPort();
+    return Nearwatch.at(url + "/a", url + "/b").patience(patience).connect();
+  }
+
+  private Nearwatch connect() {
+    return connect(Duration.ofHours(1));
+  }
+
+  private static Post post(String id) {
+    return new Post(id, 1, 2, "bike", null, null);
+  }
+
+  private static NearwatchException failureOf(CompletableFuture<Receipt> write) {
+    return (NearwatchException) write.handle((receipt, failure) -> failure.getCause()).join();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {429, 503})
+  void aLineThatOneGatewayRefusesGoesToTheOther(int status) throws InterruptedException {
+    lineStatus = (path, id) -> path.equals(paths.get(0)) ? status : 200;
+    try (Nearwatch client = connect(Duration.ofSeconds(20))) {
+      client.post(post("p")).join();
+    }
+    assertThat(paths).containsExactlyInAnyOrder("/a/v1/batch", "/b/v1/batch");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {429, 503})
+  void refusedWritesHoldUpNoOther(int status) throws InterruptedException {
+    var isFull = new AtomicBoolean(true);
+    lineStatus = (path, id) -> id.startsWith("refused") && isFull.get() ? status : 200;
+    try (Nearwatch client = connect()) {
+      List<CompletableFuture<Receipt>> refused = new ArrayList<>();
+      for (int round = 0; round < 3; round++) {
+        for (int i = 0; i < 2000; i++) {
+          refused.add(client.post(post("refused")));
+        }
+        client.post(post("other")).join();
+      }
+      assertThat(refused).noneMatch(CompletableFuture::isDone);
+      isFull.set(false);
+    }
+    assertThat(stored).hasSize(6003);
+  }
+
+  @Test
+  void aWriteInDoubtIsNotOvertaken() throws InterruptedException {
+    var asked = new CompletableFuture<Void>();
+    lineStatus = (path, id) -> asked.complete(null) || paths.size() < 3 ? 503 : 200;
+    try (Nearwatch client = connect()) {
+      client.post(post("first"));
+      asked.join();
+      client.post(post("second"));
+    }
+    assertThat(stored).containsExactly("first", "second");
+  }
+
+  @Test
+  void queuedWritesShareTheirPatience() throws InterruptedException {
+    var queued = new CompletableFuture<Integer>();
+    batchStatus = request -> queued.join();
+    List<CompletableFuture<Receipt>> writes = new ArrayList<>();
+    try (Nearwatch client = connect(Duration.ZERO)) {
+      for (int i = 0; i < 200; i++) {
+        writes.add(client.post(Post.of(1, 2, "bike ".repeat(3000))));
+      }
+      queued.complete(503);
+    }
+    assertThat(writes).allMatch(write -> failureOf(write).isPassing());
+    assertThat(paths).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "503, 401, 200, true",
+    "503, 200, 403, true",
+    "429, 401, 200, false",
+    "503, 200, 400, false"
+  })
+  void aRefusalIsFinalOnlyIfNoTryCanHaveStoredTheWrite(
+      int first, int second, int line, boolean passing) throws InterruptedException {
+    batchStatus = request -> request == 1 ? first : second;
+    lineStatus = (path, id) -> line;
+    try (Nearwatch client = connect()) {
+      NearwatchException failure = failureOf(client.post(post("p")));
+      assertThat(failure.status()).isEqualTo(Math.max(second, line));
+      assertThat(failure.isPassing()).isEqualTo(passing);
+    }
+  }
+
+  @Test
+  void closeWaitsForEveryFutureAndItsContinuation() throws InterruptedException {
+    var chained = new CompletableFuture<Integer>();
+    batchStatus = request -> chained.join();
+    var heard = new AtomicInteger();
+    try (Nearwatch client = connect()) {
+      for (int i = 0; i < 200; i++) {
+        client
+            .post(post("p"))
+            .thenRun(() -> LockSupport.parkNanos(5_000_000))
+            .thenRun(heard::incrementAndGet);
+      }
+      chained.complete(200);
+    }
+    assertThat(heard).hasValue(200);
+  }
+
+  @Test
+  void aContinuationMayClose() throws InterruptedException {
+    var chained = new CompletableFuture<Integer>();
+    batchStatus = request -> chained.join();
+    Nearwatch client = connect();
+    CompletableFuture<Void> closed = client.post(post("first")).thenRun(client::close);
+    CompletableFuture<Receipt> last = client.post(post("last"));
+    CompletableFuture<Boolean> wasDone = closed.thenApply(nothing -> last.isDone());
+    chained.complete(200);
+    assertThat(wasDone.join()).isTrue();
+  }
+}

@@ -1,0 +1,196 @@
+import { afterDoubt, isInDoubt, jsonOrNothing, NearwatchError, refusal } from "./error.js";
+import { Patience } from "./patience.js";
+
+/** @import { Gateways } from "./gateways.js" */
+/** @import { Receipt } from "./nearwatch.js" */
+
+/**
+ * @typedef {object} Line A write, from the call to its outcome.
+ * @property {string} json
+ * @property {number} since When its patience began.
+ * @property {boolean} inDoubt Some try may have stored it.
+ * @property {(receipt: Receipt) => void} resolve
+ * @property {(cause: unknown) => void} reject
+ */
+
+/** A caller cannot be blocked, only refused, so there is room for a long loop that awaits nothing. */
+export const QUEUED_WRITES = 100_000;
+
+/** Half of what a gateway takes in one batch. Long lines reach `BATCH_BYTES` first. */
+const BATCH_LINES = 5000;
+
+/** With one more line of the greatest length, a batch is still under the 1 MiB that nginx lets through. */
+const BATCH_BYTES = 768 << 10;
+
+const NOT_ASCII = /[^ -~]/g;
+
+/** Sends whatever has gathered as one batch, one batch at a time, so that writes keep their order. */
+export class WriteQueue {
+  /** @type {Line[]} */
+  #queue = [];
+  #sending = false;
+  #waits = new Patience(Infinity);
+  #gateways;
+  #refused;
+
+  /**
+   * @param {Gateways} gateways
+   * @param {WriteQueue} [refused] Takes the writes that were refused singly, unless this is that queue.
+   */
+  constructor(gateways, refused) {
+    this.#gateways = gateways;
+    this.#refused = refused;
+  }
+
+  /**
+   * Says whether there was room.
+   * @param {Line} line
+   */
+  offer(line) {
+    if (this.#queue.length >= QUEUED_WRITES) return false;
+    this.#queue.push(line);
+    if (!this.#sending) {
+      this.#sending = true;
+      queueMicrotask(() => this.#drain());
+    }
+    return true;
+  }
+
+  async #drain() {
+    this.#waits = new Patience(Infinity);
+    while (this.#queue.length > 0) {
+      let count = 0;
+      for (let bytes = 0; count < Math.min(this.#queue.length, BATCH_LINES) && bytes < BATCH_BYTES; count++) {
+        bytes += mostBytes(this.#queue[count].json);
+      }
+      await this.#send(this.#queue.splice(0, count));
+    }
+    this.#sending = false;
+  }
+
+  /** @param {Line[]} lines */
+  async #send(lines) {
+    const gateway = this.#gateways.current;
+    let open = lines;
+    let failure;
+    try {
+      ({ open, failure } = this.#settle(lines, await this.#ask(gateway, lines)));
+      if (!failure) return;
+      this.#gateways.blame(gateway, failure);
+    } catch (cause) {
+      failure = this.#gateways.blame(gateway, cause);
+      for (const line of lines) line.inDoubt ||= isInDoubt(failure) && !wasNeverSent(cause);
+      if (!failure.passing) {
+        for (const line of lines) giveUp(line, failure);
+        return;
+      }
+    }
+    this.#requeue(open, failure);
+    if (this.#queue.length > 0) await this.#waits.waitOut(failure);
+  }
+
+  /**
+   * @param {number} gateway
+   * @param {Line[]} lines
+   */
+  async #ask(gateway, lines) {
+    const text = await this.#gateways.ask(gateway, "POST", "/v1/batch", lines.map(({ json }) => json).join("\n"));
+    const answers = text.trimEnd().split("\n").map(jsonOrNothing);
+    if (answers.length !== lines.length || !answers.every((answer) => isStored(answer) || answer?.error)) {
+      throw new NearwatchError(502, "the answer to a batch was incomplete");
+    }
+    return answers;
+  }
+
+  /**
+   * Gives the writes that this queue must send again, and why. One that got a 5xx may have met a fault of the
+   * whole log, so it keeps its place until a later one is stored.
+   * @param {Line[]} lines
+   * @param {any[]} answers
+   */
+  #settle(lines, answers) {
+    const lastStored = answers.map(isStored).lastIndexOf(true);
+    const open = [];
+    let failure;
+    for (const [i, line] of lines.entries()) {
+      const { id, position, duplicate = false, error } = answers[i];
+      if (isStored(answers[i])) {
+        line.resolve({ id, position, duplicate });
+        continue;
+      }
+      const refused = refusal(error.status, error);
+      line.inDoubt ||= isInDoubt(refused);
+      if (!refused.passing && refused.status !== 403) {
+        // The fault is in the write itself, so no earlier try stored it either.
+        line.reject(refused);
+      } else if (!refused.passing || this.#isOutOfPatience(line)) {
+        giveUp(line, refused);
+        if (isInDoubt(refused)) failure = refused;
+      } else if (!this.#refused || (isInDoubt(refused) && i > lastStored)) {
+        open.push(line);
+        failure = refused;
+      } else if (!this.#refused.offer(line)) {
+        giveUp(line, refused);
+      }
+    }
+    if (lastStored >= 0) this.#moved();
+    return { open, failure };
+  }
+
+  /** Waiting behind writes that are being stored takes no patience. */
+  #moved() {
+    this.#waits = new Patience(Infinity);
+    const now = performance.now();
+    if (this.#refused) for (const line of this.#queue) line.since = now;
+  }
+
+  /**
+   * Fails all that are out of patience, sent or not.
+   * @param {Line[]} open
+   * @param {NearwatchError} failure
+   */
+  #requeue(open, failure) {
+    // Refused writes have lost their order already, and take turns.
+    const all = this.#refused ? open.concat(this.#queue) : this.#queue.concat(open);
+    this.#queue = [];
+    for (const line of all) {
+      if (this.#isOutOfPatience(line)) giveUp(line, failure);
+      else this.#queue.push(line);
+    }
+  }
+
+  /** @param {Line} line */
+  #isOutOfPatience(line) {
+    return performance.now() - line.since >= this.#gateways.patienceMs;
+  }
+}
+
+/**
+ * For a failure that says nothing of earlier tries.
+ * @param {Line} line
+ * @param {NearwatchError} failure
+ */
+function giveUp(line, failure) {
+  line.reject(line.inDoubt ? afterDoubt(failure) : failure);
+}
+
+/** @param {any} answer */
+function isStored(answer) {
+  return answer?.position !== undefined;
+}
+
+/**
+ * Node tells this, and a browser does not.
+ * @param {any} thrown By `fetch`.
+ */
+function wasNeverSent(thrown) {
+  return thrown.cause?.code === "ECONNREFUSED";
+}
+
+/**
+ * No less than the size in UTF-8 with a line break, since a character is at most three bytes.
+ * @param {string} line
+ */
+function mostBytes(line) {
+  return line.length + 1 + 2 * (line.match(NOT_ASCII)?.length ?? 0);
+}

@@ -1,0 +1,80 @@
+// Writes that are refused, singly or by the batch.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { answer, badGateway, lines, POST, scripted } from "./scripted.js";
+
+const LIMIT = { timeout: 60_000 };
+
+/** Answers each line with the status that `statusOf` gives its id and the request's URL. */
+const byLine = (statusOf) => (response, body) => {
+  const statuses = body.split("\n").map((line) => statusOf(JSON.parse(line).id, response.req.url));
+  response.end(lines(statuses.map((status) => (status === 200 ? { position: 1 } : { error: { status } }))));
+};
+
+for (const status of [429, 503]) {
+  test(`a line that one gateway answers with ${status} goes to the other`, LIMIT, async (t) => {
+    const script = [byLine((_, url) => (url === requests[0].url ? status : 200))];
+    const { client, requests } = await scripted(t, script, { patienceMs: 20_000 });
+    await client.post(POST);
+    assert.deepEqual(requests.map(({ url }) => url).sort(), ["/a/v1/batch", "/b/v1/batch"]);
+  });
+
+  test(`lines that get ${status} hold up no other`, LIMIT, async (t) => {
+    let isFull = true;
+    const { client } = await scripted(t, [byLine((id) => (id === "refused" && isFull ? status : 200))]);
+    const refused = [];
+    for (let round = 0; round < 3; round++) {
+      for (let i = 0; i < 2000; i++) refused.push(client.post({ ...POST, id: "refused" }));
+      await client.post(POST);
+    }
+    isFull = false;
+    assert.equal((await Promise.all(refused)).length, 6000);
+  });
+}
+
+test("a write in doubt is not overtaken", LIMIT, async (t) => {
+  const stored = [];
+  let second;
+  const inDoubt = byLine(() => {
+    second ??= client.post({ ...POST, id: "second" });
+    return 503;
+  });
+  const { client } = await scripted(t, [inDoubt, inDoubt, byLine((id) => stored.push(id) && 200)]);
+  await client.post({ ...POST, id: "first" });
+  await second;
+  assert.deepEqual(stored, ["first", "second"]);
+});
+
+test("queued writes share their patience", LIMIT, async (t) => {
+  const { client, requests } = await scripted(t, [badGateway], { patienceMs: 0 });
+  const long = { ...POST, text: "bike ".repeat(3000) };
+  const outcomes = await Promise.allSettled(Array.from({ length: 200 }, () => client.post(long)));
+  assert.ok(outcomes.every(({ reason }) => reason.passing));
+  assert.equal(requests.length, 1);
+});
+
+test("waiting behind writes that are being stored takes no patience", LIMIT, async (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const stored = byLine(() => 200);
+  const slowly = (response, body) => {
+    now += 100_000;
+    stored(response, body);
+  };
+  const { client, requests } = await scripted(t, [slowly, answer(429), stored]);
+  await Promise.all(Array.from({ length: 5001 }, () => client.post(POST)));
+  assert.equal(requests.length, 3);
+});
+
+test("a refusal is final only if no try can have stored the write", LIMIT, async (t) => {
+  for (const [script, status, passing] of [
+    [[badGateway, answer(401)], 401, true],
+    [[byLine(() => 503), byLine(() => 403)], 403, true],
+    [[answer(429), answer(401)], 401, false],
+    [[badGateway, byLine(() => 400)], 400, false],
+  ]) {
+    const { client } = await scripted(t, script);
+    await assert.rejects(client.post(POST), { status, passing });
+  }
+});
