@@ -78,6 +78,9 @@ public final class Protocol {
   /** A flag of WATCH: so has every later one. */
   public static final int KEEPS_NO_BODIES = 4;
 
+  /** A flag of WATCH: its group lacks a copy, so it may use the room that is kept for a loss. */
+  public static final int STANDS_IN = 8;
+
   /**
    * A message is sent once it has this many bytes of entries, which bounds the time to decode it.
    */

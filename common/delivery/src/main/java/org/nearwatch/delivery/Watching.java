@@ -7,7 +7,8 @@ import org.nearwatch.core.record.SubscriptionKey;
 /**
  * What a reader asks of a stream.
  *
- * @param keys kept, so not to be changed; null stands for an id that was never issued
+ * @param keys kept, so not to be changed, but to clear one that has ended; null stands for an id
+ *     that was never issued
  * @param minPosition no event comes before it
  * @param knownAt the reader holds each result as of this position or a later one; 0 if it has none
  * @param delta whether a result leaves out the bodies that the reader has

@@ -162,6 +162,7 @@ class OverloadTest {
       matcher.maxRequests = 50;
       matcher.boot(0);
     }
+    rig.world.runFor(3000);
     List<SubscriptionKey> keys = rig.subscribeMany(70, 1, 1);
     CheckedSink first = rig.watch(keys.subList(0, 40));
     rig.awaitFresh(first, 1000);

@@ -37,12 +37,14 @@ final class TestMatcher {
 
   int diskMillis = 5;
   int coldReads;
+  int mostFetches;
   int maxRequests = DeliveryServer.MAX_REQUESTS;
   int bodiesRead;
 
   private final TestFeed feed;
   private final Map<Integer, Engine> engines = new TreeMap<>();
   private DeliveryServer server;
+  private int fetches;
   private int tick;
   private int newestSeen;
   private int quietPolls;
@@ -93,9 +95,11 @@ final class TestMatcher {
     @Override
     public void fetch(int group, long[] positions, Consumer<byte[][]> done) {
       coldReads += (int) LongStream.of(positions).filter(at -> at <= coldThrough).count();
+      mostFetches = Math.max(mostFetches, ++fetches);
       loop.schedule(
           diskMillis,
           () -> {
+            fetches--;
             if (bodiesDamaged) {
               server.remove(group);
             }

@@ -168,7 +168,8 @@ final class MatcherLink implements LinkHandler {
         case Protocol.FULL -> {
           Interest interest = asked.remove(in.varlong());
           if (interest != null) {
-            interest.refused("matcher %s serves as many watches as it may".formatted(name));
+            String what = interest instanceof Read ? "reads" : "watches";
+            interest.refused("matcher %s serves as many %s as it may".formatted(name, what));
           }
         }
         default -> throw new MalformedException(kind + " is no kind of delivery entry");

@@ -116,6 +116,18 @@ final class Source {
     return !copies.isEmpty();
   }
 
+  /** Whether the preferred copy has failed, or is the only one that has not. */
+  boolean lacksACopy() {
+    boolean hasPreferred = false;
+    boolean hasOther = false;
+    for (RemoteCopy each : copies) {
+      boolean isPreferred = each.link.name.equals(preferred);
+      hasPreferred |= isPreferred && each.isSound();
+      hasOther |= !isPreferred && each.isSound();
+    }
+    return !hasPreferred || !hasOther;
+  }
+
   /** The copy that has come furthest, if there is any. */
   @Nullable RemoteCopy ahead() {
     RemoteCopy ahead = null;

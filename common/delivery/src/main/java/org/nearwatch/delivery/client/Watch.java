@@ -162,6 +162,7 @@ final class Watch extends Interest {
   void ask(RemoteCopy copy) {
     Version newest = later != null ? later : due;
     int flags = answered ? Protocol.RESUMES : 0;
+    flags |= copy.source.lacksACopy() ? Protocol.STANDS_IN : 0;
     if (keepsNone) {
       flags |= Protocol.ALL_BODIES | Protocol.KEEPS_NO_BODIES;
     } else if (!owner.isDelta() && newest == null && kept == null) {

@@ -34,6 +34,9 @@ public final class WatchStream {
   /** A first result has no position to be behind, so it is judged by time: most of the 2 s. */
   private static final int FIRST_RESULT_MILLIS = 1500;
 
+  /** An ended watch keeps some 50 bytes of arrays, here and in the sink, against 300 if live. */
+  private static final int ENDED_A_PLACE = 6;
+
   private static final SubscriptionKey NEVER_ISSUED = new SubscriptionKey(0, 0, 0, 0, 0);
 
   private final Watching request;
@@ -98,7 +101,7 @@ public final class WatchStream {
     position = Math.max(1, Math.max(request.minPosition(), knownAt));
     wroteMillis = now() - Linger.MOST_MILLIS;
     excuse();
-    tally.watches.addAndGet(live);
+    tally.watches.addAndGet(places());
     streams.opened(this);
   }
 
@@ -136,7 +139,7 @@ public final class WatchStream {
     }
     directory.appointments.cancel(position, waker);
     directory.stopWaiting(waker);
-    tally.watches.addAndGet(-live);
+    tally.watches.addAndGet(-places());
     streams.closed(this);
   }
 
@@ -377,10 +380,16 @@ public final class WatchStream {
 
   private void end(int index, EventSink.Ending ending) {
     watches[index] = null;
+    int before = places();
     live--;
-    tally.watches.decrementAndGet();
+    tally.watches.addAndGet(places() - before);
     unflushed++;
     sink.end(index, position, ending);
+  }
+
+  /** What it takes of the gateway's limit on watches. */
+  private int places() {
+    return live + (watches.length - live) / ENDED_A_PLACE;
   }
 
   private boolean hasEveryAnswer() {

@@ -23,15 +23,16 @@ import org.nearwatch.engine.Engine;
  * The server alone calls its {@code setWatched} and {@code drainChanged}.
  */
 public final class DeliveryServer {
-  /** Watches and waiting reads of all gateways together, at about 130 bytes each. */
+  /** New watches of all gateways together, at about 130 bytes each. See {@link Places}. */
   public static final int MAX_REQUESTS = 2_000_000;
 
   /** Often enough to keep heartbeats within half of their time while the feed rests. */
   private static final int PATROL_MILLIS = Protocol.HEARTBEAT_MILLIS / 2;
 
+  final Places places;
+
   private final Loop loop;
   private final Bodies bodies;
-  private final int maxRequests;
   private final Int2ObjectMap<ServedCopy> byGroup = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<ServedCopy> bySerial = new Int2ObjectOpenHashMap<>();
   private final List<GatewayTrunk> gateways = new ArrayList<>();
@@ -55,7 +56,7 @@ public final class DeliveryServer {
   public DeliveryServer(Env env, Bodies bodies, int maxRequests) {
     this.loop = env.loop();
     this.bodies = bodies;
-    this.maxRequests = maxRequests;
+    places = new Places(maxRequests);
     answers = new Slicer(loop, this::answerSome, this::flush);
     patrol = loop.every(PATROL_MILLIS, this::flush);
     env.network().serve(Protocol.SERVICE, link -> new GatewayTrunk(this, link));
@@ -169,11 +170,6 @@ public final class DeliveryServer {
 
   @Nullable ServedCopy copy(int serial) {
     return bySerial.get(serial);
-  }
-
-  /** Those that resume may go as far again, so that a lost matcher's watches fit on any other. */
-  boolean hasRoom(boolean resumes) {
-    return tally.requests < (resumes ? 2L : 1L) * maxRequests;
   }
 
   /** Has first answers and due frames sent soon. */

@@ -31,9 +31,6 @@ import org.nearwatch.delivery.server.Request.State;
  * apart, and holds up no other.
  */
 final class GatewayLink {
-  /** Keeps a disk busy, and holds at most 10 MiB of the largest results. */
-  private static final int MOST_FETCHES = 32;
-
   /** A request whose body is not to be had tries again this often, and holds no fetch meanwhile. */
   private static final long RETRY_MILLIS = 250;
 
@@ -128,7 +125,7 @@ final class GatewayLink {
     if (!credit.isLeft()) {
       return false;
     }
-    Request request = fetches < MOST_FETCHES ? cold.poll() : null;
+    Request request = server.places.mayFetch(fetches) ? cold.poll() : null;
     request = request == null ? owed.poll() : request;
     if (request != null) {
       answer(request, NOTHING_FETCHED, _ -> false);
@@ -220,7 +217,7 @@ final class GatewayLink {
     request.known = known;
     request.flags = flags;
     request.width = width;
-    if (server.hasRoom(request.has(Protocol.RESUMES))) {
+    if (server.places.take(request)) {
       requests.put(id, request);
       tally.requests++;
       copy.admit(request);
@@ -244,7 +241,7 @@ final class GatewayLink {
               owe(request);
             }
           });
-    } else if (fetches < MOST_FETCHES) {
+    } else if (server.places.mayFetch(fetches)) {
       fetch(request, fetched);
     } else {
       request.state = State.OWED;
@@ -269,12 +266,12 @@ final class GatewayLink {
   private void fetch(Request request, Long2ObjectFunction<byte[]> earlier) {
     long[] positions = frame.missing();
     request.state = State.FETCHING;
-    fetches++;
+    server.places.fetchBegan(++fetches);
     bodies.fetch(
         request.copy.group,
         positions,
         records -> {
-          fetches--;
+          server.places.fetchEnded(--fetches);
           if (request.state == State.FETCHING) {
             Long2ObjectMap<byte[]> fetched = new Long2ObjectArrayMap<>(positions, records);
             answer(
@@ -294,6 +291,7 @@ final class GatewayLink {
     request.copy.drop(request);
     request.state = State.DONE;
     requests.remove(request.id);
+    server.places.give(request);
     tally.requests--;
   }
 }

@@ -48,6 +48,9 @@ final class Request {
   /** Those of {@link Protocol#WATCH}. */
   int flags;
 
+  /** It came here because another copy had failed. */
+  boolean isInherited;
+
   /** How many watches its stream has. */
   int width;
 

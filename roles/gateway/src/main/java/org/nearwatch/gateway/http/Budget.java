@@ -26,8 +26,17 @@ final class Budget {
     used.addAndGet(-amount);
   }
 
+  /** Over half is taken, so it is time to get some back. */
+  boolean isShort() {
+    return used.get() > capacity / 2;
+  }
+
   boolean isOverdrawn() {
     return used.get() > capacity;
+  }
+
+  boolean isOverdrawnTwice() {
+    return used.get() > 2 * capacity;
   }
 
   long used() {

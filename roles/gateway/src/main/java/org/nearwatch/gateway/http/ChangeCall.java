@@ -69,7 +69,7 @@ final class ChangeCall implements ChangeSink {
     Part part = part(query.text("part"));
     int everyMillis = (int) query.number("every_ms", 0, SLOWEST_EVERY_MILLIS, EVERY_MILLIS);
     var call = new ChangeCall(shared, exchange, caller);
-    StreamThread thread = requireNonNull(shared.streamThreads().get(call.channel.eventLoop()));
+    StreamThread thread = shared.threadOf(call.channel);
     // Not from inside the decoder, which a stream takes out of the pipeline.
     exchange.onEventLoop(() -> thread.streamer().changes(after, part, everyMillis, call));
   }
@@ -136,9 +136,15 @@ final class ChangeCall implements ChangeSink {
       channel.pipeline().fireExceptionCaught(e);
       return;
     }
-    shared.metrics().sent(out.size());
-    channel
-        .writeAndFlush(channel.alloc().ioBuffer(out.size()).writeBytes(out.array(), 0, out.size()))
+    int length = out.size();
+    shared.metrics().sent(length);
+    Budget unsent = shared.unsentBytes();
+    boolean hasRoom = !unsent.isOverdrawnTwice();
+    unsent.take(length);
+    exchange
+        .outlet()
+        .write(channel.alloc().ioBuffer(length).writeBytes(out.array(), 0, length), length, hasRoom)
+        .addListener(_ -> unsent.give(length))
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
         // As a timer, so that the loop first serves its sockets.
         .addListener(_ -> channel.eventLoop().schedule(this::onWritten, 0, NANOSECONDS));

@@ -58,6 +58,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
    */
   private static final long DROPPED_BYTES = 4L * Limits.BODY_BYTES;
 
+  final Outlet outlet;
+
   private final Channel channel;
   private final Shared shared;
   private final Consumer<Exchange> dispatcher;
@@ -79,6 +81,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.shared = shared;
     this.dispatcher = dispatcher;
+    outlet = new Outlet(channel, shared.threadOf(channel).waiting());
     admitted = Door.hasAdmitted(channel);
     sweeper =
         channel
@@ -161,13 +164,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
         new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
   }
 
-  ChannelFuture send(FullHttpResponse response) {
+  ChannelFuture send(FullHttpResponse response, boolean hasRoom) {
     // A client that is refused instead of told to continue may or may not send its body.
     keepAlive &= !retiring && !awaitsContinue;
     requestRead |= awaitsContinue;
     response.headers().set("connection", keepAlive ? "keep-alive" : "close");
-    return channel
-        .writeAndFlush(response)
+    return outlet
+        .write(response, response.content().readableBytes(), hasRoom)
         .addListener(
             sent -> {
               answerSent = true;
@@ -270,19 +273,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (stream != null) {
       stream.sweep().run();
       checkToken();
-    } else if (ageSeconds >= PATIENCE_SECONDS || !admitted || hoardsAnAnswer()) {
+    } else if (ageSeconds >= PATIENCE_SECONDS || !admitted) {
       channel.close();
     } else if (exchange != null && !requestRead && quietSeconds > STALLED_BODY_SECONDS) {
       abort(exchange, new Problem(408, "the body stalled for " + STALLED_BODY_SECONDS + " s"));
     }
-  }
-
-  private boolean hoardsAnAnswer() {
-    return exchange != null
-        && exchange.isAnswered()
-        && !answerSent
-        && quietSeconds > 2 * SWEEP_SECONDS
-        && shared.unsentBytes().isOverdrawn();
   }
 
   /** The cause's own message is left out: it may quote a line that holds a token. */

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOption;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.delivery.EventSink;
 import org.nearwatch.delivery.Post;
@@ -25,8 +26,9 @@ final class EventStream implements EventSink {
   /*
    * A stream may have a window of bytes that the kernel has not taken yet, and past that it is not
    * given events. Many slow readers could still add up, so their bytes also count against a shared
-   * budget. While that is overdrawn every window shrinks to one event, and a reader that has been
-   * stuck for a second is cut off; it resumes with the newest state when it returns.
+   * budget. While that is short every window shrinks, and the outlet cuts off readers that are
+   * stuck. While it is overdrawn, so is a reader whose socket does not take a large write at once.
+   * Either resumes with the newest state when it returns.
    */
 
   /** Two of the largest posts. Each watch adds 256 bytes, about one small event. */
@@ -38,8 +40,11 @@ final class EventStream implements EventSink {
   /** Up to this window the socket's buffer is fixed. A wider stream needs the kernel's tuning. */
   private static final int NARROW_BYTES = 128 << 10;
 
-  /** Longer than a lost packet holds up a reader that is still there. */
-  private static final long STUCK_NANOS = 1_000_000_000;
+  /** With one more ordinary event, a write is still one that may always wait. */
+  private static final int SHRUNK_WINDOW_BYTES = Outlet.SMALL_BYTES / 2;
+
+  /** A narrow socket does not take more at once, so without room it is not worth rendering. */
+  private static final int HOPELESS_BYTES = 2 * LEAST_WINDOW_BYTES;
 
   /** With the time between sweeps, this stays under the 8 s of silence that the clients allow. */
   private static final long QUIET_NANOS = 2_000_000_000;
@@ -51,18 +56,21 @@ final class EventStream implements EventSink {
 
   private final Shared shared;
   private final Caller caller;
-  private final Events events;
   private final Results results;
 
   private final JsonOut unflushed;
 
   private final Channel channel;
+  private final Outlet outlet;
   private final boolean forEventSource;
   private final int windowBytes;
   private final ChannelFutureListener onSent = _ -> sent();
 
   /** The lengths of the writes that the kernel has not taken yet. */
   private final IntArrayFIFOQueue unsent = new IntArrayFIFOQueue(2);
+
+  /** Null once delivery has ceased to count the ids, which a stuck reader must not keep. */
+  private @Nullable Events events;
 
   private long unsentBytes;
   private boolean wasFull;
@@ -80,6 +88,7 @@ final class EventStream implements EventSink {
     unflushed = thread.unflushed();
     unanswered = exchange;
     channel = exchange.channel();
+    outlet = exchange.outlet();
     forEventSource = exchange.isForEventSource();
     windowBytes = Math.min(LEAST_WINDOW_BYTES + 256 * events.keys().size(), MOST_WINDOW_BYTES);
   }
@@ -100,7 +109,11 @@ final class EventStream implements EventSink {
 
   @Override
   public void result(int index, long position, long[] order, List<Post> matches) {
-    events.result(unflushed, results, index, position, order, matches);
+    if (shared.unsentBytes().isOverdrawn() && bodyBytes(matches) > HOPELESS_BYTES) {
+      outlet.cutOff();
+      return;
+    }
+    events().result(unflushed, results, index, position, order, matches);
     if (firstPosition == 0) {
       firstPosition = position;
     }
@@ -113,18 +126,18 @@ final class EventStream implements EventSink {
 
   @Override
   public void end(int index, long position, Ending reason) {
-    events.end(unflushed, index, position, reason);
+    events().end(unflushed, index, position, reason);
   }
 
   @Override
   public void progress(long position) {
-    events.flush(unflushed);
+    events().flush(unflushed);
     Events.progress(unflushed, position);
   }
 
   @Override
   public void flush() {
-    events.flush(unflushed);
+    events().flush(unflushed);
     int length = unflushed.size();
     ByteBuf bytes = channel.alloc().ioBuffer(length).writeBytes(unflushed.array(), 0, length);
     unflushed.clear();
@@ -138,11 +151,11 @@ final class EventStream implements EventSink {
 
   @Override
   public boolean isWritable() {
-    boolean overdrawn = shared.unsentBytes().isOverdrawn();
-    if (overdrawn && unsentBytes > 0 && System.nanoTime() - movedAtNanos > STUCK_NANOS) {
-      channel.eventLoop().execute(channel::close);
+    if (events == null || !channel.isOpen()) {
+      return false;
     }
-    boolean full = unsentBytes + unflushed.size() >= (overdrawn ? 1 : windowBytes);
+    int window = shared.unsentBytes().isShort() ? SHRUNK_WINDOW_BYTES : windowBytes;
+    boolean full = unsentBytes + unflushed.size() + events.pendingBytes() >= window;
     wasFull |= full;
     return !full;
   }
@@ -199,8 +212,9 @@ final class EventStream implements EventSink {
     }
     unsentBytes += length;
     unsent.enqueue(length);
+    boolean hasRoom = !shared.unsentBytes().isOverdrawn();
     shared.unsentBytes().take(length);
-    channel.writeAndFlush(bytes).addListener(onSent);
+    outlet.write(bytes, length, hasRoom).addListener(onSent);
   }
 
   private void sent() {
@@ -214,7 +228,17 @@ final class EventStream implements EventSink {
     }
   }
 
+  private Events events() {
+    return Objects.requireNonNull(events);
+  }
+
+  private static int bodyBytes(List<Post> posts) {
+    return posts.stream().mapToInt(post -> post.record().length).sum();
+  }
+
   private void closeWhenSent() {
+    events = null;
+    watch = null;
     channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
   }
 }

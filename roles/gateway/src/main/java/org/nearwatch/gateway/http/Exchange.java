@@ -24,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.json.Answers;
@@ -40,6 +41,8 @@ final class Exchange {
   static final String NDJSON = "application/x-ndjson";
 
   private static final String EVENT_STREAM = "text/event-stream; charset=utf-8";
+  private static final String NO_ROOM =
+      "this gateway holds its limit of answers that are not read yet";
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
   final HttpRequest request;
@@ -67,6 +70,10 @@ final class Exchange {
 
   Channel channel() {
     return connection.channel();
+  }
+
+  Outlet outlet() {
+    return connection.outlet;
   }
 
   void routed(Endpoint to) {
@@ -179,7 +186,16 @@ final class Exchange {
   /** Refuses a request whose answer may be large while readers are not taking theirs. */
   void requireRoomToAnswer() {
     if (shared.unsentBytes().isOverdrawn()) {
-      throw Problem.busy("this gateway holds its limit of answers that are not read yet");
+      throw Problem.busy(NO_ROOM);
+    }
+  }
+
+  /** Answers a request that has changed nothing, or refuses it if its answer finds no room. */
+  void answerIfRoom(String type, int length, Supplier<byte[]> content) {
+    if (length > Outlet.SMALL_BYTES && shared.unsentBytes().isOverdrawn()) {
+      fail(Problem.busy(NO_ROOM));
+    } else {
+      answer(200, type, content.get());
     }
   }
 
@@ -210,19 +226,24 @@ final class Exchange {
     answer(status, type, content, shared.unsentBytes());
   }
 
-  /** Counts the content against a budget until it has left. */
+  /**
+   * Counts the content against a budget until it has left. Receipts and the operator's figures are
+   * wanted most when it has run out, so they may take as much again before they are cut off.
+   */
   void answer(int status, String type, byte[] content, Budget unsent) {
-    unsent.take(content.length);
+    int length = content.length;
+    boolean hasRoom = !unsent.isOverdrawnTwice();
+    unsent.take(length);
     inOrder(
         () -> {
           if (!finish()) {
-            unsent.give(content.length);
+            unsent.give(length);
             return;
           }
           if (endpoint != Endpoint.READY) {
             shared.metrics().answered(status);
           }
-          headers.set(CONTENT_TYPE, type).setInt(CONTENT_LENGTH, content.length);
+          headers.set(CONTENT_TYPE, type).setInt(CONTENT_LENGTH, length);
           if (status == 429 || status == 503) {
             headers.set(RETRY_AFTER, "1");
           } else if (status == 401) {
@@ -237,7 +258,7 @@ final class Exchange {
                       : Unpooled.wrappedBuffer(content),
                   headers,
                   EmptyHttpHeaders.INSTANCE);
-          connection.send(response).addListener(_ -> unsent.give(content.length));
+          connection.send(response, hasRoom).addListener(_ -> unsent.give(length));
         });
   }
 

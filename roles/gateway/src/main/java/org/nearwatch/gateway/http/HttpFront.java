@@ -139,6 +139,7 @@ public final class HttpFront implements AutoCloseable {
             new Budget(capacity.connections()),
             new Budget(capacity.requestBytes()),
             new Budget(capacity.unsentBytes()));
+    shared.streamThreads().forEach(this::reviewOutlets);
     headBytes = new Budget(capacity.headBytes());
     door = new Door(shared.connections(), capacity.pastLimit());
     dispatcher = new RequestDispatcher(shared, new Origins(allowedOrigins, keys == null), demo);
@@ -159,6 +160,11 @@ public final class HttpFront implements AutoCloseable {
   /** The port that it listens on. */
   public int port() {
     return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  /** What clients have yet to read of answers and events. */
+  long unsentBytes() {
+    return shared.unsentBytes().used();
   }
 
   /**
@@ -195,6 +201,11 @@ public final class HttpFront implements AutoCloseable {
       threads.put(each, made.syncUninterruptibly().getNow());
     }
     return threads;
+  }
+
+  private void reviewOutlets(EventExecutor loop, StreamThread thread) {
+    Runnable review = () -> thread.waiting().review(shared.unsentBytes());
+    loop.scheduleWithFixedDelay(review, Outlet.REVIEW_MILLIS, Outlet.REVIEW_MILLIS, MILLISECONDS);
   }
 
   /** Serves a {@link Rehearsal} on a loopback port of its own, by the same rules as the API. */
@@ -284,7 +295,7 @@ public final class HttpFront implements AutoCloseable {
     status.figure("http_connections", shared.connections().used());
     status.figure("http_connections_limit", shared.connections().capacity());
     status.figure("http_request_bytes", shared.requestBytes().used());
-    status.figure("http_unsent_bytes", shared.unsentBytes().used());
+    status.figure("http_unsent_bytes", unsentBytes());
     status.figure("http_head_bytes", headBytes.used());
     for (String fault : shared.tokens().faults()) {
       status.trouble(Trouble.Harm.AT_RISK, fault + ": tokens cannot be added to it or revoked");

@@ -128,7 +128,8 @@ final class OperatorCalls {
 
   private static void answerFeed(
       Exchange exchange, List<Tick> ticks, long after, int limit, Seal seal) {
-    exchange.answer(200, Exchange.NDJSON, RecordJson.feed(ticks, after, limit, seal));
+    byte[] page = RecordJson.feed(ticks, after, limit, seal);
+    exchange.answerIfRoom(Exchange.NDJSON, page.length, () -> page);
   }
 
   private void show(Exchange exchange, String type, Function<ClusterView, byte[]> render) {

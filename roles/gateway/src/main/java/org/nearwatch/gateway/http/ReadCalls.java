@@ -2,7 +2,6 @@ package org.nearwatch.gateway.http;
 
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.ReadOutcome;
@@ -50,7 +49,6 @@ final class ReadCalls {
   void result(Exchange exchange, String id, Query query) {
     long minPosition = minPosition(query);
     SubscriptionKey key = open(id);
-    exchange.requireRoomToAnswer();
     exchange.onNode(
         () -> shared.node().read(key, minPosition, outcome -> answer(exchange, id, key, outcome)));
   }
@@ -116,8 +114,7 @@ final class ReadCalls {
       long minPosition,
       long knownAt,
       int progressMillis) {
-    StreamThread thread =
-        Objects.requireNonNull(shared.streamThreads().get(exchange.channel().eventLoop()));
+    StreamThread thread = shared.threadOf(exchange.channel());
     if (!thread.streamer().hasRoomToWatch(events.keys().size())) {
       throw Problem.busy("this gateway watches as many subscriptions as it can");
     }
@@ -132,7 +129,7 @@ final class ReadCalls {
     switch (outcome) {
       case ReadOutcome.Found found -> {
         results.read(scratch.clear(), id, key, found);
-        exchange.answer(200, Exchange.JSON, scratch.toBytes());
+        exchange.answerIfRoom(Exchange.JSON, scratch.size(), scratch::toBytes);
       }
       case ReadOutcome.Gone(long position) ->
           exchange.fail(

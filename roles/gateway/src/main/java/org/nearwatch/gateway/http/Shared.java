@@ -1,7 +1,9 @@
 package org.nearwatch.gateway.http;
 
+import io.netty.channel.Channel;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.access.Tokens;
@@ -19,4 +21,8 @@ record Shared(
     Map<EventExecutor, StreamThread> streamThreads,
     Budget connections,
     Budget requestBytes,
-    Budget unsentBytes) {}
+    Budget unsentBytes) {
+  StreamThread threadOf(Channel channel) {
+    return Objects.requireNonNull(streamThreads.get(channel.eventLoop()));
+  }
+}

@@ -9,9 +9,10 @@ import org.nearwatch.gateway.json.Results;
  *
  * @param unflushed lent to every stream, and so empty again at the end of each one's turn
  */
-record StreamThread(Streamer streamer, Results results, JsonOut unflushed, LoopLoad load) {
+record StreamThread(
+    Streamer streamer, Results results, JsonOut unflushed, LoopLoad load, Outlet.Waiting waiting) {
   /** To be called on that loop. */
   StreamThread(Streamer streamer) {
-    this(streamer, new Results(), new JsonOut(), new LoopLoad());
+    this(streamer, new Results(), new JsonOut(), new LoopLoad(), new Outlet.Waiting());
   }
 }

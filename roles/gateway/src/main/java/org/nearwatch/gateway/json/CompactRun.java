@@ -31,6 +31,10 @@ final class CompactRun {
     out.raw("\ndata: {\"position\":").number(position).raw(",\"changes\":[");
   }
 
+  int postBytes() {
+    return postBytes;
+  }
+
   boolean hasRoom(JsonOut out, long at) {
     return at == position && out.size() - start + postBytes < EVENT_BYTES;
   }

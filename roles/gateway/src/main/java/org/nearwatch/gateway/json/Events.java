@@ -14,6 +14,8 @@ import org.nearwatch.gateway.Seal;
  * grows with the number of ids, and then used on its connection's event loop.
  */
 public final class Events {
+  private static final byte[] ENDED = {};
+
   private final List<@Nullable SubscriptionKey> keys;
   private final byte[][] quotedIds;
   private final double[] pins;
@@ -40,7 +42,7 @@ public final class Events {
     }
   }
 
-  /** The key of each id in turn, or null for one that was never issued. */
+  /** The key of each id in turn, or null for one that was never issued or has ended. */
   public List<@Nullable SubscriptionKey> keys() {
     return keys;
   }
@@ -80,9 +82,17 @@ public final class Events {
     }
   }
 
+  /** The bytes that {@link #flush} would add, near enough. */
+  public int pendingBytes() {
+    return run == null ? 0 : run.postBytes();
+  }
+
+  /** A subscription's last event, which lets go of its id. */
   public void end(JsonOut out, int index, long position, EventSink.Ending reason) {
     flush(out);
     begin(out, "event: end\nid: ", index, position);
+    quotedIds[index] = ENDED;
+    keys.set(index, null);
     out.raw(
         switch (reason) {
           case UNSUBSCRIBED -> ",\"reason\":\"unsubscribed\"}\n\n";

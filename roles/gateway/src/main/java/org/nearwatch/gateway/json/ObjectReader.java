@@ -10,13 +10,17 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import io.netty.buffer.ByteBufUtil;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.gateway.Problem;
 
 /** Walks the fields of one JSON object, and turns whatever is wrong with it into a problem. */
@@ -38,16 +42,24 @@ final class ObjectReader {
               StreamReadConstraints.builder()
                   .maxNestingDepth(Limits.DEPTH)
                   .maxNumberLength(Limits.WRITE_BYTES)
+                  .maxStringLength(Limits.WRITE_BYTES)
                   .build())
           .build();
 
+  private static final String NAME_RULE = "1 to " + Limits.NAME_BYTES + " bytes long";
+  private static final String HUGE = "a string of over " + Limits.WRITE_BYTES + " characters";
+
   final JsonParser parser;
-  private final CharBuffer text;
+  private final byte[] bytes;
+  private final int start;
+  private final int end;
   private String field = "";
 
-  private ObjectReader(JsonParser parser, CharBuffer text) {
+  private ObjectReader(JsonParser parser, byte[] bytes, int start, int end) {
     this.parser = parser;
-    this.text = text;
+    this.bytes = bytes;
+    this.start = start;
+    this.end = end;
   }
 
   /**
@@ -58,9 +70,10 @@ final class ObjectReader {
    */
   static int read(byte[] bytes, int from, int to, List<String> names, FieldHandler handler) {
     int start = afterByteOrderMark(bytes, from, to);
-    CharBuffer text = decoded(bytes, start, to);
-    try (JsonParser parser = JSON.createParser(text.array(), 0, text.length())) {
-      return new ObjectReader(parser, text).walk(names, handler);
+    try (JsonParser parser = parserOf(bytes, start, to)) {
+      return new ObjectReader(parser, bytes, start, to).walk(names, handler);
+    } catch (CharacterCodingException _) {
+      throw Problem.invalid("the body must be UTF-8, but has bytes of another encoding");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -80,12 +93,15 @@ final class ObjectReader {
         "field " + Problem.quote(name) + " is unknown; the fields are " + String.join(", ", names));
   }
 
-  private static CharBuffer decoded(byte[] bytes, int from, int to) {
-    try {
-      return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, from, to - from));
-    } catch (CharacterCodingException _) {
-      throw Problem.invalid("the body must be UTF-8, but has bytes of another encoding");
+  /** A long body is decoded in pieces, so that neither it nor one of its values is ever copied. */
+  private static JsonParser parserOf(byte[] bytes, int from, int to) throws IOException {
+    CharsetDecoder strict = StandardCharsets.UTF_8.newDecoder();
+    if (to - from > Limits.WRITE_BYTES) {
+      return JSON.createParser(
+          new InputStreamReader(new ByteArrayInputStream(bytes, from, to - from), strict));
     }
+    CharBuffer text = strict.decode(ByteBuffer.wrap(bytes, from, to - from));
+    return JSON.createParser(text.array(), 0, text.length());
   }
 
   private int walk(List<String> names, FieldHandler handler) throws IOException {
@@ -134,7 +150,7 @@ final class ObjectReader {
     return Problem.invalid(
         "the body must be valid JSON, but fails at byte %d%s: %s"
             .formatted(
-                utf8(0, place).length,
+                skip(start, place.getCharOffset()) - start,
                 field.isEmpty() ? "" : ", in or after " + field,
                 Problem.shorten(cause)));
   }
@@ -157,7 +173,10 @@ final class ObjectReader {
     return switch (token) {
       case START_OBJECT -> "an object";
       case START_ARRAY -> "an array";
-      case VALUE_STRING -> Problem.quote(parser.getText());
+      case VALUE_STRING -> {
+        String string = stringUnlessHuge();
+        yield string == null ? HUGE : Problem.quote(string);
+      }
       default -> Problem.shorten(parser.getText());
     };
   }
@@ -191,11 +210,13 @@ final class ObjectReader {
   /** An id or a key. */
   String name() throws IOException {
     requireString();
-    String name = parser.getText();
+    String name = stringUnlessHuge();
+    if (name == null) {
+      throw Problem.invalid(field, NAME_RULE, HUGE);
+    }
     int length = ByteBufUtil.utf8Bytes(name);
     if (length == 0 || length > Limits.NAME_BYTES) {
-      throw Problem.invalid(
-          field, "1 to " + Limits.NAME_BYTES + " bytes long", length + " bytes: " + shown());
+      throw Problem.invalid(field, NAME_RULE, length + " bytes: " + shown());
     }
     return name;
   }
@@ -217,14 +238,29 @@ final class ObjectReader {
 
   /** Checks the value and copies it as it was spelled, but on one line. */
   void copyTo(JsonOut out) throws IOException {
-    int start = (int) parser.currentTokenLocation().getCharOffset();
+    long before = parser.currentTokenLocation().getCharOffset();
     parser.skipChildren().finishToken();
-    byte[] spelled = utf8(start, parser.currentLocation());
-    out.compacted(spelled, 0, spelled.length);
+    int from = skip(start, before);
+    out.compacted(bytes, from, skip(from, parser.currentLocation().getCharOffset() - before));
   }
 
-  private byte[] utf8(int from, JsonLocation to) {
-    int end = Math.clamp(to.getCharOffset(), from, text.length());
-    return new String(text.array(), from, end - from).getBytes(StandardCharsets.UTF_8);
+  /** Null for one that the parser will not copy, which only a watch is long enough to hold. */
+  private @Nullable String stringUnlessHuge() throws IOException {
+    try {
+      return parser.getText();
+    } catch (StreamConstraintsException _) {
+      return null;
+    }
+  }
+
+  /** Where in the bytes the parser's characters end, so many after a place. */
+  private int skip(int from, long chars) {
+    int at = from;
+    for (long left = chars; left > 0 && at < end; ) {
+      int length = Math.max(1, Integer.numberOfLeadingZeros(~(bytes[at] << 24)));
+      at += length;
+      left -= length == 4 ? 2 : 1;
+    }
+    return Math.min(at, end);
   }
 }
