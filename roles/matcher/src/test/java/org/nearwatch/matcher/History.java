@@ -99,11 +99,11 @@ final class History {
   }
 
   /** The log has lost the post at this position. */
-void forget(long position) {
-posts.remove(position);
-}
+  void forget(long position) {
+    posts.remove(position);
+  }
 
-boolean isLost(SubscriptionKey key) {
+  boolean isLost(SubscriptionKey key) {
     return lost.test(key);
   }
 

@@ -40,10 +40,10 @@ class LeapTest {
     Plan survivor = cluster.plan();
     long kept = cluster.entries();
     cluster.stopWatching();
-cluster.history.post();
-cluster.await("the post", cluster.history::isQuiet);
-long lost = cluster.history.position();
-cluster.history.forget(lost);
+    cluster.history.post();
+    cluster.await("the post", cluster.history::isQuiet);
+    long lost = cluster.history.position();
+    cluster.history.forget(lost);
     cluster.await("m1 to see it", () -> cluster.status("m1").position() == lost);
     cluster.await("m2 to see it", () -> cluster.status("m2").position() == lost);
     List<String> routers = List.of("r1", "r2");
