@@ -277,7 +277,7 @@ final class Pool {
     // Patience doubles with each move, so that an ask gets its answer however slow all are.
     long patience = PATIENCE_MILLIS << Math.min(ask.moves, 8);
     int kind = kind(ask, newest);
-    RouterLink to = null;
+    RouterLink to;
     if (!isHeard(from) && (ask.moves == 0 || ask.tick > newest)) {
       to = first(ask, this::isHeard);
     } else if (waited > patience && waited > patience + 2 * typicalWait(kind, from)) {
@@ -288,8 +288,12 @@ final class Pool {
                   isHeard(other)
                       && other.newestTick >= ask.tick
                       && waited > patience + other.usualWaitMillis[kind]);
+    } else {
+      return;
     }
     if (to == null) {
+      // Those that declined it may have become able since, and it must not wait here for ever.
+      ask.declined.clear();
       return;
     }
     boolean mayBeSent = ask.tick <= newest;

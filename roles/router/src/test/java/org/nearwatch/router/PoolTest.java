@@ -97,6 +97,28 @@ class PoolTest {
   }
 
   @Test
+  void aRouterThatDeclinedWhileItStartedIsAskedAgainWhenTheOtherTurnsSlow() {
+    RoutingCluster cluster = new RoutingCluster(2, 4);
+    NodeSpec first = cluster.routers.getFirst();
+    NodeSpec second = cluster.routers.getLast();
+    cluster.node(first).kill();
+    SlowFeed slow = new SlowFeed(cluster.node(first).boot());
+    cluster.start(first, slow.env());
+    cluster.node(second).kill();
+    SlowFeed starting = new SlowFeed(cluster.node(second).boot());
+    starting.gapMillis = 300;
+    cluster.start(second, starting.env());
+    List<Matcher> matchers = List.of(cluster.matcher(1, 2, 3), cluster.matcher(1, 4));
+    cluster.world.runFor(2000);
+    starting.gapMillis = 0;
+    cluster.world.runFor(2000);
+
+    slow.gapMillis = 100;
+
+    playKeepingUp(cluster, matchers, 300);
+  }
+
+  @Test
   void routersThatAreAllSlowByTurnsKeepTheirTicks() {
     RoutingCluster cluster = new RoutingCluster(3, 4);
     List<Matcher> matchers = warmUp(cluster);
