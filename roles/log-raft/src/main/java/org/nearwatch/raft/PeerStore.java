@@ -18,6 +18,7 @@ import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.Text;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.log.LogNode;
 import org.nearwatch.log.LogPoint;
 import org.nearwatch.log.Restoration;
 import org.slf4j.Logger;
@@ -94,6 +95,7 @@ final class PeerStore {
     if (!peer.name().equals(name)) {
       throw new ForeignDiskException("the log node " + Text.printable(peer.name()), name);
     }
+    stepOverDamage(peer, unreadableIsDamaged);
     try {
       RatisFiles.Log log = ratis.mend(released, unreadableIsDamaged);
       LogEntryProto configuration = log.configuration();
@@ -105,6 +107,42 @@ final class PeerStore {
       cluster = ClusterId.UNKNOWN;
       return Standing.EMPTY;
     }
+  }
+
+  /**
+   * Damage to entries that the feed's checkpoint covers costs no later ones, which may be the last
+   * of their kind. The log begins after the damage instead.
+   */
+  private void stepOverDamage(Peer self, boolean unreadableIsDamaged) throws IOException {
+    List<SoundRuns.Run> runs;
+    try {
+      runs = ratis.soundRuns(released);
+    } catch (IOException e) {
+      if (unreadableIsDamaged) {
+        return;
+      }
+      throw e;
+    }
+    if (runs.size() <= 1 && runs.stream().noneMatch(run -> run.afterDamage() || leavesGap(run))) {
+      return;
+    }
+    LogPoint covered = released.max(LogNode.checkpointed(disk));
+    for (SoundRuns.Run run : runs) {
+      if (run.entries().contains(covered) && (run.afterDamage() || leavesGap(run))) {
+        LOG.warn(
+            "the Raft log is damaged before entry {}, and now begins there",
+            run.entries().getFirst().index());
+        release(self, covered);
+        if (run.afterDamage()) {
+          ratis.beginWith(run);
+        }
+        return;
+      }
+    }
+  }
+
+  private boolean leavesGap(SoundRuns.Run run) {
+    return run.entries().getFirst().index() > released.index() + 1;
   }
 
   /** What another node lacks of this log, or the first part of that. Not while Ratis runs. */

@@ -37,9 +37,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads and edits Ratis's own files while its server is stopped, and syncs them while it runs. This
- * is the only class that knows their names and layouts, and the one to check when Ratis is
- * upgraded. Every call blocks.
+ * Reads and edits Ratis's own files while its server is stopped, and syncs them while it runs. It,
+ * {@link SoundRuns} and {@link MembersRecord} alone know their names and layouts, and must be
+ * checked when Ratis is upgraded. Every call blocks.
  */
 final class RatisFiles {
   private static final Logger LOG = LoggerFactory.getLogger(RatisFiles.class);
@@ -159,11 +159,15 @@ final class RatisFiles {
     }
     Path newest = all.getLast().getPath();
     // Through memory, since a copy by the file system might share the old file's blocks.
+    writeAnew(newest, Files.readAllBytes(newest));
+  }
+
+  private void writeAnew(Path file, byte[] data) throws IOException {
     Path draft = current.resolve("renewed.tmp");
     try {
-      Files.write(draft, Files.readAllBytes(newest));
+      Files.write(draft, data);
       sync(draft);
-      Files.move(draft, newest, ATOMIC_MOVE);
+      Files.move(draft, file, ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(draft);
     }
@@ -182,11 +186,25 @@ final class RatisFiles {
     return vote;
   }
 
+  /** What is sound of the log from about {@code released} on. A read that fails is thrown. */
+  List<SoundRuns.Run> soundRuns(LogPoint released) throws IOException {
+    finishPurge(released);
+    return SoundRuns.of(segments().stream().map(LogSegmentPath::getPath).toList());
+  }
+
+  /** Gives a run a file of its own. Once all before it is released, the log begins with it. */
+  void beginWith(SoundRuns.Run run) throws IOException {
+    String name = run.file().getFileName().toString();
+    String first = Long.toString(run.entries().getFirst().index());
+    writeAnew(current.resolve(name.replaceFirst("\\d+", first)), SoundRuns.fileFrom(run));
+  }
+
   /**
    * Cuts the log back to its longest sound beginning, and drops it if it then does not lead up to
    * {@code released}. What is left is a log that this peer could have had earlier.
    *
-   * @param unreadableIsDamaged otherwise a read that fails is thrown, and that file left as it is
+   * @param unreadableIsDamaged otherwise a failed read of the members is thrown. Ratis's reader
+   *     takes one of a segment for damage, so call {@link #soundRuns} first.
    */
   Log mend(LogPoint released, boolean unreadableIsDamaged) throws IOException {
     Scan scan = new Scan(released, readMembers(unreadableIsDamaged));
@@ -194,10 +212,6 @@ final class RatisFiles {
     boolean sound = true;
     for (LogSegmentPath segment : segments()) {
       if (sound) {
-        if (!unreadableIsDamaged) {
-          // Ratis's reader takes a failed read for the end of what is sound.
-          Files.readAllBytes(segment.getPath());
-        }
         sound = scan.read(segment);
       } else {
         Files.delete(segment.getPath());

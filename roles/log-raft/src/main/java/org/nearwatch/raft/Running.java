@@ -163,9 +163,12 @@ final class Running {
     replyOnceSynced(answer, reply, loop.nowMillis() + SYNC_PATIENCE_MILLIS);
   }
 
-  /** The end may become a floor, which nobody could meet if a crash then took it from this disk. */
+  /**
+   * The end may become a floor, which nobody could meet if a crash then took it from this disk. But
+   * a disk that hangs is not waited for, since no other node can start without an answer.
+   */
   private void replyOnceSynced(Answer answer, Consumer<Answer> reply, long deadlineMillis) {
-    if (ratis.hasSynced(answer.standing().end().index())) {
+    if (ratis.hasSynced(answer.standing().end().index()) || isStalled()) {
       reply.accept(answer);
     } else if (loop.nowMillis() < deadlineMillis) {
       loop.schedule(SYNC_POLL_MILLIS, () -> replyOnceSynced(answer, reply, deadlineMillis));

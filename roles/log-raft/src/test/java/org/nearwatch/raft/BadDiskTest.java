@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.log.Samples;
+import org.nearwatch.testkit.KnownBug;
 
 /** The leader's disk goes bad in one way or another, and the two sound nodes must go on. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -77,6 +79,30 @@ class BadDiskTest {
     log.awaitReady(sound);
     log.assertNothingLost(0, sound);
     assertThat(log.figure(bad, "raft_at_gate")).isEqualTo(1);
+  }
+
+  @Test
+  void aNodeWhoseSyncsHangKeepsNoOtherFromStarting() throws Exception {
+    try (var _ = new HeldSyncs(new Innards(log.host(bad)))) {
+      awaitOthersGoingOn();
+      log.stop(sound[0]);
+      log.start(sound[0]);
+
+      log.awaitReady(sound);
+      log.assertNothingLost(0, sound);
+    }
+  }
+
+  @Test
+  @KnownBug("a log node whose folder is gone does not answer at the gate, so no other can start")
+  void aNodeWhoseFolderIsGoneKeepsNoOtherFromStarting() throws Exception {
+    Files.move(log.folder(bad), root.resolve("lost"));
+    awaitOthersGoingOn();
+    log.stop(sound[0]);
+    log.start(sound[0]);
+
+    assertThat(IntStream.range(0, 3))
+        .anyMatch(_ -> log.tryWrite(List.of(Samples.post("after"))).getFirst().isInFeed());
   }
 
   /** What a failed sync leaves in a file may be only in memory, and later syncs will not say so. */

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.feed.Outcome;
+import org.nearwatch.log.Forks;
 import org.nearwatch.log.LogPoint;
 import org.nearwatch.log.Samples;
 
@@ -105,6 +106,34 @@ class ReturnTest {
       log.stop(1);
       Files.move(aside, log.folder(1).resolve("files/" + PeerStore.FILE), REPLACE_EXISTING);
       log.start(1);
+
+      log.awaitReady(0, 1, 2);
+      log.assertNothingLost(0, 0, 1, 2);
+    }
+  }
+
+  @Test
+  void rotInEachRaftLogCostsNoLaterEntry() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      log.awaitReady(0, 1, 2);
+      for (int batch = 0; batch < 4; batch++) {
+        log.write(10);
+      }
+      long covered = log.write(1);
+      for (int node = 0; node < 3; node++) {
+        Path checkpoint = log.folder(node).resolve("files/feed.checkpoint");
+        log.await("a checkpoint", () -> Forks.checkpointedPosition(checkpoint) >= covered);
+      }
+      log.write(10);
+      log.stop(0, 1, 2);
+      for (int node = 0; node < 3; node++) {
+        for (Path segment : log.segments(node)) {
+          String spoilt = read(segment).replace("batch " + node + " post 5", "batch x post 5");
+          Files.writeString(segment, spoilt, ISO_8859_1);
+        }
+      }
+      log.start(0, 1, 2);
 
       log.awaitReady(0, 1, 2);
       log.assertNothingLost(0, 0, 1, 2);

@@ -54,6 +54,8 @@ final class Keeper {
 
     /** While it is, the last checkpoint stays, since a third node may have to start from it. */
     boolean isDisputed();
+
+    boolean isShortOfRoom();
   }
 
   private record Waiter(long index, Consumer<LogPoint> done) {}
@@ -88,6 +90,7 @@ final class Keeper {
   private boolean refused;
   private boolean complained;
   private long checkpointAtMillis;
+  private long trimmedAtMillis;
   private long copies;
 
   Keeper(Env env, Settings settings, List<Address> peers, Owner owner) {
@@ -250,6 +253,7 @@ final class Keeper {
     } else if (ledger() != null) {
       answerWaiters();
       checkpointIfDue();
+      trimIfStuck();
     } else if (worthSaving && ledger != null) {
       saveDamaged(ledger);
     } else if (wantedIndex() >= 0) {
@@ -328,6 +332,7 @@ final class Keeper {
     ledger = opened;
     durable = opened.state().applied();
     checkpointAtMillis = env.loop().nowMillis();
+    trimmedAtMillis = checkpointAtMillis;
     worthless = false;
     mender.startOver();
     then.run();
@@ -366,6 +371,22 @@ final class Keeper {
     served.forEach(each -> each.done().accept(durable));
   }
 
+  /** A checkpoint trims, but it needs room and a new entry, and a full disk gives neither. */
+  private void trimIfStuck() {
+    Ledger open = ledger();
+    long now = env.loop().nowMillis();
+    if (open == null
+        || busy
+        || !owner.isShortOfRoom()
+        || owner.isDisputed()
+        || now - trimmedAtMillis < 2 * IDLE_CHECKPOINT_MILLIS) {
+      return;
+    }
+    busy = true;
+    trimmedAtMillis = now;
+    env.loop().offload(open.trim(owner.unneededPosition(open)), _ -> busy = false, this::failed);
+  }
+
   private void checkpointIfDue() {
     Ledger open = writable();
     if (open == null || open.state().applied().equals(durable)) {
@@ -385,6 +406,7 @@ final class Keeper {
               busy = false;
               complained = false;
               open.synced(synced);
+              trimmedAtMillis = env.loop().nowMillis();
               durable = synced.point();
               if (resets.isEmpty()) {
                 owner.durable(durable);

@@ -285,6 +285,25 @@ final class Ledger {
     };
   }
 
+  /**
+   * Trims the ticks that nobody needs from the last checkpoint, and returns the blocking work that
+   * deletes them. It needs no room, but a crash in its middle leaves a checkpoint to be mended.
+   */
+  Loop.Work<Ledger> trim(long unneededPosition) {
+    List<Segment> dropped =
+        ticks.trim(
+            Math.min(unneededPosition, synced.position() - 1),
+            settings.get(Setting.RETENTION_BYTES));
+    String first = ticks.segments().isEmpty() ? Checkpoint.TICKS : ticks.segments().getFirst().name();
+    return () -> {
+      for (Segment segment : dropped) {
+        segment.close();
+      }
+      Leftovers.deleteTicksBefore(disk, first);
+      return this;
+    };
+  }
+
   /** Goes by name, so as to catch files that an earlier, failed checkpoint had unlisted too. */
   private void deleteTrimmed(Checkpoint checkpoint) throws IOException {
     for (String name : disk.list()) {

@@ -7,12 +7,12 @@ import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.log.Checkpoint.Listed;
 
-/** The segments of a node that has been away, which the others have trimmed meanwhile. */
+/** Deletes segments that a checkpoint would trim, for a node that has no room to wait for one. */
 final class Leftovers {
   private Leftovers() {}
 
   /**
-   * Deletes as few of them as leaves that many bytes free, the oldest ticks first. The disk's own
+   * Of the segments that another node has trimmed, deletes as few as leave that many bytes free, the oldest ticks first. The disk's own
    * checkpoint stays good for as long as its newest ticks and its keys can be spared. Blocks.
    */
   static void makeRoom(Disk disk, Checkpoint described, long bytes) throws IOException {
@@ -30,6 +30,21 @@ final class Leftovers {
     if (!deleted.isEmpty() && deleted.getLast().startsWith(Checkpoint.TICKS)) {
       unlist(disk, deleted);
     }
+  }
+
+  /** Deletes the segments of ticks before this one, and then takes them off the checkpoint. */
+  static void deleteTicksBefore(Disk disk, String first) throws IOException {
+    List<String> old = before(disk.list(), Checkpoint.TICKS, first);
+    for (String name : old) {
+      disk.delete(name);
+    }
+    if (!old.isEmpty()) {
+      unlist(disk, old);
+    }
+  }
+
+  private static List<String> before(List<String> names, String series, String first) {
+    return names.stream().filter(name -> name.startsWith(series) && name.compareTo(first) < 0).toList();
   }
 
   private static void unlist(Disk disk, List<String> ticks) throws IOException {
@@ -56,9 +71,7 @@ final class Leftovers {
               .filter(name -> name.startsWith(series))
               .findFirst()
               .orElse(series);
-      names.stream()
-          .filter(name -> name.startsWith(series) && name.compareTo(first) < 0)
-          .forEach(found::add);
+      found.addAll(before(names, series, first));
     }
     return found;
   }

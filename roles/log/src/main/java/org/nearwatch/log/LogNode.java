@@ -10,11 +10,14 @@ import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceBoard;
+import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.ClusterKey;
 
@@ -78,6 +81,15 @@ public final class LogNode implements Node {
     DetourServer.start(env.network(), peers);
     appliedAtMillis = env.loop().nowMillis() - QUIET_MILLIS;
     shedding = new Shedding(env.loop(), spec, self, board, consensus, readers);
+  }
+
+  /** The last entry that the checkpoint on a node's disk covers, if it can be read. Blocks. */
+  public static LogPoint checkpointed(Disk disk) {
+    try {
+      return Checkpoint.readOwn(disk).readState(Settings.DEFAULTS, 0).applied();
+    } catch (Ledger.FlawedException | MalformedException e) {
+      return LogPoint.NONE;
+    }
   }
 
   /** Whether it is a full member that hears a leader and keeps up. */
@@ -292,6 +304,11 @@ public final class LogNode implements Node {
     @Override
     public boolean isDisputed() {
       return escrow.isDisputed();
+    }
+
+    @Override
+    public boolean isShortOfRoom() {
+      return space.isShortHere();
     }
 
     @Override

@@ -22,6 +22,17 @@ public final class Forks {
     }
   }
 
+  /** The end of the feed that a checkpoint covers, or 0 if the file is not there. */
+  public static long checkpointedPosition(Path checkpoint) {
+    try {
+      return Files.exists(checkpoint)
+          ? Checkpoint.decode(Files.readAllBytes(checkpoint)).readState(Settings.DEFAULTS, 0).position()
+          : 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /**
    * Makes a stopped log node forget the retry keys in its checkpoint. It forks at the first retry
    * of one of them, which it alone stores again.

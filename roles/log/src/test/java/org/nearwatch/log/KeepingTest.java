@@ -176,6 +176,23 @@ class KeepingTest {
   }
 
   @Test
+  void aNodeWhoseOwnFeedHasFilledItsDiskTrimsItOnceItMay() {
+    log.propose(Samples.firstPlan());
+    write(10_000);
+    machine.disk().setCapacityBytes(machine.disk().usedBytes());
+    write(100);
+    durablePosition = 10_000;
+    report(
+        Samples.MATCHER, status -> status.durablePosition(durablePosition).liveGroups(liveGroups));
+    world.await("room", 30_000, () -> log.node(victim).oldestPosition() > 0);
+    long end = write(100);
+    log.awaitReady();
+
+    assertThat(read(end - 1, end).records.keySet()).containsExactly(end);
+    assertThat(log.figure(victim, "feed_copies_total")).isZero();
+  }
+
+  @Test
   void rotInAnyFileIsMendedAtStartOrWhenFirstRead() {
     long end = write(4000);
     for (String prefix : List.of(Checkpoint.FILE, Checkpoint.KEYS, Checkpoint.TICKS)) {

@@ -177,6 +177,11 @@ public final class LogFilesTarget implements Target {
     }
 
     @Override
+    public boolean isShortOfRoom() {
+      return false;
+    }
+
+    @Override
     public void opened(Ledger ledger) {}
 
     @Override
