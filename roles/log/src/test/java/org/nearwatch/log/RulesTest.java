@@ -17,6 +17,7 @@ import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Write;
 import org.nearwatch.feed.WriteProtocol.Verdict;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** If a pinned figure here changes, the rules have. Leave it, and raise {@link Rules#VERSION}. */
@@ -69,6 +70,18 @@ class RulesTest {
     nodes.forEach(node -> STORY.subList(50, 60).forEach(node::apply));
     nodes.getFirst().restart(7);
     assertThat(nodes.get(0).digest()).isEqualTo(nodes.get(1).digest());
+  }
+
+  @Test
+  @KnownBug("entries of the first version name no retry window, so a new one changes their replay")
+  void aWindowThatChangesWithTheUpgradeChangesNoEarlierEntry() throws IOException {
+    Replay before = new Replay(Story.WINDOW);
+    Replay after = new Replay(Story.WINDOW);
+    List.of(before, after).forEach(node -> STORY.subList(0, 20).forEach(node::apply));
+    after.restart(7);
+    List.of(before, after).forEach(node -> STORY.subList(20, STORY.size()).forEach(node::apply));
+
+    assertThat(after.ledger.state().position()).isEqualTo(before.ledger.state().position());
   }
 
   @Test

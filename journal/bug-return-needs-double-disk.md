@@ -1,0 +1,16 @@
+# A log node that returned needed room for two feeds
+
+Found by a model testing the log.
+
+**How it showed.** After the feed had rolled over, the node filled its disk with the new feed beside the old, and stayed out.
+
+**Cause.** Old segments were deleted only once the whole copy had been opened. Likewise a running node trimmed only in a checkpoint, which needs room and a new entry.
+
+**Fix.** Before a fetch, `Leftovers` deletes segments that the source has trimmed, oldest first, but only as many as keep `disk_reserve_bytes` free. They are taken off the node's own checkpoint, which
+stays usable for a forced recovery while its newest ticks and its keys can be spared. A running node that is short of room, and has made no checkpoint for 20 s, trims in the same way.
+
+**Tests.** `KeepingTest.aNodeThatReturnsAfterTheFeedHasRolledOverNeedsNoRoomForTwo` and `aNodeWhoseOwnFeedHasFilledItsDiskTrimsItOnceItMay`. The first at first left no room for a second checkpoint, and failed for that.
+
+**Cost.** A crash between the deletion and the new checkpoint leaves the node to copy another's state.
+
+**Left.** A node that is started on a full disk trims nothing, since it has not passed the gate. `problems` says to free space or replace the disk.
