@@ -294,7 +294,8 @@ final class Ledger {
         ticks.trim(
             Math.min(unneededPosition, synced.position() - 1),
             settings.get(Setting.RETENTION_BYTES));
-    String first = ticks.segments().isEmpty() ? Checkpoint.TICKS : ticks.segments().getFirst().name();
+    String first =
+        ticks.segments().isEmpty() ? Checkpoint.TICKS : ticks.segments().getFirst().name();
     return () -> {
       for (Segment segment : dropped) {
         segment.close();

@@ -12,8 +12,9 @@ final class Leftovers {
   private Leftovers() {}
 
   /**
-   * Of the segments that another node has trimmed, deletes as few as leave that many bytes free, the oldest ticks first. The disk's own
-   * checkpoint stays good for as long as its newest ticks and its keys can be spared. Blocks.
+   * Of the segments that another node has trimmed, deletes as few as leave that many bytes free,
+   * the oldest ticks first. The disk's own checkpoint stays good for as long as its newest ticks
+   * and its keys can be spared. Blocks.
    */
   static void makeRoom(Disk disk, Checkpoint described, long bytes) throws IOException {
     long lacking = bytes - disk.freeBytes();
@@ -44,7 +45,9 @@ final class Leftovers {
   }
 
   private static List<String> before(List<String> names, String series, String first) {
-    return names.stream().filter(name -> name.startsWith(series) && name.compareTo(first) < 0).toList();
+    return names.stream()
+        .filter(name -> name.startsWith(series) && name.compareTo(first) < 0)
+        .toList();
   }
 
   private static void unlist(Disk disk, List<String> ticks) throws IOException {

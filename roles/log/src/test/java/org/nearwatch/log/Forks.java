@@ -26,7 +26,9 @@ public final class Forks {
   public static long checkpointedPosition(Path checkpoint) {
     try {
       return Files.exists(checkpoint)
-          ? Checkpoint.decode(Files.readAllBytes(checkpoint)).readState(Settings.DEFAULTS, 0).position()
+          ? Checkpoint.decode(Files.readAllBytes(checkpoint))
+              .readState(Settings.DEFAULTS, 0)
+              .position()
           : 0;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
