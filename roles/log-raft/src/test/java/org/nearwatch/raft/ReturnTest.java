@@ -121,13 +121,17 @@ class ReturnTest {
         log.write(10);
       }
       long covered = log.write(1);
+      byte[][] checkpoints = new byte[3][];
       for (int node = 0; node < 3; node++) {
         Path checkpoint = log.folder(node).resolve("files/feed.checkpoint");
         log.await("a checkpoint", () -> Forks.checkpointedPosition(checkpoint) >= covered);
+        checkpoints[node] = Files.readAllBytes(checkpoint);
       }
       log.write(10);
       log.stop(0, 1, 2);
       for (int node = 0; node < 3; node++) {
+        // So that the last writes are in the Raft logs alone.
+        Files.write(log.folder(node).resolve("files/feed.checkpoint"), checkpoints[node]);
         for (Path segment : log.segments(node)) {
           String spoilt = read(segment).replace("batch " + node + " post 5", "batch x post 5");
           Files.writeString(segment, spoilt, ISO_8859_1);

@@ -21,7 +21,7 @@ class RotTest {
   private static final String TICKS = Checkpoint.TICKS + "0".repeat(16);
   private static final String KEYS = Checkpoint.KEYS + "0".repeat(16);
 
-  private final SimWorld world = new SimWorld(7);
+  private final SimWorld world = new SimWorld(3);
   private final SimLog log = new SimLog(world, Settings.DEFAULTS);
   private final NodeSpec leader = log.awaitReady();
   private final List<NodeSpec> followers =

@@ -76,12 +76,10 @@ class RulesTest {
   @KnownBug("entries of the first version name no retry window, so a new one changes their replay")
   void aWindowThatChangesWithTheUpgradeChangesNoEarlierEntry() throws IOException {
     Replay before = new Replay(Story.WINDOW);
-    Replay after = new Replay(Story.WINDOW);
-    List.of(before, after).forEach(node -> STORY.subList(0, 20).forEach(node::apply));
-    after.restart(7);
-    List.of(before, after).forEach(node -> STORY.subList(20, STORY.size()).forEach(node::apply));
+    Replay after = new Replay(7);
+    List.of(before, after).forEach(node -> STORY.forEach(node::apply));
 
-    assertThat(after.ledger.state().position()).isEqualTo(before.ledger.state().position());
+    assertThat(after.verdicts.toBytes()).isEqualTo(before.verdicts.toBytes());
   }
 
   @Test
