@@ -10,6 +10,6 @@ Found by a model testing the log.
 source. A source whose disk hangs is left after 30 s.
 
 **Tests.** `RotTest.anEmptyNodeIsFilledThoughEachSourceHasRotThatItHasNotSeen` and `BackupTest.itTakesFromAnotherSourceWhatIsRottenOnOne`. The first passed on the faulty
-code until its feed was made to grow, since an idle node's scan found the rot in time. No test covers the 30 s.
+code until its feed was made to grow, since an idle node's scan found the rot in time, and until the follower came before the leader. No test covers the 30 s.
 
 **Cost.** A backup reads what it fetches once more. Not measured.

@@ -7,9 +7,12 @@ Found by a model testing the log.
 **Cause.** Old segments were deleted only once the whole copy had been opened. Likewise a running node trimmed only in a checkpoint, which needs room and a new entry.
 
 **Fix.** Before a fetch, `Leftovers` deletes segments that the source has trimmed, oldest first, but only as many as keep `disk_reserve_bytes` free. They are taken off the node's own checkpoint, which
-stays usable for a forced recovery while its newest ticks and its keys can be spared. A running node that is short of room, and has made no checkpoint for 20 s, trims in the same way.
+stays usable for a forced recovery while its newest ticks and its keys can be spared. A running node that is short of room, and has made no checkpoint for 2 s, trims in the same way.
 
-**Tests.** `KeepingTest.aNodeThatReturnsAfterTheFeedHasRolledOverNeedsNoRoomForTwo` and `aNodeWhoseOwnFeedHasFilledItsDiskTrimsItOnceItMay`. The first at first left no room for a second checkpoint, and failed for that.
+That was not enough for the case that showed the bug, and the guess that it took a fetch was wrong. Its posts compressed well, so the Raft log still served the node. But a node trimmed only what
+a second had vouched for, and nobody vouches for a node that is far behind. It now also trims what the other log nodes have trimmed.
+
+**Tests.** `KeepingTest.aNodeThatReturnsAfterTheFeedHasRolledOverNeedsNoRoomForTwo`, `aNodeThatIsCatchingUpTrimsWhatTheOthersHave` and `aNodeWhoseOwnFeedHasFilledItsDiskTrimsItOnceItMay`. The first at first left no room for a second checkpoint, and failed for that.
 
 **Cost.** A crash between the deletion and the new checkpoint leaves the node to copy another's state.
 

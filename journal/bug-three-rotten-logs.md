@@ -9,7 +9,7 @@ Found by a model testing suspected losses.
 **Fix.** Opening a ledger changes no file until all have passed. `Patchwork` writes a damaged file anew from the sound frames of all three nodes, and a node serves
 those whether or not its ledger opens. See [the decision](log-mending.md). A frame that nobody has is named in `problems`, and costs no other.
 
-The Raft log had the same fault: rot in each of the three cut them all short of the feeds, which then ignored new entries. `SoundRuns` now finds the entries after
+The Raft log had the same fault: rot in each of the three cut them all short of the feeds, which then ignored new entries, and positions were given out twice. `SoundRuns` now finds the entries after
 damage, and the log begins there if the feed's checkpoint covers the damage. Damage to the last second's entries, after the checkpoint, still cuts the log, and the
 other two then have them.
 

@@ -379,7 +379,7 @@ final class Keeper {
         || busy
         || !owner.isShortOfRoom()
         || owner.isDisputed()
-        || now - trimmedAtMillis < 2 * IDLE_CHECKPOINT_MILLIS) {
+        || now - trimmedAtMillis < 2 * CHECKPOINT_MILLIS) {
       return;
     }
     busy = true;

@@ -10,6 +10,7 @@ import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceBoard;
+import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Disk;
@@ -34,6 +35,7 @@ public final class LogNode implements Node {
   private final Env env;
   private final Rules rules;
   private final PresenceBoard board;
+  private final List<String> otherLogs;
   private final DiskSpace space;
   private final RaftRetention backlog;
   private final Trimming trimming;
@@ -63,6 +65,8 @@ public final class LogNode implements Node {
     env.network().keepsLogOf(0, /* vouched= */ false);
     rules = Rules.proposed(spec.settings());
     board = new PresenceBoard(env);
+    otherLogs =
+        spec.withRole(Role.LOG).stream().map(NodeSpec::name).filter(name -> !name.equals(self.name())).toList();
     space = new DiskSpace(env, spec, self, board);
     backlog = new RaftRetention(spec.settings());
     trimming = new Trimming(env.loop(), board);
@@ -118,7 +122,7 @@ public final class LogNode implements Node {
   public void report(NodeStatus.Builder status) {
     Ledger ledger = keeper.ledger();
     status.ready(isReady()).leader(isLeader()).position(position());
-    status.figure("feed_oldest_position", oldestPosition());
+    status.figure(Trimming.OLDEST_FIGURE, oldestPosition());
     status.figure("feed_bytes", ledger == null ? 0 : ledger.ticks().bytes());
     status.figure("feed_entries_total", entries);
     status.figure("feed_records_total", records);
@@ -298,7 +302,8 @@ public final class LogNode implements Node {
     @Override
     public long unneededPosition(Ledger ledger) {
       FeedState state = ledger.state();
-      return trimming.unneededPosition(state.plan(), ledger.ticks().start(), position());
+      long own = trimming.unneededPosition(state.plan(), ledger.ticks().start(), position());
+      return isReady() ? own : Math.max(own, trimming.trimmedBy(otherLogs));
     }
 
     @Override

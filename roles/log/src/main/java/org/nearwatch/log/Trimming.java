@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceBoard;
@@ -29,6 +30,9 @@ final class Trimming {
    * passed from one matcher to another between them. Half of a merge counts in its matcher's
    * durable position only while the other half may be somewhere.
    */
+
+  /** A log node's figure of the position after which it has the feed. */
+  static final String OLDEST_FIGURE = "feed_oldest_position";
 
   /** Time for a matcher that has just started to report all that its disk holds. */
   static final long ALL_HEARD_MILLIS = 60_000;
@@ -93,6 +97,19 @@ final class Trimming {
       return least;
     }
     return Math.min(least, neededByAnyDisk(plan.withRole(Role.MATCHER)));
+  }
+
+  /**
+   * How far all of these log nodes that are up have trimmed. A node that is catching up goes by
+   * that, since its own plan is old and nobody has vouched for its feed yet.
+   */
+  long trimmedBy(List<String> logs) {
+    return logs.stream()
+        .map(board::current)
+        .filter(Objects::nonNull)
+        .mapToLong(status -> status.figures().getOrDefault(OLDEST_FIGURE, 0.0).longValue())
+        .min()
+        .orElse(0);
   }
 
   private static boolean isLive(NodeStatus status, int group) {

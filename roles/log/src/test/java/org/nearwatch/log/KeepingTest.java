@@ -193,6 +193,27 @@ class KeepingTest {
   }
 
   @Test
+  void aNodeThatIsCatchingUpTrimsWhatTheOthersHave() {
+    NodeSpec behind = log.specs().stream().filter(node -> !node.equals(victim)).findFirst().get();
+    SimNode slow = world.node(behind.address());
+    log.propose(Samples.firstPlan());
+    write(10_000);
+    slow.kill();
+    durablePosition = 5000;
+    report(
+        Samples.MATCHER, status -> status.durablePosition(durablePosition).liveGroups(liveGroups));
+    write(100);
+    world.runFor(30_000);
+    slow.disk().setCapacityBytes(2 * slow.disk().usedBytes());
+    log.consensus().holdBack(behind.address());
+    log.start(behind);
+    world.await("room", 10_000, () -> log.node(behind).oldestPosition() > 0);
+
+    assertThat(log.node(behind).position()).as("what is vouched for").isZero();
+    assertThat(log.node(behind).oldestPosition()).isEqualTo(log.node(victim).oldestPosition());
+  }
+
+  @Test
   void rotInAnyFileIsMendedAtStartOrWhenFirstRead() {
     long end = write(4000);
     for (String prefix : List.of(Checkpoint.FILE, Checkpoint.KEYS, Checkpoint.TICKS)) {

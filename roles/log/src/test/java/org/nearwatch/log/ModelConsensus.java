@@ -38,6 +38,7 @@ public final class ModelConsensus {
   private final List<byte[]> uncommitted = new ArrayList<>();
   private final Set<Address> slow = new HashSet<>();
   private final Set<Address> deceived = new HashSet<>();
+  private final Set<Address> heldBack = new HashSet<>();
   private BiConsumer<LogPoint, byte[]> witness = (_, _) -> {};
   private long firstIndex;
   private long term;
@@ -83,6 +84,11 @@ public final class ModelConsensus {
   /** Plants a fork: a node is not given the next entry that has writes. */
   public void hideNextWrites(Address address) {
     deceived.add(address);
+  }
+
+  /** Gives a node no more entries, nor tells it to copy, as if it were slow to catch up. */
+  void holdBack(Address address) {
+    heldBack.add(address);
   }
 
   public long nextIndex() {
@@ -158,7 +164,7 @@ public final class ModelConsensus {
         leader = leader == this ? null : leader;
         believe(0);
       }
-      if (leader != null && reaches(leader)) {
+      if (leader != null && reaches(leader) && !heldBack.contains(address)) {
         follow();
       }
     }
