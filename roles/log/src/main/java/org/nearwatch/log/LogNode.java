@@ -66,7 +66,10 @@ public final class LogNode implements Node {
     rules = Rules.proposed(spec.settings());
     board = new PresenceBoard(env);
     otherLogs =
-        spec.withRole(Role.LOG).stream().map(NodeSpec::name).filter(name -> !name.equals(self.name())).toList();
+        spec.withRole(Role.LOG).stream()
+            .map(NodeSpec::name)
+            .filter(name -> !name.equals(self.name()))
+            .toList();
     space = new DiskSpace(env, spec, self, board);
     backlog = new RaftRetention(spec.settings());
     trimming = new Trimming(env.loop(), board);
