@@ -173,6 +173,8 @@ paths:
         - { $ref: "#/components/parameters/ChangesAfter" }
         - { $ref: "#/components/parameters/Part" }
         - { $ref: "#/components/parameters/EveryMs" }
+        - { $ref: "#/components/parameters/LastEventId" }
+        - { $ref: "#/components/parameters/LastEventIdInQuery" }
       responses:
         "200":
           description: Events named change and progress; see the schemas ChangeEvent and ProgressEvent.
@@ -392,7 +394,7 @@ components:
     LastEventId:
       name: Last-Event-ID
       in: header
-      description: Like min_position. The later of the two counts.
+      description: Like min_position, and the later of the two counts. For /v1/changes it is the default of after.
       schema: { $ref: "#/components/schemas/Position" }
     LastEventIdInQuery:
       name: lastEventId

@@ -213,8 +213,9 @@ final class Follower {
       }
     }
 
-    private void onEvent(String type, long at, byte[] data, int offset, int length)
+    private void onEvent(String type, long id, byte[] data, int offset, int length)
         throws IOException {
+      long at = Long.parseLong(Answers.field("position", data, offset, length));
       if (at < last) {
         seen.violations.add(Promise.ORDER, "changes went from %d to %d".formatted(last, at));
       }

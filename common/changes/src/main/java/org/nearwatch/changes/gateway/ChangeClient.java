@@ -3,8 +3,11 @@ package org.nearwatch.changes.gateway;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.nearwatch.changes.protocol.Page;
 import org.nearwatch.changes.protocol.Part;
+import org.nearwatch.changes.protocol.Protocol;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
@@ -34,6 +37,7 @@ public final class ChangeClient {
   private final List<ChangeStream> streams = new ArrayList<>();
   private Plan plan = Plan.EMPTY;
   private long planCompleteThrough;
+  private LongPredicate rest = _ -> false;
 
   /**
    * Starts with no stream.
@@ -58,6 +62,11 @@ public final class ChangeClient {
   /** The plan that it last heard has every change up to this position. */
   public void planIsComplete(long through) {
     planCompleteThrough = through;
+  }
+
+  /** Takes what tells whether the log has lately said that the feed ends at a position. */
+  public void proveRestBy(LongPredicate proof) {
+    rest = proof;
   }
 
   /** Ends every stream, since the history that they were in may be lost. */
@@ -98,6 +107,10 @@ public final class ChangeClient {
     return planCompleteThrough;
   }
 
+  boolean feedRestsAt(long position) {
+    return rest.test(position);
+  }
+
   void closed(ChangeStream stream) {
     streams.remove(stream);
     allStreams.decrementAndGet();
@@ -112,7 +125,10 @@ public final class ChangeClient {
   }
 
   private void review() {
-    matchers.review();
+    if (!streams.isEmpty()) {
+      Stream<Long> aims = streams.stream().filter(ChangeStream::isInRound).map(ChangeStream::aim);
+      matchers.review(plan.groups().keySet(), Protocol.newest(aims));
+    }
     List.copyOf(streams).forEach(ChangeStream::review);
   }
 }

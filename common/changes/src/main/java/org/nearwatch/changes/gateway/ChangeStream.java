@@ -2,12 +2,11 @@ package org.nearwatch.changes.gateway;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.protocol.Page;
 import org.nearwatch.changes.protocol.Part;
@@ -34,7 +33,8 @@ public final class ChangeStream {
   /**
    * A round is cut short once it has had cold pages for this long. The groups that have caught up
    * are then asked again while their new matches are still in memory. Otherwise those would go cold
-   * too, and a reader that is faster than the changes might never catch up.
+   * too, and a reader that is faster than the changes might never catch up. A round that waits for
+   * its reader is not cut short, since that reader would never see one end.
    */
   private static final long COLD_MILLIS = 2000;
 
@@ -47,8 +47,8 @@ public final class ChangeStream {
   private final int everyMillis;
   private final ChangeSink sink;
 
-  /** By group, for all of the plan's. The one that reached an aim longest ago comes first. */
-  private final SequencedMap<Integer, Lap> laps = new LinkedHashMap<>();
+  /** By group, for all of the plan's. */
+  private final Map<Integer, Lap> laps = new LinkedHashMap<>();
 
   /** The laps that are short of the aim and have no question open. Some may have left the plan. */
   private final ArrayDeque<Lap> due = new ArrayDeque<>();
@@ -100,6 +100,22 @@ public final class ChangeStream {
     pump();
   }
 
+  /**
+   * A position to resume from, for a reader that has all that the sink has been given. It has every
+   * match up to there that is still in a result. It moves on even if no round comes to its end.
+   */
+  public long known() {
+    return known;
+  }
+
+  long aim() {
+    return aim;
+  }
+
+  boolean isInRound() {
+    return aim >= 0 && !reached;
+  }
+
   public void close() {
     if (!closed) {
       closed = true;
@@ -120,7 +136,7 @@ public final class ChangeStream {
       }
     }
     laps.keySet().retainAll(plan.groups().keySet());
-    born.forEach(laps::putFirst);
+    laps.putAll(born);
     born.values().stream().filter(lap -> lap.known() < aim).forEach(due::add);
   }
 
@@ -157,7 +173,7 @@ public final class ChangeStream {
     if (blocked.isEmpty()) {
       return aim < 0 || (reached && now - aimedAtMillis >= everyMillis);
     }
-    return blocked.stream().allMatch(lap -> matchers.offers(lap.group))
+    return blocked.stream().allMatch(lap -> matchers.isLive(lap.group))
         || now - answeredAtMillis >= Math.max(ABSENCE_MILLIS, everyMillis);
   }
 
@@ -166,20 +182,24 @@ public final class ChangeStream {
     long mark = matchers.commonMark(laps.keySet());
     cutShortAtMillis = NEVER;
     if (mark > aim && mark >= floor) {
-      Predicate<Lap> wasCurrent = lap -> lap.known() >= aim;
+      long least = laps.values().stream().mapToLong(Lap::known).min().orElseThrow();
+      known = Math.max(known, Math.min(least, client.planCompleteThrough()));
+      // Those furthest behind go first, so that each has its turn however few rounds end.
+      boolean wasCutShort = !due.isEmpty();
+      Comparator<Lap> order =
+          Comparator.comparingLong(lap -> wasCutShort && lap.known() >= aim ? -1 : lap.known());
       due.clear();
       blocked.clear();
-      laps.values().stream().filter(wasCurrent).forEach(due::add);
-      laps.values().stream().filter(wasCurrent.negate()).forEach(due::add);
-      due.removeIf(lap -> lap.known() >= mark);
+      laps.values().stream().filter(lap -> lap.known() < mark).sorted(order).forEach(due::add);
       due.forEach(lap -> lap.refusers.clear());
       aim = mark;
       reached = false;
       aimedAtMillis = loop.nowMillis();
       answeredAtMillis = aimedAtMillis;
     } else if (reached
-        && mark == client.planCompleteThrough()
-        && loop.nowMillis() - announcedAtMillis >= REPEAT_MILLIS) {
+        && loop.nowMillis() - announcedAtMillis >= REPEAT_MILLIS
+        && client.feedRestsAt(aim)
+        && laps.keySet().stream().allMatch(group -> matchers.position(group) >= aim)) {
       announce(aim);
     }
   }
@@ -194,8 +214,7 @@ public final class ChangeStream {
     }
     // A plan that is older than the aim may lack a lane.
     if (!closed
-        && !reached
-        && aim >= 0
+        && isInRound()
         && asking == 0
         && due.isEmpty()
         && blocked.isEmpty()
@@ -219,13 +238,16 @@ public final class ChangeStream {
   private void onAnswer(Lap lap, MatcherLink link, @Nullable Page page) {
     asking--;
     if (!closed && isCurrent(lap)) {
+      long before = lap.known();
       if (page == null) {
         lap.refusers.add(link);
       } else {
         take(lap, page);
       }
-      if (lap.known() < aim) {
+      if (lap.known() == before) {
         due.addFirst(lap);
+      } else if (lap.known() < aim) {
+        due.addLast(lap);
       }
     }
     pump();
@@ -234,15 +256,15 @@ public final class ChangeStream {
   private void take(Lap lap, Page page) {
     answeredAtMillis = loop.nowMillis();
     lap.advance(part, page);
-    if (lap.known() >= aim) {
-      laps.putLast(lap.group, lap);
-    }
     if (page.cold()) {
       cutShortAtMillis = Math.min(cutShortAtMillis, answeredAtMillis + COLD_MILLIS);
     }
     if (!page.isEmpty()) {
       unread++;
       sink.changes(page);
+    }
+    if (unread >= client.window()) {
+      cutShortAtMillis = NEVER;
     }
   }
 

@@ -2,6 +2,7 @@ package org.nearwatch.changes.gateway;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ import org.nearwatch.core.wire.WireWriter;
 /** The link to one matcher, and the questions that it has yet to answer. */
 final class MatcherLink implements LinkHandler {
   /** Ten offers have failed to come, which is longer than a collector's pause. */
-  private static final long SILENCE_MILLIS = 10L * Protocol.OFFER_MILLIS;
+  static final long SILENCE_MILLIS = 10L * Protocol.OFFER_MILLIS;
 
   /** A page may wait seconds for a slow disk. After this the disk is taken to hang. */
   private static final long PATIENCE_MILLIS = 30_000;
@@ -37,7 +38,8 @@ final class MatcherLink implements LinkHandler {
   private final BiConsumer<MatcherLink, List<Offer>> offered;
   private final Long2ObjectLinkedOpenHashMap<Open> open = new Long2ObjectLinkedOpenHashMap<>();
   private final WireWriter out = new WireWriter();
-  private long ids;
+  private Set<Long> toldAims = Set.of();
+  private long ids = Protocol.AIMS;
   private long heardAtMillis;
 
   /** {@code offered} hears all that the matcher offers, each time. */
@@ -58,7 +60,12 @@ final class MatcherLink implements LinkHandler {
     return open.size();
   }
 
-  void review() {
+  /** Tells the matcher which aims to hold, and drops the link if it is silent or hangs. */
+  void review(Set<Long> aims) {
+    if (link.isOpen() && !aims.equals(toldAims)) {
+      toldAims = aims;
+      link.send(out.clear().varint(Protocol.AIMS).list(aims, (aim, to) -> to.varint(aim)));
+    }
     long now = loop.nowMillis();
     boolean hangs =
         !open.isEmpty() && now - open.get(open.firstLongKey()).askedAtMillis > PATIENCE_MILLIS;
@@ -75,6 +82,7 @@ final class MatcherLink implements LinkHandler {
 
   @Override
   public void onOpen(Link opened) {
+    toldAims = Set.of();
     heardAtMillis = loop.nowMillis();
   }
 

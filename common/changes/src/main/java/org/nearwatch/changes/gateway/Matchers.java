@@ -7,6 +7,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.protocol.Offer;
 import org.nearwatch.core.io.Address;
@@ -14,12 +16,19 @@ import org.nearwatch.core.io.Env;
 
 /** A link to each matcher, and the copies that they offer. */
 final class Matchers {
+  /** As long as a matcher may be silent: one that speaks but stands still is of no more use. */
+  private static final long STALL_MILLIS = MatcherLink.SILENCE_MILLIS;
+
   private record Copy(MatcherLink link, Offer offer) {}
+
+  /** Where a group stands, and when it last moved or had no group ahead of it. */
+  private record Pace(long position, long soundAtMillis) {}
 
   private final Env env;
   private final Map<Address, MatcherLink> links = new LinkedHashMap<>();
   private final Map<MatcherLink, List<Offer>> offers = new LinkedHashMap<>();
   private final Int2ObjectMap<List<Copy>> byGroup = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Pace> paces = new Int2ObjectOpenHashMap<>();
 
   Matchers(Env env) {
     this.env = env;
@@ -42,25 +51,49 @@ final class Matchers {
     unwanted.forEach(MatcherLink::close);
   }
 
-  void review() {
-    List.copyOf(links.values()).forEach(MatcherLink::review);
-  }
-
-  boolean offers(int group) {
-    return byGroup.containsKey(group);
-  }
-
-  /** The latest mark that each of the groups has come to, but for those on no offer; or -1. */
-  long commonMark(Iterable<Integer> groups) {
-    long common = Long.MAX_VALUE;
+  /** Has the matchers hold the aims, and notes which of the plan's groups stand still. */
+  void review(Set<Integer> groups, Set<Long> aims) {
+    List.copyOf(links.values()).forEach(link -> link.review(aims));
+    long highest = groups.stream().mapToLong(this::position).max().orElse(-1);
+    paces.keySet().retainAll(groups);
     for (int group : groups) {
-      long best = -1;
-      for (Copy copy : byGroup.getOrDefault(group, List.of())) {
-        best = Math.max(best, copy.offer.mark());
+      long position = position(group);
+      Pace last = paces.get(group);
+      if (last == null || position != last.position || position == highest) {
+        paces.put(group, new Pace(position, env.loop().nowMillis()));
       }
-      common = best < 0 ? common : Math.min(common, best);
     }
-    return common == Long.MAX_VALUE ? -1 : common;
+  }
+
+  /** Whether a copy of the group is on offer, and does not stand still behind other groups. */
+  boolean isLive(int group) {
+    Pace pace = paces.get(group);
+    return byGroup.containsKey(group)
+        && (pace == null || env.loop().nowMillis() - pace.soundAtMillis < STALL_MILLIS);
+  }
+
+  /** How far the group's best copy has come, or -1 if none is on offer. */
+  long position(int group) {
+    return best(group, Offer::position);
+  }
+
+  /**
+   * The latest mark that each of the groups has come to, but for those that are not live; or -1.
+   */
+  long commonMark(Set<Integer> groups) {
+    return groups.stream()
+        .filter(this::isLive)
+        .mapToLong(group -> best(group, Offer::mark))
+        .min()
+        .orElse(-1);
+  }
+
+  private long best(int group, ToLongFunction<Offer> by) {
+    long best = -1;
+    for (Copy copy : byGroup.getOrDefault(group, List.of())) {
+      best = Math.max(best, by.applyAsLong(copy.offer));
+    }
+    return best;
   }
 
   /** The least busy matcher that may know the lap's group as of a position, if there is one. */

@@ -112,7 +112,7 @@ public final class ChangeServer {
       histories.keep(false);
       cache.clear();
     }
-    histories.trim();
+    histories.trim(Protocol.newest(gateways.stream().flatMap(each -> each.aims.stream())));
   }
 
   private void offer(List<Gateway> to) {
@@ -217,6 +217,7 @@ public final class ChangeServer {
   private final class Gateway implements LinkHandler {
     final Link link;
     final ArrayDeque<Asked> waiting = new ArrayDeque<>();
+    List<Long> aims = List.of();
 
     Gateway(Link link) {
       this.link = link;
@@ -232,10 +233,15 @@ public final class ChangeServer {
 
     @Override
     public void onMessage(Link from, WireReader in) {
+      long id = in.varlong();
+      if (id == Protocol.AIMS) {
+        aims = in.list(WireReader::varlong);
+        return;
+      }
       if (waiting.size() >= MAX_WAITING) {
         throw new MalformedException("a gateway has asked over " + MAX_WAITING + " questions");
       }
-      waiting.add(new Asked(in.varlong(), Question.read(in), loop.nowNanos()));
+      waiting.add(new Asked(id, Question.read(in), loop.nowNanos()));
       wake();
     }
 

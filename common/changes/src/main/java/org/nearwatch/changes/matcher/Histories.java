@@ -1,6 +1,7 @@
 package org.nearwatch.changes.matcher;
 
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -100,15 +101,24 @@ public final class Histories {
     }
   }
 
-  /** Forgets the oldest steps of all copies alike, until the rest fit. */
-  void trim() {
+  /**
+   * Forgets the oldest steps of all copies alike, until the rest fit. What leads back to the aims
+   * may take half of the room, and the oldest aim goes first.
+   */
+  void trim(Set<Long> aims) {
     legacies.values().removeIf(legacy -> loop.nowMillis() - legacy.atMillis > LEGACY_MILLIS);
+    List<History> all = copies.values().stream().map(copy -> copy.history).toList();
+    all.forEach(history -> history.hold(aims));
     while (bytes() > maxBytes) {
-      List<History> all = copies.values().stream().map(copy -> copy.history).toList();
-      long oldest = all.stream().mapToLong(History::oldest).min().orElseThrow();
-      long newest = all.stream().mapToLong(History::position).max().orElseThrow();
-      // A sixteenth at a time takes few turns, and gives up little that would have fitted.
-      all.forEach(history -> history.forgetThrough(oldest + (newest - oldest) / 16));
+      if (all.stream().mapToLong(History::heldBytes).sum() > maxBytes / 2) {
+        long aim = all.stream().mapToLong(History::oldestAim).min().orElseThrow();
+        all.forEach(history -> history.release(aim));
+      } else {
+        long oldest = all.stream().mapToLong(History::oldest).min().orElseThrow();
+        long newest = all.stream().mapToLong(History::position).max().orElseThrow();
+        // A sixteenth at a time takes few turns, and gives up little that would have fitted.
+        all.forEach(history -> history.forgetThrough(oldest + (newest - oldest) / 16));
+      }
     }
   }
 
@@ -122,8 +132,8 @@ public final class Histories {
 
   private Offer offer(int group, Copy copy) {
     long position = copy.history.position();
-    return new Offer(
-        group, copy.history.since(), copy.marks.best(position, loop.nowMillis()), position);
+    long since = Math.min(copy.history.since(), copy.history.oldestAim());
+    return new Offer(group, since, copy.marks.best(position, loop.nowMillis()), position);
   }
 
   /** Null if the group is not here, or its results as of that position are not known. */

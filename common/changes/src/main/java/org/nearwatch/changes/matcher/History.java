@@ -1,13 +1,20 @@
 package org.nearwatch.changes.matcher;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.engine.Trail;
 
-/** The trails of one copy's latest steps, with none left out. */
+/**
+ * The trails of one copy's latest steps, with none left out. Of older steps it keeps what leads
+ * back to the aims that it holds. That is at most the results as of each, however long a round is.
+ */
 final class History {
   /** A page reads all the entries that are newer than its question, at about a nanosecond each. */
   private static final long MAX_BYTES = 16 << 20;
@@ -23,9 +30,41 @@ final class History {
     long bytes() {
       return STEP_BYTES + 8L * trail.entries().length + (long) KEY_BYTES * trail.departed().size();
     }
+
+    Step withDeparted(Predicate<SubscriptionKey> isKept) {
+      List<SubscriptionKey> departed = trail.departed().stream().filter(isKept).toList();
+      return new Step(start, end, new Trail(trail.entries(), departed));
+    }
+
+    /** Only what it took out of the results as they were at an earlier position. */
+    Step takenFrom(long at) {
+      LongArrayList taken = new LongArrayList();
+      long[] entries = trail.entries();
+      for (int i = 0; i < entries.length; i += 2) {
+        if (entries[i + 1] != 0 && entries[i + 1] <= at) {
+          taken.addElements(taken.size(), entries, i, 2);
+        }
+      }
+      return new Step(start, end, new Trail(taken.toLongArray(), trail.departed()))
+          .withDeparted(key -> key.position() <= at);
+    }
+  }
+
+  /** What is left of the forgotten steps after one aim, oldest first. */
+  private static final class Held {
+    final List<Step> steps = new ArrayList<>();
+    long bytes;
+
+    void add(Step step) {
+      if (step.trail.entries().length > 0) {
+        steps.add(step);
+        bytes += step.bytes();
+      }
+    }
   }
 
   private final ArrayDeque<Step> steps = new ArrayDeque<>();
+  private final SortedMap<Long, Held> held = new TreeMap<>();
   private long since;
   private long position;
   private long bytes;
@@ -39,10 +78,15 @@ final class History {
   History copy(Predicate<SubscriptionKey> isOwn) {
     History copy = new History(position);
     for (Step step : steps) {
-      List<SubscriptionKey> departed = step.trail.departed().stream().filter(isOwn).toList();
-      copy.steps.add(new Step(step.start, step.end, new Trail(step.trail.entries(), departed)));
+      copy.steps.add(step.withDeparted(isOwn));
       copy.bytes += copy.steps.getLast().bytes();
     }
+    held.forEach(
+        (aim, rest) -> {
+          Held own = new Held();
+          rest.steps.forEach(step -> own.add(step.withDeparted(isOwn)));
+          copy.held.put(aim, own);
+        });
     copy.since = since;
     return copy;
   }
@@ -56,7 +100,26 @@ final class History {
   }
 
   long bytes() {
-    return bytes;
+    return bytes + heldBytes();
+  }
+
+  long heldBytes() {
+    return held.values().stream().mapToLong(rest -> rest.bytes).sum();
+  }
+
+  /** Goes on knowing those of the aims that it knows now, and lets go of all others. */
+  void hold(Set<Long> aims) {
+    held.keySet().retainAll(aims);
+    aims.stream().filter(this::knows).forEach(aim -> held.computeIfAbsent(aim, _ -> new Held()));
+  }
+
+  void release(long aim) {
+    held.remove(aim);
+  }
+
+  /** The oldest aim that it holds, or the greatest long. */
+  long oldestAim() {
+    return held.isEmpty() ? Long.MAX_VALUE : held.firstKey();
   }
 
   void add(long end, Trail trail) {
@@ -76,6 +139,7 @@ final class History {
       Step step = steps.removeFirst();
       since = step.end();
       bytes -= step.bytes();
+      held.headMap(step.end()).forEach((aim, rest) -> rest.add(step.takenFrom(aim)));
     }
   }
 
@@ -96,8 +160,21 @@ final class History {
     return later;
   }
 
+  /** The steps to undo for the results as of a position that it knows, latest first. */
+  List<Step> backTo(long at) {
+    List<Step> later = after(at);
+    Held rest = held.get(at);
+    if (rest != null) {
+      later.addAll(rest.steps.reversed());
+    }
+    return later;
+  }
+
   /** An engine takes a step's posts in any order, so a position inside one cannot be had. */
   boolean knows(long at) {
+    if (held.containsKey(at)) {
+      return true;
+    }
     if (at < since || at > position) {
       return false;
     }

@@ -57,18 +57,17 @@ final class Search {
    */
   static Found run(Engine engine, History history, Question question, int wanted) {
     Search search = new Search(question);
-    List<History.Step> steps = history.after(question.after());
-    int later = 0;
-    while (later < steps.size() && steps.get(later).end() > question.at()) {
-      later++;
+    List<History.Step> later = history.backTo(question.at());
+    IntArrayList hashes;
+    if (question.after() >= history.since()) {
+      List<History.Step> steps = history.after(question.after());
+      hashes = search.candidates(engine, steps.subList(later.size(), steps.size()));
+    } else {
+      hashes = search.everyone(engine);
     }
-    IntArrayList hashes =
-        question.after() >= history.since()
-            ? search.candidates(engine, steps.subList(later, steps.size()))
-            : search.everyone(engine);
-    steps.subList(0, later).forEach(search::noteLeavers);
+    later.forEach(search::noteLeavers);
     search.visit(engine, hashes, wanted);
-    steps.subList(0, later).forEach(search::visitDeparted);
+    later.forEach(search::visitDeparted);
     search.changes.sort(Comparator.comparingLong(Change::hash));
     return new Found(search.changes, search.toHash);
   }

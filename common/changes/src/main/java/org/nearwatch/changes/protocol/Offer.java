@@ -4,8 +4,8 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
- * A copy, which knows its results as of each of its steps' ends from {@code since} to {@code
- * position}.
+ * A copy, which knows its results as of its latest steps' ends and the aims that it holds. All lie
+ * from {@code since} to {@code position}.
  *
  * @param mark a recent one of those at which other copies are likely to have stopped too
  */

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,32 @@ class SearchTest {
     assertThat(history.knows(at)).isTrue();
     assertThat(history.knows(at - 1)).as("inside a step").isFalse();
     assertThat(history.knows(ends.get(5))).isEqualTo(forgotten == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 8, 20", "3, 10, 39", "9, 10, 10"})
+  void anAimThatIsHeldOutlastsTheStepsAfterIt(int afterStep, int atStep, int forgotten) {
+    engine.keepTrail(true);
+    step(4000, 0, 0);
+    for (int i = 1; i < 40; i++) {
+      step(20, 20, 60);
+    }
+    List<Long> ends = List.copyOf(past.keySet());
+    long after = ends.get(afterStep);
+    long at = ends.get(atStep);
+    history.hold(Set.of(at));
+    history.forgetThrough(ends.get(forgotten));
+    assertThat(history.knows(at)).isTrue();
+    assertThat(history.copy(_ -> true).backTo(at)).hasSameSizeAs(history.backTo(at));
+
+    Map<Long, List<Long>> found = new HashMap<>();
+    follow(Part.WHOLE, after, at, found);
+
+    Map<Long, List<Long>> expected = new HashMap<>(past.get(at));
+    expected.values().removeIf(order -> order.stream().noneMatch(post -> post > after));
+    assertThat(found).hasSizeGreaterThan(100).isEqualTo(expected);
+    history.hold(Set.of());
+    assertThat(history.heldBytes()).isZero();
   }
 
   private void follow(Part part, long after, long at, Map<Long, List<Long>> found) {

@@ -103,6 +103,11 @@ public final class DeliveryClient {
     directory.feedEnded(position, askedAtMillis);
   }
 
+  /** Whether a recent one of those answers shows that the feed goes no further than a position. */
+  public boolean feedRestsAt(long position) {
+    return directory.feedRestsAt(position, loop.nowMillis());
+  }
+
   /** Notes for what share of its time the loop has lately had work, from 0 to 1. */
   public void loopWasBusy(double share) {
     streams.scheduler.linger.loopWasBusy(share);

@@ -16,7 +16,6 @@ import org.nearwatch.changes.gateway.ChangeSink;
 import org.nearwatch.changes.gateway.ChangeStream;
 import org.nearwatch.changes.protocol.Page;
 import org.nearwatch.changes.protocol.Part;
-import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
 import org.nearwatch.gateway.access.Caller;
@@ -65,7 +64,7 @@ final class ChangeCall implements ChangeSink {
   }
 
   static void start(Shared shared, Exchange exchange, Caller caller, Query query) {
-    long after = query.number("after", 0, Limits.POSITION, GatewayNode.NEWEST);
+    long after = query.number("after", 0, Limits.POSITION, ReadCalls.lastEventId(exchange, query));
     Part part = part(query.text("part"));
     int everyMillis = (int) query.number("every_ms", 0, SLOWEST_EVERY_MILLIS, EVERY_MILLIS);
     var call = new ChangeCall(shared, exchange, caller);
@@ -100,7 +99,8 @@ final class ChangeCall implements ChangeSink {
 
   @Override
   public void changes(Page page) {
-    send(out -> events.render(out, page, seal));
+    long resumeAfter = requireNonNull(stream).known();
+    send(out -> events.render(out, page, resumeAfter, seal));
   }
 
   @Override

@@ -22,7 +22,7 @@ enum Endpoint {
       READ),
   WATCH("POST /v1/watch?lastEventId&progress_ms", Right.SUBSCRIBE),
   READ_TOKEN("POST /v1/subscriptions/{id}/token?ttl_s", Right.SUBSCRIBE),
-  CHANGES("GET /v1/changes?after&part&every_ms", Right.CHANGES),
+  CHANGES("GET /v1/changes?after&part&every_ms&lastEventId", Right.CHANGES),
   FEED("GET /v1/feed?after&limit", OPERATE),
   CLUSTER("GET /v1/cluster", OPERATE),
   PLAN("GET /v1/plan", OPERATE),

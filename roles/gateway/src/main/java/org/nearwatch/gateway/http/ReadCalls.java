@@ -158,7 +158,7 @@ final class ReadCalls {
   }
 
   /** A polyfill of EventSource sends it in the query, and empty before the first event. */
-  private static long lastEventId(Exchange exchange, Query query) {
+  static long lastEventId(Exchange exchange, Query query) {
     return Math.max(
         eventId("Last-Event-ID", exchange.request.headers().get("last-event-id")),
         eventId("lastEventId", query.text("lastEventId")));

@@ -9,11 +9,12 @@ public final class ChangeEvents {
   private final Results results = new Results();
   private final double[] pin = new double[3];
 
-  public void render(JsonOut out, Page page, Seal seal) {
+  /** The events' id is {@code resumeAfter}, since a client comes back with the last that it saw. */
+  public void render(JsonOut out, Page page, long resumeAfter, Seal seal) {
     byte[] head =
         new JsonOut()
             .raw("event: change\nid: ")
-            .number(page.position())
+            .number(resumeAfter)
             .raw("\ndata: {\"id\":\"")
             .toBytes();
     byte[] middle =

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,46 @@ class ChangesApiTest {
   }
 
   @Test
+  void aClientThatComesBackWithTheLastEventIdMissesNothing() throws IOException {
+    List<String> ids = List.of(client.subscribe("lamp", 1), client.subscribe("lamp", 1));
+    String lastId;
+    long post;
+    try (Client.Stream stream = client.stream("GET", "/v1/changes?every_ms=0", "")) {
+      stream.next("progress");
+      post = client.postAt(0, "lamp");
+      Stream<String> lines = stream.lines().lines();
+      lastId =
+          lines
+              .dropWhile(line -> !line.equals("event: change"))
+              .skip(1)
+              .findFirst()
+              .orElseThrow()
+              .substring("id: ".length());
+    }
+
+    assertThat(changedBy(post, "", "Last-Event-ID", lastId)).hasSameElementsAs(ids);
+    assertThat(changedBy(post, "?lastEventId=" + lastId)).hasSameElementsAs(ids);
+    assertThat(changedBy(post, "?after=" + lastId, "Last-Event-ID", "" + post))
+        .hasSameElementsAs(ids);
+    assertThat(client.get("/v1/changes", "Last-Event-ID", "x").expect(400).body())
+        .contains("Last-Event-ID");
+  }
+
+  /** The subscriptions that a stream names before its progress at a position. */
+  private static List<String> changedBy(long position, String query, String... headers)
+      throws IOException {
+    try (Client.Stream stream = client.stream("GET", "/v1/changes" + query, "", headers)) {
+      return stream
+          .lines()
+          .lines()
+          .takeWhile(line -> !line.equals("data: {\"position\":" + position + "}"))
+          .filter(line -> line.startsWith("data: {\"id\""))
+          .map(line -> OpenApi.parse(line.substring(6)).get("id").asText())
+          .toList();
+    }
+  }
+
+  @Test
   void thePartsTogetherHaveEachSubscriptionOnce() throws IOException {
     List<String> ids = new ArrayList<>();
     for (int i = 0; i < 30; i++) {
@@ -59,15 +100,7 @@ class ChangesApiTest {
 
     List<String> seen = new ArrayList<>();
     for (int part = 0; part < 3; part++) {
-      String target = "/v1/changes?after=" + after + "&part=" + part + "/3";
-      try (Client.Stream stream = client.stream("GET", target, "")) {
-        stream
-            .lines()
-            .lines()
-            .takeWhile(line -> !line.equals("data: {\"position\":" + (after + 1) + "}"))
-            .filter(line -> line.startsWith("data: {\"id\""))
-            .forEach(line -> seen.add(OpenApi.parse(line.substring(6)).get("id").asText()));
-      }
+      seen.addAll(changedBy(after + 1, "?after=" + after + "&part=" + part + "/3"));
     }
     assertThat(seen).containsExactlyInAnyOrderElementsOf(ids);
   }

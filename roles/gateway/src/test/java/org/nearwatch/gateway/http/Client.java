@@ -52,7 +52,12 @@ final class Client implements AutoCloseable {
           String data = lines.readLine().substring("data: ".length());
           OpenApi.checkEvent(name, data);
           JsonNode json = OpenApi.parse(data);
-          assertThat(id).isEqualTo("id: " + json.get("position"));
+          if (name.equals("change")) {
+            assertThat(Long.parseLong(id.substring("id: ".length())))
+                .isLessThan(json.get("position").asLong());
+          } else {
+            assertThat(id).isEqualTo("id: " + json.get("position"));
+          }
           return json;
         }
       }

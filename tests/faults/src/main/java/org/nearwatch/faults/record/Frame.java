@@ -30,7 +30,11 @@ record Frame(String name, String id, String data) {
 
   JsonNode parse() {
     JsonNode parsed = Json.parse(data);
-    if (!Long.toString(Json.position(parsed)).equals(id)) {
+    if (name.equals("change")) {
+      if (Long.parseLong(id) >= Json.position(parsed)) {
+        throw new IllegalStateException("to resume from this id would skip changes: " + this);
+      }
+    } else if (!Long.toString(Json.position(parsed)).equals(id)) {
       throw new IllegalStateException("an event's id is not its position: " + this);
     }
     return parsed;

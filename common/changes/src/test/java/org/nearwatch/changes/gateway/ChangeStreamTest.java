@@ -1,0 +1,115 @@
+package org.nearwatch.changes.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.plan.Plan.RejectedException;
+import org.nearwatch.testkit.KnownBug;
+
+class ChangeStreamTest {
+  /** A step of a slow reader's rig takes 16 KB of history, and so do a group's results. */
+  private static final int MANY = 1000;
+
+  private static final int HALF_A_SECOND_OF_HISTORY = 160_000;
+  private static final int TOO_LITTLE_FOR_THE_RESULTS = 30_000;
+
+  private static Rig small() throws RejectedException {
+    var rig = new Rig(3, 1 << 20);
+    rig.awaitProgress(rig.end + 20);
+    return rig;
+  }
+
+  private static Rig resting() throws RejectedException {
+    Rig rig = small();
+    rig.posting = false;
+    rig.awaitProgress(rig.end);
+    assertThat(rig.progressIn(9000)).isEqualTo(4);
+    return rig;
+  }
+
+  /** A round has some 36 pages. */
+  private static Rig slow(int historyBytes) throws RejectedException {
+    var rig = new Rig(MANY, historyBytes);
+    rig.pageMillis = 200;
+    rig.world.runFor(3000);
+    return rig;
+  }
+
+  @Test
+  void progressIsRepeatedOnlyWhileTheLogSaysThatTheFeedRests() throws RejectedException {
+    Rig rig = resting();
+
+    rig.logAnswers = false;
+    assertThat(rig.progressIn(20_000)).isZero();
+
+    rig.logAnswers = true;
+    assertThat(rig.progressIn(3000)).isPositive();
+  }
+
+  @Test
+  void progressIsNotRepeatedWhileAGroupHasNoCopy() throws RejectedException {
+    Rig rig = resting();
+
+    rig.world.node(rig.matchers.getFirst().address).kill();
+    rig.world.runFor(2000);
+
+    assertThat(rig.progressIn(20_000)).isZero();
+  }
+
+  @Test
+  void aCopyThatStandsStillHoldsBackOnlyItsOwnChangesAndTheProgress() throws RejectedException {
+    Rig rig = small();
+    rig.matchers.getFirst().stalled = true;
+    rig.world.runFor(3000);
+
+    for (int i = 0; i < 5; i++) {
+      long end = rig.end;
+      assertThat(rig.progressIn(2500)).isZero();
+      assertThat(rig.matchers.subList(1, 3)).allMatch(matcher -> matcher.hasSentAfter(end));
+    }
+
+    rig.matchers.getFirst().stalled = false;
+    rig.awaitProgress(rig.end);
+  }
+
+  /** Positions never fall, so a copy that was left behind could never show a change again. */
+  @Test
+  void aCopyThatStaysLateAfterAStallIsWaitedFor() throws RejectedException {
+    Rig rig = small();
+
+    rig.matchers.getFirst().lagTicks = 5000 / Rig.TICK_MILLIS;
+    rig.world.runFor(15_000);
+
+    assertThat(rig.progressIn(10_000)).isGreaterThan(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReaderWhoseRoundsOutlastTheHistoryGetsProgress(boolean cold) throws RejectedException {
+    Rig rig = slow(HALF_A_SECOND_OF_HISTORY);
+    rig.cold = cold;
+
+    rig.awaitProgress(rig.end);
+    rig.awaitProgress(rig.end);
+  }
+
+  @Test
+  void aReaderWhoseRoundsNeverEndGetsEveryGroupAndAPositionToResumeFrom() throws RejectedException {
+    Rig rig = slow(TOO_LITTLE_FOR_THE_RESULTS);
+    long end = rig.end;
+
+    rig.world.await("a later position", 120_000, () -> rig.stream.known() > end);
+
+    assertThat(rig.matchers).allMatch(matcher -> matcher.hasSentAfter(rig.stream.known() - 1));
+  }
+
+  @Test
+  @KnownBug("a slow reader gets no progress if the results that change in a round fill the history")
+  void aSlowReaderGetsProgressHoweverManyResultsChange() throws RejectedException {
+    Rig rig = slow(TOO_LITTLE_FOR_THE_RESULTS);
+
+    rig.awaitProgress(rig.end);
+  }
+}
