@@ -8,7 +8,7 @@ rounded long numbers.
 **Decision.** An event is bound without converting anything in `data`. The match holds it as text, and a tree is made only for a caller
 who asks. Java copies tokens, which works for any parser, including the one that reads a file's array; a string's escapes may be
 respelled. JavaScript cuts the text out of the event, since `JSON.parse` in Node 20 gives no source. Its `dataJson` is not enumerable, so
-programs that print or compare matches see what they saw before.
+programs that print or compare matches see what they saw before; [`JSON.stringify` keeps it](bug-known-loses-data-json.md).
 
 Refusing such posts at the gateway was not tried: stored feeds may hold them already, and the API promises any JSON. Raising Jackson's
 limit on digits would have cured only one of the two numbers.

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
-import { delta, end, event, hanging, hear, match, scripted } from "./scripted.js";
+import { answer, delta, end, event, hanging, hear, match, scripted } from "./scripted.js";
 
 const LIMIT = { timeout: 60_000 };
 
@@ -40,6 +40,11 @@ test("a watch leaves a gateway that sends results but no progress", LIMIT, async
   });
   t.after(watch.close);
   await assert.doesNotReject(watch.done);
+});
+
+test("a watch that is too long for a proxy says what to change", LIMIT, async (t) => {
+  const { client } = await scripted(t, [answer(413)]);
+  await assert.rejects(hear(client, "s"), { status: 413, message: /client_max_body_size/ });
 });
 
 test("a slow pace of progress does not prolong the wait for a byte", LIMIT, async (t) => {

@@ -33,6 +33,17 @@ for (const status of [429, 503]) {
   });
 }
 
+const FULL_BATCH = "a whole batch of subscribes into a lost group is taken for an outage of the log";
+
+test("a full batch of lines that get 503 holds up no other", { ...LIMIT, todo: FULL_BATCH }, async (t) => {
+  const { client } = await scripted(t, [byLine((id) => (id ? 200 : 503))], { patienceMs: 1000 });
+  const search = { lat: 1, lon: 2, keywords: ["bike"], k: 1 };
+  const refused = Promise.allSettled(Array.from({ length: 5000 }, () => client.subscribe(search)));
+  const first = await Promise.race([refused, client.post(POST).catch((failure) => failure)]);
+  await refused;
+  assert.equal(first.position, 1);
+});
+
 test("a write in doubt is not overtaken", LIMIT, async (t) => {
   const stored = [];
   let second;

@@ -20,7 +20,8 @@ export class NearwatchError extends Error {
  * @param {{detail?: string} | undefined} problem
  */
 export function refusal(status, problem) {
-  return new NearwatchError(status, problem?.detail ?? `HTTP status ${status}`);
+  const hint = status === 413 ? ": too long for a proxy; in nginx, raise client_max_body_size" : "";
+  return new NearwatchError(status, problem?.detail ?? `HTTP status ${status}${hint}`);
 }
 
 /**

@@ -6,6 +6,7 @@ import { test } from "node:test";
 import { Nearwatch } from "../../main/client/nearwatch.js";
 import { AWKWARD_DATA } from "../awkward-data.js";
 import { until } from "../until.js";
+import { openPage } from "./browser.js";
 import { nearwatch, scratchPath, startCluster } from "./processes.js";
 
 const LINE_BREAKS = "\u0085\u2028\u2029";
@@ -64,4 +65,27 @@ test("awkward posts", async (t) => {
     });
     for (const match of [...matches, ...JSON.parse(line).matches]) assert.equal(match.data, data);
   });
+
+  await t.test("a client sends the largest post", { todo: "the op and id that it adds count too" }, async () => {
+    const fields = { lat: 1, lon: 0, text: "desk", data: "" };
+    const data = "x".repeat((16 << 10) - JSON.stringify(fields).length);
+    await assert.doesNotReject(client.post({ ...fields, data }));
+  });
+
+  await t.test(
+    "a page has seven watches",
+    { todo: "a browser opens six HTTP/1.1 connections to a host" },
+    async (t) => {
+      const { id } = await client.subscribe({ lat: 0, lon: 0, keywords: ["lamp"], k: 1 });
+      const { page } = await openPage(t, url);
+      const outcomes = await page.evaluate(async (id) => {
+        const { Nearwatch } = await import(`${location.origin}/nearwatch.js`);
+        const inPage = new Nearwatch(location.origin);
+        const firstCall = (tell) =>
+          inPage.watch(id, { onResult: () => tell("result"), onInterruption: ({ message }) => tell(message) });
+        return Promise.all(Array.from({ length: 7 }, () => new Promise(firstCall)));
+      }, id);
+      assert.deepEqual(outcomes, Array(7).fill("result"));
+    },
+  );
 });

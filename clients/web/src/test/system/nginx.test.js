@@ -87,6 +87,12 @@ test("behind nginx", async (t) => {
     assert.equal(await sent.status, 0, sent.err);
   });
 
+  await t.test("the widest watch gets through", { todo: "its request is over nginx's limit of 1 MiB" }, async () => {
+    const ids = Array.from({ length: 100_000 }, (_, i) => `${i}`.padStart(id.length, "A"));
+    const wide = client.watch(ids, { onResult: assert.fail, onEnd: () => wide.close() });
+    await assert.doesNotReject(wide.done);
+  });
+
   await t.test("both clients recover from 10 s of 502s", async () => {
     cluster.kill("gateway-1");
     await until(() => assert.match(javaWatch.err, /502/));

@@ -20,7 +20,10 @@ public final class NearwatchException extends RuntimeException {
   }
 
   static NearwatchException of(int status, JsonNode problem) {
-    return new NearwatchException(status, problem.path("detail").asText("HTTP status " + status));
+    String hint =
+        status == 413 ? ": too long for a proxy; in nginx, raise client_max_body_size" : "";
+    return new NearwatchException(
+        status, problem.path("detail").asText("HTTP status " + status + hint));
   }
 
   /** The request was never sent, and another gateway may take it. */

@@ -292,6 +292,13 @@ class NearwatchTest {
         .hasRootCauseMessage("a token is needed");
   }
 
+  @Test
+  void aWatchThatIsTooLongForAProxySaysWhatToChange() {
+    script.add(new Answer(413, "<html>Request Entity Too Large</html>", false));
+    assertThatThrownBy(() -> client.watch(List.of("s"), result -> {}).done().join())
+        .hasMessageContaining("client_max_body_size");
+  }
+
   /** A compact event in which one post enters the first subscription's result, at its front. */
   private static String delta(long position, int size, long added) {
     return """
