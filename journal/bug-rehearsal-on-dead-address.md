@@ -8,6 +8,6 @@
 
 **Fix.** [Every link names its cluster](cluster-names-on-links.md), and a restored cluster is another one.
 
-**Test.** Three in `NodeRuntimeTest`, and `LeapsTest.eachRestoreMakesAnotherCluster…`.
+**Test.** Three in `NodeRuntimeTest`, `RestoredPeersTest`, and `LeapsTest.eachRestoreMakesAnotherCluster…`.
 
 **Cost.** A node that runs on while its cluster is restored exits with 70, and must be restarted.

@@ -15,3 +15,7 @@ of its own log nodes.
 
 A link that was opened before one end knew its cluster is closed once it does, before anything more is sent or read. That costs one redial at the
 start of a whole cluster, and nine bytes in each greeting. The simulated network has one cluster, and does none of this.
+
+Ratis's client has no place for a header. So a restored log's first peers take their ids from the backup's `raft.seed`, and `PortGuard` turns away what
+is meant for another peer. That does not part two restores of one backup. Mixing the log nodes' addresses in would, but one address that is mended
+between two nodes' first starts would then split the log.

@@ -55,7 +55,8 @@ final class Membership {
 
   /**
    * Takes the badge of a node that this one has dialled, and says whether to go on with it. One
-   * that has not learnt its cluster has nothing to give, unless it is a log node.
+   * that has not learnt its cluster may turn out to be a stranger. Only a log node at the gate
+   * cannot wait for that, since it needs every other one's answer before any can vouch.
    *
    * @throws IllegalStateException if the log nodes are of another cluster, which stops this node
    */
@@ -63,13 +64,15 @@ final class Membership {
     if (own.cluster() == UNKNOWN && other.kind() == Kind.LOG) {
       own = new Badge(other.cluster(), own.kind());
     }
-    boolean stranger = own.isStrangerTo(other);
-    if (other.kind() == Kind.OTHER) {
-      return own.cluster() == UNKNOWN || own.cluster() == other.cluster();
+    if (other.cluster() == UNKNOWN) {
+      return own.cluster() == UNKNOWN || own.kind() == Kind.LOG_AT_GATE;
     }
+    boolean stranger = own.isStrangerTo(other);
     if (!stranger) {
       strangeLogs.remove(address);
-    } else if (strangeLogs.add(address) && strangeLogs.size() >= OUTVOTING) {
+    } else if (other.kind() != Kind.OTHER
+        && strangeLogs.add(address)
+        && strangeLogs.size() >= OUTVOTING) {
       throw new IllegalStateException(
           ("the log nodes at %s keep another cluster's feed than this node has; a restored cluster"
                   + " is another one too. Give each node its own folder, or an empty one")

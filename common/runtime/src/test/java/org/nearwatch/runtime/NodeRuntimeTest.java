@@ -133,7 +133,7 @@ class NodeRuntimeTest {
   }
 
   @Test
-  void aLogNodeThatLearnsItsClusterSendsNothingOnTheLinksThatItTookBefore() throws Exception {
+  void aLogNodeWithNoClusterIsHeardOnlyAtTheGateAndOnlyUntilItHasOne() throws Exception {
     NodeRuntime late = runtime(null);
     Address address = serveEcho(late);
     Network network = late.start(Env::network);
@@ -151,7 +151,12 @@ class NodeRuntimeTest {
           return env;
         });
 
-    assertThat(callFrom(memberOf(log(1)), address, naming)).isEqualTo("closed");
+    NodeRuntime atGate = runtime(null);
+    atGate.start(Env::network).keepsLogOf(1, false);
+
+    assertThat(callFrom(memberOf(log(1)), address, ECHO)).isEqualTo("closed");
+    assertThat(callFrom(atGate, address, ECHO)).isEqualTo(LONG_TEXT);
+    assertThat(callFrom(atGate, address, naming)).isEqualTo("closed");
   }
 
   private Address log(long cluster) throws IOException {

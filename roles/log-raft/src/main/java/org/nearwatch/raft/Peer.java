@@ -13,12 +13,20 @@ import org.nearwatch.core.wire.WireWriter;
  * One life of a log node's disk, as Raft knows it. The node keeps its name for ever, and takes a
  * new peer whenever its disk has lost what the old one promised.
  *
- * @param id the node's name, '_', and a number
+ * @param id the node's name, '_', and a number, which is even for a founder
  */
 record Peer(String id, Address address) {
   /** The peer with which a node founds a cluster. */
   static Peer founder(NodeSpec node) {
     return at(node, 0, 1);
+  }
+
+  /**
+   * This founder in a restored log. Ratis's requests name no cluster, so its peers' ids must differ
+   * from those of the log that was backed up, which may still call this address.
+   */
+  Peer restoredIn(ClusterId cluster) {
+    return new Peer(name() + "_" + Long.toHexString(cluster.number() & ~1L), address);
   }
 
   /** A peer that has never been, on the next of the node's ports that none of {@code known} has. */

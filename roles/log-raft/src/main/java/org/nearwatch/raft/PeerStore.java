@@ -67,7 +67,8 @@ final class PeerStore {
 
   /** The members before the log has named any: a peer that joins later knows of none. */
   List<Peer> firstMembers(Peer of) {
-    return founders.contains(of) ? founders : List.of();
+    List<Peer> restored = founders.stream().map(each -> each.restoredIn(cluster)).toList();
+    return founders.contains(of) ? founders : restored.contains(of) ? restored : List.of();
   }
 
   /** The replica is durable through this entry, and the log need not hold it. It never blocks. */
@@ -248,7 +249,11 @@ final class PeerStore {
     if (restored != null && peer == null) {
       cluster = restored;
       write(
-          founders.stream().filter(each -> each.name().equals(name)).findAny().orElseThrow(),
+          founders.stream()
+              .filter(each -> each.name().equals(name))
+              .findAny()
+              .orElseThrow()
+              .restoredIn(restored),
           Restoration.POINT);
     }
     if (restored != null) {

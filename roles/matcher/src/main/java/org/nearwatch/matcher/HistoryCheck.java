@@ -7,7 +7,6 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
-import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.matcher.store.FeedMark;
@@ -30,26 +29,28 @@ final class HistoryCheck implements FeedReader.Listener {
       ", so it serves nothing: the log has lost acknowledged writes, or the folder is from a copy"
           + " of the cluster. Put the right folders back, or start it on an empty one";
 
-  private final Loop loop;
-  private final FeedMark.Point mark;
+  private final Env env;
+  private final List<Address> sources;
   private final Runnable passed;
-  private final FeedReader reader;
+  private List<FeedMark.Point> marks;
+  private FeedReader reader;
   private final long askedAtMillis;
   private boolean differs;
 
-  HistoryCheck(Env env, List<Address> logs, FeedMark.Point mark, Runnable passed) {
-    this.loop = env.loop();
-    this.mark = mark;
+  HistoryCheck(Env env, List<Address> logs, List<FeedMark.Point> marks, Runnable passed) {
+    this.env = env;
+    this.marks = marks;
     this.passed = passed;
-    askedAtMillis = loop.nowMillis();
-    List<Address> sources = new ArrayList<>(logs);
-    Collections.rotate(sources, loop.random().nextInt(sources.size()));
-    reader = new FeedReader(env, sources, mark.position(), this);
+    askedAtMillis = env.loop().nowMillis();
+    sources = new ArrayList<>(logs);
+    Collections.rotate(sources, env.loop().random().nextInt(sources.size()));
+    reader = new FeedReader(env, sources, marks.getLast().position(), this);
   }
 
   @Override
   public void onTick(Tick tick) {
     reader.close();
+    FeedMark.Point mark = marks.getLast();
     differs = tick.startPosition() < mark.position() || tick.checksumBefore() != mark.checksum();
     if (differs) {
       LOG.error("the log's feed differs from this folder's at position {}", mark.position());
@@ -58,17 +59,28 @@ final class HistoryCheck implements FeedReader.Listener {
     }
   }
 
-  /** Trimmed or leapt over. A route will say the same of each checkpoint that this concerns. */
+  /**
+   * Trimmed or leapt over. A route will say the same of each checkpoint that this concerns, but an
+   * older one may be from before the leap, and must be checked by its own point.
+   */
   @Override
   public void onTrimmed(long oldestPosition) {
-    passed.run();
+    marks = marks.subList(0, marks.size() - 1);
+    if (marks.isEmpty() || marks.getLast().position() < oldestPosition) {
+      passed.run();
+    } else {
+      reader = new FeedReader(env, sources, marks.getLast().position(), this);
+    }
   }
 
-  /** Call it only until the check has passed. */
+  /**
+   * Call it only until the check has passed. The position keeps a shorter log from using it again.
+   */
   void report(NodeStatus.Builder status) {
+    status.position(marks.getLast().position());
     if (differs) {
       status.trouble(Trouble.Harm.LOST, "its folder has seen another feed than the log's" + REMEDY);
-    } else if (loop.nowMillis() - askedAtMillis > ANSWER_MILLIS) {
+    } else if (env.loop().nowMillis() - askedAtMillis > ANSWER_MILLIS) {
       status.trouble(
           Trouble.Harm.NO_READS,
           "no log node has shown the last position that its folder has seen. If the log stays up"

@@ -84,12 +84,12 @@ public final class MatcherNode implements Node {
     /** No checkpoint is loaded before the reconciler has a plan. */
     private void onPlan(Plan plan) {
       storage.mark().require(Objects.requireNonNull(plans.cluster()));
-      FeedMark.Point mark = storage.feedMark().atStart();
-      if (mark == null || vouched) {
+      List<FeedMark.Point> marks = storage.feedMark().atStart();
+      if (marks.isEmpty() || vouched) {
         disk.follow(plan);
         reconciler.onPlan(plan);
       } else if (check == null) {
-        check = new HistoryCheck(env, logs, mark, this::onVouched);
+        check = new HistoryCheck(env, logs, marks, this::onVouched);
       }
     }
 

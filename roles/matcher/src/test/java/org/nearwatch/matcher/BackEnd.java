@@ -37,6 +37,7 @@ import org.nearwatch.delivery.client.WatchStream;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.PlanFollower;
+import org.nearwatch.log.Samples;
 import org.nearwatch.log.SimLog;
 import org.nearwatch.router.RouterNode;
 import org.nearwatch.testkit.SimDisk;
@@ -245,6 +246,10 @@ final class BackEnd {
     assertThat(outcome.isInFeed()).isTrue();
     LOG.debug("at position {}: {}", outcome.position(), change);
     return outcome.position();
+  }
+
+  boolean takesWrites() {
+    return log.append(Samples.posts("probe", 1)).getFirst().isInFeed();
   }
 
   long entries() {

@@ -50,14 +50,44 @@ class ForgottenWritesTest {
         .extracting(Trouble::words)
         .asString()
         .contains("lost acknowledged writes");
+    assertThat(cluster.takesWrites()).isFalse();
 
     cluster.leap();
     cluster.awaitCopies();
     assertThat(cluster.status("m3").troubles()).isEmpty();
   }
 
-  /** The only checkpoint that is past what the log keeps is m3's, of group 1. */
+  @Test
+  void aLeapOverItsNewestCheckpointDoesNotVouchForAnOlderOne() {
+    forget(
+        () -> {
+          cluster.world.runFor(10_000);
+          cluster.change(new Step.AddCopy(2, "m3", "test"));
+          cluster.awaitCopies();
+        });
+    cluster.setLoaded(true);
+    cluster.world.runFor(6000);
+    rest();
+    cluster.leap();
+
+    OTHERS.forEach(cluster::start);
+    cluster.world.runFor(10_000);
+
+    assertThat(cluster.liveGroups("m3")).isEmpty();
+    assertThat(cluster.status("m3").troubles())
+        .extracting(Trouble::harm)
+        .containsExactly(Trouble.Harm.LOST);
+  }
+
   private void forget() {
+    forget(() -> {});
+  }
+
+  /**
+   * The only checkpoint that is past what the log keeps is m3's, of group 1, but for any that
+   * {@code more} makes.
+   */
+  private void forget(Runnable more) {
     cluster.node("m3").kill();
     cluster.change(new Step.AddCopy(1, "m3", "test"));
     rest();
@@ -67,6 +97,7 @@ class ForgottenWritesTest {
     cluster.world.runFor(1000);
     cluster.start("m3");
     cluster.awaitCopies();
+    more.run();
     cluster.world.runFor(500);
     rest();
     forgottenThrough = cluster.history.position();

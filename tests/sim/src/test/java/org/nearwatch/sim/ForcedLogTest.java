@@ -34,6 +34,7 @@ import org.nearwatch.log.SimLog;
 import org.nearwatch.matcher.MatcherNode;
 import org.nearwatch.planner.PlannerNode;
 import org.nearwatch.router.RouterNode;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimWorld;
 
@@ -195,6 +196,34 @@ class ForcedLogTest {
     world.await("a refusal", LIMIT_MILLIS, () -> !problems.isEmpty());
 
     assertThat(problems.getFirst()).hasMessageContaining("went on from " + kept);
+  }
+
+  @Test
+  @KnownBug(
+      "a log that has forgotten writes uses their positions again if no node that saw them is up")
+  void noPositionIsUsedAgainThoughAllWhoSawItAreDown() {
+    long entries = log.consensus().nextIndex();
+    long lost = post(100);
+    others.forEach(node -> world.node(node.address()).kill());
+    log.restartWriter();
+    forgetFrom(entries);
+    log.specs().forEach(log::start);
+
+    assertThat(post(200)).isNotEqualTo(lost);
+  }
+
+  @Test
+  @KnownBug("once its group is given up, an id that had been unsubscribed counts as lost")
+  void anIdThatWasUnsubscribedStaysSoWhenItsGroupIsGivenUp() {
+    SubscriptionKey key = write(Records.subscribe(0, 0, 1, WORD, new byte[8])).key();
+    write(Records.unsubscribe(key));
+    gateway.changePlan(
+        plan -> List.of(new Step.GiveUp(plan.locate(key).id(), plan.nextGroupId())),
+        _ -> {},
+        _ -> {});
+    world.await("the loss", LIMIT_MILLIS, () -> gateway.view().plan().losses().lostAt(key) > 0);
+
+    assertThat(read(key)).isInstanceOf(ReadOutcome.Gone.class);
   }
 
   private ReadOutcome read(SubscriptionKey key) {

@@ -59,7 +59,7 @@ public final class ClusterMark {
         FILE,
         MarkFile.frame(FORMAT, Mark.of(cluster, ANY_RESTORE).fields()).toBytes(),
         FeedMark.FILE,
-        MarkFile.frame(FeedMark.FORMAT, end.fields()).toBytes());
+        MarkFile.frame(FeedMark.FORMAT, end.write(new WireWriter())).toBytes());
   }
 
   /** Marks the disk as this cluster's, or throws if it is another's. */

@@ -1,6 +1,8 @@
 package org.nearwatch.matcher.store;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.DiskFile;
@@ -16,13 +18,15 @@ import org.slf4j.LoggerFactory;
 final class MarkFile {
   private static final Logger LOG = LoggerFactory.getLogger(MarkFile.class);
 
-  /** Nothing waits for a mark, so a full disk is not pressed. */
+  /** Nothing waits for a mark that has been refused, so a full disk is not pressed. */
   private static final long RETRY_MILLIS = 5000;
 
   private final Env env;
   private final String name;
   private final Format format;
+  private final List<Runnable> waiting = new ArrayList<>();
   private @Nullable WireWriter unwritten;
+  private boolean refused;
 
   MarkFile(Env env, String name, Format format) {
     this.env = env;
@@ -60,6 +64,19 @@ final class MarkFile {
     }
   }
 
+  void afterWriting(Runnable task) {
+    waiting.add(task);
+    release();
+  }
+
+  private void release() {
+    if (unwritten == null || refused) {
+      List<Runnable> due = List.copyOf(waiting);
+      waiting.clear();
+      due.forEach(Runnable::run);
+    }
+  }
+
   private void flush() {
     WireWriter frame = unwritten;
     if (frame == null) {
@@ -74,8 +91,14 @@ final class MarkFile {
             },
             _ -> {
               unwritten = frame.equals(unwritten) ? null : unwritten;
+              refused = false;
               flush();
+              release();
             },
-            _ -> env.loop().schedule(RETRY_MILLIS, this::flush));
+            _ -> {
+              refused = true;
+              env.loop().schedule(RETRY_MILLIS, this::flush);
+              release();
+            });
   }
 }

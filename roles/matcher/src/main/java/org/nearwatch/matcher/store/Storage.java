@@ -97,8 +97,9 @@ public final class Storage {
       segments.remove(unnamed);
     }
 
-    FeedMark.Point seen = feedMark.atStart();
-    bodies = new BodyStore(env, segmentNames, segments, seen == null ? 0 : seen.position());
+    List<FeedMark.Point> seen = feedMark.atStart();
+    bodies =
+        new BodyStore(env, segmentNames, segments, seen.isEmpty() ? 0 : seen.getLast().position());
     bodies.missing().addAll(census.absent());
     compactor = new Compactor(env, bodies);
     ballast = new Ballast(env);
@@ -139,14 +140,14 @@ public final class Storage {
   }
 
   /**
-   * Makes a running copy's state durable, after the bodies that it names. It fails if the group is
-   * fetched meanwhile, or is being installed, since a restart would take the later file for the
-   * better one.
+   * Makes a running copy's state durable, after the bodies that it names and its {@link FeedMark}.
+   * It fails if the group is fetched meanwhile, or is being installed, since a restart would take
+   * the later file for the better one.
    */
   public void save(
       Snapshot snapshot, long planVersion, Consumer<Checkpoint> done, Runnable failed) {
     String before = checkpoints.isEmpty() ? "" : checkpoints.lastKey();
-    bodies.whenSynced(
+    Runnable write =
         () -> {
           if (beingWritten.contains(snapshot.group())
               || checkpoints.tailMap(before).values().stream()
@@ -156,6 +157,12 @@ public final class Storage {
           } else {
             install(snapshot, List.of(), planVersion, done, failed);
           }
+        };
+    bodies.whenSynced(
+        () -> {
+          feedMark.cover(snapshot.position(), checkpoints.values());
+          feedMark.afterWriting(bodies.writes().begin());
+          feedMark.afterWriting(write);
         },
         failed);
   }
@@ -173,7 +180,7 @@ public final class Storage {
     record Written(Checkpoint checkpoint, long namedBytes) {}
     List<Segment> files = new ArrayList<>(itsBodies);
     files.addAll(bodies.segments());
-    feedMark.cover(snapshot.position());
+    feedMark.cover(snapshot.position(), checkpoints.values());
     String name = names.next();
     Integer group = snapshot.group();
     beingWritten.add(group);

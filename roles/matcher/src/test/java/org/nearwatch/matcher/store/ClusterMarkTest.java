@@ -24,7 +24,7 @@ class ClusterMarkTest {
     for (var file : ClusterMark.ofBackup(ORIGIN, end).entrySet()) {
       env.disk().writeAtomically(file.getKey(), file.getValue(), file.getValue().length);
     }
-    assertThat(new FeedMark(env).atStart()).isEqualTo(end);
+    assertThat(new FeedMark(env).atStart()).containsExactly(end);
     assertRefuses(key(2));
 
     new ClusterMark(env).require(ORIGIN.restoredAt(1000));

@@ -61,6 +61,43 @@ class StorageTest {
   }
 
   @Test
+  void noCheckpointReachesTheDiskBeforeItsMark() {
+    for (int position = 1; position < 40; position++) {
+      storage.feedMark().saw(position, 7);
+      storage.save(snapshot(1, position), 1, _ -> {}, () -> {});
+      List<String> before = node.disk().list();
+      world.await(
+          "the checkpoint",
+          1000,
+          () ->
+              node.disk().list().stream()
+                  .anyMatch(name -> name.matches("checkpoint-\\w+") && !before.contains(name)));
+      node.kill();
+      storage = open();
+
+      assertThat(storage.feedMark().atStart()).endsWith(new FeedMark.Point(position, 7));
+    }
+  }
+
+  @Test
+  void onlyTheMarksOfCheckpointsOnTheDiskAreKept() {
+    Checkpoint last = null;
+    for (int position = 1; position <= 20; position++) {
+      storage.feedMark().saw(position, 7);
+      Checkpoint saved = save(position == 1 ? 1 : 2, position);
+      if (last != null && last.group() == saved.group()) {
+        storage.delete(last);
+      }
+      last = saved;
+    }
+    restart();
+
+    assertThat(storage.feedMark().atStart())
+        .extracting(FeedMark.Point::position)
+        .containsExactly(1L, 19L, 20L);
+  }
+
+  @Test
   void onlyBodiesThatAreNeitherRecentNorJustReadComeFromTheDisk() {
     put(1, 100);
     save(1, 100, range(1, 100));
