@@ -13,7 +13,10 @@ The Raft log had the same fault: rot in each of the three cut them all short of 
 damage, and the log begins there if the feed's checkpoint covers the damage. Damage to the last second's entries, after the checkpoint, still cuts the log, and the
 other two then have them.
 
-**Tests.** `RotTest`, and `ReturnTest.rotInEachRaftLogCostsNoLaterEntry`.
+A damaged `raft.peer` made a disk count as empty, so three of them founded a new log over the old. Such a disk is now kept until other nodes have the log. It is not mended, so
+with all three damaged the log stays down.
+
+**Tests.** `RotTest`, `ReturnTest.rotInEachRaftLogCostsNoLaterEntry` and `rotInEachPeerFileEmptiesNoDisk`.
 
 **Cost.** A repair needs room for one more segment, up to 32 MiB, and copies all of it. A start takes one more pass of checksums over the Raft log. Neither was measured.
 

@@ -10,7 +10,7 @@ Found by a model testing the log.
 replaced by a copy.
 
 Raft's files cannot be mended in that way, and there the mistake was the opposite too: Ratis's reader takes a failed read for the end of the log, so a passing error cut it. Now a failed read of
-a segment, of `raft.peer` or of the members counts as damage only from the third try on, and only while both other nodes answer with a log.
+a segment, of `raft.peer` or of the members counts as damage only from the third try on, and only while another node leads or both answer with a log.
 
 **Tests.** `RotTest.anUnreadableSectorIsReplaced`, `anUnreadableCheckpointIsReplaced`, and `ReturnTest.aPeerFileThatCannotBeReadIsGivenUpOnlyOnceTheOthersHaveTheLog`. No test fails a read of a Raft segment.
 

@@ -83,12 +83,13 @@ final class PeerStore {
 
   /** Reads the disk, and cuts off whatever is torn or corrupt. A read that fails is thrown. */
   Standing inspect() throws IOException {
-    return inspect(/* unreadableIsDamaged= */ false);
+    return inspect(/* mayGiveUp= */ false);
   }
 
-  synchronized Standing inspect(boolean unreadableIsDamaged) throws IOException {
+  /** With {@code mayGiveUp}, a disk that does not say whose it is counts as empty. */
+  synchronized Standing inspect(boolean mayGiveUp) throws IOException {
     appliedMembers = null;
-    readPeer(unreadableIsDamaged);
+    readPeer(mayGiveUp);
     sprout();
     if (peer == null) {
       return Standing.EMPTY;
@@ -96,15 +97,15 @@ final class PeerStore {
     if (!peer.name().equals(name)) {
       throw new ForeignDiskException("the log node " + Text.printable(peer.name()), name);
     }
-    stepOverDamage(peer, unreadableIsDamaged);
+    stepOverDamage(peer, mayGiveUp);
     try {
-      RatisFiles.Log log = ratis.mend(released, unreadableIsDamaged);
+      RatisFiles.Log log = ratis.mend(released, mayGiveUp);
       LogEntryProto configuration = log.configuration();
       List<Peer> members = configuration == null ? firstMembers(peer) : peersOf(configuration);
       appliedMembers = log.applied();
       return new Standing(peer, Math.max(ratis.term(), log.end().term()), log.end(), members);
     } catch (RatisFiles.MembersLostException e) {
-      LOG.warn("the record of the log's members is damaged, so this disk counts as empty");
+      giveUp("the record of the log's members", e, mayGiveUp);
       cluster = ClusterId.UNKNOWN;
       return Standing.EMPTY;
     }
@@ -114,12 +115,12 @@ final class PeerStore {
    * Damage to entries that the feed's checkpoint covers costs no later ones, which may be the last
    * of their kind. The log begins after the damage instead.
    */
-  private void stepOverDamage(Peer self, boolean unreadableIsDamaged) throws IOException {
+  private void stepOverDamage(Peer self, boolean mayGiveUp) throws IOException {
     List<SoundRuns.Run> runs;
     try {
       runs = ratis.soundRuns(released);
     } catch (IOException e) {
-      if (unreadableIsDamaged) {
+      if (mayGiveUp) {
         return;
       }
       throw e;
@@ -262,25 +263,16 @@ final class PeerStore {
     }
   }
 
-  private void readPeer(boolean unreadableIsDamaged) throws IOException {
+  private void readPeer(boolean mayGiveUp) throws IOException {
     peer = null;
     released = LogPoint.NONE;
     cluster = ClusterId.UNKNOWN;
     if (!disk.list().contains(FILE)) {
       return;
     }
-    byte[] data;
     try {
-      data = disk.readAll(FILE);
-    } catch (IOException e) {
-      if (!unreadableIsDamaged) {
-        throw e;
-      }
-      LOG.warn("{} cannot be read, so this disk counts as empty: {}", FILE, e.toString());
-      return;
-    }
-    int length = data.length - Integer.BYTES;
-    try {
+      byte[] data = disk.readAll(FILE);
+      int length = data.length - Integer.BYTES;
       if (length < 0 || Bytes.checksum(data, 0, length) != Bytes.getInt(data, length)) {
         throw new MalformedException("it fails its checksum");
       }
@@ -291,9 +283,20 @@ final class PeerStore {
       cluster = new ClusterId(in.i64());
       released = point;
       peer = owner;
-    } catch (MalformedException e) {
-      LOG.warn("{} is damaged, so this disk counts as empty: {}", FILE, e.getMessage());
+    } catch (IOException | MalformedException e) {
+      giveUp(FILE, e, mayGiveUp);
     }
+  }
+
+  /** Without that file the disk counts as empty, and three empty disks would found a new log. */
+  private static void giveUp(String file, Exception cause, boolean mayGiveUp) throws IOException {
+    if (!mayGiveUp) {
+      throw new IOException(
+          "%s is damaged (%s). This disk is kept as it is until other nodes have the log"
+              .formatted(file, cause.getMessage()),
+          cause);
+    }
+    LOG.warn("{} is damaged, so this disk counts as empty: {}", file, cause.getMessage());
   }
 
   private void write(Peer owner, LogPoint point) throws IOException {

@@ -205,10 +205,12 @@ final class RaftConsensus implements Consensus {
 
   private void inspect() {
     // A read may fail for a moment on all disks at once, and nothing may be given up for that.
+    List<Answer> recent = members.recentAnswers(_ -> true);
     boolean othersHaveTheLog =
         refused
-            && members.allAnswer()
-            && members.answers().values().stream().noneMatch(each -> each.standing().isBlank());
+            && (recent.stream().anyMatch(Answer::leading)
+                || (members.allAnswer()
+                    && recent.stream().noneMatch(each -> each.standing().isBlank())));
     offLoop(
         () -> {
           closeRatis();

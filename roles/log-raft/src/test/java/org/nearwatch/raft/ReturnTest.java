@@ -113,6 +113,36 @@ class ReturnTest {
   }
 
   @Test
+  void rotInEachPeerFileEmptiesNoDisk() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      log.awaitReady(0, 1, 2);
+      log.write(10);
+      log.stop(0, 1, 2);
+      flipPeerFiles(log, 0, 1, 2);
+      log.start(0, 1, 2);
+      assertThat(log.tryWrite(List.of(Samples.post("too soon"))))
+          .extracting(Outcome::status)
+          .containsExactly(Outcome.Status.UNKNOWN);
+      log.stop(1, 2);
+      flipPeerFiles(log, 1, 2);
+      log.start(1, 2);
+
+      log.awaitReady(0, 1, 2);
+      log.assertNothingLost(0, 0, 1, 2);
+    }
+  }
+
+  private static void flipPeerFiles(RealLog log, int... nodes) throws IOException {
+    for (int node : nodes) {
+      Path file = log.folder(node).resolve("files/" + PeerStore.FILE);
+      byte[] data = Files.readAllBytes(file);
+      data[data.length / 2] ^= 1;
+      Files.write(file, data);
+    }
+  }
+
+  @Test
   void rotInEachRaftLogCostsNoLaterEntry() throws IOException {
     try (RealLog log = new RealLog(root)) {
       log.start(0, 1, 2);

@@ -40,7 +40,7 @@ public final class PeerFileTarget implements Target {
     PeerStore store = new PeerStore("log-1", disk, NO_RATIS_FILES, FOUNDERS);
     Standing own;
     try {
-      own = store.inspect();
+      own = store.inspect(/* mayGiveUp= */ true);
     } catch (Format.UnknownVersionException | PeerStore.ForeignDiskException refusedByName) {
       return;
     }
