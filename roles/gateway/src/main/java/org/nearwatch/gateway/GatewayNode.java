@@ -75,6 +75,7 @@ public final class GatewayNode implements Node {
   private final WaitingReads defaultReads;
   private final Freshness freshness;
   private final Throttle throttle;
+  private final LongPosts longPosts = new LongPosts();
   private final RoomGate room = new RoomGate();
   private final LostGroups lostGroups = new LostGroups();
   private final WriteCoalescer singles;
@@ -165,9 +166,12 @@ public final class GatewayNode implements Node {
         && writes.stream().noneMatch(Write::isKeyed)) {
       return Problem.busy(noRoom);
     }
-    Problem refusal = throttle.admit(noRoom == null ? subscribes : 0, posts);
+    long longBytes = LongPosts.excessBytes(writes);
+    Problem refusal = longPosts.refusal(longBytes);
+    refusal = refusal == null ? throttle.admit(noRoom == null ? subscribes : 0, posts) : refusal;
     if (refusal == null) {
-      send(writes, noRoom, noRoom == null ? room.charge(price, writer::position, done) : done);
+      Consumer<List<Outcome>> counted = longPosts.charge(longBytes, writer::position, done);
+      send(writes, noRoom, noRoom == null ? room.charge(price, writer::position, counted) : counted);
     }
     return refusal;
   }
@@ -284,6 +288,9 @@ public final class GatewayNode implements Node {
     if (member != null && member.draining()) {
       return "this gateway is drained";
     }
+    if (whyUnable() == null && room.isStarting()) {
+      return "this gateway has yet to hear how much room there is for subscribes";
+    }
     return whyUnable();
   }
 
@@ -325,6 +332,7 @@ public final class GatewayNode implements Node {
   private void reviewLag() {
     logIsBehind = writer.isFull();
     delivery.committed(writer.position());
+    longPosts.review(delivery.medianGroupNow(), position(), loop.nowMillis());
     throttle.review(
         delivery.slowestCopy(),
         delivery.slowestGroup(),

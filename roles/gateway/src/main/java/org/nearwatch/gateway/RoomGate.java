@@ -1,5 +1,8 @@
 package org.nearwatch.gateway;
 
+import java.util.ArrayList;
+import org.nearwatch.core.record.Phrases;
+import org.nearwatch.core.record.Terms;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -21,7 +24,7 @@ import org.nearwatch.gateway.RoomSurvey.Limit;
 /**
  * Decides which subscribes to refuse because the cluster has no room for them.
  *
- * <p>The matchers' figures are a second or more behind what gateways admit. So each gateway takes
+ * <p>The nodes' figures are a second or more behind what gateways admit. So each gateway takes
  * only its equal share of what is left, and charges that with its own subscribes until the figures
  * include them. The gateways need not talk, and together cannot overshoot.
  */
@@ -29,39 +32,51 @@ final class RoomGate {
   /** A refused batch shows that the cluster is full. Its sender tries again within this time. */
   private static final long REFUSAL_MILLIS = 5000;
 
-  /** Bytes of one copy of some subscriptions, erring high. */
-  record Price(long heap, long disk) {
-    static final Price NOTHING = new Price(0, 0);
+  /** Bytes of one copy of some subscriptions, and in a router, erring high. */
+  record Price(long heap, long disk, long router) {
+    static final Price NOTHING = new Price(0, 0, 0);
 
-    /** What a matcher counts for a subscription whose five keywords are all new to its group. */
+    /** What the nodes count for subscriptions whose keywords are all new to them. */
     static Price of(List<Write> writes) {
       long heap = 0;
       long disk = 0;
+      long router = 0;
       for (Write write : writes) {
         byte[] record = write.record();
         if (Records.kind(record, 0) == Records.SUBSCRIBE) {
           int k = Records.k(record, 0);
-          heap += 300 + 26 * k + 2 * (Records.wordsTo(record, 0) - Records.wordsFrom(record, 0));
+          int from = Records.wordsFrom(record, 0);
+          int to = Records.wordsTo(record, 0);
+          int spellings = 0;
+          for (int start = from, end; start < to; start = end + 1, spellings++) {
+            end = Terms.fieldEnd(record, start, to);
+            router += Room.TERM_ON_ROUTER;
+            router += Phrases.isPhrase(record, start, end) ? Room.ofPhraseOnRouter(end - start) : 0;
+          }
+          heap += 60 * Math.max(Records.MAX_KEYWORDS, spellings) + 26 * k + 2 * (to - from);
           disk += 300 + 82 * k + 2L * record.length;
         }
       }
-      return new Price(heap, disk);
+      return new Price(heap, disk, router);
     }
 
     boolean isNothing() {
       return heap == 0;
     }
 
-    long in(Room room) {
-      return room == Room.HEAP ? heap : disk;
+    long against(Limit limit) {
+      if (limit.role() == Role.ROUTER) {
+        return router;
+      }
+      return limit.room() == Room.HEAP ? heap : disk;
     }
 
     Price plus(Price other) {
-      return new Price(heap + other.heap, disk + other.disk);
+      return new Price(heap + other.heap, disk + other.disk, router + other.router);
     }
 
     Price minus(Price other) {
-      return new Price(heap - other.heap, disk - other.disk);
+      return new Price(heap - other.heap, disk - other.disk, router - other.router);
     }
   }
 
@@ -73,6 +88,11 @@ final class RoomGate {
   /** Empty until a survey includes all that this gateway may have admitted before it restarted. */
   private List<Limit> limits = List.of();
 
+  /** The last word of a router that was ready. It stands while none is. */
+  private RoomSurvey.@Nullable Routers routers;
+
+  /** Whether the nodes that must inform it are there, for all that it knows. */
+  private boolean canHear = true;
   private GroupSizes sizes = new GroupSizes(Room.HEAP);
   private GroupSizes diskSizes = new GroupSizes(Room.DISK);
   private long firstFeedEnd;
@@ -100,15 +120,23 @@ final class RoomGate {
     diskSizes = diskSizes.next(plan, matchers);
     // While most groups have no live copy, too little is known of the matchers' room.
     boolean blind = 2 * sizes.uncounted().size() >= plan.groups().size();
-    if (blind || firstFeedEnd == 0 || sizes.position() < firstFeedEnd) {
+    RoomSurvey.Routers ready = RoomSurvey.Routers.of(plan, roster);
+    routers = ready == null ? routers : ready;
+    boolean routed = !plan.withRole(Role.ROUTER).isEmpty();
+    canHear = roster.sightings().isEmpty() || (!blind && (ready != null || !routed));
+    long counted = Math.min(sizes.position(), routers == null ? Long.MAX_VALUE : routers.position());
+    if (blind || (routed && routers == null) || firstFeedEnd == 0 || counted < firstFeedEnd) {
       return;
     }
     RoomSurvey survey = RoomSurvey.of(plan, roster, sizes, diskSizes);
     used = survey.used();
-    limits = List.of(tightest(survey, Room.HEAP), tightest(survey, Room.DISK));
+    limits = new ArrayList<>(List.of(tightest(survey, Room.HEAP), tightest(survey, Room.DISK)));
+    if (routers != null) {
+      limits.add(routers.limit());
+    }
     // Any subscribe may have gone to a group that takes them although nobody counts it.
     if (Set.copyOf(closed).containsAll(sizes.uncounted())) {
-      var seen = answered.headMap(sizes.position(), true).values();
+      var seen = answered.headMap(counted, true).values();
       charged = seen.stream().reduce(charged, Price::minus);
       seen.clear();
     }
@@ -118,22 +146,30 @@ final class RoomGate {
     return !limits.isEmpty();
   }
 
+  /**
+   * Whether it refuses subscribes only because it has just started. While the nodes that would
+   * inform it are down, it can still take posts, as the other gateways do.
+   */
+  boolean isStarting() {
+    return !isInformed() && canHear;
+  }
+
   /** Why these subscribes may not be stored, or null if they may. */
   @Nullable String whyRefuse(Price price) {
     if (price.isNothing()) {
       return null;
     }
     if (!isInformed()) {
-      return "this gateway has yet to hear from the matchers how much room they have; nothing was"
-          + " stored";
+      return "this gateway has yet to hear from the matchers and routers how much room they have;"
+          + " nothing was stored";
     }
     Limit limit = exceededBy(charged.plus(price));
     if (limit == null) {
       return null;
     }
     if (exceededBy(price) == null) {
-      return "subscribes are coming too fast for the %s that the matchers have left; nothing was stored"
-          .formatted(limit.room().label());
+      return "subscribes are coming too fast for the %s that the %ss have left; nothing was stored"
+          .formatted(limit.room().label(), limit.role().label());
     }
     refused = price;
     refusedAtMillis = nowMillis;
@@ -158,15 +194,13 @@ final class RoomGate {
     if (limit != null) {
       status.trouble(
           Trouble.Harm.NO_SUBSCRIBES,
-          words(limit)
-              + ". Subscribes are refused: add matchers, or give them more "
-              + limit.room().label());
+words(limit) + ". Subscribes are refused: " + limit.remedy());
     }
   }
 
   private @Nullable Limit exceededBy(Price price) {
     for (Limit limit : limits) {
-      if ((double) price.in(limit.room()) > limit.leftBytes() / gateways) {
+      if ((double) price.against(limit) > limit.leftBytes() / gateways) {
         return limit;
       }
     }

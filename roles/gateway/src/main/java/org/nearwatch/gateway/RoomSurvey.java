@@ -1,5 +1,8 @@
 package org.nearwatch.gateway;
 
+import java.util.Collections;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingDouble;
 
@@ -28,21 +31,53 @@ record RoomSurvey(double used, List<Limit> limits) {
   private static final double PACKED = 0.95;
 
   /** One bound on new subscriptions, and what to tell those who meet it. */
-  record Limit(Room room, double leftBytes, String cause) {}
+  record Limit(Role role, Room room, double leftBytes, String cause, String remedy) {
+    static Limit ofMatchers(Room room, double leftBytes, String cause) {
+      String remedy = "add matchers, or give them more " + room.label();
+      return new Limit(Role.MATCHER, room, leftBytes, cause, remedy);
+    }
+  }
+
+  /** The fullest router, and the position through which the routers have counted the feed. */
+  record Routers(Limit limit, long position) {
+    /** Null unless some router is ready, since one that is not may have only part of the table. */
+    static @Nullable Routers of(Plan plan, Roster roster) {
+      List<NodeStatus> up = List.copyOf(saying(Role.ROUTER, plan, roster).values());
+      OptionalLong position =
+          up.stream().filter(NodeStatus::ready).mapToLong(NodeStatus::position).min();
+      if (position.isEmpty()) {
+        return null;
+      }
+      NodeStatus fullest =
+          Collections.min(up, Comparator.comparingDouble(status -> figure(status, Room.LEFT)));
+      return new Routers(
+          new Limit(
+              Role.ROUTER,
+              Room.HEAP,
+              figure(fullest, Room.LEFT),
+              "the heap of " + fullest.node().name() + " is full",
+              "give every router more heap"),
+          position.getAsLong());
+    }
+  }
 
   /** A matcher that stays in the cluster. If it is silent, its room is taken to be the mean. */
   private record Bin(NodeSpec node, boolean up, double bytes) {}
 
   /** The matchers of the plan that are up and have said what room they have, by name. */
   static Map<String, NodeStatus> matchers(Plan plan, Roster roster) {
-    Map<String, NodeStatus> matchers = new TreeMap<>();
-    for (Member member : plan.withRole(Role.MATCHER)) {
+    return saying(Role.MATCHER, plan, roster);
+  }
+
+  private static Map<String, NodeStatus> saying(Role role, Plan plan, Roster roster) {
+    Map<String, NodeStatus> nodes = new TreeMap<>();
+    for (Member member : plan.withRole(role)) {
       Roster.Sighting sighting = roster.get(member.name());
       if (sighting != null && sighting.up() && sighting.status().figures().containsKey(Room.LEFT)) {
-        matchers.put(member.name(), sighting.status());
+        nodes.put(member.name(), sighting.status());
       }
     }
-    return matchers;
+    return nodes;
   }
 
   /** Some matcher must be up. */
@@ -62,13 +97,13 @@ record RoomSurvey(double used, List<Limit> limits) {
       used = Math.max(used, need / Math.max(1, admitted));
       String cause =
           "the matchers' " + room.label() + "s are full, but for the room to lose a machine";
-      limits.addFirst(new Limit(room, admitted - need, cause));
+      limits.addFirst(Limit.ofMatchers(room, admitted - need, cause));
     }
     return new RoomSurvey(used, limits);
   }
 
   /**
-   * What each node says that it has left, and what each matcher will have left once it has caught
+   * What each matcher says that it has left, and what it will have left once it has caught
    * up with its groups. A matcher that is down must be able to come back.
    */
   private static List<Limit> heaps(
@@ -76,15 +111,25 @@ record RoomSurvey(double used, List<Limit> limits) {
     Map<String, Double> held = sizes.held(plan);
     double meanRoom = sum(matchers, Room.HEAP.roomFigure()) / matchers.size();
     List<Limit> limits = new ArrayList<>();
-    for (String name : plan.members().keySet()) {
+    for (Member member : plan.withRole(Role.MATCHER)) {
+      String name = member.name();
       Map<String, Double> said = lastSaid(roster, name);
       String cause = "the heap of " + name + " is full";
       if (roster.isUp(name) && said.containsKey(Room.LEFT)) {
-        limits.add(new Limit(Room.HEAP, said.get(Room.LEFT), cause));
+        limits.add(Limit.ofMatchers(Room.HEAP, said.get(Room.LEFT), cause));
+      }
+      if (roster.isUp(name) && said.containsKey(Room.GROUP_LEFT)) {
+        limits.add(
+            new Limit(
+                Role.MATCHER,
+                Room.HEAP,
+                said.get(Room.GROUP_LEFT),
+                "the heap of " + name + " is full, but for the room to split its largest group",
+                "see that a planner is running and not paused, or give the matchers more heap"));
       }
       if (held.containsKey(name)) {
         double room = said.getOrDefault(Room.HEAP.roomFigure(), meanRoom);
-        limits.add(new Limit(Room.HEAP, room - held.get(name), cause));
+        limits.add(Limit.ofMatchers(Room.HEAP, room - held.get(name), cause));
       }
     }
     return limits;
@@ -107,7 +152,7 @@ record RoomSurvey(double used, List<Limit> limits) {
       if (said.getOrDefault("disk_failing", 0.0) == 0 && room >= mean / 2) {
         double now = roster.isUp(name) ? said.getOrDefault(Room.DISK.needFigure(), 0.0) : 0;
         double left = room - Math.max(now, held.getOrDefault(name, 0.0));
-        limits.add(new Limit(Room.DISK, left, "the disk of " + name + " is full"));
+        limits.add(Limit.ofMatchers(Room.DISK, left, "the disk of " + name + " is full"));
       }
     }
     return limits;

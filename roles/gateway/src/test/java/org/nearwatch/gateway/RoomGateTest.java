@@ -84,13 +84,73 @@ class RoomGateTest {
   }
 
   @Test
-  void oneFullNodeOfAnyRoleStopsSubscribes() {
+  void aFullRouterStopsSubscribesAndIsNamedAsTheCause() {
     cluster(6, i -> "host-" + i, 1);
-    NodeStatus full = new NodeStatus.Builder(ROUTER).figure(Room.LEFT, -1).build();
-    roster.sightings().put(ROUTER.name(), new Roster.Sighting(full, 0));
+    hearRouter(100, -1, /* ready= */ true);
     report(100, MB, 100 * MB, 0, AMPLE);
-
     assertThat(gate.whyRefuse(ONE)).contains("the heap of router-1 is full");
+    assertThat(status().troubles().toString())
+        .contains("give every router more heap")
+        .doesNotContain("matchers");
+  }
+
+  @Test
+  void aRouterThatIsDownOrRefillingKeepsItsLimit() {
+    cluster(6, i -> "host-" + i, 1);
+    hearRouter(100, -1, /* ready= */ true);
+    report(100, MB, 100 * MB, 0, AMPLE);
+    roster.sightings().remove(ROUTER.name());
+    review();
+    assertThat(gate.whyRefuse(ONE)).contains("the heap of router-1 is full");
+    hearRouter(100, AMPLE, /* ready= */ false);
+    review();
+    assertThat(gate.whyRefuse(ONE)).contains("the heap of router-1 is full");
+  }
+
+  @Test
+  void longKeywordsAreChargedUntilTheRoutersHaveCountedThem() {
+    cluster(2, i -> "host-" + i, 1);
+    hearRouter(100, 10 * MB, /* ready= */ true);
+    report(200, MB, AMPLE, 0, AMPLE);
+    byte[] phrase = "a ".repeat(60).concat("b").getBytes(UTF_8);
+    Price price = Price.of(List.of(new Write(Records.subscribe(0, 0, 1, phrase, new byte[0]), null)));
+    int taken = 0;
+    for (; taken < 100_000 && gate.whyRefuse(price) == null; taken++) {
+      gate.charge(price, () -> 200, _ -> {}).accept("answered");
+    }
+    assertThat(taken).isBetween(10_000, 14_000);
+    review();
+    assertThat(gate.whyRefuse(price)).contains("too fast for the heap that the routers have left");
+    hearRouter(200, MB, /* ready= */ true);
+    review();
+    assertThat(gate.whyRefuse(price)).isNull();
+  }
+
+  @Test
+  void aGroupThatIsTooLargeToSplitStopsSubscribes() {
+    cluster(2, i -> "host-" + i, 1);
+    report(100, MB, AMPLE, 0, AMPLE);
+    hear(holding(0, MB, AMPLE).figure(Room.GROUP_LEFT, -1), 0);
+    review();
+    assertThat(gate.whyRefuse(ONE)).contains("matcher-0", "largest group");
+    assertThat(status().troubles().toString()).contains("planner");
+  }
+
+  @Test
+  void aNewGatewayIsStartingUntilItIsInformedUnlessNobodyCanInformIt() {
+    assertThat(gate.isStarting()).isTrue();
+    cluster(2, i -> "host-" + i, 1);
+    review();
+    assertThat(gate.isStarting()).as("with no matcher up").isFalse();
+    report(99, 0, AMPLE, 0, AMPLE);
+    assertThat(gate.isStarting()).isTrue();
+    report(100, 0, AMPLE, 0, AMPLE);
+    assertThat(gate.isStarting()).isFalse();
+  }
+
+  private void hearRouter(long position, long leftBytes, boolean ready) {
+    NodeStatus.Builder status = new NodeStatus.Builder(ROUTER).ready(ready).position(position);
+    hear(status.figure(Room.LEFT, leftBytes), 0);
   }
 
   @Test
@@ -178,6 +238,7 @@ class RoomGateTest {
         .forEach(i -> matchers.add(node("matcher-" + i, Role.MATCHER, host.apply(i))));
     List<NodeSpec> nodes = new ArrayList<>(matchers);
     nodes.add(ROUTER);
+    hearRouter(Long.MAX_VALUE, AMPLE, /* ready= */ true);
     IntStream.range(0, gateways).forEach(i -> nodes.add(node("gateway-" + i, Role.GATEWAY, "g")));
     List<Step> steps = new ArrayList<>(List.of(new Step.SetCopies(2)));
     nodes.forEach(node -> steps.add(new Step.PutMember(new Member(node, false))));

@@ -16,8 +16,17 @@ public record HeapShares(long roomBytes, long unwrittenBytes, int requests) {
   /** The collector keeps a tenth free, and large arrays leave parts of its regions unused. */
   private static final double LIVE = 0.85;
 
-  /** The code's own 60 MB of buffers, and a checkpoint, a split and a fetch under way. */
-  private static final long WORKING_BYTES = 128L << 20;
+  /** For a checkpoint, a split and a fetch of groups of the usual size. */
+  private static final long GROUP_WORK_BYTES = 68L << 20;
+
+  /** That, and the code's own buffers. */
+  private static final long WORKING_BYTES = GROUP_WORK_BYTES + (60L << 20);
+
+  /** What that work takes for each byte of a copy: a snapshot, its list of bodies, and two heirs. */
+  private static final int WORK_A_GROUP_BYTE = 3;
+
+  /** Half of what one snapshot can hold. */
+  private static final long MOST_GROUP_BYTES = 1L << 30;
 
   /** A heap too small for that has small groups, and so small checkpoints and fetches. */
   private static final int LEAST_ROOM_PART = 4;
@@ -31,6 +40,18 @@ public record HeapShares(long roomBytes, long unwrittenBytes, int requests) {
   /** Past this, copies are unloaded. */
   long mostBytes() {
     return (long) (OVERDRAWN * (double) roomBytes);
+  }
+
+  /**
+   * How much more the copies may take before the largest leaves no room to work on it. Only the
+   * planner keeps groups small, and it may be paused or down. New subscriptions are taken to fall
+   * into that copy in proportion to its size.
+   */
+  long groupLeftBytes(long needBytes, long largestBytes) {
+    long work = WORK_A_GROUP_BYTE * largestBytes;
+    double left = (double) (roomBytes - needBytes + GROUP_WORK_BYTES - work);
+    double growth = 1 + (double) work / (double) Math.max(1, needBytes);
+    return Math.min((long) (left / growth), MOST_GROUP_BYTES - largestBytes);
   }
 
   /** For the histories of changes: with 3 GiB, over 10 s at 200,000 insertions a second. */

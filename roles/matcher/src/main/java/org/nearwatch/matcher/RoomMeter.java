@@ -80,7 +80,9 @@ final class RoomMeter {
 
   void report(NodeStatus.Builder status) {
     Need need = need();
+    long largest = copies.all().stream().mapToLong(copy -> copy.weight().bytes()).max().orElse(0);
     status
+        .figure(Room.GROUP_LEFT, heap.groupLeftBytes(need.heap(), largest))
         .figure(Room.HEAP.roomFigure(), heap.roomBytes())
         .figure(Room.HEAP.needFigure(), need.heap())
         .figure(Room.DISK.roomFigure(), diskRoomBytes())

@@ -11,6 +11,9 @@ public enum Room {
    */
   public static final String LEFT = "room_left_bytes";
 
+  /** The bytes by which a matcher's largest copy may grow, and still be checkpointed and split. */
+  public static final String GROUP_LEFT = "group_room_left_bytes";
+
   /** What a keyword adds to a router's heap if it is new there: a list, and places in two maps. */
   public static final int TERM_ON_ROUTER = 128;
 

@@ -86,7 +86,14 @@ final class TestCluster implements AutoCloseable {
         new GatewayNode(
             new Env(shareable(env.loop()), env.network(), env.disk()), log.spec(), GATEWAY);
     PresenceReporter.start(env, log.spec(), GATEWAY, node);
-    world.await("the gateway", 30_000, () -> isReady(node) && node.view().problems().size() == 1);
+    PresenceReporter.start(
+        world.node(LOST.address()).boot(),
+        log.spec(),
+        LOST,
+        status -> status.ready(true).position(Long.MAX_VALUE).figure(Room.LEFT, 1e12));
+    world.await("the gateway", 30_000, () -> isReady(node) && node.view().problems().isEmpty());
+    world.node(LOST.address()).kill();
+    world.await("the loss", 30_000, () -> isReady(node) && node.view().problems().size() == 1);
     serving = true;
     runtime = new NodeRuntime(folder, null, failure::complete);
     front =

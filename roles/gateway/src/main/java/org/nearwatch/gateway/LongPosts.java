@@ -1,0 +1,104 @@
+package org.nearwatch.gateway;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.delivery.CopyLag;
+import org.nearwatch.feed.Write;
+
+/**
+ * Paces long posts, so that they do not make everybody's results late. The {@link Throttle} counts
+ * posts, but the work is in their words, and one long post can cost as much as a thousand others.
+ *
+ * <p>So this bounds the words that have been taken and not yet matched. Once the median group lags,
+ * they may be only what it gets through in a moment. A stall is no overload: while that group
+ * stands still, long posts may go on coming as fast as they were matched before.
+ */
+final class LongPosts {
+  /** Words up to here are free. A router takes at most a third of a millisecond for them. */
+  private static final int FREE_BYTES = 1024;
+
+  /** Below this lag everything passes. */
+  private static final int FROM_AGE_MILLIS = 300;
+
+  /** So many of the dearest words take a router about a third of a second. */
+  private static final int LEAST_WINDOW_BYTES = 1 << 20;
+
+  /** Enough that the matchers never run dry between two reviews. */
+  private static final double WINDOW_SECONDS = 0.3;
+
+  private static final double SMOOTHING = 0.2;
+
+  /** The part of {@link #unmatched} that the log has answered, by a position at or after it. */
+  private final NavigableMap<Long, Long> answered = new TreeMap<>();
+
+  private long unmatched;
+  private double perSecond;
+
+  /** What would have been matched, had the group not stood still. */
+  private double stalledBytes;
+
+  private long matchedThrough;
+  private long movedAtMillis;
+  private long reviewedAtMillis;
+  private long ageMillis;
+
+  static long excessBytes(List<Write> writes) {
+    long bytes = 0;
+    for (Write write : writes) {
+      byte[] record = write.record();
+      if (Records.kind(record, 0) == Records.POST) {
+        bytes += Math.max(0, Records.wordsTo(record, 0) - Records.wordsFrom(record, 0) - FREE_BYTES);
+      }
+    }
+    return bytes;
+  }
+
+  /** To be called a few times a second, with the end of the feed. */
+  void review(CopyLag medianGroup, long end, long nowMillis) {
+    ageMillis = medianGroup.ageMillis();
+    long position = end - medianGroup.positions();
+    if (position > matchedThrough || medianGroup.positions() == 0) {
+      var matched = answered.headMap(position, true).values();
+      long bytes = matched.stream().mapToLong(each -> each).sum();
+      matched.clear();
+      unmatched -= bytes;
+      stalledBytes = Math.clamp(stalledBytes - (double) bytes, 0, (double) unmatched);
+      double seconds = (double) Math.max(1, nowMillis - movedAtMillis) / 1000;
+      perSecond += SMOOTHING * ((double) bytes / seconds - perSecond);
+      matchedThrough = position;
+      movedAtMillis = nowMillis;
+    } else {
+      stalledBytes += perSecond * (double) (nowMillis - reviewedAtMillis) / 1000;
+    }
+    reviewedAtMillis = nowMillis;
+  }
+
+  /** Why writes with so many excess bytes may not be stored, or null. Any amount passes or none. */
+  @Nullable Problem refusal(long bytes) {
+    if (bytes == 0
+        || ageMillis < FROM_AGE_MILLIS
+        || (double) unmatched < LEAST_WINDOW_BYTES + WINDOW_SECONDS * perSecond + stalledBytes) {
+      return null;
+    }
+    return Problem.busy(
+        "long posts are coming faster than they can be matched (%d ms behind); nothing was stored"
+            .formatted(ageMillis));
+  }
+
+  /** Counts writes that are about to be sent, and gives the callback to send them with. */
+  <T> Consumer<T> charge(long bytes, LongSupplier feedEnd, Consumer<T> done) {
+    if (bytes == 0) {
+      return done;
+    }
+    unmatched += bytes;
+    return outcomes -> {
+      answered.merge(feedEnd.getAsLong(), bytes, Long::sum);
+      done.accept(outcomes);
+    };
+  }
+}
