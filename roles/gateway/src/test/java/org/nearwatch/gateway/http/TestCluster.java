@@ -80,7 +80,8 @@ final class TestCluster implements AutoCloseable {
       steps.add(new Step.PutMember(new Member(member, false)));
     }
     steps.add(new Step.AddLane(new Branch.Leaf(1), List.of(List.of(MATCHER.name()))));
-    startMatcher(log.spec(), log.propose(new PlanChange(0, steps)).position());
+    long bornAt = log.propose(new PlanChange(0, steps)).position();
+    startMatcher(log.spec(), bornAt);
     Env env = world.node(GATEWAY.address()).boot();
     node =
         new GatewayNode(
@@ -90,7 +91,7 @@ final class TestCluster implements AutoCloseable {
         world.node(LOST.address()).boot(),
         log.spec(),
         LOST,
-        status -> status.ready(true).position(Long.MAX_VALUE).figure(Room.LEFT, 1e12));
+        status -> status.ready(true).position(bornAt).figure(Room.LEFT, 1e12));
     world.await("the gateway", 30_000, () -> isReady(node) && node.view().problems().isEmpty());
     world.node(LOST.address()).kill();
     world.await("the loss", 30_000, () -> isReady(node) && node.view().problems().size() == 1);
