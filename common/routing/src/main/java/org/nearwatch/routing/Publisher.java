@@ -93,17 +93,23 @@ final class Publisher {
   }
 
   private void summarize(ClientRoute route, List<Order> due) {
-    route.engine.summarize(boxes.clear());
+    Boxes all = new Boxes();
+    route.engine.summarize(all);
     List<byte[]> phrases = new ArrayList<>();
     route.engine.forEachPhrase(phrases::add);
     for (Order order : due) {
       RouterLink link = order.link();
-      for (int from = 0; from < boxes.size(); from += SUMMARY_PART_TERMS) {
-        int to = Math.min(boxes.size(), from + SUMMARY_PART_TERMS);
-        boxes.write(link.request(Request.SUMMARY_BOXES).varint(order.source()), from, to);
-      }
-      phrases.forEach(
-          phrase -> link.request(Request.SUMMARY_PHRASE).varint(order.source()).bytes(phrase));
+      link.stream(
+          Math.ceilDiv(all.size(), SUMMARY_PART_TERMS),
+          (out, part) -> {
+            int from = part * SUMMARY_PART_TERMS;
+            out.u8(Request.SUMMARY_BOXES.ordinal()).varint(order.source());
+            all.write(out, from, Math.min(all.size(), from + SUMMARY_PART_TERMS));
+          });
+      link.stream(
+          phrases.size(),
+          (out, i) ->
+              out.u8(Request.SUMMARY_PHRASE.ordinal()).varint(order.source()).bytes(phrases.get(i)));
       link.request(Request.SUMMARY_END).varint(order.source()).varint(route.position);
       link.flush();
     }

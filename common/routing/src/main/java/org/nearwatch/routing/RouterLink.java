@@ -1,5 +1,8 @@
 package org.nearwatch.routing;
 
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.function.ObjIntConsumer;
 import java.util.ArrayList;
 import java.util.List;
 import org.nearwatch.core.io.Address;
@@ -72,6 +75,9 @@ final class RouterLink implements LinkHandler {
   private final List<Ask> unsent = new ArrayList<>();
   private WireWriter out = new WireWriter();
 
+  /** A summary for which the link has had no room yet, and the messages behind it. */
+  private final ArrayDeque<Iterator<WireWriter>> backlog = new ArrayDeque<>();
+
   /** What has been sent since the link was last found writable. */
   private long overrunBytes;
 
@@ -87,12 +93,16 @@ final class RouterLink implements LinkHandler {
   }
 
   boolean isWritable() {
-    return link.isWritable();
+    return backlog.isEmpty() && link.isWritable();
   }
 
   /** Whether it can take a summary that is being made for another router anyway. */
   boolean canShare() {
-    return isWritable() || (isOpen() && overrunBytes < OVERRUN_BYTES);
+    return backlog.isEmpty() && hasRoom();
+  }
+
+  private boolean hasRoom() {
+    return link.isWritable() || (isOpen() && overrunBytes < OVERRUN_BYTES);
   }
 
   /** Whether the router has lately shown that it hears the feed, allowing for so long a delay. */
@@ -163,12 +173,71 @@ final class RouterLink implements LinkHandler {
     send();
   }
 
-  private void send() {
-    if (out.size() > 0) {
-      overrunBytes = isWritable() ? 0 : overrunBytes + out.size();
-      link.send(out);
-      out = out.size() > 2 * MESSAGE_BYTES ? new WireWriter() : out.clear();
+  /**
+   * Sends the requests of a summary, in their turn. Each is written only once the link has room,
+   * since a large group has more than a link may hold.
+   *
+   * @param request writes the one of an index
+   */
+  void stream(int count, ObjIntConsumer<WireWriter> request) {
+    if (count == 0) {
+      return;
     }
+    send();
+    backlog.add(
+        new Iterator<>() {
+          private int next;
+
+          @Override
+          public boolean hasNext() {
+            return next < count;
+          }
+
+          @Override
+          public WireWriter next() {
+            WireWriter message = new WireWriter();
+            while (hasNext() && message.size() < MESSAGE_BYTES) {
+              request.accept(message, next++);
+            }
+            return message;
+          }
+        });
+    drain();
+  }
+
+  private void drain() {
+    while (!backlog.isEmpty()) {
+      if (!backlog.getFirst().hasNext()) {
+        backlog.removeFirst();
+      } else if (hasRoom()) {
+        transmit(backlog.getFirst().next());
+      } else {
+        return;
+      }
+    }
+  }
+
+  private void send() {
+    if (out.size() == 0) {
+      return;
+    }
+    if (backlog.isEmpty()) {
+      transmit(out);
+      out = out.size() > 2 * MESSAGE_BYTES ? new WireWriter() : out.clear();
+    } else {
+      backlog.add(List.of(out).iterator());
+      out = new WireWriter();
+    }
+  }
+
+  private void transmit(WireWriter message) {
+    overrunBytes = link.isWritable() ? 0 : overrunBytes + message.size();
+    link.send(message);
+  }
+
+  @Override
+  public void onWritable(Link drained) {
+    drain();
   }
 
   @Override
@@ -222,6 +291,7 @@ final class RouterLink implements LinkHandler {
     newestTick = -1;
     probe.reset();
     unsent.clear();
+    backlog.clear();
     listener.onClosed(this);
   }
 }

@@ -1,5 +1,7 @@
 package org.nearwatch.router;
 
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Room;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -75,6 +77,40 @@ class HeavyTickTest {
     postCopies(4, words);
     matcher.awaitExact();
     assertThat(matcher.mostTermsInABatch).isBetween(10_000, 50_000);
+  }
+
+  @Test
+  void aSummaryThatIsMoreThanALinkMayHaveUnsentReachesANewRouter() {
+    String start = "x".repeat(1400) + " ";
+    for (int i = 0; i < 15_000; i++) {
+      int first = 5 * i;
+      subscribe(1, IntStream.range(first, first + 5).mapToObj(n -> start + n).toList());
+      if (i % 400 == 0) {
+        cluster.publish(feed.tick());
+      }
+    }
+    Matcher matcher = settled(1);
+    NodeSpec router = cluster.routers.getFirst();
+    cluster.node(router).kill();
+    cluster.start(router);
+    postCopies(1, List.of(start + 7));
+    matcher.awaitExact();
+    assertThat(cluster.figure(router, "route_phrases")).isEqualTo(75_000);
+  }
+
+  @Test
+  void withNoPostsARouterForgetsWhichSubscribesWidenedItsBoxes() {
+    subscribe(1, List.of("sofa"));
+    Matcher matcher = settled(1);
+    long before = cluster.total(Room.LEFT);
+    for (int i = 1; i <= 20_000; i++) {
+      subscribe(1, List.of("w" + i));
+      if (i % 500 == 0) {
+        cluster.publish(feed.tick());
+      }
+    }
+    matcher.awaitExact();
+    assertThat(before - cluster.total(Room.LEFT)).isBetween(20_000 * 60L, 20_000 * 92L);
   }
 
   @Test
