@@ -109,7 +109,9 @@ final class Publisher {
       link.stream(
           phrases.size(),
           (out, i) ->
-              out.u8(Request.SUMMARY_PHRASE.ordinal()).varint(order.source()).bytes(phrases.get(i)));
+              out.u8(Request.SUMMARY_PHRASE.ordinal())
+                  .varint(order.source())
+                  .bytes(phrases.get(i)));
       link.request(Request.SUMMARY_END).varint(order.source()).varint(route.position);
       link.flush();
     }

@@ -1,10 +1,10 @@
 package org.nearwatch.routing;
 
 import java.util.ArrayDeque;
-import java.util.Iterator;
-import java.util.function.ObjIntConsumer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;

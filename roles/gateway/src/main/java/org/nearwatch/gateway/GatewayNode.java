@@ -171,7 +171,8 @@ public final class GatewayNode implements Node {
     refusal = refusal == null ? throttle.admit(noRoom == null ? subscribes : 0, posts) : refusal;
     if (refusal == null) {
       Consumer<List<Outcome>> counted = longPosts.charge(longBytes, writer::position, done);
-      send(writes, noRoom, noRoom == null ? room.charge(price, writer::position, counted) : counted);
+      send(
+          writes, noRoom, noRoom == null ? room.charge(price, writer::position, counted) : counted);
     }
     return refusal;
   }

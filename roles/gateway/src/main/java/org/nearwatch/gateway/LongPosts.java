@@ -52,7 +52,8 @@ final class LongPosts {
     for (Write write : writes) {
       byte[] record = write.record();
       if (Records.kind(record, 0) == Records.POST) {
-        bytes += Math.max(0, Records.wordsTo(record, 0) - Records.wordsFrom(record, 0) - FREE_BYTES);
+        bytes +=
+            Math.max(0, Records.wordsTo(record, 0) - Records.wordsFrom(record, 0) - FREE_BYTES);
       }
     }
     return bytes;

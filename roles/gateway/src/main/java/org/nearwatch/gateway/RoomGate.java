@@ -1,8 +1,6 @@
 package org.nearwatch.gateway;
 
 import java.util.ArrayList;
-import org.nearwatch.core.record.Phrases;
-import org.nearwatch.core.record.Terms;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -17,15 +15,17 @@ import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Terms;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.RoomSurvey.Limit;
 
 /**
  * Decides which subscribes to refuse because the cluster has no room for them.
  *
- * <p>The nodes' figures are a second or more behind what gateways admit. So each gateway takes
- * only its equal share of what is left, and charges that with its own subscribes until the figures
+ * <p>The nodes' figures are a second or more behind what gateways admit. So each gateway takes only
+ * its equal share of what is left, and charges that with its own subscribes until the figures
  * include them. The gateways need not talk, and together cannot overshoot.
  */
 final class RoomGate {
@@ -93,6 +93,7 @@ final class RoomGate {
 
   /** Whether the nodes that must inform it are there, for all that it knows. */
   private boolean canHear = true;
+
   private GroupSizes sizes = new GroupSizes(Room.HEAP);
   private GroupSizes diskSizes = new GroupSizes(Room.DISK);
   private long firstFeedEnd;
@@ -124,7 +125,8 @@ final class RoomGate {
     routers = ready == null ? routers : ready;
     boolean routed = !plan.withRole(Role.ROUTER).isEmpty();
     canHear = roster.sightings().isEmpty() || (!blind && (ready != null || !routed));
-    long counted = Math.min(sizes.position(), routers == null ? Long.MAX_VALUE : routers.position());
+    long counted =
+        Math.min(sizes.position(), routers == null ? Long.MAX_VALUE : routers.position());
     if (blind || (routed && routers == null) || firstFeedEnd == 0 || counted < firstFeedEnd) {
       return;
     }
@@ -193,8 +195,7 @@ final class RoomGate {
     Limit limit = exceededBy(refused);
     if (limit != null) {
       status.trouble(
-          Trouble.Harm.NO_SUBSCRIBES,
-words(limit) + ". Subscribes are refused: " + limit.remedy());
+          Trouble.Harm.NO_SUBSCRIBES, words(limit) + ". Subscribes are refused: " + limit.remedy());
     }
   }
 

@@ -1,16 +1,16 @@
 package org.nearwatch.gateway;
 
-import java.util.Collections;
-import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingDouble;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
@@ -103,8 +103,8 @@ record RoomSurvey(double used, List<Limit> limits) {
   }
 
   /**
-   * What each matcher says that it has left, and what it will have left once it has caught
-   * up with its groups. A matcher that is down must be able to come back.
+   * What each matcher says that it has left, and what it will have left once it has caught up with
+   * its groups. A matcher that is down must be able to come back.
    */
   private static List<Limit> heaps(
       Plan plan, Roster roster, Map<String, NodeStatus> matchers, GroupSizes sizes) {

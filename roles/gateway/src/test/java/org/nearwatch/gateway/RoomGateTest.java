@@ -113,7 +113,8 @@ class RoomGateTest {
     hearRouter(100, 10 * MB, /* ready= */ true);
     report(200, MB, AMPLE, 0, AMPLE);
     byte[] phrase = "a ".repeat(60).concat("b").getBytes(UTF_8);
-    Price price = Price.of(List.of(new Write(Records.subscribe(0, 0, 1, phrase, new byte[0]), null)));
+    Price price =
+        Price.of(List.of(new Write(Records.subscribe(0, 0, 1, phrase, new byte[0]), null)));
     int taken = 0;
     for (; taken < 100_000 && gate.whyRefuse(price) == null; taken++) {
       gate.charge(price, () -> 200, _ -> {}).accept("answered");

@@ -22,7 +22,9 @@ public record HeapShares(long roomBytes, long unwrittenBytes, int requests) {
   /** That, and the code's own buffers. */
   private static final long WORKING_BYTES = GROUP_WORK_BYTES + (60L << 20);
 
-  /** What that work takes for each byte of a copy: a snapshot, its list of bodies, and two heirs. */
+  /**
+   * What that work takes for each byte of a copy: a snapshot, its list of bodies, and two heirs.
+   */
   private static final int WORK_A_GROUP_BYTE = 3;
 
   /** Half of what one snapshot can hold. */

@@ -1,13 +1,13 @@
 package org.nearwatch.router;
 
-import org.nearwatch.core.cluster.NodeSpec;
-import org.nearwatch.core.cluster.Room;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Room;
 import org.nearwatch.router.RoutingCluster.Matcher;
 
 /** Legal ticks of which far more passes the summaries than the ticks themselves hold. */
