@@ -1,8 +1,7 @@
 package org.nearwatch.gateway;
 
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +32,13 @@ final class LongPosts {
 
   private static final double SMOOTHING = 0.2;
 
-  /** The part of {@link #unmatched} that the log has answered, by a position at or after it. */
-  private final NavigableMap<Long, Long> answered = new TreeMap<>();
+  /** A lag shows only once it has lasted this long, so until then nothing counts as matched. */
+  private static final int UNSEEN_MILLIS = 400;
+
+  /** Some of {@link #unmatched} that the log has answered, and a position at or after it. */
+  private record Answered(long position, long atMillis, long bytes) {}
+
+  private final ArrayDeque<Answered> answered = new ArrayDeque<>();
 
   private long unmatched;
   private double perSecond;
@@ -63,10 +67,14 @@ final class LongPosts {
   void review(CopyLag medianGroup, long end, long nowMillis) {
     ageMillis = medianGroup.ageMillis();
     long position = end - medianGroup.positions();
-    if (position > matchedThrough || medianGroup.positions() == 0) {
-      var matched = answered.headMap(position, true).values();
-      long bytes = matched.stream().mapToLong(each -> each).sum();
-      matched.clear();
+    if (position != matchedThrough || medianGroup.positions() == 0) {
+      long throughMillis = nowMillis - (medianGroup.positions() == 0 ? UNSEEN_MILLIS : 0);
+      long bytes = 0;
+      while (!answered.isEmpty()
+          && answered.getFirst().position() <= position
+          && answered.getFirst().atMillis() <= throughMillis) {
+        bytes += answered.removeFirst().bytes();
+      }
       unmatched -= bytes;
       stalledBytes = Math.clamp(stalledBytes - (double) bytes, 0, (double) unmatched);
       double seconds = (double) Math.max(1, nowMillis - movedAtMillis) / 1000;
@@ -98,7 +106,7 @@ final class LongPosts {
     }
     unmatched += bytes;
     return outcomes -> {
-      answered.merge(feedEnd.getAsLong(), bytes, Long::sum);
+      answered.add(new Answered(feedEnd.getAsLong(), reviewedAtMillis, bytes));
       done.accept(outcomes);
     };
   }

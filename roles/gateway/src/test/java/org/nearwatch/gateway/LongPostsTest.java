@@ -62,7 +62,9 @@ class LongPostsTest {
       }
       if (nowMillis % 100 == 0) {
         long age = takenAtMillis.isEmpty() ? 0 : nowMillis - takenAtMillis.getFirst();
-        pace.review(new CopyLag(age, takenAtMillis.size(), 0), end, nowMillis);
+        // As in a gateway, a short lag is not seen.
+        CopyLag lag = age < 300 ? CopyLag.NONE : new CopyLag(age, takenAtMillis.size(), 0);
+        pace.review(lag, end, nowMillis);
       }
     }
   }
