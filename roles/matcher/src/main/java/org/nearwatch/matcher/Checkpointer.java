@@ -35,13 +35,16 @@ final class Checkpointer {
   /** Lets the feed in between one snapshot and the next. */
   private static final long BREATH_MILLIS = 5;
 
+  /** Enough for a group of the usual size. The room for a larger one goes when it is split. */
+  private static final int KEPT_BUFFER_BYTES = 64 << 20;
+
   private final Loop loop;
   private final Storage storage;
   private final Copies copies;
   private final long periodMillis;
   private final LongSupplier planVersion;
   private final Reclaimer reclaimer;
-  private final WireWriter buffer = new WireWriter();
+  private WireWriter buffer = new WireWriter();
   private boolean saving;
 
   /** How many checkpoints are owed. Each copy earns one in a period. */
@@ -95,6 +98,7 @@ final class Checkpointer {
         millis,
         () -> {
           saving = false;
+          buffer = buffer.array().length > KEPT_BUFFER_BYTES ? new WireWriter() : buffer;
           review();
         });
   }
