@@ -27,8 +27,8 @@ final class LongPosts {
   /** So many of the dearest words take a router about a third of a second. */
   private static final int LEAST_WINDOW_BYTES = 1 << 20;
 
-  /** Enough that the matchers never run dry between two reviews. */
-  private static final double WINDOW_SECONDS = 0.3;
+  /** Longer than a stall takes to show, so that what came meanwhile refuses nothing. */
+  private static final double WINDOW_SECONDS = 0.5;
 
   private static final double SMOOTHING = 0.2;
 
