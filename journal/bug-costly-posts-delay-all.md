@@ -6,14 +6,14 @@
 
 **Cause.** The throttle counts posts, acts at 10 s of lag, and always lets 1,000 a second pass. The router managed 250 of these.
 
-**Fix.** `LongPosts` bounds the words, past 1 KiB a post, that a gateway has taken and that are not matched yet, once the median group lags by 0.3 s. Short
+**Fix.** `LongPosts` bounds the words, past 1 KiB a post, that a gateway has taken and that are not matched yet, once the oldest have waited 0.2 s. Short
 posts are never refused by it. A faster walk would be no fix, since a post can truly mention 63 phrases for each word.
 
-**Wrong guesses.** The lag that the throttle uses shows only after a copy has moved for a second, which is too late. And no lag at all shows in the first 0.3 s, so counting
-those posts as matched overrated the speed; the worst result was then 1.9 s late.
+**Wrong guesses.** The first two tries went by the median group's lag. That shows only after about half a second, and by then two seconds of work had come
+in: the worst results were 1.9 and 2.4 s late. The highest position of any copy is known at once, and a slow router holds back every copy.
 
 **Test.** `LongPostsTest`.
 
 **Cost.** A stream of long posts can get 429 while the cluster catches up after a stall.
 
-**Left.** A batch passes whole, and 16 MiB of such posts are some seconds of work. Posts under 1 KiB, and posts that are dear for a few groups only, meet just the old throttle.
+**Left.** A batch passes whole, and 16 MiB of such posts are some seconds of work. Posts under 1 KiB, and posts that are dear for some matchers only, meet just the old throttle.

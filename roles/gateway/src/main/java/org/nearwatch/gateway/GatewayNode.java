@@ -333,7 +333,7 @@ public final class GatewayNode implements Node {
   private void reviewLag() {
     logIsBehind = writer.isFull();
     delivery.committed(writer.position());
-    longPosts.review(delivery.medianGroupNow(), position(), loop.nowMillis());
+    longPosts.review(delivery.position(), loop.nowMillis());
     throttle.review(
         delivery.slowestCopy(),
         delivery.slowestGroup(),

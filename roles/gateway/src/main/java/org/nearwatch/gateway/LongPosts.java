@@ -6,15 +6,14 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.Records;
-import org.nearwatch.delivery.CopyLag;
 import org.nearwatch.feed.Write;
 
 /**
  * Paces long posts, so that they do not make everybody's results late. The {@link Throttle} counts
  * posts, but the work is in their words, and one long post can cost as much as a thousand others.
  *
- * <p>So this bounds the words that have been taken and not yet matched. Once the median group lags,
- * they may be only what it gets through in a moment. A stall is no overload: while that group
+ * <p>So this bounds the words that have been taken and not yet matched. Once the oldest have waited a little,
+ * they may be only what is matched in a moment. A stall is no overload: while matching
  * stands still, long posts may go on coming as fast as they were matched before.
  */
 final class LongPosts {
@@ -22,18 +21,18 @@ final class LongPosts {
   private static final int FREE_BYTES = 1024;
 
   /** Below this lag everything passes. */
-  private static final int FROM_AGE_MILLIS = 300;
+  private static final int FROM_AGE_MILLIS = 200;
 
-  /** So many of the dearest words take a router about a third of a second. */
-  private static final int LEAST_WINDOW_BYTES = 1 << 20;
+  /** So many of the dearest words take a router over half a second. */
+  private static final int LEAST_WINDOW_BYTES = 2 << 20;
 
-  /** Longer than a stall takes to show, so that what came meanwhile refuses nothing. */
-  private static final double WINDOW_SECONDS = 0.5;
+  /** Enough that the matchers never run dry between two reviews. */
+  private static final double WINDOW_SECONDS = 0.2;
+
+  /** No tick takes so long. It is a fault, which refusing posts would not mend. */
+  private static final int STANDSTILL_MILLIS = 2500;
 
   private static final double SMOOTHING = 0.2;
-
-  /** A lag shows only once it has lasted this long, so until then nothing counts as matched. */
-  private static final int UNSEEN_MILLIS = 400;
 
   /** Some of {@link #unmatched} that the log has answered, and a position at or after it. */
   private record Answered(long position, long atMillis, long bytes) {}
@@ -43,7 +42,7 @@ final class LongPosts {
   private long unmatched;
   private double perSecond;
 
-  /** What would have been matched, had the group not stood still. */
+  /** What would have been matched, had matching not stood still. */
   private double stalledBytes;
 
   private long matchedThrough;
@@ -63,28 +62,31 @@ final class LongPosts {
     return bytes;
   }
 
-  /** To be called a few times a second, with the end of the feed. */
-  void review(CopyLag medianGroup, long end, long nowMillis) {
-    ageMillis = medianGroup.ageMillis();
-    long position = end - medianGroup.positions();
-    if (position != matchedThrough || medianGroup.positions() == 0) {
-      long throughMillis = nowMillis - (medianGroup.positions() == 0 ? UNSEEN_MILLIS : 0);
-      long bytes = 0;
-      while (!answered.isEmpty()
-          && answered.getFirst().position() <= position
-          && answered.getFirst().atMillis() <= throughMillis) {
-        bytes += answered.removeFirst().bytes();
-      }
-      unmatched -= bytes;
-      stalledBytes = Math.clamp(stalledBytes - (double) bytes, 0, (double) unmatched);
+  /** To be called a few times a second, with the highest position that any copy has reached. */
+  void review(long position, long nowMillis) {
+    if (position != matchedThrough || answered.isEmpty()) {
+      long bytes = release(position);
       double seconds = (double) Math.max(1, nowMillis - movedAtMillis) / 1000;
       perSecond += SMOOTHING * ((double) bytes / seconds - perSecond);
       matchedThrough = position;
       movedAtMillis = nowMillis;
+    } else if (nowMillis - movedAtMillis > STANDSTILL_MILLIS) {
+      var _ = release(Long.MAX_VALUE);
     } else {
       stalledBytes += perSecond * (double) (nowMillis - reviewedAtMillis) / 1000;
     }
+    ageMillis = answered.isEmpty() ? 0 : nowMillis - answered.getFirst().atMillis();
     reviewedAtMillis = nowMillis;
+  }
+
+  private long release(long position) {
+    long bytes = 0;
+    while (!answered.isEmpty() && answered.getFirst().position() <= position) {
+      bytes += answered.removeFirst().bytes();
+    }
+    unmatched -= bytes;
+    stalledBytes = Math.clamp(stalledBytes - (double) bytes, 0, (double) unmatched);
+    return bytes;
   }
 
   /** Why writes with so many excess bytes may not be stored, or null. Any amount passes or none. */

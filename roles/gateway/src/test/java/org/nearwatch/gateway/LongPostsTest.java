@@ -6,8 +6,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.record.Records;
-import org.nearwatch.delivery.CopyLag;
 import org.nearwatch.feed.Write;
+import org.nearwatch.testkit.KnownBug;
 
 /** Long posts go through a queue of a given speed, in steps of 10 ms. */
 class LongPostsTest {
@@ -47,8 +47,19 @@ class LongPostsTest {
   @Test
   void aStallRefusesNoneOfAStreamThatWasKeptUpWith() {
     run(10, 6, 50);
-    run(3, 6, 0);
+    run(10, 6, 0);
     assertThat(refused).isZero();
+  }
+
+  @Test
+  @KnownBug("a batch passes whole, however much work it is")
+  void oneBatchOfDearPostsDelaysNobody() {
+    run(1, 0, 2);
+    for (int i = 0; i < 1000; i++) {
+      offer();
+    }
+    run(10, 0, 2);
+    assertThat(worstMillis).isLessThan(2000);
   }
 
   private void run(int seconds, int offeredAStep, int matchedAStep) {
@@ -60,11 +71,8 @@ class LongPostsTest {
       for (int i = 0; i < matchedAStep && !takenAtMillis.isEmpty(); i++) {
         worstMillis = Math.max(worstMillis, nowMillis - takenAtMillis.removeFirst());
       }
-      if (nowMillis % 100 == 0) {
-        long age = takenAtMillis.isEmpty() ? 0 : nowMillis - takenAtMillis.getFirst();
-        // As in a gateway, a short lag is not seen.
-        CopyLag lag = age < 300 ? CopyLag.NONE : new CopyLag(age, takenAtMillis.size(), 0);
-        pace.review(lag, end, nowMillis);
+      if (nowMillis % 50 == 0) {
+        pace.review(end - takenAtMillis.size(), nowMillis);
       }
     }
   }

@@ -52,11 +52,6 @@ final class CopySpeed {
     return timed && ageMillis > 0 ? new CopyLag(ageMillis, behind, perSecond) : CopyLag.NONE;
   }
 
-  /** Its lag now, unless it is at a standstill. */
-  CopyLag unlessStanding(FeedClock clock) {
-    return clock.nowMillis() - movedMillis > STANDSTILL_MILLIS ? CopyLag.NONE : now(clock);
-  }
-
   /** Its lag now, whether it moves or not. */
   CopyLag now(FeedClock clock) {
     long age = clock.ageMillis(position);

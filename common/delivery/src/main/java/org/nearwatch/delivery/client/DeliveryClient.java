@@ -136,11 +136,6 @@ public final class DeliveryClient {
     return directory.medianGroup();
   }
 
-  /** The same just now, even of copies that have no speed yet. A long standstill counts as none. */
-  public CopyLag medianGroupNow() {
-    return directory.medianGroupNow();
-  }
-
   /** How many of the plan's groups have no copy on offer, and so cannot be read. */
   public int groupsWithoutCopy() {
     return directory.groupsWithoutCopy();

@@ -112,7 +112,6 @@ final class Directory implements Source.Attention {
   private CopyLag slowestCopy = CopyLag.NONE;
   private CopyLag slowestGroup = CopyLag.NONE;
   private CopyLag medianGroup = CopyLag.NONE;
-  private CopyLag medianGroupNow = CopyLag.NONE;
 
   /** What {@link #highest} was at each pass. Its time stands still while the gateway does. */
   private final FeedClock passes = new FeedClock(0);
@@ -331,10 +330,6 @@ final class Directory implements Source.Attention {
     return medianGroup;
   }
 
-  CopyLag medianGroupNow() {
-    return medianGroupNow;
-  }
-
   void review(FeedClock clock) {
     long mark = clock.endBefore(CALM_REVIEWS);
     long lowest = highest;
@@ -347,7 +342,6 @@ final class Directory implements Source.Attention {
     slowestCopy = CopyLag.NONE;
     slowestGroup = CopyLag.NONE;
     List<CopyLag> lags = new ArrayList<>();
-    List<CopyLag> lagsNow = new ArrayList<>();
     for (Source source : restless) {
       source.review(expected, clock);
       slowestCopy = slowestCopy.worse(source.slowestCopy(clock));
@@ -357,24 +351,15 @@ final class Directory implements Source.Attention {
         slowestGroup = slowestGroup.worse(lag);
         lags.add(lag);
       }
-      if (ahead != null && isNeeded(source)) {
-        lagsNow.add(ahead.stride.unlessStanding(clock));
-      }
     }
     served = restlessGroups().mapToLong(source -> source.served).reduce(calmServed, Math::min);
     restless.removeIf(source -> source.isCalm(mark));
-    medianGroup = median(lags);
-    medianGroupNow = median(lagsNow);
-  }
-
-  /** The groups that are left out have no lag. */
-  private CopyLag median(List<CopyLag> lags) {
     int middle = plan.groups().size() / 2;
-    if (lags.size() <= middle) {
-      return CopyLag.NONE;
+    medianGroup = CopyLag.NONE;
+    if (lags.size() > middle) {
+      lags.sort(Comparator.comparingLong(CopyLag::positions).reversed());
+      medianGroup = lags.get(middle);
     }
-    lags.sort(Comparator.comparingLong(CopyLag::positions).reversed());
-    return lags.get(middle);
   }
 
   /** A retired group matters only while no matcher has come as far as its heirs. */
