@@ -12,8 +12,8 @@ import org.nearwatch.feed.Write;
  * Paces long posts, so that they do not make everybody's results late. The {@link Throttle} counts
  * posts, but the work is in their words, and one long post can cost as much as a thousand others.
  *
- * <p>So this bounds the words that have been taken and not yet matched. Once the oldest have waited a little,
- * they may be only what is matched in a moment. A stall is no overload: while matching
+ * <p>So this bounds the words that have been taken and not yet matched. Once the oldest have waited
+ * a little, they may be only what is matched in a moment. A stall is no overload: while matching
  * stands still, long posts may go on coming as fast as they were matched before.
  */
 final class LongPosts {
