@@ -11,7 +11,6 @@ it. Ids are printed by a thread of their own, since on a slow pipe each waited f
 `aStoredRowThatWasEditedIsRefusedAndNotStoredAgain` and `theNameAndAnIdArePrintedWhileTheInputIsStillOpen`.
 
 **Left.** A stored row whose location is edited is stored again, where it used to get 409. So is an edited row past the 50th at one place.
-A run that an earlier release began still goes by row number.
 
 **Cost.** The command parses each such row once more, and keeps 16 to 32 bytes for each place. A resumed run stores rows in another order
 than the file's, and waits up to 50 round trips for a crowded place, or about 1,300 if its rows were reordered. On three cores shared with

@@ -17,4 +17,5 @@ if none does, it is rejected. A row that the gateway's checks refuse takes no se
 A seat costs a round trip on resuming, so a place has 50, and further rows there are named by content. A change to the whole file is
 still caught, since then no seat finds its owner.
 
-The names of runs are UUIDs of version 8. One of version 4 is an earlier release's, and is resumed by row number, as it was stored.
+The names of runs are UUIDs of version 8. One of version 4 is an earlier release's, and is [refused](bug-old-resume-name-shifts-rows.md). A subscription's place
+also has [its other columns](bug-resume-swaps-users-ids.md).

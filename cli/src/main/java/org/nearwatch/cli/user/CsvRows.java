@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -139,9 +140,13 @@ final class CsvRows implements Rows {
         return true;
       }
       List<String> known = layout.names();
+      // A ticked box may repeat its own heading, and so may a row of labels.
+      boolean ownCount = line.cells().size() > width() || (hasRows && mayNameThePlace(line));
       long headings =
-          line.cells().stream()
-              .map(Typed::trim)
+          IntStream.range(0, line.cells().size())
+              .filter(
+                  i -> ownCount || !Typed.trim(line.cells().get(i)).equalsIgnoreCase(known.get(i)))
+              .mapToObj(i -> Typed.trim(line.cells().get(i)))
               .filter(cell -> known.stream().anyMatch(cell::equalsIgnoreCase))
               .distinct()
               .count();
@@ -162,6 +167,18 @@ final class CsvRows implements Rows {
                 .formatted(line.number()));
       }
       return false;
+    }
+
+    /** Whether the cells for the location hold two different words. */
+    private boolean mayNameThePlace(Line line) {
+      return degreesIn(line) == 0
+          && layout.placeColumns().stream()
+                  .filter(column -> column < line.cells().size())
+                  .map(column -> Typed.trim(line.cells().get(column)))
+                  .filter(cell -> !cell.isEmpty())
+                  .distinct()
+                  .count()
+              == 2;
     }
 
     private String tooLong(Line line) {

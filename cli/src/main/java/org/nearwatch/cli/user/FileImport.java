@@ -110,8 +110,7 @@ final class FileImport implements Rows.Sink {
   }
 
   private void sendUnnamed(long number, Rows.Row row) throws IOException, InterruptedException {
-    CompletableFuture<Optional<Receipt>> receipt =
-        names.send(number, row.fields()).thenApply(Optional::of);
+    CompletableFuture<Optional<Receipt>> receipt = names.send(row).thenApply(Optional::of);
     outcomes.add(
         number,
         row,

@@ -2,8 +2,10 @@ package org.nearwatch.cli.user;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +68,12 @@ final class RowNames {
   private final Map<Long, CompletableFuture<?>> queues = new ConcurrentHashMap<>();
 
   RowNames(Destination destination, WriteKind kind, UUID run, boolean resumes) {
+    if (run.version() != VERSION) {
+      throw new IllegalArgumentException(
+          ("the run %s was not begun by this release, which names rows in another way; resume it"
+                  + " with the command that began it")
+              .formatted(run));
+    }
     this.destination = destination;
     this.kind = kind;
     this.run = run;
@@ -78,19 +86,17 @@ final class RowNames {
     return new UUID(high, random.getLeastSignificantBits());
   }
 
-  CompletableFuture<Receipt> send(long number, ObjectNode fields) throws InterruptedException {
-    if (run.version() != VERSION) {
-      return sendAs(String.valueOf(number), fields);
-    }
+  CompletableFuture<Receipt> send(Rows.Row row) throws InterruptedException {
+    ObjectNode fields = row.fields();
     // A bad row must take no seat, or deleting it would move the rows behind it.
     CompletableFuture<Receipt> checked = checks.send(kind, named(fields, run));
     if (checked.isCompletedExceptionally() || destination instanceof Destination.DryRun) {
       return checked;
     }
-    long place = placeOf(fields);
+    long place = placeOf(fields) ^ ownerOf(row);
     if (!resumes) {
       int seat = count(place, 1);
-      return seat < SEATS ? sendAs(seatName(place, seat), fields) : sendByContent(fields);
+      return seat < SEATS ? sendAs(seatName(place, seat), fields) : sendByContent(place, fields);
     }
     CompletableFuture<?> ahead = queues.getOrDefault(place, CompletableFuture.completedFuture(0));
     CompletableFuture<CompletableFuture<Receipt>> seated =
@@ -109,7 +115,7 @@ final class RowNames {
     int seat = count(place, 0);
     try {
       if (seat >= SEATS) {
-        return sendByContent(fields);
+        return sendByContent(place, fields);
       }
       Receipt receipt = sendAs(seatName(place, seat), fields).join();
       count(place, 1);
@@ -123,11 +129,12 @@ final class RowNames {
     }
   }
 
-  private CompletableFuture<Receipt> sendByContent(ObjectNode fields) throws InterruptedException {
+  private CompletableFuture<Receipt> sendByContent(long place, ObjectNode fields)
+      throws InterruptedException {
     ObjectNode rest = Json.MAPPER.createObjectNode().setAll(fields);
     rest.put("lat", Math.round(fields.path("lat").asDouble() * 1e7));
     rest.put("lon", Math.round(fields.path("lon").asDouble() * 1e7));
-    UUID content = hash(Json.escape(rest.toString(), Typed.UNPRINTABLE));
+    UUID content = hash(place + Json.escape(rest.toString(), Typed.UNPRINTABLE));
     return sendAs(seatName(content, count(content.getMostSignificantBits(), 1)), fields);
   }
 
@@ -136,6 +143,15 @@ final class RowNames {
     long lat = Math.round(fields.path("lat").asDouble() * PLACES_A_DEGREE);
     long lon = Math.round(fields.path("lon").asDouble() * PLACES_A_DEGREE);
     return (Math.min(lat, lon) << Integer.SIZE) + Math.max(lat, lon);
+  }
+
+  /**
+   * A subscription's other columns are not sent, and may be all that tells one user's row from
+   * another's. Rows that differ in them must not answer for each other's seats.
+   */
+  private static long ownerOf(Rows.Row row) {
+    List<String> values = row.others().valueStream().map(JsonNode::toString).sorted().toList();
+    return values.isEmpty() ? 0 : hash(values.toString()).getMostSignificantBits();
   }
 
   /** Adds to a count, and returns what it was. */

@@ -115,11 +115,23 @@ class FileImportTest {
   }
 
   @Test
-  void aRunThatAnEarlierReleaseNamedIsResumedByRowNumber() throws Exception {
+  void aRunThatAnEarlierReleaseNamedIsRefusedSinceRowsAreCountedOtherwise() {
     run = UUID.randomUUID();
-    assertThat(post(TWINS, UTF_8)).isZero();
-    assertThat(positions)
-        .containsKey(UUID.nameUUIDFromBytes((run + " 2").getBytes(UTF_8)).toString());
+    assertThatThrownBy(() -> post(TWINS, UTF_8)).hasMessageContaining("the command that began it");
+    assertThat(positions).isEmpty();
+  }
+
+  @Test
+  void aResumedRunGivesEachUserOfEqualSearchesTheIdThatTheyHad() throws Exception {
+    String file = "who,lat,lon,keywords,k\nCarol,%s,2,bike,5\nAda,1,2,bike,5\nBob,1,2,bike,5\n";
+    assertThat(send(WriteKind.SUBSCRIBE, file.formatted(99), UTF_8)).isOne();
+    List<String> first = out.toString().lines().toList();
+    out.getBuffer().setLength(0);
+
+    assertThat(send(WriteKind.SUBSCRIBE, file.formatted(1), UTF_8)).isZero();
+
+    assertThat(first).hasSize(2);
+    assertThat(out.toString().lines()).hasSize(3).containsAll(first);
   }
 
   @Test
@@ -249,12 +261,17 @@ class FileImportTest {
   }
 
   private int post(String content, Charset encoding) throws IOException, InterruptedException {
+    return send(WriteKind.POST, content, encoding);
+  }
+
+  private int send(WriteKind kind, String content, Charset encoding)
+      throws IOException, InterruptedException {
     Path file = Files.writeString(folder.resolve("posts.csv"), content, encoding);
     try (Nearwatch client = Nearwatch.at(gateway.url()).patience(Duration.ZERO).connect()) {
       var job =
           new FileImport(
               new Destination.Cluster(client),
-              columns(WriteKind.POST),
+              columns(kind),
               run,
               !begun.add(run),
               ids,

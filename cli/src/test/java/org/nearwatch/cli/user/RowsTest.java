@@ -181,6 +181,19 @@ class RowsTest {
         .endsWith("5 {'lat':3,'lon':4,'text':'b'}");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {",,a,Garden,Pool", "N/A,N/A,a,Garden,Pool", "1,x,a,Garden,Pool"})
+  void aBadRowWhoseTickedBoxesRepeatTheirHeadingsStopsNoOther(String bad) throws Exception {
+    String file = "lat,lon,text,Garden,Pool\n1,2,a,,Pool\n" + bad + "\n3,4,b,Garden,\n";
+    assertThat(read(WriteKind.POST, file)).hasSize(3).last(STRING).startsWith("4 {'lat':3");
+  }
+
+  @Test
+  void aRowOfLabelsUnderTheHeaderStopsNoOther() throws Exception {
+    String file = "title,lat,lon,price\nTitle,North (deg),East (deg),Price\na,1,2,5\n";
+    assertThat(read(WriteKind.POST, file)).hasSize(2).last(STRING).startsWith("3 {'lat':1");
+  }
+
   @Test
   void theFirstHalfOfARowThatALineBreakCutsIsRejectedToo() throws Exception {
     assertThat(read(WriteKind.POST, "lat,lon,text,size\n1,2,Oak\ndesk,40\n3,4,Lamp\n5,6,Vase\n"))
