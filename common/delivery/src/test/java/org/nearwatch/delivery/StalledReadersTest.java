@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.testkit.KnownBug;
 
 /** Thousands of readers that take little or nothing, and what the other users see meanwhile. */
 class StalledReadersTest {
@@ -83,6 +84,23 @@ class StalledReadersTest {
     join(10_000, keys, 0, 11);
     rig.world.runFor(200);
     rig.awaitFresh(rig.watch(wider), 500);
+  }
+
+  /** Credit comes back late from a gateway that is busy taking a crowd in, as over a slow link. */
+  @Test
+  @KnownBug("a stream that opens amid a crowd waits for the first results of half that crowd")
+  void aStreamAmidAStalledCrowdDoesNotWaitForItWhileCreditIsSlow() {
+    List<SubscriptionKey> keys = rig.subscribeMany(50, 1, 20);
+    List<SubscriptionKey> wider = rig.subscribeMany(60, 1, 1);
+    for (int n = 0; n < 20; n++) {
+      rig.postNearer(1);
+    }
+    rig.world.runFor(300);
+    rig.delayRequests(200);
+    join(1000, keys, 0, 1);
+    CheckedSink amid = rig.watch(wider);
+    join(1000, keys, 0, 1);
+    rig.world.await("its first results", PROMISED_MILLIS, () -> amid.results == wider.size());
   }
 
   @Test
