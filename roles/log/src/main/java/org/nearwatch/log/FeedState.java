@@ -193,6 +193,9 @@ final class FeedState {
       if (next.renewAllowances()) {
         admission.renewAllowances();
       }
+      if (next.liftAllowance()) {
+        admission.liftAllowance();
+      }
     }
     keys.resize(next.retryWindow());
     rules = next;

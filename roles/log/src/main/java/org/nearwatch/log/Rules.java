@@ -16,8 +16,9 @@ import org.nearwatch.core.wire.WireWriter;
  *
  * @param version 1 has no checksum, and its entries name no rules; 2 has both; with 3 the mark of a
  *     leap says where that began; with 4 a request that has stored something stores no more; with 5
- *     each surge has an allowance of its own; with 6 every leap goes by the clock and has its gap
- *     in the plan, a restore makes another cluster, and a lost id can be unsubscribed
+ *     each surge has an allowance of its own; with 6 there is no allowance, every leap goes by the
+ *     clock and has its gap in the plan, a restore makes another cluster, and a lost id can be
+ *     unsubscribed
  * @param retryWindow for how many records a retry key is remembered
  */
 record Rules(int version, int retryWindow) {
@@ -45,6 +46,10 @@ record Rules(int version, int retryWindow) {
 
   boolean renewAllowances() {
     return version > 4;
+  }
+
+  boolean liftAllowance() {
+    return version > 5;
   }
 
   boolean leapByClock() {

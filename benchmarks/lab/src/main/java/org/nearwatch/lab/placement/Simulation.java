@@ -40,7 +40,7 @@ final class Simulation {
     this.tickMillis = tickMillis;
     this.seconds = seconds;
     this.traffic = traffic;
-    admission.renewAllowances();
+    admission.liftAllowance();
     churned = traffic.newcomersBefore(seconds);
   }
 

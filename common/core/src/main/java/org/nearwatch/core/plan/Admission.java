@@ -39,11 +39,16 @@ public final class Admission {
   }
 
   /**
-   * Gives each surge from now on an allowance of its own. Under the log's rules before version 5,
-   * all surges shared one.
+   * For version 5 of the log's rules, in which a pause between surges restores the allowance of
+   * newcomers that may be spread.
    */
   public void renewAllowances() {
     surges.renewAllowances();
+  }
+
+  /** Spreads every surge from now on, whatever its size and whatever came before it. */
+  public void liftAllowance() {
+    surges.liftAllowance();
   }
 
   /** Called before each entry's records, with the leader's time of day, which may jump. */

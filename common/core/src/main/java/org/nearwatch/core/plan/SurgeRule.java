@@ -13,8 +13,8 @@ import org.nearwatch.core.wire.WireWriter;
  * <p>A newcomer leaves its home group only if that group's arrivals are past both a floor and a
  * multiple of the mean group's, <em>and</em> the arrivals stand close together. The first test
  * alone would take the start of a bulk load for a surge, since a young plan sends a whole continent
- * to a few groups. An import that is sorted by location passes both tests, one town after another,
- * so an allowance bounds how much can be dealt before surges have paused for some seconds.
+ * to a few groups. An import that is sorted by location passes both tests, one town after another.
+ * Nothing tells its next town from a surge, so it is dealt too, and the planner sorts it later.
  *
  * <p>Counts are halved twice a second, so each is between a half and the whole of a rate a second.
  */
@@ -51,10 +51,11 @@ final class SurgeRule {
    */
   private static final int HAND = 512;
 
-  /**
-   * Bounds the harm of an import that is sorted by location, which looks like surge after surge.
-   */
+  /** How many could be dealt under the log's older rules, whose entries must still be replayed. */
   private static final int FULL_ALLOWANCE = 1_000_000;
+
+  /** In place of an allowance, under the present rules. */
+  private static final int UNLIMITED = Integer.MAX_VALUE;
 
   /** For a surge that never pauses: twice the floor, so a steady trickle does not use it up. */
   private static final int ALLOWANCE_A_HALF_LIFE = 250;
@@ -88,6 +89,10 @@ final class SurgeRule {
     arrivals = Arrays.copyOf(arrivals, EXCESS + 1);
   }
 
+  void liftAllowance() {
+    allowance = UNLIMITED;
+  }
+
   private boolean renews() {
     return arrivals.length > EXCESS;
   }
@@ -100,13 +105,14 @@ final class SurgeRule {
       return;
     }
     period = now;
-    allowance = (int) Math.min(FULL_ALLOWANCE, allowance + passed * ALLOWANCE_A_HALF_LIFE);
     int halvings = (int) Math.min(passed, Integer.SIZE - 1);
     for (int i = 0; i < arrivals.length; i++) {
       arrivals[i] >>= halvings;
     }
-    if (renews() && arrivals[EXCESS] == 0) {
-      allowance = FULL_ALLOWANCE;
+    if (allowance != UNLIMITED) {
+      boolean isRenewed = renews() && arrivals[EXCESS] == 0;
+      long regained = isRenewed ? FULL_ALLOWANCE : passed * ALLOWANCE_A_HALF_LIFE;
+      allowance = (int) Math.min(FULL_ALLOWANCE, allowance + regained);
     }
   }
 
@@ -129,7 +135,9 @@ final class SurgeRule {
       count(home);
       return 0;
     }
-    allowance--;
+    if (allowance != UNLIMITED) {
+      allowance--;
+    }
     return 1 + Math.floorMod(dealt++ / HAND, spareLanes);
   }
 

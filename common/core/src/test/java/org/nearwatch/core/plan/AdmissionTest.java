@@ -29,7 +29,7 @@ class AdmissionTest {
   private long position;
 
   AdmissionTest() {
-    admission.renewAllowances();
+    admission.liftAllowance();
   }
 
   private static Plan youngPlan() {
@@ -108,14 +108,36 @@ class AdmissionTest {
   }
 
   @Test
-  void anImportSortedByPlaceSpillsOnlyItsAllowance() {
+  void aSurgeRightAfterAnImportSortedByPlaceIsSpread() {
+    arrive(15, 200_000, () -> around((int) (position / 50_000) * DEGREE, 0, 0.01));
+
+    assertSpread(arrive(10, 30_000, () -> at(-40 * DEGREE, 7)));
+  }
+
+  @Test
+  void surgesWithNoPauseBetweenThemAreAllSpreadAlsoAfterARestart() {
+    for (int surge = 0; surge < 6; surge++) {
+      int latE7 = 10 * surge * DEGREE;
+      assertSpread(arrive(10, 30_000, () -> at(latE7, 7)));
+      WireWriter saved = new WireWriter();
+      admission.write(saved);
+      admission = Admission.read(new WireReader(saved.toBytes()));
+    }
+  }
+
+  @Test
+  void underVersion5AnImportSortedByPlaceSpillsOnlyItsAllowance() {
+    admission = new Admission();
+    admission.renewAllowances();
     int[] lanes = arrive(15, 200_000, () -> around((int) (position / 50_000) * DEGREE, 0, 0.01));
 
     assertThat(3_000_000 - lanes[0]).isLessThan(1_020_000);
   }
 
   @Test
-  void theEighthSurgeIsSpreadLikeTheFirst() {
+  void underVersion5APauseRestoresTheAllowance() {
+    admission = new Admission();
+    admission.renewAllowances();
     for (int surge = 0; surge < 8; surge++) {
       assertSpread(arrive(10, 30_000, () -> at(40 * DEGREE, 7)));
       arrive(10, 2_500, this::anywhere);
