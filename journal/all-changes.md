@@ -26,7 +26,7 @@ the **past**, with no agreement beforehand, and a question is stateless, so the 
 - Parts and cursors are runs of the hash by which an engine already files subscriptions. A part's full scan reads only its share, and a cursor survives a split or a change of copy.
 - A lost `after` gets everything, not just what follows the gap: a post of any age may have been pushed out unseen in the lost history.
 
-The price is that a reader who is slower than the changes never gets `progress`. No design with bounded memory can give it one.
+The price was that a reader who is slower than the changes never got `progress`; see [bug-changes-slow-reader.md](bug-changes-slow-reader.md).
 
 ## Roofline
 
