@@ -77,6 +77,7 @@ public final class GatewayNode implements Node {
   private final Throttle throttle;
   private final LongPosts longPosts = new LongPosts();
   private final RoomGate room = new RoomGate();
+  private final FullDisks fullDisks = new FullDisks();
   private final LostGroups lostGroups = new LostGroups();
   private final WriteCoalescer singles;
   private final List<Node> parts = new ArrayList<>();
@@ -157,6 +158,10 @@ public final class GatewayNode implements Node {
     logIsBehind = writer.isFull();
     if (logIsBehind) {
       return logRefusal;
+    }
+    Problem noDisk = posts > 0 ? fullDisks.refusal() : null;
+    if (noDisk != null) {
+      return noDisk;
     }
     int subscribes = count(writes, Records.SUBSCRIBE);
     RoomGate.Price price = RoomGate.Price.of(writes);
@@ -310,6 +315,7 @@ public final class GatewayNode implements Node {
     status.figure(
         "linger_millis", streamers.stream().mapToInt(Streamer::lingerMillis).max().orElse(0));
     room.report(status);
+    fullDisks.report(status);
     parts.forEach(part -> part.report(status));
     status.figure("write_queue_bytes", writer.queuedBytes());
     boolean keepsUp =
@@ -349,6 +355,7 @@ public final class GatewayNode implements Node {
   }
 
   private void reviewGroups() {
+    fullDisks.review(plans.plan(), roster.roster());
     if (delivery.reachesEveryGroup()) {
       lostGroups.clear();
     } else {

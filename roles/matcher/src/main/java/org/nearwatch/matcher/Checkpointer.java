@@ -6,6 +6,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.delivery.Bodies;
+import org.nearwatch.matcher.store.Checkpoint;
+import org.nearwatch.matcher.store.Snapshot;
 import org.nearwatch.matcher.store.Storage;
 
 /**
@@ -15,7 +18,8 @@ import org.nearwatch.matcher.store.Storage;
  * with none of its own goes first, and then a stranded half of a merge. The others take turns at an
  * even pace, oldest first, so that the work never comes in a wave. While the {@link Reclaimer} is
  * behind, all copies go without waiting, even inexact ones and halves. A disk that has refused a
- * write is tried again even while the feed rests, since only that shows it mended.
+ * write is tried again even while the feed rests, since only that shows it mended. Copies whose
+ * bodies have been shed go round in turn, since any of them may be the one that fits.
  */
 final class Checkpointer {
   /**
@@ -45,7 +49,16 @@ final class Checkpointer {
   private final LongSupplier planVersion;
   private final Reclaimer reclaimer;
   private WireWriter buffer = new WireWriter();
+  private final Bodies bodies;
   private boolean saving;
+
+  /** The checkpoint under way brings its own bodies. */
+  private boolean gathering;
+
+  /** The group that last did so, and whether any has failed since the turn was the first's. */
+  private int gatheredGroup = -1;
+
+  private boolean roundFailed;
 
   /** How many checkpoints are owed. Each copy earns one in a period. */
   private double turns;
@@ -60,7 +73,9 @@ final class Checkpointer {
       Copies copies,
       long periodMillis,
       LongSupplier planVersion,
-      Reclaimer reclaimer) {
+      Reclaimer reclaimer,
+      Bodies bodies) {
+    this.bodies = bodies;
     this.loop = loop;
     this.storage = storage;
     this.copies = copies;
@@ -72,12 +87,62 @@ final class Checkpointer {
   }
 
   private void review() {
-    saveNext();
-    reclaimer.review();
+    reclaimer.review(!gathering && !(saving && reclaimer.isShedding()));
+    if (saving) {
+      return;
+    }
+    List<Copy> shed =
+        copies.aheadOfBasis().stream()
+            .filter(copy -> copy.engine != null)
+            .filter(copy -> storage.bodies().hasShedAfter(copy.durablePosition))
+            .toList();
+    if (shed.isEmpty() && !reclaimer.isShedding()) {
+      saveNext();
+    } else if (storage.isCompacting()) {
+      storage.hurryCompaction();
+    } else {
+      gatherNext(shed);
+    }
+  }
+
+  private void gatherNext(List<Copy> shed) {
+    Copy copy = shed.stream().filter(each -> each.group > gatheredGroup).findFirst().orElse(null);
+    if (copy == null) {
+      if (!roundFailed) {
+        reclaimer.onAllSaved();
+      }
+      gatheredGroup = -1;
+      roundFailed = false;
+      return;
+    }
+    gatheredGroup = copy.group;
+    saving = true;
+    gathering = true;
+    long stored = storage.bodies().storedBytes();
+    Snapshot snapshot = copy.snapshot(buffer);
+    storage.saveShed(
+        snapshot,
+        copy.durablePosition,
+        (positions, done) -> bodies.fetch(copy.group, positions, done),
+        planVersion.getAsLong(),
+        checkpoint -> onSaved(copy, checkpoint, stored),
+        () -> {
+          roundFailed = true;
+          copy.narrowBasis(snapshot);
+          reclaimer.shed();
+          reclaimer.compactSoon();
+          resumeAfter(RETRY_MILLIS);
+        });
+  }
+
+  private void onSaved(Copy copy, Checkpoint checkpoint, long storedBytes) {
+    copies.rebase(copy, checkpoint, storedBytes);
+    reclaimer.compactSoon();
+    resumeAfter(BREATH_MILLIS);
   }
 
   private void saveNext() {
-    Copy copy = saving ? null : due();
+    Copy copy = due();
     if (copy == null) {
       return;
     }
@@ -86,10 +151,7 @@ final class Checkpointer {
     storage.save(
         copy.snapshot(buffer),
         planVersion.getAsLong(),
-        checkpoint -> {
-          copies.rebase(copy, checkpoint, stored);
-          resumeAfter(BREATH_MILLIS);
-        },
+        checkpoint -> onSaved(copy, checkpoint, stored),
         () -> resumeAfter(RETRY_MILLIS));
   }
 
@@ -99,6 +161,7 @@ final class Checkpointer {
         () -> {
           saving = false;
           buffer = buffer.array().length > KEPT_BUFFER_BYTES ? new WireWriter() : buffer;
+          gathering = false;
           review();
         });
   }

@@ -95,7 +95,8 @@ final class Copies {
     List<Checkpoint> old = copy.basis;
     copy.basis = List.of(checkpoint);
     copy.hasOwnCheckpoint = own;
-    copy.replaceable &= !copy.caughtUp;
+    copy.narrowed.clear();
+
     copy.storedAtBasis = storedBytes;
     copy.witness = copy.lastStep;
     copy.durablePosition = checkpoint.position();
@@ -109,6 +110,15 @@ final class Copies {
         .mapToLong(copy -> copy.durablePosition)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** The checkpoints, with the bodies that are needed of each. One file may come several times. */
+  List<Checkpoint> needs() {
+    return byGroup.values().stream()
+        .flatMap(
+            copy -> copy.basis.stream().map(each -> copy.narrowed.getOrDefault(each.file(), each)))
+        .distinct()
+        .toList();
   }
 
   List<Copy> aheadOfBasis() {

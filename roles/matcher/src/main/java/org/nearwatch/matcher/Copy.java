@@ -2,12 +2,15 @@ package org.nearwatch.matcher;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.matcher.store.Checkpoint;
 import org.nearwatch.matcher.store.FeedMark;
+import org.nearwatch.matcher.store.PositionList;
 import org.nearwatch.matcher.store.Snapshot;
 
 /** What this matcher has of one group, which the plan may or may not still give to it. */
@@ -85,6 +88,12 @@ final class Copy {
    */
   List<Checkpoint> basis;
 
+  /**
+   * By file, those of them that a full disk could not replace, less the bodies that the copy has
+   * dropped since. A replay drops those again before it is served, and reads none.
+   */
+  final Map<String, Checkpoint> narrowed = new HashMap<>();
+
   /** The position from which such a restart would replay. */
   long durablePosition;
 
@@ -108,12 +117,6 @@ final class Copy {
 
   /** While it is made from its parents it has no engine to count, and weighs what they did. */
   Weight inherited = Weight.NOTHING;
-
-  /**
-   * The disk was full, perhaps of what its group has long dropped. So it goes on only until a
-   * fetched copy takes its place, or it is live and has been checkpointed.
-   */
-  boolean replaceable;
 
   /** If it was unloaded for want of heap, how much it needed then. */
   long unloadedBytes;
@@ -149,9 +152,15 @@ final class Copy {
     heir.caughtUp = caughtUp;
     heir.lastStep = lastStep;
     heir.witness = witness;
-    heir.replaceable = replaceable;
+    heir.narrowed.putAll(narrowed);
+
     heir.storedAtBasis = storedAtBasis;
     return heir;
+  }
+
+  void narrowBasis(Snapshot snapshot) {
+    PositionList named = PositionList.of(snapshot.bodies());
+    basis.forEach(each -> narrowed.put(each.file(), each.narrowedTo(named)));
   }
 
   Engine engine() {
@@ -181,10 +190,6 @@ final class Copy {
   /** Whether it is, or will become, up to date with no help from another matcher. */
   boolean isUsable() {
     return state != State.BROKEN && state != State.STRANDED;
-  }
-
-  boolean isReplaceable() {
-    return replaceable && isUsable() && !isHalf();
   }
 
   boolean isHalf() {

@@ -7,8 +7,9 @@ import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 
 /**
- * Finds the retired copies that a full disk can do without. The plan does not say what a retired
- * group has become, so every group that was born after the copy's position counts as an heir.
+ * Finds the retired copies that are out of service, and need not be waited for. The plan does not
+ * say what a retired group has become, so every group that was born after the copy's position
+ * counts as an heir.
  *
  * <p>Such a copy may go when each heir has a checkpoint here or, if it is given to others only, is
  * safe with one of them. Replaying to the end would drop the heirs on just those grounds.
@@ -34,7 +35,7 @@ final class Forebears {
     safeElsewhere.add(group);
   }
 
-  /** The groups for whose sake a retired copy is kept that is replaceable, or cannot be loaded. */
+  /** The groups for whose sake a retired copy is kept that is out of service. */
   List<Group> awaitedHeirs() {
     List<Copy> all = all();
     return plan.groups().values().stream()
@@ -50,7 +51,7 @@ final class Forebears {
 
   private List<Copy> all() {
     return copies.all().stream()
-        .filter(copy -> copy.isBroken() ? copy.mayReturn() : copy.replaceable)
+        .filter(copy -> copy.mayReturn())
         .filter(copy -> copy.group < plan.nextGroupId() && !plan.groups().containsKey(copy.group))
         .toList();
   }

@@ -76,6 +76,7 @@ final class Lineage {
       heir.durablePosition = Math.min(heir.durablePosition, parent.durablePosition);
       heir.storedAtBasis = Math.min(heir.storedAtBasis, parent.storedAtBasis);
       heir.caughtUp &= parent.caughtUp;
+      heir.narrowed.clear();
       // Only a step after both parents' checkpoints can tell of both.
       heir.witness = parent.lastStep;
       form(List.of(heir), () -> List.of(Engine.merge(other, engine)));

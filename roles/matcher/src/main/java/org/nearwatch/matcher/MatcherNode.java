@@ -74,7 +74,13 @@ public final class MatcherNode implements Node {
       matching.holdWhile(reclaimer::isBehind);
       matching.mender().countClaims(reconciler::claims);
       new Checkpointer(
-          env.loop(), storage, copies, period, () -> reconciler.plan().version(), reclaimer);
+          env.loop(),
+          storage,
+          copies,
+          period,
+          () -> reconciler.plan().version(),
+          reclaimer,
+          matching.mender());
       new Stranding(env, cluster.logAddresses(), self, copies, reconciler::plan);
       new TransferServer(
           env, storage.bodies(), new Peers(self, copies, matching.mender(), reconciler));
@@ -113,6 +119,10 @@ public final class MatcherNode implements Node {
             Trouble.Harm.AT_RISK,
             "its disk takes no writes, so the log must keep ever more feed for it: free space, or"
                 + " drain it");
+      } else if (storage.hasJustFailed()) {
+        status.trouble(
+            Trouble.Harm.AT_RISK,
+            "its disk takes no writes, so it can take no copies: mend the disk");
       }
       if (check != null) {
         check.report(status);

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.nearwatch.changes.matcher.ChangeServer;
 import org.nearwatch.core.cluster.ClusterSpec;
@@ -62,6 +64,9 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   /** The running copies. Each step looks up all of them, with cold caches, so it is no tree. */
   private final Int2ObjectMap<Copy> started = new Int2ObjectOpenHashMap<>();
 
+  /** The groups that the feed has retired and the plan has yet to, with the position. */
+  private final Map<Integer, Long> retiredAt = new HashMap<>();
+
   private long planPosition;
   private BooleanSupplier shortOfDisk = () -> false;
   private long postsReceived;
@@ -102,6 +107,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
 
   void follow(Plan plan) {
     planPosition = plan.position();
+    retiredAt.values().removeIf(position -> position <= planPosition);
     delivery.leapt(plan.losses().leaptTo());
     routes.follow(plan);
     unloader.follow(plan);
@@ -255,6 +261,9 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
               .formatted(group, position, copy.position, copy.exactAt));
     }
     Engine engine = copy.engine();
+    if (position > planPosition) {
+      retiredAt.put(group, position);
+    }
     changes.copies().retires(group, step);
     stop(copy);
     LOG.debug("group {} retired at position {}", group, position);
@@ -267,6 +276,11 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
 
     abandon(copy, "a router has no feed that goes on from position " + copy.position);
     revival.onRefused(copy);
+  }
+
+  /** Whether the plan, which is older than the feed, still has a group that is no more. */
+  boolean hasRetired(int group) {
+    return retiredAt.containsKey(group);
   }
 
   Mender mender() {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
@@ -45,7 +46,7 @@ final class Mender implements Bodies {
   private static final long REVIEW_MILLIS = 1000;
 
   private final Loop loop;
-  private final Storage storage;
+
   private final BodyStore store;
   private final MissingBodies missing;
   private final Copies copies;
@@ -72,7 +73,7 @@ final class Mender implements Bodies {
       Copies copies,
       BooleanSupplier held) {
     loop = env.loop();
-    this.storage = storage;
+
     this.copies = copies;
     store = storage.bodies();
     missing = store.missing();
@@ -172,7 +173,9 @@ final class Mender implements Bodies {
   private void syncMended() {
     long mended = search.mended();
     if (mended != mendedAtReview) {
-      LOG.warn("{} bodies could not be read, and are stored again", mended - mendedAtReview);
+      LOG.warn(
+          "{} bodies could not be read from its disk, and were found again",
+          mended - mendedAtReview);
       mendedAtReview = mended;
       // What a full disk drops is missed again when it is next read or counted.
       Runnable ended = () -> mendedAndSynced = mended;
@@ -185,7 +188,7 @@ final class Mender implements Bodies {
     reviewing = true;
     long noted = missing.noted();
     long[] positions = missing.after(0, Integer.MAX_VALUE);
-    List<Checkpoint> checkpoints = storage.checkpoints();
+    List<Checkpoint> checkpoints = copies.needs();
     Claims claimed = claims.get();
     loop.offloadChore(
         () -> {
@@ -195,7 +198,10 @@ final class Mender implements Bodies {
         named -> {
           reviewing = false;
           notedAtReview = noted;
-          whole = new HashSet<>();
+          whole =
+              checkpoints.stream()
+                  .map(Checkpoint::file)
+                  .collect(Collectors.toCollection(HashSet::new));
           lacking = new HashSet<>();
           LongSet needed = new LongOpenHashSet();
           for (int i = 0; i < checkpoints.size(); i++) {
@@ -214,9 +220,10 @@ final class Mender implements Bodies {
   }
 
   private void judge(Checkpoint checkpoint, long[] named) {
-    if (named.length == 0) {
-      whole.add(checkpoint.file());
-    } else if (Arrays.stream(named)
+    if (named.length > 0) {
+      whole.remove(checkpoint.file());
+    }
+    if (Arrays.stream(named)
         .anyMatch(at -> missing.contains(at) && !missing.isNewerThan(WAIT_MILLIS, at))) {
       lacking.add(checkpoint.file());
     }
@@ -224,7 +231,8 @@ final class Mender implements Bodies {
 
   /** Whether no body of the copy's checkpoints is known to be missing from the disk. */
   boolean isWhole(Copy copy) {
-    return mendedAndSynced == search.mended()
+    return !store.hasShedAfter(copy.durablePosition)
+        && mendedAndSynced == search.mended()
         && (missing.isEmpty()
             || (missing.noted() == notedAtReview
                 && !missing.hasOverflowed()

@@ -152,9 +152,10 @@ final class Rebuilder {
       }
       if (parts.isEmpty()) {
         end();
-      } else if (matching.isHeld()) {
+      } else {
+        // The log has megabytes waiting, so live copies and links get a turn after each tick.
         reader.pause();
-        awaitDisk();
+        env.loop().schedule(0, this::awaitDisk);
       }
     }
 

@@ -1,7 +1,9 @@
 package org.nearwatch.matcher;
 
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.matcher.store.Claims;
 import org.nearwatch.matcher.store.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,9 +19,9 @@ import org.slf4j.LoggerFactory;
  *   <li>A period of checkpoints and compaction is counted in bytes stored as well as in time.
  *   <li>When more is unsettled than is spare, the matcher is <i>behind</i>. It stops following the
  *       feed until it has settled everything.
- *   <li>If the disk is too full for that, the matcher <i>falls back</i> to its checkpoints, deletes
- *       the bodies that a replay brings back, and replays in the space that this has freed. It also
- *       fetches its groups anew, since they may once have been larger than the disk.
+ *   <li>If the disk is too full for that, the matcher falls back on the log, which has every body
+ *       since the checkpoints. It <i>sheds</i> those bodies, and follows the feed without storing
+ *       more, so it meets the unsubscribes that free space. Each checkpoint then brings its own.
  * </ol>
  */
 final class Reclaimer {
@@ -35,7 +37,7 @@ final class Reclaimer {
   private static final long FAILING_PERIOD_MILLIS = 10_000;
 
   /** Longer than the retries of a refused write, so that they are tried before falling back. */
-  private static final long LEAST_PATIENCE_MILLIS = 1500;
+  private static final long PATIENCE_MILLIS = 1500;
 
   private final Loop loop;
   private final Storage storage;
@@ -52,8 +54,7 @@ final class Reclaimer {
 
   private long unstuckAtMillis;
 
-  /** It doubles each time, since copies are out of service while they replay, perhaps in vain. */
-  private long patienceMillis = LEAST_PATIENCE_MILLIS;
+  private boolean hasNewGarbage;
 
   private long fallBacks;
 
@@ -83,17 +84,24 @@ final class Reclaimer {
 
   /** A disk that refuses writes cannot settle anything, so its matcher goes on in memory. */
   boolean isBehind() {
-    return storedBytes() - settledBytes > Math.max(0, disk.spareBytes()) && !storage.isFailing();
+    return storedBytes() - settledBytes > Math.max(0, disk.spareBytes())
+        && !storage.isFailing()
+        && !isShedding();
+  }
+
+  boolean isShedding() {
+    return storage.bodies().isShedding();
   }
 
   private long storedBytes() {
     return storage.bodies().storedBytes();
   }
 
-  void review() {
+  /** {@code mayCompact} is false while a checkpoint relies on bodies that nothing claims. */
+  void review(boolean mayCompact) {
     disk.trimBallast();
     if (!storage.isCompacting()) {
-      if (isCompactionDue()) {
+      if (mayCompact && isCompactionDue()) {
         compact();
       }
     } else if (isShort() || isCompactionDue()) {
@@ -101,15 +109,17 @@ final class Reclaimer {
     }
     if (!isStuck()) {
       unstuckAtMillis = loop.nowMillis();
-    } else if (loop.nowMillis() - unstuckAtMillis >= patienceMillis) {
-      unstuckAtMillis = loop.nowMillis();
-      storage.countUnnamed(this::getOut);
+    } else if (loop.nowMillis() - unstuckAtMillis >= PATIENCE_MILLIS && hasSpaceToUse()) {
+      shed();
     }
   }
 
   private boolean isCompactionDue() {
     long waited = loop.nowMillis() - compactedAtMillis;
-    if (storage.isFailing()) {
+    if (isShedding() && hasNewGarbage) {
+      return true;
+    }
+    if (storage.isFailing() || isShedding()) {
       return waited >= Math.min(periodMillis, FAILING_PERIOD_MILLIS);
     }
     if (isBehind()) {
@@ -133,43 +143,60 @@ final class Reclaimer {
     compactedAtBytes = storedBytes();
     compactedAtMillis = loop.nowMillis();
 
+    hasNewGarbage = false;
     boolean urgent = isShort();
     storage.compact(
-        reconciler.claims(),
+        copies.needs(),
+        isShedding() ? Claims.NONE : reconciler.claims(),
         urgent,
         urgent ? 0 : (long) (SPREAD * (double) periodMillis),
-        () -> {
-          settledBytes = Math.max(settledBytes, settling);
-          patienceMillis = disk.spareBytes() > 0 ? LEAST_PATIENCE_MILLIS : patienceMillis;
-        });
+        () -> settledBytes = Math.max(settledBytes, settling));
   }
 
   private boolean isShort() {
-    return isBehind() || isStuck() || RoomMeter.isPastRoom(disk);
+    return isBehind() || isShedding() || isStuck() || RoomMeter.isPastRoom(disk);
   }
 
   private boolean isStuck() {
     return storage.isFailing() && disk.spareBytes() < 0;
   }
 
-  /** Both ways take copies out of service for a while, so neither is tried with no space to use. */
-  private void getOut(long unnamedBytes) {
-    long free = disk.freeBytes();
-    boolean replays =
-        unnamedBytes > 0 && free + unnamedBytes >= storage.bodies().leastWorkingBytes();
-    if (!isStuck() || (!replays && free < storage.bodies().leastWorkingBytes() / 2)) {
-      return;
-    }
-    patienceMillis *= 2;
-    if (replays) {
-      LOG.warn("the disk is full, so all copies go back to their checkpoints and replay");
+  /** A disk that would take no checkpoint even if it held no body is another program's doing. */
+  private boolean hasSpaceToUse() {
+    return disk.freeBytes() + storage.bodies().diskBytes() >= storage.bodies().leastWorkingBytes();
+  }
+
+  /** While bodies are shed, a round follows each try to checkpoint, to make space for the next. */
+  void compactSoon() {
+    hasNewGarbage = true;
+  }
+
+  void shed() {
+    if (!isShedding()) {
+      LOG.warn("the disk is full, so new bodies are left to the log until there is space");
       fallBacks++;
-      reconciler.fallBack();
+      hasNewGarbage = true;
+      storage.setShedding(true);
     }
-    reconciler.replaceAll();
+  }
+
+  /** Every copy has just been checkpointed with its bodies, or needed not be. */
+  void onAllSaved() {
+    if (isShedding()
+        && !storage.isCompacting()
+        && disk.freeBytes() >= storage.bodies().leastWorkingBytes()) {
+      LOG.info("the disk has space for new bodies again");
+      storage.setShedding(false);
+    }
   }
 
   void report(NodeStatus.Builder status) {
     status.figure("disk_fallbacks_total", fallBacks);
+    if (isShedding()) {
+      status.trouble(
+          Trouble.Harm.AT_RISK,
+          "its disk is too full for the posts in its results, so the log must keep ever more feed"
+              + " for it: end subscriptions, add matchers, or give it more disk");
+    }
   }
 }

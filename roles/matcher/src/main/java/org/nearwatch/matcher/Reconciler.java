@@ -2,8 +2,6 @@ package org.nearwatch.matcher;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.io.Address;
@@ -54,9 +52,6 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
   private final Rebuilder rebuilder;
   private final Handover handover;
   private final Forebears forebears;
-
-  /** The groups that are fetched although they, or an ancestor, are here. */
-  private final SortedSet<Integer> replacing = new TreeSet<>();
 
   private Plan plan = Plan.EMPTY;
   private boolean hasPlan;
@@ -148,27 +143,6 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
         rebuilder.named());
   }
 
-  /** Takes all copies back to their checkpoints, as a restart would, so that none has a claim. */
-  void fallBack() {
-    rebuilder.keepOnly(plan, List.of());
-    for (Copy copy : copies.aheadOfBasis()) {
-      matching.stop(copy);
-      copies.revert(copy);
-    }
-    storage.dropUnwritten();
-  }
-
-  /** Has each copy fetched anew, in a race with the one that is here. */
-  void replaceAll() {
-    copies.all().forEach(copy -> copy.replaceable = true);
-    passSoon();
-  }
-
-  @Override
-  public boolean isReplacing(int group) {
-    return replacing.contains(group);
-  }
-
   /** Asks for a pass, after the task that is running. */
   void passSoon() {
     if (!passPending) {
@@ -187,12 +161,10 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
     }
     forebears.needless().forEach(this::drop);
     List<Group> spares = new ArrayList<>();
-    replacing.clear();
+
     for (Group heir : forebears.awaitedHeirs()) {
       if (heir.holder(self) == null && copies.get(heir.id()) == null) {
         spares.add(heir);
-      } else if (heir.holder(self) != null && !copies.hasUsable(heir.id())) {
-        replacing.add(heir.id());
       }
     }
     for (Copy copy : copies.all()) {
@@ -206,9 +178,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
           matching.abandon(copy, "the other parent of its merge is not here");
         }
       }
-      if (mine && copy.isReplaceable()) {
-        replacing.add(copy.group);
-      }
+
       if (copy.isBroken() && !copy.mayReturn() && known && !mine) {
         copies.remove(copy);
       } else if (group != null && !mine) {
@@ -229,8 +199,8 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
             .map(Group::id)
             .toList();
     rebuilder.keepOnly(plan, wanted);
-    replacing.removeAll(wanted);
-    fetcher.want(plan, Stream.concat(wanted.stream(), replacing.stream()).toList());
+
+    fetcher.want(plan, wanted);
   }
 
   private boolean isInGrace() {
@@ -241,6 +211,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
   List<Group> lacking() {
     return plan.groups().values().stream()
         .filter(group -> group.holder(self) != null && !copies.hasUsable(group.id()))
+        .filter(group -> !matching.hasRetired(group.id()))
         .toList();
   }
 
@@ -284,12 +255,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
 
   @Override
   public void onFetched(Engine engine, Checkpoint checkpoint) {
-    Copy old = copies.get(checkpoint.group());
-    // The log keeps the feed only from the old copy's basis.
-    if (old != null && old.isReplaceable() && checkpoint.position() >= old.durablePosition) {
-      matching.stop(old);
-    } else if (copies.hasUsable(checkpoint.group())
-        || copies.halfFrom(checkpoint.group()) != null) {
+    if (copies.hasUsable(checkpoint.group()) || copies.halfFrom(checkpoint.group()) != null) {
       storage.delete(checkpoint);
       return;
     }
@@ -302,9 +268,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
   /** The fetcher goes on looking meanwhile, and whichever of the two ends first gives the copy. */
   @Override
   public void onNoSource(Group group) {
-    if (!isReplacing(group.id())) {
-      rebuilder.ask(group);
-    }
+    rebuilder.ask(group);
   }
 
   private void onRebuilt(Group group, Engine engine) {

@@ -152,6 +152,19 @@ class DamageTest {
   }
 
   @Test
+  void aMatcherWithNoCopiesSaysThatItsDiskFailsItsFetches() {
+    disk("m3").failReads("bodies");
+    cluster.change(new Step.AddCopy(1, "m3", "test"));
+
+    cluster.await("the disk to be named", () -> cluster.figure("m3", "disk_failing") == 1);
+    assertThat(cluster.status("m3").troubles()).asString().contains("takes no writes");
+
+    disk("m3").failReads(null);
+    cluster.assertExact();
+    assertThat(cluster.status("m3").troubles()).isEmpty();
+  }
+
+  @Test
   void aFileThatCannotBeReadAtTheStartIsNamed() {
     disk("m1").failReads("checkpoint");
 

@@ -121,10 +121,10 @@ class FullDiskTest {
     assertThat(cluster.figure("m1", "disk_fallbacks_total")).isOne();
   }
 
-  /** No replay can get past the hoard, and no planner helps. */
+  /** No replay can store the hoard, and no planner helps. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void groupsThatWereOnceLargerThanTheDiskAreFetchedAnew(boolean retiredSince) {
+  void groupsThatWereOnceLargerThanTheDiskGetThrough(boolean retiredSince) {
     cluster.node("m1").kill();
     hoard(3 * HOARD, 3 * HOARD);
     cluster.history.release(0);
@@ -141,6 +141,32 @@ class FullDiskTest {
     // No gateway kept the hoard out, and this is how the simulation would tell.
     assertThat(disk.failures(DISK_BYTES))
         .hasAtLeastOneElementOfType(Space.ExhaustedException.class);
+    assertThat(disk.hasOverflowed(DISK_BYTES)).as("the disk overflowed").isFalse();
+  }
+
+  /** More is named than disk and memory hold, and only later in the feed is that ended. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resultsThatOutgrowTheOnlyHoldersDiskAreServedAndFreedByUnsubscribes(boolean restarts) {
+    cluster.node("m2").kill();
+    cluster.setLoaded(false);
+    hoard(30 * HOARD, 30 * HOARD);
+    if (restarts) {
+      cluster.restartOn("m1", disk);
+    }
+    cluster.await("m1 to shed", () -> cluster.figure("m1", "disk_shedding") == 1);
+    cluster.assertExact();
+    assertThat(cluster.status("m1").troubles()).asString().contains("too full");
+
+    cluster.history.release(HOARD / 2);
+
+    cluster.await("m1 to be well", () -> cluster.status("m1").troubles().isEmpty());
+    long end = cluster.history.position();
+    assertExactAndDurable();
+    cluster.await("checkpoints", () -> cluster.status("m1").durablePosition() >= end);
+    cluster.restartOn("m1", disk);
+    cluster.assertExact();
+    assertThat(cluster.figure("m1", "bodies_mended_total")).isZero();
     assertThat(disk.hasOverflowed(DISK_BYTES)).as("the disk overflowed").isFalse();
   }
 

@@ -33,6 +33,20 @@ class RebuildTest {
   }
 
   @Test
+  void aSourceThatPausesBrieflyStartsNoRebuild() {
+    BackEnd cluster = new BackEnd(9, BackEnd.PATIENT);
+    cluster.split(1, 2);
+    cluster.awaitCopies();
+    cluster.node("m2").setPaused(true);
+    cluster.wipe("m1");
+    cluster.world.runFor(4500);
+    cluster.node("m2").setPaused(false);
+
+    cluster.assertExact();
+    assertThat(rebuilt(cluster)).isZero();
+  }
+
+  @Test
   void aMatcherRebuildsOnlyTheGroupsThatItHolds() {
     BackEnd cluster = new BackEnd(2, BackEnd.PATIENT);
     int moved = cluster.split(1, 2).getFirst();

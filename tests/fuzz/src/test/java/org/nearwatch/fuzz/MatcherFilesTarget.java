@@ -71,7 +71,7 @@ final class MatcherFilesTarget implements Target {
         storage.bodies().readInBulk(positions, 0, 1 << 10, _ -> {});
       }
     }
-    storage.compact(Claims.after(3), false, 0, () -> {});
+    storage.compact(storage.checkpoints(), Claims.after(3), false, 0, () -> {});
   }
 
   private static byte[] resealed(byte[] file, int frames) {

@@ -14,6 +14,9 @@ public enum Room {
   /** The bytes by which a matcher's largest copy may grow, and still be checkpointed and split. */
   public static final String GROUP_LEFT = "group_room_left_bytes";
 
+  /** The figure that is 1 while a matcher's disk is too full for the bodies of its results. */
+  public static final String SHEDDING = "disk_shedding";
+
   /** What a keyword adds to a router's heap if it is new there: a list, and places in two maps. */
   public static final int TERM_ON_ROUTER = 128;
 

@@ -43,7 +43,7 @@ public final class BodyStore {
   /** Compaction can rewrite a file of which two thirds are needed in this many files' space. */
   private static final int FILES_KEPT_BY_REPLACING = 2;
 
-  /** That, and about one group's bodies, to be fetched in place of a copy that cannot go on. */
+  /** That, and the space in which a matcher that sheds bodies can checkpoint a first group. */
   private static final int FILES_KEPT_FREE = 5;
 
   static final int FILES_TO_WORK_IN = FILES_KEPT_FREE + 1;
@@ -101,6 +101,12 @@ public final class BodyStore {
   private long unwrittenBytes;
   private boolean failing;
 
+  /** New bodies are not written, and leave memory in turn. The log has them. */
+  private boolean shedding;
+
+  /** Bodies up to here that no checkpoint names may not be stored. */
+  private long shedThrough;
+
   BodyStore(Env env, FileNames names, List<Segment> found, long vouchedThrough) {
     this.vouchedThrough = vouchedThrough;
     this.env = env;
@@ -142,6 +148,14 @@ public final class BodyStore {
   }
 
   private void add(long position, byte[] data, int from, int length) {
+    if (shedding) {
+      open.put(position, data, from, length);
+      shedThrough = Math.max(shedThrough, position);
+      if (open.bytes() >= Segment.TARGET_BYTES) {
+        retireOpen();
+      }
+      return;
+    }
     storedBytes -= open.bytes();
     open.put(position, data, from, length);
     storedBytes += open.bytes();
@@ -228,7 +242,7 @@ public final class BodyStore {
 
   /** Makes all that was put so far visible to {@link #readInBulk}, and starts to write it. */
   public void seal() {
-    if (!open.isEmpty()) {
+    if (!open.isEmpty() && !shedding) {
       sealedThrough = Math.max(sealedThrough, open.lastPosition());
       unwritten.add(open);
       buffers.add(open);
@@ -263,16 +277,44 @@ public final class BodyStore {
     }
   }
 
-  /** Forgets the bodies that are not on the disk. No copy may name any of them. */
-  void dropUnwritten() {
-    buffers.removeAll(unwritten);
+  /** Stops writing new bodies, and gives up those that wait. */
+  void startShedding() {
+    shedding = true;
+    shedThrough = Math.max(shedThrough, Math.max(sealedThrough, open.lastPosition()));
     unwritten.clear();
     unwrittenBytes = 0;
-    open = new BodyBuffer();
+    retireOpen();
     failing = false;
     List<Waiter> waiting = List.copyOf(waiters);
     waiters.clear();
     waiting.forEach(waiter -> waiter.dropped().run());
+  }
+
+  void stopShedding() {
+    shedding = false;
+    retireOpen();
+  }
+
+  public boolean isShedding() {
+    return shedding;
+  }
+
+  /** Whether a copy whose checkpoint is at this position may name bodies that are not stored. */
+  public boolean hasShedAfter(long position) {
+    return shedding || position < shedThrough;
+  }
+
+  private void retireOpen() {
+    buffers.add(open);
+    open = new BodyBuffer();
+    forgetOldBuffers();
+  }
+
+  private void forgetOldBuffers() {
+    long recentBytes = buffers.stream().mapToLong(BodyBuffer::bytes).sum() - unwrittenBytes;
+    while (recentBytes > RECENT_BYTES || buffers.size() > unwritten.size() + RECENT_BUFFERS) {
+      recentBytes -= buffers.removeFirst().bytes();
+    }
   }
 
   /** False once the buffer has been dropped. */
@@ -319,10 +361,7 @@ public final class BodyStore {
     unwritten.removeFirst();
     unwrittenBytes -= buffer.bytes();
     buffersWritten++;
-    long recentBytes = buffers.stream().mapToLong(BodyBuffer::bytes).sum() - unwrittenBytes;
-    while (recentBytes > RECENT_BYTES || buffers.size() > unwritten.size() + RECENT_BUFFERS) {
-      recentBytes -= buffers.removeFirst().bytes();
-    }
+    forgetOldBuffers();
     if (!unwritten.isEmpty()) {
       writeNext();
     }
@@ -332,8 +371,9 @@ public final class BodyStore {
   }
 
   /**
-   * Writes fetched bodies to a file that is not yet part of the store, unless they would take the
-   * space that the copies already here need to go on. Those {@code replacing} a copy may take more.
+   * Writes bodies to a file that is not yet part of the store, unless they would take the space
+   * that the copies already here need to go on. Those for a checkpoint {@code replacing} one may
+   * take more.
    */
   public void write(
       BodyBuffer bodies, boolean replacing, Consumer<Segment> done, Consumer<IOException> failed) {
@@ -342,11 +382,10 @@ public final class BodyStore {
         replacing
             ? FILES_KEPT_BY_REPLACING * freeUnitBytes
             : Math.max(FILES_KEPT_FREE * freeUnitBytes, diskBytes() / KEPT_FREE_PART);
-    env.loop()
-        .offloadChore(
-            () -> Segment.writeLeaving(Space.Margin.ofOptional(keptFree), env.disk(), name, bodies),
-            done,
-            failed);
+    writes.chore(
+        () -> Segment.writeLeaving(Space.Margin.ofOptional(keptFree), env.disk(), name, bodies),
+        done,
+        failed);
   }
 
   /** Deletes files that are not, or no longer, part of the store. */
@@ -399,7 +438,7 @@ public final class BodyStore {
 
   /** That, and what has not been sealed yet. */
   public long pendingBytes() {
-    return unwrittenBytes + open.bytes();
+    return shedding ? 0 : unwrittenBytes + open.bytes();
   }
 
   long refusals() {

@@ -78,13 +78,6 @@ record Census(List<Usage> segments, PositionList absent) {
     }
   }
 
-  /** The bytes of all bodies that are not needed. */
-  long garbageBytes() {
-    return segments.stream()
-        .mapToLong(each -> each.segment().recordBytes() - each.neededBytes())
-        .sum();
-  }
-
   /** The files in which nothing is needed. */
   List<Segment> unneeded() {
     return segments.stream().filter(usage -> usage.needed().isEmpty()).map(Usage::segment).toList();

@@ -15,4 +15,10 @@ public record Checkpoint(
     long exactAt,
     long planVersion,
     PositionList bodies,
-    long fileBytes) {}
+    long fileBytes) {
+  /** As if it named only those of its bodies that are among these. */
+  public Checkpoint narrowedTo(PositionList needed) {
+    return new Checkpoint(
+        file, group, position, exactAt, planVersion, bodies.within(needed), fileBytes);
+  }
+}

@@ -13,7 +13,7 @@ import java.util.List;
  * when it gets there.
  */
 public final class Claims {
-  static final Claims NONE = new Claims(List.of(), new long[0]);
+  public static final Claims NONE = new Claims(List.of(), new long[0]);
   static final Claims ALL = after(0);
 
   /** The positions after one, through another. */

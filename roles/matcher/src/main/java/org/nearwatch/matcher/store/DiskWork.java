@@ -4,9 +4,10 @@ import java.io.IOException;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
 
-/** The work of one kind that is at the disk, so that a disk which hangs is noticed. */
+/** The work of one kind that is at the disk, so that a disk which hangs or fails is noticed. */
 final class DiskWork {
   private final Loop loop;
 
@@ -14,6 +15,7 @@ final class DiskWork {
   private final SortedMap<Long, Long> beganAtMillis = new TreeMap<>();
 
   private long begun;
+  private @Nullable Long failedAtMillis;
 
   DiskWork(Loop loop) {
     this.loop = loop;
@@ -33,12 +35,21 @@ final class DiskWork {
         work,
         result -> {
           end.run();
+          failedAtMillis = null;
           done.accept(result);
         },
         e -> {
           end.run();
+          if (!(e instanceof Space.PutOffException)) {
+            failedAtMillis = loop.nowMillis();
+          }
           failed.accept(e);
         });
+  }
+
+  /** Whether the last chore failed, and less than this long ago. */
+  boolean hasFailedWithin(long millis) {
+    return failedAtMillis != null && loop.nowMillis() - failedAtMillis < millis;
   }
 
   /** How long the oldest piece has taken so far, or 0 if there is none. */

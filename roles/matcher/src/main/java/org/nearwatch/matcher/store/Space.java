@@ -5,8 +5,8 @@ import org.nearwatch.core.io.Disk;
 
 /**
  * Every file of a matcher is written through here, so none is begun that would not fit. Each kind
- * leaves the space that a more urgent kind needs: new copies leave it to new bodies, those to
- * copies that replace others, and those to compaction and checkpoints.
+ * leaves the space that a more urgent kind needs: new copies leave it to new bodies, those to the
+ * bodies of a checkpoint that frees space, and those to compaction and checkpoints.
  */
 public final class Space {
   /** The matcher cannot go on without the file that did not fit. Admission is to prevent this. */
@@ -14,6 +14,13 @@ public final class Space {
     ExhaustedException(long leftBytes, long marginBytes) {
       super(
           "the file would leave %d bytes free, and %d are kept".formatted(leftBytes, marginBytes));
+    }
+  }
+
+  /** A file that can wait did not fit. That says nothing against the disk. */
+  static final class PutOffException extends IOException {
+    PutOffException() {
+      super("the disk is nearly full");
     }
   }
 
@@ -41,9 +48,7 @@ public final class Space {
       throws IOException {
     long left = disk.freeBytes() - head.length - length;
     if (left < margin.bytes()) {
-      throw margin.canWait()
-          ? new IOException("the disk is nearly full")
-          : new ExhaustedException(left, margin.bytes());
+      throw margin.canWait() ? new PutOffException() : new ExhaustedException(left, margin.bytes());
     }
     disk.writeAtomically(name, head, data, length);
   }

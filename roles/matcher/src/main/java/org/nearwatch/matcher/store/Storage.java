@@ -10,8 +10,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Env;
@@ -29,6 +29,9 @@ public final class Storage {
 
   /** Writes are of megabytes, and give way to the feed on a busy core. */
   private static final long HUNG_WRITE_MILLIS = 30_000;
+
+  /** A fetch that the disk has refused is tried again several times in this time. */
+  private static final long FAILED_MILLIS = 10_000;
 
   private final Env env;
   private final ClusterMark mark;
@@ -146,25 +149,53 @@ public final class Storage {
    */
   public void save(
       Snapshot snapshot, long planVersion, Consumer<Checkpoint> done, Runnable failed) {
-    String before = checkpoints.isEmpty() ? "" : checkpoints.lastKey();
-    Runnable write =
-        () -> {
-          if (beingWritten.contains(snapshot.group())
-              || checkpoints.tailMap(before).values().stream()
-                  .anyMatch(
-                      each -> each.group() == snapshot.group() && !each.file().equals(before))) {
-            failed.run();
-          } else {
-            install(snapshot, List.of(), planVersion, done, failed);
-          }
-        };
+    String before = newestFile();
     bodies.whenSynced(
-        () -> {
-          feedMark.cover(snapshot.position(), checkpoints.values());
-          feedMark.afterWriting(bodies.writes().begin());
-          feedMark.afterWriting(write);
-        },
+        () -> saveAfter(before, snapshot, List.of(), planVersion, done, failed), failed);
+  }
+
+  /**
+   * Like {@link #save}, for a copy that may name bodies after a position which were shed. No round
+   * of compaction may be running, or start until it has ended.
+   */
+  public void saveShed(
+      Snapshot snapshot,
+      long after,
+      Gathering.Source source,
+      long planVersion,
+      Consumer<Checkpoint> done,
+      Runnable failed) {
+    String before = newestFile();
+    Consumer<List<Segment>> gathered =
+        files -> saveAfter(before, snapshot, files, planVersion, done, failed);
+    bodies.whenSynced(
+        () -> new Gathering(env.loop(), bodies, source, gathered, failed).start(snapshot, after),
         failed);
+  }
+
+  private String newestFile() {
+    return checkpoints.isEmpty() ? "" : checkpoints.lastKey();
+  }
+
+  private void saveAfter(
+      String before,
+      Snapshot snapshot,
+      List<Segment> itsBodies,
+      long planVersion,
+      Consumer<Checkpoint> done,
+      Runnable failed) {
+    feedMark.cover(snapshot.position(), checkpoints.values());
+feedMark.afterWriting(bodies.writes().begin());
+feedMark.afterWriting(() -> {
+if (beingWritten.contains(snapshot.group())
+        || checkpoints.tailMap(before).values().stream()
+            .anyMatch(each -> each.group() == snapshot.group() && !each.file().equals(before))) {
+      bodies.discard(itsBodies);
+      failed.run();
+    } else {
+      install(snapshot, itsBodies, planVersion, done, failed);
+    }
+});
   }
 
   /**
@@ -274,15 +305,17 @@ public final class Storage {
   /**
    * Starts a round of compaction. None may be running.
    *
+   * @param needs the checkpoints whose bodies are kept
    * @param thorough whether files with little garbage are rewritten too
    * @param spreadMillis how long it rests between files, in all
    * @param ended run when it has done what it could
    */
-  public void compact(Claims claims, boolean thorough, long spreadMillis, Runnable ended) {
+  public void compact(
+      List<Checkpoint> needs, Claims claims, boolean thorough, long spreadMillis, Runnable ended) {
     if (compactor.isRunning()) {
       throw new IllegalStateException("a round of compaction is under way");
     }
-    compactor.start(checkpoints(), claims, thorough, spreadMillis, ended);
+    compactor.start(needs, claims, thorough, spreadMillis, ended);
   }
 
   public void hurryCompaction() {
@@ -293,26 +326,25 @@ public final class Storage {
     return compactor.isRunning();
   }
 
-  /** Counts, off the loop, the bytes of bodies on the disk that no checkpoint names. */
-  public void countUnnamed(LongConsumer counted) {
-    List<Segment> segments = bodies.segments();
-    List<Checkpoint> all = checkpoints();
-    env.loop()
-        .offloadChore(
-            () -> Census.take(segments, all, Claims.NONE).garbageBytes(),
-            counted::accept,
-            _ -> counted.accept(0));
-  }
-
-  /** Gives up the writes that wait for the disk. Every copy must stand at its checkpoint. */
-  public void dropUnwritten() {
-    failing = false;
-    bodies.dropUnwritten();
+  /**
+   * Stops writing new bodies, or starts again. The log must have all that copies name meanwhile.
+   */
+  public void setShedding(boolean sheds) {
+    if (sheds) {
+      bodies.startShedding();
+    } else {
+      bodies.stopShedding();
+    }
   }
 
   /** Whether the disk refused the last write of a checkpoint or of new bodies. */
   public boolean isFailing() {
     return failing || bodies.isFailing();
+  }
+
+  /** Whether a write has just been refused, even one of a fetch, which nothing here waits for. */
+  public boolean hasJustFailed() {
+    return bodies.writes().hasFailedWithin(FAILED_MILLIS);
   }
 
   public long freeBytesAtStart() {
@@ -349,10 +381,12 @@ public final class Storage {
     }
     status
         .figure("disk_bytes", diskBytes())
-        .figure("disk_failing", isFailing() || hangs ? 1 : 0)
+        .figure(
+            "disk_failing", isFailing() || hasJustFailed() || bodies.isShedding() || hangs ? 1 : 0)
         .figure("body_writes_refused_total", bodies.refusals())
         .figure("checkpoint_bytes", checkpointBytes())
         .figure("checkpoints_total", checkpointsWritten)
+        .figure(Room.SHEDDING, bodies.isShedding() ? 1 : 0)
         .figure("bodies", bodies.count())
         .figure("bodies_missing", bodies.missing().size())
         .figure("body_disk_reads_total", bodies.diskReads())

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,14 +46,14 @@ public final class Fetcher {
     /** The engine's state is that of the checkpoint, which is durable. */
     void onFetched(Engine engine, Checkpoint checkpoint);
 
-    /** A round has found no matcher that has the group. More rounds follow while it is wanted. */
+    /**
+     * A round has found no matcher that has the group, and none that may only have paused. More
+     * rounds follow while it is wanted.
+     */
     void onNoSource(Group group);
 
     /** A parent of a merged group that is not here, to ask for while nobody has the whole. */
     int missingParent(Group merged);
-
-    /** Whether the group, or an ancestor, has a copy here whose space the fetch will free. */
-    boolean isReplacing(int group);
 
     /** No fetch begins while this is false. */
     boolean hasRoom();
@@ -65,6 +66,9 @@ public final class Fetcher {
     @Nullable Import current;
     boolean inRound;
     boolean promised;
+
+    /** A source of this round has failed, but only once. */
+    boolean doubtful;
 
     /** This round asks for a parent of the merge, since the last found nobody with the whole. */
     boolean byHalves;
@@ -83,6 +87,11 @@ public final class Fetcher {
   private final Listener listener;
   private final SortedMap<Integer, Want> wants = new TreeMap<>();
   private final Map<Address, Long> shunnedUntilMillis = new HashMap<>();
+
+  /** The sources whose last try failed, and of those the ones whose try before did too. */
+  private final Set<Address> failed = new HashSet<>();
+
+  private final Set<Address> failedAgain = new HashSet<>();
   private Plan plan = Plan.EMPTY;
   private boolean scheduled;
   private long fetched;
@@ -108,7 +117,10 @@ public final class Fetcher {
     for (int group : groups) {
       wants.putIfAbsent(group, new Want(group, env.loop().nowMillis()));
     }
-    if (!wants.isEmpty()) {
+    if (wants.isEmpty()) {
+      failed.clear();
+      failedAgain.clear();
+    } else {
       env.loop().execute(this::advance);
     }
   }
@@ -162,19 +174,19 @@ public final class Fetcher {
     if (!want.inRound) {
       want.inRound = true;
       want.promised = false;
+      want.doubtful = false;
       want.untried.addAll(sources(group, want));
     }
+    want.doubtful |=
+        want.untried.stream()
+            .anyMatch(each -> shunnedUntilMillis.containsKey(each) && !failedAgain.contains(each));
     want.untried.removeIf(shunnedUntilMillis::containsKey);
     Address source = want.untried.poll();
     if (source == null) {
       want.inRound = false;
       want.notBeforeMillis = env.loop().nowMillis() + ROUND_MILLIS;
-      want.byHalves =
-          !want.byHalves
-              && !want.promised
-              && group.parents().size() == 2
-              && !listener.isReplacing(want.group);
-      if (!want.promised) {
+      want.byHalves = !want.byHalves && !want.promised && group.parents().size() == 2;
+      if (!want.promised && !want.doubtful) {
         listener.onNoSource(group);
       }
       return false;
@@ -184,8 +196,7 @@ public final class Fetcher {
     Import.Request request =
         want.byHalves
             ? new Import.Request(listener.missingParent(group), group.bornAt() - 1, plan.version())
-            : new Import.Request(
-                want.group, since, plan.version(), listener.isReplacing(want.group));
+            : new Import.Request(want.group, since, plan.version());
     want.current =
         new Import(env, storage, source, request, outcome -> onOutcome(want, source, outcome));
     return true;
@@ -210,6 +221,13 @@ public final class Fetcher {
   private void onOutcome(Want want, Address source, Import.Outcome outcome) {
     want.current = null;
     long now = env.loop().nowMillis();
+    if (outcome != Import.Failure.UNREACHABLE) {
+      failed.remove(source);
+      failedAgain.remove(source);
+    } else if (!shunnedUntilMillis.containsKey(source) && !failed.add(source)) {
+      failedAgain.add(source);
+    }
+    want.doubtful |= failed.contains(source) && !failedAgain.contains(source);
     switch (outcome) {
       case Import.Fetched(Engine engine, Checkpoint checkpoint, PositionList lacking) -> {
         storage.bodies().missing().addAll(lacking);

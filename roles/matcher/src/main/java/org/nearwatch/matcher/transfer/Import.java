@@ -48,12 +48,7 @@ final class Import implements LinkHandler {
     OWN_DISK
   }
 
-  /** What to ask for, and whether it is to take the place of a copy that is here. */
-  record Request(int group, long leastPosition, long planVersion, boolean replacing) {
-    Request(int group, long leastPosition, long planVersion) {
-      this(group, leastPosition, planVersion, false);
-    }
-  }
+  record Request(int group, long leastPosition, long planVersion) {}
 
   private final Loop loop;
   private final Storage storage;
@@ -124,10 +119,7 @@ final class Import implements LinkHandler {
       case BODIES -> onBodies(in);
       case END -> {
         require(begun && state.size() == stateBytes, "too little state");
-        if (request.replacing() && !lacking.isEmpty()) {
-          fail(Failure.LATER);
-          return;
-        }
+
         received = true;
         hangUp();
         writeBodies();
@@ -177,7 +169,7 @@ final class Import implements LinkHandler {
   private void writeBodies() {
     if (!bodies.isEmpty()) {
       writes++;
-      storage.bodies().write(bodies, request.replacing(), this::onWritten, this::onDiskFailure);
+      storage.bodies().write(bodies, /* replacing= */ false, this::onWritten, this::onDiskFailure);
       bodies = new BodyBuffer();
     }
   }

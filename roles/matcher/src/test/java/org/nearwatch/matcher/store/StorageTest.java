@@ -139,7 +139,7 @@ class StorageTest {
       save(1, 3000, named.clone());
       restart();
       node.disk().setSlowestMillis(20);
-      storage.compact(Claims.after(3000), false, 0, () -> {});
+      storage.compact(storage.checkpoints(), Claims.after(3000), false, 0, () -> {});
       assertStored(named);
       world.runFor(200);
       assertThat(storage.bodies().count()).isEqualTo(1000);
@@ -238,7 +238,7 @@ class StorageTest {
     long[] named = LongStream.rangeClosed(1, 2000).map(half -> 2 * half).toArray();
     save(1, 4000, named.clone());
 
-    storage.compact(Claims.NONE, false, 10_000, () -> {});
+    storage.compact(storage.checkpoints(), Claims.NONE, false, 10_000, () -> {});
     world.runFor(5000);
     assertThat(storage.bodies().count()).isBetween(2800L, 3200L);
     storage.hurryCompaction();
@@ -307,7 +307,7 @@ class StorageTest {
     save(2, 50);
     assertThat(storage.bodies().count()).isEqualTo(110);
 
-    storage.compact(Claims.after(70), false, 0, () -> {});
+    storage.compact(storage.checkpoints(), Claims.after(70), false, 0, () -> {});
     put(51, 90);
     world.runFor(100);
     save(3, 90, range(51, 90));
@@ -545,7 +545,7 @@ class StorageTest {
   }
 
   private List<Checkpoint> compact(long floor) {
-    storage.compact(Claims.after(floor), false, 0, () -> {});
+    storage.compact(storage.checkpoints(), Claims.after(floor), false, 0, () -> {});
     world.runFor(100);
     return incomplete();
   }

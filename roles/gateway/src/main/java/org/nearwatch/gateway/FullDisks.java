@@ -1,0 +1,52 @@
+package org.nearwatch.gateway;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Room;
+import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Trouble;
+import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.Plan;
+
+/**
+ * Refuses posts while some group has no holder with the disk for them. The matchers would go on,
+ * but the log must keep all that they cannot store, and a full log would take no unsubscribe.
+ */
+final class FullDisks {
+  private @Nullable String cause;
+
+  void review(Plan plan, Roster roster) {
+    List<String> full =
+        plan.withRole(Role.MATCHER).stream()
+            .map(Member::name)
+            .filter(name -> isFull(roster.get(name)))
+            .toList();
+    boolean stuck =
+        !full.isEmpty()
+            && plan.groups().values().stream()
+                .map(group -> group.matchers().stream().filter(roster::isUp).toList())
+                .anyMatch(up -> !up.isEmpty() && full.containsAll(up));
+    cause = stuck ? "there is no disk for more posts on " + String.join(", ", full) : null;
+  }
+
+  private static boolean isFull(Roster.@Nullable Sighting sighting) {
+    return sighting != null
+        && sighting.up()
+        && sighting.status().figures().getOrDefault(Room.SHEDDING, 0.0) > 0;
+  }
+
+  /** Why a request with posts is refused, or null if it is not. */
+  @Nullable Problem refusal() {
+    return cause == null ? null : Problem.busy(cause + "; nothing was stored");
+  }
+
+  void report(NodeStatus.Builder status) {
+    if (cause != null) {
+      status.trouble(
+          Trouble.Harm.NO_WRITES,
+          cause + ". Posts are refused: end subscriptions, add matchers, or give them more disk");
+    }
+  }
+}
