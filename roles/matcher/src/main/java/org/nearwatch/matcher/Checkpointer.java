@@ -87,15 +87,16 @@ final class Checkpointer {
   }
 
   private void review() {
-    reclaimer.review(!gathering && !(saving && reclaimer.isShedding()));
-    if (saving) {
-      return;
-    }
+
     List<Copy> shed =
         copies.aheadOfBasis().stream()
             .filter(copy -> copy.engine != null)
             .filter(copy -> storage.bodies().hasShedAfter(copy.durablePosition))
             .toList();
+    reclaimer.review(reclaimer.isShedding() ? !saving : !gathering && shed.isEmpty());
+    if (saving) {
+      return;
+    }
     if (shed.isEmpty() && !reclaimer.isShedding()) {
       saveNext();
     } else if (storage.isCompacting()) {

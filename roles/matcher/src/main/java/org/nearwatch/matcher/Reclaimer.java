@@ -116,10 +116,10 @@ final class Reclaimer {
 
   private boolean isCompactionDue() {
     long waited = loop.nowMillis() - compactedAtMillis;
-    if (isShedding() && hasNewGarbage) {
-      return true;
+    if (isShedding()) {
+      return hasNewGarbage || waited >= FAILING_PERIOD_MILLIS;
     }
-    if (storage.isFailing() || isShedding()) {
+    if (storage.isFailing()) {
       return waited >= Math.min(periodMillis, FAILING_PERIOD_MILLIS);
     }
     if (isBehind()) {

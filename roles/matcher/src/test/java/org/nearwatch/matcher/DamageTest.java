@@ -165,6 +165,34 @@ class DamageTest {
   }
 
   @Test
+  void filesOfBodiesThatCannotBeReadAtTheStartAreKeptAndTriedAgain() {
+    restartAtRest();
+    cluster.node("m2").kill();
+    disk("m1").failReads("bodies");
+    cluster.restartOn("m1", disk("m1"));
+    cluster.world.runFor(10_000);
+
+    disk("m1").failReads(null);
+
+    cluster.assertExact();
+  }
+
+  @Test
+  void aFileOfBodiesThatStaysUnreadableGoesOnceItIsReplaced() {
+    restartAtRest();
+    String file = cluster.files("m1", "bodies").getFirst();
+    disk("m1").failReads(file);
+    cluster.restartOn("m1", disk("m1"));
+
+    cluster.await("the file to go", () -> cluster.files("m1", file).isEmpty());
+
+    cluster.node("m2").kill();
+    cluster.node("m1").cutPower();
+    cluster.start("m1");
+    cluster.assertExact();
+  }
+
+  @Test
   void aFileThatCannotBeReadAtTheStartIsNamed() {
     disk("m1").failReads("checkpoint");
 

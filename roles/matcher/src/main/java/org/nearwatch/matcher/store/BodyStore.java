@@ -114,6 +114,11 @@ public final class BodyStore {
     coldReads = new ColdReads(env.loop(), this);
     missing = new MissingBodies(env.loop());
     writes = new DiskWork(env.loop());
+    addFound(found);
+  }
+
+  /** Takes in files from before the start. */
+  void addFound(List<Segment> found) {
     replace(List.of(), found);
     found.stream().filter(file -> file.lastPosition() > vouchedThrough).forEach(doubted::add);
   }

@@ -48,6 +48,7 @@ public final class Storage {
   /** The group of each checkpoint that is on its way to the disk. */
   private final List<Integer> beingWritten = new ArrayList<>();
 
+  private final List<String> unread = new ArrayList<>();
   private final long freeBytesAtStart;
   private long checkpointBytes;
   private long checkpointsWritten;
@@ -73,7 +74,12 @@ public final class Storage {
             useless.add(older.file());
           }
         } else if (segmentNames.claim(name)) {
-          segments.add(Segment.open(disk, name));
+          try {
+            segments.add(Segment.open(disk, name));
+          } catch (IOException e) {
+            LOG.warn("{} cannot be read, so its bodies are looked for: {}", name, e.toString());
+            unread.add(name);
+          }
         } else if (names.isDraft(name) || segmentNames.isDraft(name)) {
           useless.add(name);
         }
@@ -114,7 +120,10 @@ public final class Storage {
     env.loop()
         .offload(
             () -> new Storage(env),
-            opened,
+            storage -> {
+              storage.unread.forEach(new UnreadFiles(env, storage.bodies)::retry);
+              opened.accept(storage);
+            },
             e -> {
               throw new UncheckedIOException(
                   "cannot read the matcher's folder: " + e.getMessage(), e);
@@ -185,17 +194,19 @@ public final class Storage {
       Consumer<Checkpoint> done,
       Runnable failed) {
     feedMark.cover(snapshot.position(), checkpoints.values());
-feedMark.afterWriting(bodies.writes().begin());
-feedMark.afterWriting(() -> {
-if (beingWritten.contains(snapshot.group())
-        || checkpoints.tailMap(before).values().stream()
-            .anyMatch(each -> each.group() == snapshot.group() && !each.file().equals(before))) {
-      bodies.discard(itsBodies);
-      failed.run();
-    } else {
-      install(snapshot, itsBodies, planVersion, done, failed);
-    }
-});
+    feedMark.afterWriting(bodies.writes().begin());
+    feedMark.afterWriting(
+        () -> {
+          if (beingWritten.contains(snapshot.group())
+              || checkpoints.tailMap(before).values().stream()
+                  .anyMatch(
+                      each -> each.group() == snapshot.group() && !each.file().equals(before))) {
+            bodies.discard(itsBodies);
+            failed.run();
+          } else {
+            install(snapshot, itsBodies, planVersion, done, failed);
+          }
+        });
   }
 
   /**
