@@ -49,6 +49,15 @@ final class MembersRecord {
     }
   }
 
+  /** Whether Ratis's own file can be read, and says this. */
+  boolean plainSays(LogEntryProto entry) {
+    try {
+      return entry.equals(readPlain());
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   void seal(LogEntryProto entry) throws IOException {
     WireWriter out = FORMAT.write(new WireWriter()).bytes(entry.toByteArray());
     replace(sealed, out.i32(Bytes.checksum(out.array(), 0, out.size())).toBytes());

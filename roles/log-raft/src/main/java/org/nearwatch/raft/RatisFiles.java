@@ -131,6 +131,9 @@ final class RatisFiles {
 
   /** Makes the record of the members what {@link #mend} found it should be. */
   void renewMembers(LogEntryProto applied) throws IOException {
+    if (!members.plainSays(applied)) {
+      LOG.warn("the record of the log's members is damaged or unconfirmed, and is written again");
+    }
     members.renew(applied);
     sync(current);
   }
