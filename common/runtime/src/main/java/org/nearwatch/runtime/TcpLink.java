@@ -218,21 +218,30 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   private void greet(WireReader greeting) {
     Format asked = new Format(greeting.string(), greeting.varint());
     Function<Link, LinkHandler> acceptor = services.get(asked);
-    Membership.Badge caller = Membership.Badge.read(greeting);
-    peersCluster = caller.cluster();
-    open = true;
-    boolean stranger = caller.isStrangerTo(membership.own());
-    if (stranger || acceptor == null) {
-      introduce(new WireWriter().string(stranger ? "it is of another cluster" : refusal(asked)));
-      close();
+    if (acceptor == null) {
+      // Another release may greet otherwise after the version, so nothing more is read.
+      refuse(refusal(asked));
       return;
     }
+    Membership.Badge caller = Membership.Badge.read(greeting);
+    if (caller.isStrangerTo(membership.own())) {
+      refuse("it is of another cluster");
+      return;
+    }
+    peersCluster = caller.cluster();
+    open = true;
     introduce(new WireWriter().string(""));
     LinkHandler accepted = acceptor.apply(this);
     if (!closed) {
       handler = accepted;
       handler.onOpen(this);
     }
+  }
+
+  private void refuse(String reason) {
+    open = true;
+    introduce(new WireWriter().string(reason));
+    close();
   }
 
   private String refusal(Format asked) {
@@ -245,13 +254,12 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
 
   private void hearAnswer(Call call, WireReader answer) {
     String refusal = answer.string();
-    Membership.Badge called = Membership.Badge.read(answer);
-    peersCluster = called.cluster();
-    boolean welcome = membership.meets(call.address(), called);
     if (!refusal.isEmpty()) {
       warn("it refused " + call.service() + ": " + Text.printable(refusal));
-      fail();
-    } else if (welcome) {
+    }
+    Membership.Badge called = Membership.Badge.read(answer);
+    peersCluster = called.cluster();
+    if (membership.meets(call.address(), called) && refusal.isEmpty()) {
       open = true;
       handler.onOpen(this);
     } else {

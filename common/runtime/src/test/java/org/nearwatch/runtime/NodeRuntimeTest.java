@@ -77,6 +77,19 @@ class NodeRuntimeTest {
   }
 
   @Test
+  void anUnknownVersionIsRefusedByNameWhateverFollowsIt() throws Exception {
+    Address server = echo(null);
+    byte[] greeting = new Format("echo", 2).write(new WireWriter()).toBytes();
+    try (Socket socket = new Socket(server.host(), server.port())) {
+      WireWriter frame = new WireWriter().i32(greeting.length).raw(greeting, 0, greeting.length);
+      socket.getOutputStream().write(frame.toBytes());
+      assertThat(socket.getInputStream().readAllBytes())
+          .asString(StandardCharsets.ISO_8859_1)
+          .contains("echo version 2 is unknown");
+    }
+  }
+
+  @Test
   void withKeysOnlyThisClustersNodesGetIn() throws Exception {
     Keys keys = KeyMaker.make(folder.resolve("keys"), List.of("localhost"));
     Address server = echo(keys);
