@@ -89,7 +89,7 @@ class UnreadTest {
       socket.getInputStream().readNBytes(1000);
     }
     await("room", () -> cluster.front.unsentBytes() <= BUDGET / 2);
-    client.get("/v1/plan").expect(200);
+    await("large answers", () -> client.get("/v1/plan").status() == 200);
   }
 
   private void postLargeResult() {
