@@ -57,6 +57,7 @@ class SpellingsPropertiesTest {
   /** The stretch of a word like "55r16" differs from the plain spelling only in its gaps. */
   private static boolean hasInnerModel(String typed, String plain, String stretch) {
     return typed.matches("(?s).*\\d[a-wyz]\\d.*")
+        && stretch.matches(".*(^| )[a-wyz] ?\\d.*")
         && plain.replaceAll("[ ,]", "").contains(stretch.replaceAll("[ ,]", ""));
   }
 
