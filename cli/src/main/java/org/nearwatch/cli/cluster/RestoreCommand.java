@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.log.FeedBackup;
 import org.nearwatch.matcher.store.ClusterMark;
 import org.nearwatch.matcher.store.FeedMark;
@@ -61,7 +62,7 @@ public final class RestoreCommand implements Callable<Integer> {
     for (String name : names) {
       requireEmpty(dir.resolve(name));
     }
-    FeedBackup.Origin origin = FeedBackup.Origin.read(backup.resolve(BackupManifest.FILES));
+    FeedBackup.Origin origin = origin();
     for (String name : names) {
       Durably.createDirectories(dir.resolve(name).resolve(DRAFT));
     }
@@ -85,6 +86,15 @@ public final class RestoreCommand implements Callable<Integer> {
       throw new IOException(
           "the restore into %s did not finish; run `nearwatch restore` again, or delete the folder"
               .formatted(folder));
+    }
+  }
+
+  private FeedBackup.Origin origin() throws IOException {
+    Path file = backup.resolve(BackupManifest.FILES).resolve(FeedBackup.Origin.FILE);
+    try {
+      return FeedBackup.Origin.decode(Files.readAllBytes(file));
+    } catch (MalformedException e) {
+      throw new IOException(file + " is damaged, so nothing was restored", e);
     }
   }
 

@@ -1,8 +1,6 @@
 package org.nearwatch.log;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,16 +35,13 @@ public final class FeedBackup {
 
   /** The cluster that a backup is of, and the end of its feed. */
   public record Origin(ClusterKey cluster, long end, int checksum) {
-    /** Reads it from the folder that has the backup's files. */
-    public static Origin read(Path files) throws IOException {
-      Path file = files.resolve(Checkpoint.FILE);
-      try {
-        FeedState state =
-            Checkpoint.decode(Files.readAllBytes(file)).readState(Settings.DEFAULTS, 0);
-        return new Origin(new ClusterKey(state.sealKey()), state.position(), state.checksum());
-      } catch (MalformedException e) {
-        throw new IOException(file + " is damaged, so nothing was restored", e);
-      }
+    /** The file of a backup that says so. */
+    public static final String FILE = Checkpoint.FILE;
+
+    /** Throws {@link MalformedException} if the file is damaged. */
+    public static Origin decode(byte[] file) {
+      FeedState state = Checkpoint.decode(file).readState(Settings.DEFAULTS, 0);
+      return new Origin(new ClusterKey(state.sealKey()), state.position(), state.checksum());
     }
   }
 
