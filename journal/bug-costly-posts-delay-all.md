@@ -12,7 +12,8 @@ posts are never refused by it. A faster walk would be no fix, since a post can t
 **Wrong guesses.** The first two tries went by the median group's lag. That shows only after about half a second, and by then two seconds of work had come
 in: the worst results were 1.9 and 2.4 s late. The highest position of any copy is known at once, and a slow router holds back every copy.
 
-**Test.** `LongPostsTest`.
+**Test.** `LongPostsTest`. On four cores the same load now has two thirds of its posts refused, and the other user's worst result takes 1.4 s. Cheap posts of the same
+size all pass. With builds and fault tests on those cores too, the router managed 50 posts a second, and the worst result took 9.3 s.
 
 **Cost.** A stream of long posts can get 429 while the cluster catches up after a stall.
 
