@@ -147,6 +147,8 @@ final class Cluster {
       log.start(self, own.settings());
       return;
     }
+    // A matcher that cannot read its folder stops at once.
+    machine(self).disk().failReads(null);
     Env env = machine(self).boot();
     Node node =
         switch (self.role()) {

@@ -35,6 +35,7 @@ final class Faults {
     OLD_DISK,
     CORRUPT_DISK,
     FAILED_SYNC,
+    FAILED_READS,
     SLOW_DISK,
     FULL_DISK,
     CLOCK_JUMP
@@ -127,6 +128,7 @@ final class Faults {
         switch (kind) {
           case EMPTY_DISK, OLD_DISK, CORRUPT_DISK, FAILED_SYNC -> dice.any(unlucky);
           case CRASH_IN_MID_WRITE, SLOW_DISK, FULL_DISK -> dice.any(withDisks);
+          case FAILED_READS -> dice.any(cluster.all(Role.MATCHER));
           case CUT_FROM_A_ROLE -> dice.any(cluster.all(dice.any(List.of(Role.values()))));
           default -> dice.any(dice.oneIn(2) ? withDisks : cluster.all());
         };
@@ -158,6 +160,8 @@ final class Faults {
       case OLD_DISK -> replaceDisk(node, dice.any(backups.get(node)).copy());
       case CORRUPT_DISK -> corrupt(node);
       case FAILED_SYNC -> failSync(machine.disk());
+      case FAILED_READS ->
+          (dice.oneIn(2) ? cluster.all(Role.MATCHER) : List.of(node)).forEach(this::failReads);
       case SLOW_DISK -> slow(node, machine.disk());
       case FULL_DISK ->
           (dice.oneIn(4) ? cluster.all(node.role()) : List.of(node)).forEach(this::fill);
@@ -234,6 +238,15 @@ final class Faults {
     }
     if (dice.oneIn(2)) {
       crash(node);
+    }
+  }
+
+  /** It changes no byte, so it may strike every holder at once. A restart ends it. */
+  private void failReads(NodeSpec matcher) {
+    SimDisk disk = cluster.machine(matcher).disk();
+    if (cluster.status(matcher).figures().containsKey("bodies")) {
+      disk.failReads(dice.any(List.of("", "bodies", "checkpoint")));
+      undoLater("mend the reads of " + matcher.name(), () -> disk.failReads(null));
     }
   }
 
