@@ -35,7 +35,8 @@ final class RaftRetention {
   @Nullable LogPoint durable(LogPoint point, long nowMillis) {
     marks.addLast(new Mark(point, nowMillis, appliedBytes));
     LogPoint released = null;
-    while (!marks.isEmpty()
+    // Never this one: a node that is well may be a moment from having its last entry.
+    while (marks.size() > 1
         && (nowMillis - marks.getFirst().atMillis() >= KEEP_MILLIS
             || appliedBytes - marks.getFirst().appliedBytes() >= keepBytes)) {
       released = marks.removeFirst().point();
