@@ -151,3 +151,115 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [large-runs](large-runs.md): Runs of release 0.1.0's design on 30, 300 and 1,000 matchers, with faults. **Partly superseded** by [pool-on-thirty-matchers](pool-on-thirty-matchers.md), for 30 matchers.
 - [thirty-matchers-and-eight-machines](thirty-matchers-and-eight-machines.md): The new delivery at full size, with faults in a surge, and the aims that it misses. **Superseded** by [eight-machines-hold](eight-machines-hold.md), for the figures.
 - [eight-machines-hold](eight-machines-hold.md): Eight machines take the whole load, 30 matchers hold 240,000 posts a second, and the pool meets 300 matchers.
+
+## Bugs, one by one
+
+Each entry says who found the bug, its cause, the fix, its test and what it cost. The decisions that the fixes needed come first.
+
+- [cluster-names-on-links](cluster-names-on-links.md): A cluster's name on every link.
+- [leaps-by-the-clock](leaps-by-the-clock.md): One kind of leap, and one way to know of it.
+- [log-mending](log-mending.md): Mending the feed's files frame by frame.
+- [missing-bodies](missing-bodies.md): A body that cannot be read is looked for, and costs no copy.
+- [refused-writes-aside](refused-writes-aside.md): Which refused writes lose their place.
+- [resuming-by-place](resuming-by-place.md): Resuming an import by place.
+- [unlanded-work-kept](unlanded-work-kept.md): Keeping the speed work that came with the fixes for full disks.
+- [unread-budget](unread-budget.md): Past the budget for unread events, close rather than wait.
+- [whole-ticks](whole-ticks.md): A tick that is too heavy to route goes whole.
+
+- [bug-alert-false-lag](bug-alert-false-lag.md): `NearwatchNodeLagging` stayed on for a matcher that had caught up.
+- [bug-alert-short-disk](bug-alert-short-disk.md): `NearwatchDiskFailing` never fired for a log node below its reserve.
+- [bug-alert-stalled-results](bug-alert-stalled-results.md): Nothing paged when results stopped altogether.
+- [bug-backup-stale-follower](bug-backup-stale-follower.md): A backup stayed with a log node that was out of the log.
+- [bug-bad-row-stops-import](bug-bad-row-stops-import.md): One bad row could end an import.
+- [bug-bulk-load-kills-router](bug-bulk-load-kills-router.md): A bulk load ended a router that still reported room.
+- [bug-busy-stream-keeps-cut-gateway](bug-busy-stream-keeps-cut-gateway.md): A busy watch stayed on a gateway that could not serve all of it.
+- [bug-changes-last-event-id](bug-changes-last-event-id.md): A generic client that reconnected to the changes skipped matches.
+- [bug-changes-progress-without-copy](bug-changes-progress-without-copy.md): A resting stream of changes repeated `progress` while groups had no copy.
+- [bug-changes-slow-reader](bug-changes-slow-reader.md): A slow reader of changes had no position to resume from.
+- [bug-changes-stalled-copy](bug-changes-stalled-copy.md): One stalled copy stopped the changes of all groups.
+- [bug-close-before-futures](bug-close-before-futures.md): Java's close returned before the writes' futures were done.
+- [bug-costly-posts-delay-all](bug-costly-posts-delay-all.md): One client's long posts made everybody's results late.
+- [bug-cut-off-changes](bug-cut-off-changes.md): A stream of changes on a machine that was cut off looked idle.
+- [bug-cut-off-gateway-keeps-writers](bug-cut-off-gateway-keeps-writers.md): Writers never left a gateway that was cut off from the log.
+- [bug-damaged-members-file](bug-damaged-members-file.md): One flipped bit in the record of the members stopped a log node, or spread.
+- [bug-data-keys](bug-data-keys.md): The names in earlier posts' data made valid posts fail.
+- [bug-declined-ask-waits-on-slow-router](bug-declined-ask-waits-on-slow-router.md): One slow router stopped two matchers, though two other routers were well.
+- [bug-deep-plan-stops-repairs](bug-deep-plan-stops-repairs.md): A split that the log rejected took all repairs with it.
+- [bug-drained-router-stops-results](bug-drained-router-stops-results.md): Results stopped when the last undrained router died, though a drained one was up.
+- [bug-empty-matcher-hides-bad-disk](bug-empty-matcher-hides-bad-disk.md): A matcher with no copies hid its failing disk.
+- [bug-ended-watches](bug-ended-watches.md): Watches that had ended stayed in the gateway's heap, uncounted.
+- [bug-failed-syncs-on-all](bug-failed-syncs-on-all.md): Failed syncs of the feed on all three log nodes stopped the log until a restart.
+- [bug-feed-inside-a-leap](bug-feed-inside-a-leap.md): `/v1/feed` inside a leap named the wrong cause, and a spent `--without` said nothing.
+- [bug-finished-streams](bug-finished-streams.md): Stuck streams that had finished were never closed.
+- [bug-gone-after-restore](bug-gone-after-restore.md): A 410 no longer said whether an id was unsubscribed or lost.
+- [bug-healthy-flaps-for-log-node](bug-healthy-flaps-for-log-node.md): `healthy` could be false for half a second with no fault.
+- [bug-hung-matcher-disk-stops-reads](bug-hung-matcher-disk-stops-reads.md): One matcher's hanging disk stopped half of all reads.
+- [bug-hyphen-chain](bug-hyphen-chain.md): Keywords missed chains of hyphens, sizes, and spellings past 64 KiB.
+- [bug-import-wrong-data](bug-import-wrong-data.md): Untidy tables were stored at wrong places, or lost rows.
+- [bug-interrupted-pipe-stores-half-row](bug-interrupted-pipe-stores-half-row.md): Half a row was stored when a pipe's writer died.
+- [bug-known-loses-data-json](bug-known-loses-data-json.md): A watch resumed from saved results lost the text of their data.
+- [bug-large-summary](bug-large-summary.md): A summary past 96 MiB closed its link every time.
+- [bug-largest-post-through-clients](bug-largest-post-through-clients.md): The clients refuse a post within 60 bytes of the limit (open).
+- [bug-late-revocation](bug-late-revocation.md): A revoked token's streams stayed open for up to 6 s.
+- [bug-listeners](bug-listeners.md): Three faults in how watches call their listeners.
+- [bug-live-page](bug-live-page.md): The live page claimed what had not happened, and lost subscriptions.
+- [bug-long-keywords](bug-long-keywords.md): Keywords of many words filled the routers before any subscribe was refused.
+- [bug-long-posts-fill-disk](bug-long-posts-fill-disk.md): Long posts filled the matchers' disks, and unsubscribes did not free them.
+- [bug-long-watch-id](bug-long-watch-id.md): One watch with an overlong id killed a gateway of 128 MiB.
+- [bug-many-headers](bug-many-headers.md): About 230 connections with no token killed a gateway.
+- [bug-matcher-history-holes](bug-matcher-history-holes.md): A matcher could load a checkpoint from a history that the log had forgotten.
+- [bug-moved-log-disks](bug-moved-log-disks.md): A log disk of another restore was taken for this log, and nodes outlived their log.
+- [bug-old-resume-name-shifts-rows](bug-old-resume-name-shifts-rows.md): Resuming an earlier release's run stored a row twice.
+- [bug-older-backup-after-forced](bug-older-backup-after-forced.md): A restore after a forced recovery gave out lower positions.
+- [bug-one-bad-certificate](bug-one-bad-certificate.md): One gateway's bad certificate failed the Java clients that drew it.
+- [bug-one-full-disk-blocks-election](bug-one-full-disk-blocks-election.md): One full disk kept two sound log nodes from electing a leader.
+- [bug-other-content-is-duplicate](bug-other-content-is-duplicate.md): Other content under a used id could pass for a retry.
+- [bug-outage-holds-writes-past-patience](bug-outage-holds-writes-past-patience.md): Queued writes waited many times the client's patience.
+- [bug-passing-read-error-loses-group](bug-passing-read-error-loses-group.md): Two seconds of read errors lost a group.
+- [bug-paused-planner-kills-matchers](bug-paused-planner-kills-matchers.md): Subscribes with the planner paused ended both holders.
+- [bug-poison-tick](bug-poison-tick.md): One legal batch stopped every router.
+- [bug-read-error-at-load-loses-group](bug-read-error-at-load-loses-group.md): A read error while loading checkpoints lost their groups.
+- [bug-rebuild-stalls-survivors](bug-rebuild-stalls-survivors.md): A short pause during a repair stalled the surviving matchers.
+- [bug-refusal-hides-stored-write](bug-refusal-hides-stored-write.md): The clients reported a stored write as finally refused.
+- [bug-refused-subscribe-blocks-writes](bug-refused-subscribe-blocks-writes.md): One refused subscribe held up all of a client's writes.
+- [bug-rehearsal-on-dead-address](bug-rehearsal-on-dead-address.md): A rehearsal on a dead node's address misled the live cluster.
+- [bug-repair-goes-to-failing-disk](bug-repair-goes-to-failing-disk.md): Repairs were sent to a matcher whose disk took no writes.
+- [bug-replace-beside-rot](bug-replace-beside-rot.md): A replaced log node fetched for ever from a rotten follower.
+- [bug-replacement-restarted](bug-replacement-restarted.md): A log node that was restarted while it was being filled never joined.
+- [bug-restore-after-forced](bug-restore-after-forced.md): Positions went back between two restores.
+- [bug-restore-keeps-idle-matcher](bug-restore-keeps-idle-matcher.md): A restored cluster waited for a matcher that the backup did not name.
+- [bug-restore-known-at](bug-restore-known-at.md): After a second restore, a resumed stream kept a lost post.
+- [bug-restore-later-lane](bug-restore-later-lane.md): Ids of a lost lane got 503, and stalled their stream.
+- [bug-restored-matcher-joins-any-log](bug-restored-matcher-joins-any-log.md): A restored matcher folder was adopted by any cluster.
+- [bug-restored-planners-duel](bug-restored-planners-duel.md): After a restore, two planners deposed each other for ever.
+- [bug-resume-after-mended-rows](bug-resume-after-mended-rows.md): Resuming doubled and skipped rows after a row was deleted or split.
+- [bug-resume-swaps-users-ids](bug-resume-swaps-users-ids.md): A resumed import gave one user another user's subscription.
+- [bug-return-needs-double-disk](bug-return-needs-double-disk.md): A log node that returned needed room for two feeds.
+- [bug-router-room](bug-router-room.md): The routers' room was lost with them, and blamed on the matchers.
+- [bug-scan-never-returns](bug-scan-never-returns.md): The log's background scan followed the tail for ever.
+- [bug-second-without-reuses-positions](bug-second-without-reuses-positions.md): A second forced recovery from another disk used the same positions.
+- [bug-seventh-browser-watch](bug-seventh-browser-watch.md): A browser's seventh watch never starts (open).
+- [bug-slow-progress-keeps-dead-gateway](bug-slow-progress-keeps-dead-gateway.md): A long progressMs kept a JavaScript watch on a dead gateway.
+- [bug-slow-readers](bug-slow-readers.md): Slow readers of large results killed the gateway.
+- [bug-stalled-readers-delay-new-stream](bug-stalled-readers-delay-new-stream.md): A stream that opens amid 10,000 stalled readers waits over 2 s (open).
+- [bug-stuck-token-files](bug-stuck-token-files.md): One unreadable token file stopped all revocation.
+- [bug-surge-after-allowance](bug-surge-after-allowance.md): After a million newcomers, a surge landed on one matcher.
+- [bug-three-rotten-logs](bug-three-rotten-logs.md): One flipped bit on each log node destroyed the log.
+- [bug-token-server-blip-ends-watch](bug-token-server-blip-ends-watch.md): One error page from the token server ended a watch.
+- [bug-two-damaged-bodies](bug-two-damaged-bodies.md): One flipped bit on each holder lost the group.
+- [bug-two-logs-one-host](bug-two-logs-one-host.md): A cluster was healthy while one host could lose acknowledged writes.
+- [bug-two-old-logs](bug-two-old-logs.md): A log that had forgotten writes gave their positions out again.
+- [bug-unreadable-bodies-never-repaired](bug-unreadable-bodies-never-repaired.md): A file of bodies that could not be read was never repaired.
+- [bug-unreadable-sector](bug-unreadable-sector.md): One unreadable sector took a log node out for good.
+- [bug-unsubscribed-reads-lost](bug-unsubscribed-reads-lost.md): After `give-up`, ids that had been unsubscribed were told to subscribe again.
+- [bug-up-after-power-cut](bug-up-after-power-cut.md): After a power cut, `up` no longer started on its folder.
+- [bug-waiting-reads](bug-waiting-reads.md): Reads that were answered together killed the gateway.
+- [bug-watch-failover](bug-watch-failover.md): After one matcher's loss, the survivor refused every read and new stream.
+- [bug-wide-watch-behind-nginx](bug-wide-watch-behind-nginx.md): A wide watch fails behind a default nginx (open).
+- [bug-without-known-at](bug-without-known-at.md): After a forced recovery, a resumed stream kept a lost post.
+- [bug-without-on-both](bug-without-on-both.md): `--without` on both survivors started two logs.
+- [bug-without-running-matchers](bug-without-running-matchers.md): A forced recovery that lost one post lost every group.
+- [bug-without-skips-leap](bug-without-skips-leap.md): A forced recovery did not leap if the Raft log was shorter than the feed.
+- [bug-word-history](bug-word-history.md): One text changed how later Japanese was split.
+- [bug-wordy-posts-kill-nodes](bug-wordy-posts-kill-nodes.md): Long posts ended matchers that were far from full.
+- [bug-wrapped-header-shifts-columns](bug-wrapped-header-shifts-columns.md): A heading with a line break shifted the columns.
