@@ -1,0 +1,99 @@
+package org.nearwatch.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.log.Forks;
+import org.nearwatch.log.Samples;
+import org.nearwatch.testkit.KnownBug;
+
+/** The log nodes that are left have all that was acknowledged between them. */
+class SurvivorsTest {
+  private static final String TICKS = "files/ticks-" + "0".repeat(16);
+
+  @TempDir Path root;
+
+  @Test
+  @KnownBug(
+      "a log node that starts waits for both others, so a restart beside a dead one stops writes")
+  void aRestartBesideADeadNodeStopsNoWrites() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      log.awaitReady(0, 1, 2);
+      log.write(10);
+      log.stop(0, 1);
+      log.start(1);
+
+      assertThat(log.tryWrite(Samples.posts("after", 1))).allMatch(Outcome::isInFeed);
+    }
+  }
+
+  @Test
+  @KnownBug("a node that rejoins empties its folder first, though it has the only sound frame")
+  void aRejoinKeepsAFrameThatIsDamagedOnTheSurvivor() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      log.awaitReady(0, 1, 2);
+      long end = log.write(100);
+      log.await("checkpoints", () -> checkpointed(log, 0) >= end && checkpointed(log, 1) >= end);
+      log.stop(0, 1, 2);
+      for (Path segment : log.segments(0)) {
+        Files.delete(segment);
+      }
+      log.startWithout(0, Set.of("log-1", "log-2"));
+      log.awaitReady(0);
+      long later = log.write(1);
+      log.await("a checkpoint", () -> checkpointed(log, 0) >= later);
+      Path damaged = log.folder(0).resolve(TICKS);
+      Path sound = log.folder(1).resolve(TICKS);
+      byte original = Files.readAllBytes(damaged)[50];
+      flip(damaged, 50);
+
+      log.start(1);
+      log.await("the rejoin", () -> !Files.exists(sound) || checkpointed(log, 1) >= later);
+
+      assertThat(List.of(damaged, sound))
+          .filteredOn(Files::exists)
+          .anySatisfy(file -> assertThat(Files.readAllBytes(file)[50]).isEqualTo(original));
+    }
+  }
+
+  @Test
+  @KnownBug("two log nodes whose peer files are damaged wait for an operator")
+  void rotInTwoPeerFilesStopsNoWrites() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      log.awaitReady(0, 1, 2);
+      log.write(10);
+      log.stop(0, 1, 2);
+      for (int node : List.of(1, 2)) {
+        Path file = log.folder(node).resolve("files/" + PeerStore.FILE);
+        flip(file, Files.size(file) / 2);
+      }
+      log.start(0, 1, 2);
+
+      assertThat(log.tryWrite(Samples.posts("after", 1))).allMatch(Outcome::isInFeed);
+    }
+  }
+
+  private static void flip(Path path, long offset) throws IOException {
+    try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.seek(offset);
+      int sound = file.read();
+      file.seek(offset);
+      file.write(sound ^ 8);
+    }
+  }
+
+  private static long checkpointed(RealLog log, int node) {
+    return Forks.checkpointedPosition(log.folder(node).resolve("files/feed.checkpoint"));
+  }
+}

@@ -1,0 +1,240 @@
+package org.nearwatch.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.Node;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.PresenceReporter;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Branch;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.PlanChange;
+import org.nearwatch.core.plan.Split;
+import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.Write;
+import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.gateway.Problem;
+import org.nearwatch.log.Samples;
+import org.nearwatch.log.SimLog;
+import org.nearwatch.matcher.HeapShares;
+import org.nearwatch.matcher.MatcherNode;
+import org.nearwatch.planner.PlannerNode;
+import org.nearwatch.router.RouterNode;
+import org.nearwatch.testkit.KnownBug;
+import org.nearwatch.testkit.SimDisk;
+import org.nearwatch.testkit.SimNode;
+import org.nearwatch.testkit.SimWorld;
+
+/** What a gateway's users get while matchers are dead, empty, full or unknown to it. */
+class MissingHoldersTest {
+  private static final long LIMIT_MILLIS = 60_000;
+  private static final List<String> MATCHERS = List.of("m1", "m2", "m3", "m4");
+  private static final List<Write> SUBSCRIBE =
+      List.of(new Write(Records.subscribe(0, 0, 1, "bike".getBytes(UTF_8), new byte[8]), null));
+
+  private final SimWorld world = new SimWorld(1);
+  private final List<NodeSpec> others = new ArrayList<>();
+  private ClusterSpec cluster;
+  private HeapShares heap = HeapShares.of(2L << 30);
+  private SimLog log;
+  private GatewayNode gateway;
+  private SubscriptionKey first;
+
+  @Test
+  @KnownBug("subscribes are acknowledged for some seconds after their group's last copy is gone")
+  void aSubscribeJustAfterItsGroupIsLostIsRefusedOrServed() {
+    beginWithATrimmedFeed();
+    wipeHolders();
+    List<Outcome> outcomes = new ArrayList<>();
+    Problem refusal = gateway.write(SUBSCRIBE, outcomes::addAll);
+    world.runFor(20_000);
+
+    if (refusal == null && outcomes.getFirst().isInFeed()) {
+      assertThat(read(outcomes.getFirst().key())).isInstanceOf(ReadOutcome.Found.class);
+    }
+  }
+
+  @Test
+  @KnownBug("giving a group up also ends the subscriptions that the feed could rebuild")
+  void givingUpSparesASubscriptionThatIsStillInTheFeed() {
+    beginWithATrimmedFeed();
+    SubscriptionKey recent = log.append(SUBSCRIBE).getFirst().key();
+    wipeHolders();
+    world.runFor(20_000);
+    gateway.giveUp(List.of(), (_, _) -> {}, _ -> {});
+    world.await("the loss", LIMIT_MILLIS, () -> plan().losses().lostAt(first) > 0);
+    assertThat(log.specs()).allMatch(node -> log.node(node).oldestPosition() < recent.position());
+
+    assertThat(read(recent)).isInstanceOf(ReadOutcome.Found.class);
+  }
+
+  @Test
+  @KnownBug("a group whose holders are all down is not rebuilt elsewhere, though the feed is whole")
+  void aGroupWhoseHoldersAreDownIsRebuiltFromAWholeFeed() {
+    begin(Settings.DEFAULTS);
+    holders().forEach(name -> machine(name).kill());
+    world.runFor(120_000);
+
+    assertThat(read(first)).isInstanceOf(ReadOutcome.Found.class);
+  }
+
+  @Test
+  @KnownBug("one full matcher stops subscribes to the groups that it does not hold too")
+  void aFullMatcherStopsNoSubscribeToAGroupOfOthers() {
+    begin(Settings.DEFAULTS);
+    machine("planner").kill();
+    assertThat(gateway.write(SUBSCRIBE, _ -> {})).isNull();
+    String other = MATCHERS.stream().filter(m -> !holders().contains(m)).findFirst().orElseThrow();
+    int elsewhere =
+        plan().groups().keySet().stream()
+            .filter(id -> id != plan().locate(first).id())
+            .findFirst()
+            .orElseThrow();
+    if (!plan().groups().get(elsewhere).matchers().contains(other)) {
+      Step copy = new Step.AddCopy(elsewhere, other, "test");
+      assertThat(log.propose(new PlanChange(plan().version(), List.of(copy))).isInFeed()).isTrue();
+      world.runFor(5000);
+    }
+    machine(other).kill();
+    heap = new HeapShares(1, heap.unwrittenBytes(), heap.requests());
+    others.stream().filter(node -> node.name().equals(other)).forEach(this::start);
+    world.runFor(10_000);
+
+    assertThat(gateway.write(SUBSCRIBE, _ -> {})).isNull();
+  }
+
+  @Test
+  @KnownBug("a gateway that reaches no log node cannot read a group that has since been split")
+  void aGatewayCutFromTheLogReadsAtAPositionAfterASplit() {
+    begin(Settings.DEFAULTS);
+    machine("planner").kill();
+    world.runFor(1000);
+    log.addresses().forEach(each -> world.network().cut(each, address("gateway")));
+    world.runFor(3000);
+    assertThat(read(first)).isInstanceOf(ReadOutcome.Found.class);
+    int child = plan().nextGroupId();
+    Branch halves =
+        new Branch.Fork(new Split.Hash(1), new Branch.Leaf(child), new Branch.Leaf(child + 1));
+    Step split = new Step.SplitGroup(plan().locate(first).id(), halves, "test");
+    assertThat(log.propose(new PlanChange(plan().version(), List.of(split))).isInFeed()).isTrue();
+    world.runFor(10_000);
+
+    assertThat(read(first)).isInstanceOf(ReadOutcome.Found.class);
+  }
+
+  @Test
+  @KnownBug("a group is lost with its old subscriptions if all its checkpoints saw a lost write")
+  void anOldSubscriptionOutlivesAForcedRecovery() {
+    beginWithATrimmedFeed();
+    world.runFor(5000);
+    long entries = log.consensus().nextIndex();
+    List<SimDisk> old = log.addresses().stream().map(at -> world.node(at).disk().copy()).toList();
+    log.append(SUBSCRIBE);
+    world.runFor(3000);
+    cluster.nodes().forEach(node -> world.node(node.address()).kill());
+    for (int i = 0; i < old.size(); i++) {
+      world.node(log.addresses().get(i)).replaceDisk(old.get(i));
+    }
+    log.consensus().loseFrom(entries);
+    log.consensus().leap();
+    log.specs().forEach(log::start);
+    log.awaitReady();
+    others.forEach(this::start);
+    world.runFor(20_000);
+
+    assertThat(read(first)).isInstanceOf(ReadOutcome.Found.class);
+  }
+
+  private void beginWithATrimmedFeed() {
+    begin(Settings.DEFAULTS.with(Setting.CHECKPOINT_MILLIS, 500).with(Setting.RETENTION_BYTES, 0));
+    for (int i = 0; !isTrimmedPastFirst(); i++) {
+      assertThat(i).as("batches until the feed is trimmed").isLessThan(200);
+      log.append(Samples.posts(i + " ", 100));
+      world.runFor(500);
+    }
+  }
+
+  private boolean isTrimmedPastFirst() {
+    return log.specs().stream().allMatch(n -> log.node(n).oldestPosition() > first.position());
+  }
+
+  private void begin(Settings settings) {
+    add("gateway", Role.GATEWAY);
+    add("router", Role.ROUTER);
+    add("planner", Role.PLANNER);
+    MATCHERS.forEach(name -> add(name, Role.MATCHER));
+    List<NodeSpec> all = new ArrayList<>(SimLog.threeNodes());
+    all.addAll(others);
+    cluster = new ClusterSpec(all, settings);
+    log = new SimLog(world, cluster);
+    others.forEach(this::start);
+    world.runFor(10_000);
+    first = log.append(SUBSCRIBE).getFirst().key();
+    assertThat(read(first)).isInstanceOf(ReadOutcome.Found.class);
+  }
+
+  private void wipeHolders() {
+    for (NodeSpec node : others) {
+      if (holders().contains(node.name())) {
+        machine(node.name()).kill();
+        machine(node.name()).replaceDisk(new SimDisk());
+        start(node);
+      }
+    }
+  }
+
+  private List<String> holders() {
+    return plan().locate(first).matchers();
+  }
+
+  private Plan plan() {
+    return gateway.view().plan();
+  }
+
+  private ReadOutcome read(SubscriptionKey key) {
+    List<ReadOutcome> outcomes = new ArrayList<>();
+    gateway.read(key, key.position(), outcomes::add);
+    world.await("a read", LIMIT_MILLIS, () -> !outcomes.isEmpty());
+    return outcomes.getFirst();
+  }
+
+  private void add(String name, Role role) {
+    others.add(new NodeSpec(name, role, name, address(name), 0));
+  }
+
+  private SimNode machine(String name) {
+    return world.node(address(name));
+  }
+
+  private static Address address(String name) {
+    return new Address(name, 7000);
+  }
+
+  private void start(NodeSpec self) {
+    Env env = machine(self.name()).boot();
+    Node node =
+        switch (self.role()) {
+          case GATEWAY -> {
+            gateway = new GatewayNode(env, cluster, self);
+            yield gateway;
+          }
+          case ROUTER -> new RouterNode(env, cluster, self);
+          case MATCHER -> new MatcherNode(env, cluster, self, heap);
+          default -> new PlannerNode(env, cluster, self);
+        };
+    PresenceReporter.start(env, cluster, self, node);
+  }
+}
