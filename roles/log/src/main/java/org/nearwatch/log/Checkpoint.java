@@ -60,10 +60,11 @@ record Checkpoint(int version, List<Listed> files, byte[] state) {
   /** The disk's checkpoint. Blocks. */
   static Checkpoint readOwn(Disk disk) throws Ledger.FlawedException {
     try {
-      if (!disk.list().contains(FILE)) {
+      List<String> names = disk.list();
+      if (!names.contains(FILE)) {
         throw new NoSuchFileException(FILE, null, "it is missing");
       }
-      return decode(disk.readAll(FILE));
+      return Leftovers.unlist(decode(disk.readAll(FILE)), names);
     } catch (IOException | MalformedException e) {
       throw new Ledger.FlawedException(FILE + " is damaged: " + e.getMessage(), List.of());
     }

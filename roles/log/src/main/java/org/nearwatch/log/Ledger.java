@@ -186,7 +186,9 @@ final class Ledger {
       segment.cutFile();
     }
     for (String name : disk.list()) {
-      if (name.equals(Patchwork.DRAFT) || (Checkpoint.isSegment(name) && segment(name) == null)) {
+      if (name.equals(Patchwork.DRAFT)
+          || Leftovers.isMark(name)
+          || (Checkpoint.isSegment(name) && segment(name) == null)) {
         disk.delete(name);
       }
     }
@@ -287,7 +289,7 @@ final class Ledger {
 
   /**
    * Trims the ticks that nobody needs from the last checkpoint, and returns the blocking work that
-   * deletes them. It needs no room, but a crash in its middle leaves a checkpoint to be mended.
+   * deletes them. It needs no room.
    */
   Loop.Work<Ledger> trim(long unneededPosition) {
     List<Segment> dropped =

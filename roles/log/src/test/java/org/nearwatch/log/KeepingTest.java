@@ -193,6 +193,31 @@ class KeepingTest {
   }
 
   @Test
+  void nodesThatTrimmedDisksWhichStayedFullStartAgain() {
+    log.propose(Samples.firstPlan());
+    long end = write(10_000);
+    List<SimNode> machines = log.specs().stream().map(spec -> world.node(spec.address())).toList();
+    world.runFor(2000);
+    machines.forEach(each -> each.disk().setCapacityBytes(0));
+    durablePosition = 10_000;
+    report(
+        Samples.MATCHER, status -> status.durablePosition(durablePosition).liveGroups(liveGroups));
+    world.await(
+        "all to trim",
+        30_000,
+        () -> log.specs().stream().allMatch(spec -> log.node(spec).oldestPosition() > 0));
+    world.runFor(1000);
+
+    machines.forEach(SimNode::cutPower);
+    machines.forEach(each -> each.disk().setCapacityBytes(SimDisk.AMPLE_BYTES));
+    log.specs().forEach(log::start);
+    log.awaitReady();
+
+    assertThat(read(end - 1, end).records.keySet()).containsExactly(end);
+    assertThat(log.figure(victim, "feed_damaged_files_total")).isZero();
+  }
+
+  @Test
   void aNodeThatIsCatchingUpTrimsWhatTheOthersHave() {
     NodeSpec behind = log.specs().stream().filter(node -> !node.equals(victim)).findFirst().get();
     SimNode slow = world.node(behind.address());
