@@ -84,7 +84,7 @@ public final class RestoreCommand implements Callable<Integer> {
   static void requireFinished(Path folder) throws IOException {
     if (Files.exists(folder.resolve(DRAFT))) {
       throw new IOException(
-          "the restore into %s did not finish; run `nearwatch restore` again, or delete the folder"
+          "the restore into %s did not finish; delete all the folders that it made, and run `nearwatch restore` again"
               .formatted(folder));
     }
   }

@@ -35,6 +35,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   private static final int GREETING_BYTES = 512;
 
   private static final Logger LOG = LoggerFactory.getLogger(TcpLink.class);
+  private static final String STRANGER = "it is of another cluster";
   private static final LinkHandler DEAF = (_, _) -> {};
 
   private record Call(Address address, Format service) {}
@@ -225,7 +226,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     }
     Membership.Badge caller = Membership.Badge.read(greeting);
     if (caller.isStrangerTo(membership.own())) {
-      refuse("it is of another cluster");
+      refuse(STRANGER);
       return;
     }
     peersCluster = caller.cluster();
@@ -259,7 +260,9 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     }
     Membership.Badge called = Membership.Badge.read(answer);
     peersCluster = called.cluster();
-    if (membership.meets(call.address(), called) && refusal.isEmpty()) {
+    // A log node that answers where a node of another role was called says nothing of our log.
+    boolean serves = refusal.isEmpty() || refusal.equals(STRANGER);
+    if (serves && membership.meets(call.address(), called) && refusal.isEmpty()) {
       open = true;
       handler.onOpen(this);
     } else {

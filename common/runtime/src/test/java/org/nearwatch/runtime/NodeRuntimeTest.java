@@ -146,6 +146,17 @@ class NodeRuntimeTest {
   }
 
   @Test
+  void strangeLogNodesAtTheAddressesOfOtherRolesStopNobody() throws Exception {
+    NodeRuntime node = memberOf(log(1));
+    for (Address stranger : List.of(log(2), log(2))) {
+      assertThat(callFrom(node, stranger, new Format("a-matchers-service", 1))).isEqualTo("closed");
+    }
+
+    assertThat(callFrom(node, log(1), ECHO)).isEqualTo(LONG_TEXT);
+    assertThat(fatal).isEmpty();
+  }
+
+  @Test
   void aLogNodeWithNoClusterIsHeardOnlyAtTheGateAndOnlyUntilItHasOne() throws Exception {
     NodeRuntime late = runtime(null);
     Address address = serveEcho(late);
