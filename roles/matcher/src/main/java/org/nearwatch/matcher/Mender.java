@@ -65,6 +65,11 @@ final class Mender implements Bodies {
   /** The files of those that name a body which a search has failed to find. */
   private Set<String> lacking = Set.of();
 
+  /** The groups whose engines, too, named such a body when it was last their turn for a look. */
+  private final Set<Integer> confirmed = new HashSet<>();
+
+  private int examinedGroup;
+
   Mender(
       Env env,
       List<Address> logs,
@@ -162,6 +167,7 @@ final class Mender implements Bodies {
     syncMended();
     if (missing.isEmpty()) {
       lacking = Set.of();
+      confirmed.clear();
     } else if (hasPlan) {
       search.start();
       if (!reviewing) {
@@ -208,6 +214,7 @@ final class Mender implements Bodies {
             judge(checkpoints.get(i), named.get(i));
             Arrays.stream(named.get(i)).forEach(needed::add);
           }
+          examineNext();
           // A slow read can outlive a body.
           Arrays.stream(positions)
               .filter(position -> !needed.contains(position) && !claimed.spans(position))
@@ -223,9 +230,43 @@ final class Mender implements Bodies {
     if (named.length > 0) {
       whole.remove(checkpoint.file());
     }
-    if (Arrays.stream(named)
-        .anyMatch(at -> missing.contains(at) && !missing.isNewerThan(WAIT_MILLIS, at))) {
+    if (isAnyNowhere(named)) {
       lacking.add(checkpoint.file());
+    }
+  }
+
+  private boolean isAnyNowhere(long[] positions) {
+    return Arrays.stream(positions)
+        .anyMatch(at -> missing.contains(at) && !missing.isNewerThan(WAIT_MILLIS, at));
+  }
+
+  private List<Copy> suspects() {
+    return copies.all().stream()
+        .filter(Copy::isLive)
+        .filter(copy -> copy.basis.stream().anyMatch(each -> lacking.contains(each.file())))
+        .toList();
+  }
+
+  /**
+   * A checkpoint may name bodies that its copy has dropped since, and that a full disk has deleted.
+   * Only the engine can say that a user lacks one. A look holds the loop, so it is one at a time.
+   */
+  private void examineNext() {
+    List<Copy> suspects = suspects();
+    confirmed.retainAll(suspects.stream().map(copy -> copy.group).collect(Collectors.toSet()));
+    if (suspects.isEmpty()) {
+      return;
+    }
+    Copy next =
+        suspects.stream()
+            .filter(copy -> copy.group > examinedGroup)
+            .findFirst()
+            .orElse(suspects.getFirst());
+    examinedGroup = next.group;
+    if (next.engine != null && isAnyNowhere(next.engine.referencedPositions())) {
+      confirmed.add(next.group);
+    } else {
+      confirmed.remove(next.group);
     }
   }
 
@@ -241,11 +282,7 @@ final class Mender implements Bodies {
 
   void report(NodeStatus.Builder status) {
     int[] damaged =
-        copies.all().stream()
-            .filter(Copy::isLive)
-            .filter(copy -> copy.basis.stream().anyMatch(each -> lacking.contains(each.file())))
-            .mapToInt(copy -> copy.group)
-            .toArray();
+        suspects().stream().mapToInt(copy -> copy.group).filter(confirmed::contains).toArray();
     status.figure("bodies_mended_total", search.mended()).damagedGroups(damaged);
     if (damaged.length > 0) {
       status.trouble(

@@ -125,6 +125,21 @@ class DamageTest {
   }
 
   @Test
+  void aBodyThatOnlyAnOldCheckpointNamesIsNoReasonToGiveUpItsGroup() throws IOException {
+    restartAtRest();
+    SubscriptionKey victim = rot("m1", 0);
+    cluster.node("m2").kill();
+    cluster.readAll("m1");
+    cluster.await("the damage", () -> cluster.status("m1").damagedGroups().length > 0);
+    disk("m1").setCapacityBytes(0);
+
+    cluster.history.end(victim);
+
+    cluster.await("it to be taken back", () -> cluster.status("m1").damagedGroups().length == 0);
+    assertThat(cluster.figure("m1", "bodies_missing")).isPositive();
+  }
+
+  @Test
   void aCopyIsNotHandedOverToOneThatLacksItsBodies() {
     restartAtRest();
     cluster.node("m2").kill();

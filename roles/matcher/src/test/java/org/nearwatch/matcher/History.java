@@ -94,6 +94,12 @@ final class History {
     }
   }
 
+  /** Ends a standing subscription after all. */
+  void end(SubscriptionKey key) {
+    standing.remove(key);
+    append(Records.unsubscribe(key), _ -> {});
+  }
+
   void lose(Predicate<SubscriptionKey> givenUp) {
     lost = lost.or(givenUp);
   }
