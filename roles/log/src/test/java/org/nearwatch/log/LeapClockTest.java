@@ -1,0 +1,42 @@
+package org.nearwatch.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.testkit.KnownBug;
+
+/** The log is forced on twice from the same old state. */
+class LeapClockTest {
+  private static final Rules RULES = Rules.proposed(Settings.DEFAULTS);
+  private static final long NOW_MILLIS = 1_900_000_000_000L;
+
+  @Test
+  @KnownBug("a leap on a machine whose clock is set before an earlier leap lands below it")
+  void aLeapLandsPastAnEarlierOneThoughTheClockWasSetBack() {
+    long first = positionAfterLeap(NOW_MILLIS);
+    assertThat(positionAfterLeap(NOW_MILLIS + 60_000)).isGreaterThan(first);
+
+    assertThat(positionAfterLeap(NOW_MILLIS - 60_000)).isGreaterThan(first);
+  }
+
+  private static long positionAfterLeap(long wallMillis) {
+    FeedState state = new FeedState(RULES, 0);
+    state.apply(
+        new LogPoint(1, state.applied().index() + 1),
+        Entry.leap(wallMillis, RULES),
+        new FeedState.Effects() {
+          @Override
+          public WireWriter verdicts(long entryId, int request) {
+            return null;
+          }
+
+          @Override
+          public void tick(Tick tick, WireWriter keyRows, Plan plan) {}
+        });
+    return state.position();
+  }
+}
