@@ -191,6 +191,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-failed-syncs-on-all](bug-failed-syncs-on-all.md): Failed syncs of the feed on all three log nodes stopped the log until a restart.
 - [bug-feed-inside-a-leap](bug-feed-inside-a-leap.md): `/v1/feed` inside a leap named the wrong cause, and a spent `--without` said nothing.
 - [bug-finished-streams](bug-finished-streams.md): Stuck streams that had finished were never closed.
+- [bug-full-trim-destroys-log](bug-full-trim-destroys-log.md): Trimming full log disks could leave a log that never started.
 - [bug-gone-after-restore](bug-gone-after-restore.md): A 410 no longer said whether an id was unsubscribed or lost.
 - [bug-healthy-flaps-for-log-node](bug-healthy-flaps-for-log-node.md): `healthy` could be false for half a second with no fault.
 - [bug-hung-matcher-disk-stops-reads](bug-hung-matcher-disk-stops-reads.md): One matcher's hanging disk stopped half of all reads.
@@ -222,6 +223,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-rebuild-stalls-survivors](bug-rebuild-stalls-survivors.md): A short pause during a repair stalled the surviving matchers.
 - [bug-refusal-hides-stored-write](bug-refusal-hides-stored-write.md): The clients reported a stored write as finally refused.
 - [bug-refused-subscribe-blocks-writes](bug-refused-subscribe-blocks-writes.md): One refused subscribe held up all of a client's writes.
+- [bug-rehearsal-kills-live-gateways](bug-rehearsal-kills-live-gateways.md): A rehearsal's log nodes could stop the live cluster's gateways.
 - [bug-rehearsal-on-dead-address](bug-rehearsal-on-dead-address.md): A rehearsal on a dead node's address misled the live cluster.
 - [bug-repair-goes-to-failing-disk](bug-repair-goes-to-failing-disk.md): Repairs were sent to a matcher whose disk took no writes.
 - [bug-replace-beside-rot](bug-replace-beside-rot.md): A replaced log node fetched for ever from a rotten follower.
@@ -239,6 +241,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-scan-never-returns](bug-scan-never-returns.md): The log's background scan followed the tail for ever.
 - [bug-second-without-reuses-positions](bug-second-without-reuses-positions.md): A second forced recovery from another disk used the same positions.
 - [bug-seventh-browser-watch](bug-seventh-browser-watch.md): A browser's seventh watch never starts (open).
+- [bug-shed-restart-advises-give-up](bug-shed-restart-advises-give-up.md): After a restart on full disks, `problems` advised giving up sound groups.
 - [bug-slow-progress-keeps-dead-gateway](bug-slow-progress-keeps-dead-gateway.md): A long progressMs kept a JavaScript watch on a dead gateway.
 - [bug-slow-readers](bug-slow-readers.md): Slow readers of large results killed the gateway.
 - [bug-stalled-readers-delay-new-stream](bug-stalled-readers-delay-new-stream.md): A stream that opens amid 10,000 stalled readers waits over 2 s (open).

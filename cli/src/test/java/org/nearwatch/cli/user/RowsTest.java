@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.testkit.KnownBug;
 
 class RowsTest {
   @ParameterizedTest
@@ -192,6 +193,14 @@ class RowsTest {
   void aRowOfLabelsUnderTheHeaderStopsNoOther() throws Exception {
     String file = "title,lat,lon,price\nTitle,North (deg),East (deg),Price\na,1,2,5\n";
     assertThat(read(WriteKind.POST, file)).hasSize(2).last(STRING).startsWith("3 {'lat':1");
+  }
+
+  @Test
+  @KnownBug("a short row above a subtotal looks like one that a line break has cut")
+  void aShortRowAboveASubtotalIsRead() throws Exception {
+    assertThat(read(WriteKind.POST, "lat,lon,text,price,note\n1,2,desk,86\nTotal,86\n"))
+        .first(STRING)
+        .startsWith("2 {'lat':1");
   }
 
   @Test
