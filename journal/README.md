@@ -157,6 +157,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 Each entry says who found the bug, its cause, the fix, its test and what it cost. The decisions that the fixes needed come first.
 
 - [cluster-names-on-links](cluster-names-on-links.md): A cluster's name on every link.
+- [cost-of-the-fixes](cost-of-the-fixes.md): What the correctness fixes cost.
 - [leaps-by-the-clock](leaps-by-the-clock.md): One kind of leap, and one way to know of it.
 - [log-mending](log-mending.md): Mending the feed's files frame by frame.
 - [missing-bodies](missing-bodies.md): A body that cannot be read is looked for, and costs no copy.
