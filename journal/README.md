@@ -245,6 +245,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-shed-restart-advises-give-up](bug-shed-restart-advises-give-up.md): After a restart on full disks, `problems` advised giving up sound groups.
 - [bug-slow-progress-keeps-dead-gateway](bug-slow-progress-keeps-dead-gateway.md): A long progressMs kept a JavaScript watch on a dead gateway.
 - [bug-slow-readers](bug-slow-readers.md): Slow readers of large results killed the gateway.
+- [bug-sorted-batch-kills-matchers](bug-sorted-batch-kills-matchers.md): One sorted batch can end the matchers while `/v1/changes` is open.
 - [bug-stalled-readers-delay-new-stream](bug-stalled-readers-delay-new-stream.md): A stream that opens amid 10,000 stalled readers waits over 2 s (open).
 - [bug-stuck-token-files](bug-stuck-token-files.md): One unreadable token file stopped all revocation.
 - [bug-surge-after-allowance](bug-surge-after-allowance.md): After a million newcomers, a surge landed on one matcher.
