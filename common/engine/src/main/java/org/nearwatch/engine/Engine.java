@@ -13,6 +13,7 @@ import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -201,14 +202,23 @@ public final class Engine {
     judge.changes.drain(store.subscriptions, sink);
   }
 
-  /** Starts a fresh {@link Trail}, or keeps none. Snapshots, splits and merges do not carry it. */
-  public void keepTrail(boolean on) {
-    judge.trail = on ? new Trail.Recorder() : null;
+  /**
+   * Starts a fresh {@link Trail}, or with no room keeps none. Snapshots, splits and merges do not
+   * carry it.
+   */
+  public void keepTrail(Trail.@Nullable Room room) {
+    if (judge.trail != null) {
+      judge.trail.clear();
+    }
+    judge.trail = room == null ? null : new Trail.Recorder(room, lastPosition);
   }
 
-  /** The trail since the last call. Whoever has it kept must take it after each step. */
-  public Trail takeTrail() {
-    return Objects.requireNonNull(judge.trail).take();
+  /**
+   * The trail since the last call, or null if it outgrew its room. Whoever has it kept must take it
+   * after each step.
+   */
+  public @Nullable Trail takeTrail() {
+    return Objects.requireNonNull(judge.trail).take(lastPosition);
   }
 
   /** Gives, in no order, each subscription's {@link Trail#hash} that lies in [from, to). */

@@ -10,6 +10,7 @@ import org.nearwatch.changes.protocol.Question;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.Trail;
 
 /**
  * A matcher's exact copies, each with its history while someone follows the changes. Between the
@@ -39,11 +40,18 @@ public final class Histories {
   /** By the child of a split: its parent's history, so that a split interrupts no round. */
   private final SortedMap<Integer, Legacy> legacies = new TreeMap<>();
 
+  /** For the step that is under way. A trail that is larger could not be kept anyway. */
+  private final Trail.Room trails;
+
   private boolean kept;
+
+  /** Since the histories were last made to fit. */
+  private long addedBytes;
 
   Histories(Loop loop, long maxBytes) {
     this.loop = loop;
     this.maxBytes = maxBytes;
+    trails = new Trail.Room(maxBytes);
   }
 
   /** Takes a copy that is exact at {@code position}. */
@@ -53,7 +61,7 @@ public final class Histories {
         legacy != null && legacy.history.position() == position
             ? legacy.history
             : new History(position);
-    engine.keepTrail(kept);
+    engine.keepTrail(kept ? trails : null);
     copies.put(group, new Copy(engine, history));
   }
 
@@ -64,10 +72,15 @@ public final class Histories {
       return;
     }
     copy.marks.stepped(tick, position, loop.nowMillis());
-    if (kept) {
-      copy.history.add(position, copy.engine.takeTrail());
-    } else {
+    Trail trail = kept ? copy.engine.takeTrail() : null;
+    if (trail == null) {
       copy.history = new History(position);
+      return;
+    }
+    copy.history.add(position, trail);
+    addedBytes += (long) Long.BYTES * trail.entries().length;
+    if (addedBytes > maxBytes) {
+      fit();
     }
   }
 
@@ -85,7 +98,7 @@ public final class Histories {
   public void remove(int group) {
     Copy copy = copies.remove(group);
     if (copy != null) {
-      copy.engine.keepTrail(false);
+      copy.engine.keepTrail(null);
     }
   }
 
@@ -95,20 +108,26 @@ public final class Histories {
       kept = on;
       legacies.clear();
       for (Copy copy : copies.values()) {
-        copy.engine.keepTrail(on);
+        copy.engine.keepTrail(on ? trails : null);
         copy.history = new History(copy.history.position());
       }
     }
+  }
+
+  /** Holds the aims of the rounds that are under way, and drops what is old or does not fit. */
+  void trim(Set<Long> aims) {
+    legacies.values().removeIf(legacy -> loop.nowMillis() - legacy.atMillis > LEGACY_MILLIS);
+    copies.values().forEach(copy -> copy.history.hold(aims));
+    fit();
   }
 
   /**
    * Forgets the oldest steps of all copies alike, until the rest fit. What leads back to the aims
    * may take half of the room, and the oldest aim goes first.
    */
-  void trim(Set<Long> aims) {
-    legacies.values().removeIf(legacy -> loop.nowMillis() - legacy.atMillis > LEGACY_MILLIS);
+  private void fit() {
+    addedBytes = 0;
     List<History> all = copies.values().stream().map(copy -> copy.history).toList();
-    all.forEach(history -> history.hold(aims));
     while (bytes() > maxBytes) {
       if (all.stream().mapToLong(History::heldBytes).sum() > maxBytes / 2) {
         long aim = all.stream().mapToLong(History::oldestAim).min().orElseThrow();

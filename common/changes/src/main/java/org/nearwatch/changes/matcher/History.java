@@ -4,16 +4,17 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.engine.Trail;
 
 /**
  * The trails of one copy's latest steps, with none left out. Of older steps it keeps what leads
- * back to the aims that it holds. That is at most the results as of each, however long a round is.
+ * back to the aims that it holds. That is at most the results as of each, however long a round is,
+ * and what several aims need is kept once.
  */
 final class History {
   /** A page reads all the entries that are newer than its question, at about a nanosecond each. */
@@ -50,21 +51,16 @@ final class History {
     }
   }
 
-  /** What is left of the forgotten steps after one aim, oldest first. */
-  private static final class Held {
-    final List<Step> steps = new ArrayList<>();
-    long bytes;
-
-    void add(Step step) {
-      if (step.trail.entries().length > 0) {
-        steps.add(step);
-        bytes += step.bytes();
-      }
-    }
-  }
+  /** What is left of a forgotten step: enough to undo it for this aim, and for all earlier ones. */
+  private record Remnant(long aim, Step step) {}
 
   private final ArrayDeque<Step> steps = new ArrayDeque<>();
-  private final SortedMap<Long, Held> held = new TreeMap<>();
+  private final NavigableSet<Long> aims = new TreeSet<>();
+
+  /** Oldest first. */
+  private final List<Remnant> remnants = new ArrayList<>();
+
+  private long heldBytes;
   private long since;
   private long position;
   private long bytes;
@@ -81,12 +77,8 @@ final class History {
       copy.steps.add(step.withDeparted(isOwn));
       copy.bytes += copy.steps.getLast().bytes();
     }
-    held.forEach(
-        (aim, rest) -> {
-          Held own = new Held();
-          rest.steps.forEach(step -> own.add(step.withDeparted(isOwn)));
-          copy.held.put(aim, own);
-        });
+    copy.aims.addAll(aims);
+    remnants.forEach(each -> copy.keep(each.aim, each.step.withDeparted(isOwn)));
     copy.since = since;
     return copy;
   }
@@ -100,26 +92,57 @@ final class History {
   }
 
   long bytes() {
-    return bytes + heldBytes();
+    return bytes + heldBytes;
   }
 
   long heldBytes() {
-    return held.values().stream().mapToLong(rest -> rest.bytes).sum();
+    return heldBytes;
   }
 
   /** Goes on knowing those of the aims that it knows now, and lets go of all others. */
-  void hold(Set<Long> aims) {
-    held.keySet().retainAll(aims);
-    aims.stream().filter(this::knows).forEach(aim -> held.computeIfAbsent(aim, _ -> new Held()));
+  void hold(Set<Long> wanted) {
+    aims.addAll(wanted.stream().filter(this::knows).toList());
+    if (aims.retainAll(wanted)) {
+      thinRemnants();
+    }
   }
 
   void release(long aim) {
-    held.remove(aim);
+    if (aims.remove(aim)) {
+      thinRemnants();
+    }
+  }
+
+  private void thinRemnants() {
+    List<Remnant> before = List.copyOf(remnants);
+    remnants.clear();
+    heldBytes = 0;
+    for (Remnant each : before) {
+      if (aims.contains(each.aim)) {
+        keep(each.aim, each.step);
+      } else {
+        keepForAims(each.step);
+      }
+    }
+  }
+
+  private void keepForAims(Step step) {
+    Long aim = aims.lower(step.end());
+    if (aim != null) {
+      keep(aim, step.takenFrom(aim));
+    }
+  }
+
+  private void keep(long aim, Step rest) {
+    if (rest.trail.entries().length > 0) {
+      remnants.add(new Remnant(aim, rest));
+      heldBytes += rest.bytes();
+    }
   }
 
   /** The oldest aim that it holds, or the greatest long. */
   long oldestAim() {
-    return held.isEmpty() ? Long.MAX_VALUE : held.firstKey();
+    return aims.isEmpty() ? Long.MAX_VALUE : aims.first();
   }
 
   void add(long end, Trail trail) {
@@ -139,7 +162,7 @@ final class History {
       Step step = steps.removeFirst();
       since = step.end();
       bytes -= step.bytes();
-      held.headMap(step.end()).forEach((aim, rest) -> rest.add(step.takenFrom(aim)));
+      keepForAims(step);
     }
   }
 
@@ -163,16 +186,18 @@ final class History {
   /** The steps to undo for the results as of a position that it knows, latest first. */
   List<Step> backTo(long at) {
     List<Step> later = after(at);
-    Held rest = held.get(at);
-    if (rest != null) {
-      later.addAll(rest.steps.reversed());
+    for (Remnant each : remnants.reversed()) {
+      if (each.step.end() <= at) {
+        break;
+      }
+      later.add(each.step);
     }
     return later;
   }
 
   /** An engine takes a step's posts in any order, so a position inside one cannot be had. */
   boolean knows(long at) {
-    if (held.containsKey(at)) {
+    if (aims.contains(at)) {
       return true;
     }
     if (at < since || at > position) {

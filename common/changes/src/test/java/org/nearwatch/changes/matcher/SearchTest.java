@@ -1,6 +1,7 @@
 package org.nearwatch.changes.matcher;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.changes.protocol.Page;
@@ -21,6 +23,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.Trail;
 
 /** A group that takes many pages, which those of the simulation never do. */
 class SearchTest {
@@ -36,12 +39,7 @@ class SearchTest {
   @ParameterizedTest
   @CsvSource({"0, 8, 1, 0", "3, 30, 3, 0", "38, 39, 1, 0", "35, 37, 2, 0", "2, 25, 3, 20"})
   void pagesGiveEachChangedResultOnceAsItWas(int afterStep, int atStep, int parts, int forgotten) {
-    engine.keepTrail(true);
-    step(4000, 0, 0);
-    for (int i = 1; i < 40; i++) {
-      step(20, 20, 60);
-    }
-    List<Long> ends = List.copyOf(past.keySet());
+    List<Long> ends = fortySteps();
     history.forgetThrough(forgotten == 0 ? 0 : ends.get(forgotten));
     long after = ends.get(afterStep);
     long at = ends.get(atStep);
@@ -62,12 +60,7 @@ class SearchTest {
   @ParameterizedTest
   @CsvSource({"0, 8, 20", "3, 10, 39", "9, 10, 10"})
   void anAimThatIsHeldOutlastsTheStepsAfterIt(int afterStep, int atStep, int forgotten) {
-    engine.keepTrail(true);
-    step(4000, 0, 0);
-    for (int i = 1; i < 40; i++) {
-      step(20, 20, 60);
-    }
-    List<Long> ends = List.copyOf(past.keySet());
+    List<Long> ends = fortySteps();
     long after = ends.get(afterStep);
     long at = ends.get(atStep);
     history.hold(Set.of(at));
@@ -83,6 +76,37 @@ class SearchTest {
     assertThat(found).hasSizeGreaterThan(100).isEqualTo(expected);
     history.hold(Set.of());
     assertThat(history.heldBytes()).isZero();
+  }
+
+  @Test
+  void aimsShareWhatLeadsBackToThemAndEachKeepsItsResults() {
+    List<Long> ends = fortySteps();
+    long whole = history.bytes();
+    List<Long> aims = new ArrayList<>(ends.subList(1, 30));
+    history.hold(Set.copyOf(aims));
+    history.forgetThrough(ends.getLast());
+
+    while (!aims.isEmpty()) {
+      assertThat(history.bytes()).isLessThan(whole);
+      long at = aims.get(random.nextInt(aims.size()));
+      Map<Long, List<Long>> found = new HashMap<>();
+      follow(Part.WHOLE, 0, at, found);
+      Map<Long, List<Long>> expected = new HashMap<>(past.get(at));
+      expected.values().removeIf(List::isEmpty);
+      assertThat(found).isEqualTo(expected);
+      history.release(aims.remove(random.nextInt(aims.size())));
+    }
+    assertThat(history.bytes()).isZero();
+  }
+
+  /** Returns their ends. */
+  private List<Long> fortySteps() {
+    engine.keepTrail(new Trail.Room(Long.MAX_VALUE));
+    step(4000, 0, 0);
+    for (int i = 1; i < 40; i++) {
+      step(20, 20, 60);
+    }
+    return List.copyOf(past.keySet());
   }
 
   private void follow(Part part, long after, long at, Map<Long, List<Long>> found) {
@@ -118,7 +142,7 @@ class SearchTest {
       live.add(add(batch, Records.subscribe(place(), place(), k, word(), new byte[0])));
     }
     engine.apply(batch);
-    history.add(records.size(), engine.takeTrail());
+    history.add(records.size(), requireNonNull(engine.takeTrail()));
     Map<Long, List<Long>> results = new HashMap<>();
     long[] order = new long[Records.MAX_K];
     for (long each : live) {
