@@ -411,7 +411,7 @@ components:
     ChangesAfter:
       name: after
       in: query
-      description: The position of the last progress that was stored. The default is the present.
+      description: The position of the last progress that was stored. The default is the present. A last event id takes its place.
       schema: { $ref: "#/components/schemas/Position" }
     Part:
       name: part

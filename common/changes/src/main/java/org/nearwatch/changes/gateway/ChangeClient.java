@@ -86,7 +86,7 @@ public final class ChangeClient {
     if (plan.lanes().isEmpty()) {
       sink.refused("the cluster has no plan yet");
     } else if (allStreams.getAndUpdate(open -> Math.min(open + 1, shares)) == shares) {
-      sink.refused("this gateway has its limit of " + shares + " streams of changes");
+      sink.busy("this gateway has its limit of " + shares + " streams of changes");
     } else {
       var stream = new ChangeStream(this, loop, matchers, plan, after, part, everyMillis, sink);
       streams.add(stream);

@@ -16,4 +16,9 @@ public interface ChangeSink {
 
   /** The stream cannot start, or cannot go on. Nothing more comes. */
   void refused(String reason);
+
+  /** The same, where the cause is only that this gateway has its limit of streams. */
+  default void busy(String reason) {
+    refused(reason);
+  }
 }

@@ -38,6 +38,17 @@ class ChangeStreamTest {
   }
 
   @Test
+  void aStreamPastTheLimitIsToldThatTheGatewayIsBusy() throws RejectedException {
+    Rig rig = small();
+
+    for (int i = 0; i < 5; i++) {
+      rig.open();
+    }
+
+    assertThat(rig.busy).containsExactly("this gateway has its limit of 5 streams of changes");
+  }
+
+  @Test
   void progressIsRepeatedOnlyWhileTheLogSaysThatTheFeedRests() throws RejectedException {
     Rig rig = resting();
 

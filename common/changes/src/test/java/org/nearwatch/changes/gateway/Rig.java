@@ -42,6 +42,7 @@ final class Rig implements ChangeSink {
   final SimWorld world = new SimWorld(1);
   final List<Matcher> matchers = new ArrayList<>();
   final List<Long> progress = new ArrayList<>();
+  final List<String> busy = new ArrayList<>();
   boolean posting = true;
   boolean logAnswers = true;
 
@@ -129,8 +130,12 @@ final class Rig implements ChangeSink {
     matchers.forEach(each -> each.server.copies().add(each.group, each.engine, start));
     client.follow(Plan.EMPTY.apply(new PlanChange(0, steps), 1));
     client.proveRestBy(position -> logAnswers && position == end);
-    client.open(start, false, Part.WHOLE, 1000, this);
+    open();
     tick();
+  }
+
+  void open() {
+    client.open(start, false, Part.WHOLE, 1000, this);
   }
 
   private void tick() {
@@ -184,6 +189,11 @@ final class Rig implements ChangeSink {
     shown = position;
     readerFreeAtMillis = Math.max(readerFreeAtMillis, world.nowMillis()) + readMillis;
     gateway.loop().schedule(readerFreeAtMillis - world.nowMillis(), stream::taken);
+  }
+
+  @Override
+  public void busy(String reason) {
+    busy.add(reason);
   }
 
   @Override

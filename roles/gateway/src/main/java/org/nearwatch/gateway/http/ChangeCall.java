@@ -16,6 +16,7 @@ import org.nearwatch.changes.gateway.ChangeSink;
 import org.nearwatch.changes.gateway.ChangeStream;
 import org.nearwatch.changes.protocol.Page;
 import org.nearwatch.changes.protocol.Part;
+import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
 import org.nearwatch.gateway.access.Caller;
@@ -64,7 +65,10 @@ final class ChangeCall implements ChangeSink {
   }
 
   static void start(Shared shared, Exchange exchange, Caller caller, Query query) {
-    long after = query.number("after", 0, Limits.POSITION, ReadCalls.lastEventId(exchange, query));
+    long first = query.number("after", 0, Limits.POSITION, GatewayNode.NEWEST);
+    // An EventSource comes back with its first URL, and says in the header how far it got.
+    long resumed = ReadCalls.lastEventId(exchange, query);
+    long after = resumed == GatewayNode.NEWEST ? first : resumed;
     Part part = part(query.text("part"));
     int everyMillis = (int) query.number("every_ms", 0, SLOWEST_EVERY_MILLIS, EVERY_MILLIS);
     var call = new ChangeCall(shared, exchange, caller);
@@ -115,6 +119,11 @@ final class ChangeCall implements ChangeSink {
     } else {
       channel.close();
     }
+  }
+
+  @Override
+  public void busy(String reason) {
+    exchange.fail(Problem.busy(reason));
   }
 
   private void send(Consumer<JsonOut> item) {

@@ -70,8 +70,9 @@ class ChangesApiTest {
 
     assertThat(changedBy(post, "", "Last-Event-ID", lastId)).hasSameElementsAs(ids);
     assertThat(changedBy(post, "?lastEventId=" + lastId)).hasSameElementsAs(ids);
-    assertThat(changedBy(post, "?after=" + lastId, "Last-Event-ID", "" + post))
-        .hasSameElementsAs(ids);
+    assertThat(changedBy(post, "?after=" + lastId)).hasSameElementsAs(ids);
+    assertThat(changedBy(post, "?after=0", "Last-Event-ID", "" + post)).isEmpty();
+    assertThat(changedBy(post, "?after=" + post, "Last-Event-ID", lastId)).hasSameElementsAs(ids);
     assertThat(client.get("/v1/changes", "Last-Event-ID", "x").expect(400).body())
         .contains("Last-Event-ID");
   }
