@@ -35,11 +35,11 @@ public interface Disk {
 
   /** Replaces a file durably, whole or not at all. A crash may leave {@code name.tmp} behind. */
   default void writeAtomically(String name, byte[] data, int length) throws IOException {
-    writeAtomically(name, new byte[0], data, length);
+    writeAtomically(name, new byte[0], data, length, new byte[0]);
   }
 
-  /** The same, for a file that has a head before its data. */
-  default void writeAtomically(String name, byte[] head, byte[] data, int length)
+  /** The same, for a file that has a head before its data, and a tail after it. */
+  default void writeAtomically(String name, byte[] head, byte[] data, int length, byte[] tail)
       throws IOException {
     String draft = name + ".tmp";
     try (DiskFile file = open(draft)) {
@@ -48,6 +48,9 @@ public interface Disk {
         file.append(head, 0, head.length);
       }
       file.append(data, 0, length);
+      if (tail.length > 0) {
+        file.append(tail, 0, tail.length);
+      }
       file.sync();
     } catch (IOException e) {
       delete(draft);

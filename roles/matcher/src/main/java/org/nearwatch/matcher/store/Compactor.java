@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the body files in proportion to what results name. A round takes a {@link Census}, deletes
- * the files with nothing needed, and rewrites those that are mostly garbage or small, one new file
+ * the files with nothing needed, and rewrites those that are mostly garbage, small or short of an index, one new file
  * at a time. All of the work is off the loop. A round can be spread over some time, so that the
  * matcher's use of the processor and the disk stays even.
  *
@@ -134,7 +134,7 @@ final class Compactor {
       if (usage.needed().isEmpty() || segment.hasFailed()) {
         continue;
       }
-      if (usage.neededBytes() < leastNeeded * segment.recordBytes()) {
+      if (usage.neededBytes() < leastNeeded * segment.recordBytes() || segment.lacksAnIndex()) {
         chosen.add(usage);
       } else if (segment.fileBytes() < fileBytes / 4 && !claims.spans(segment.lastPosition())) {
         small.add(usage);

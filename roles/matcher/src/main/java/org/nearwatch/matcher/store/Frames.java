@@ -25,6 +25,20 @@ final class Frames {
     out.i32(length).i32(Bytes.checksum(content, from, length));
   }
 
+  /** The content of the frame that ends a file, and is followed by its own length. */
+  static WireReader readLast(DiskFile file) throws IOException {
+    long end = file.size() - Integer.BYTES;
+    byte[] length = new byte[Integer.BYTES];
+    if (end > 0) {
+      file.read(end, length, 0, length.length);
+    }
+    long offset = end - Integer.toUnsignedLong(Bytes.getInt(length, 0));
+    if (offset <= 0) {
+      throw new MalformedException("the file does not end in a frame");
+    }
+    return read(file, offset);
+  }
+
   /** The content of the frame at an offset. Throws {@link MalformedException} if it is damaged. */
   static WireReader read(DiskFile file, long offset) throws IOException {
     long room = file.size() - offset - HEADER_BYTES;

@@ -18,8 +18,11 @@ import org.slf4j.LoggerFactory;
  * An immutable file of bodies in position order. Any thread may read it.
  *
  * <pre>
- *   frame(format, positions, each record's length)   then for each:  record  crc32c:4
+ *   index = frame(format, positions, each record's length)
+ *   index   then for each:  record  crc32c:4   then:  index  its length:4
  * </pre>
+ *
+ * <p>No body can be found without the index, so it is there twice. Version 1 has only the first.
  *
  * <p>The index is held in the heap, at about 5 bytes a body, so a read is one call to the disk and
  * a restart reads no bodies.
@@ -30,7 +33,7 @@ public final class Segment implements BodySource {
   /** Worth a sync, and small enough to be read whole and rewritten in memory. */
   static final int TARGET_BYTES = 8 << 20;
 
-  static final Format FORMAT = new Format("nearwatch-bodies", 1);
+  static final Format FORMAT = new Format("nearwatch-bodies", 2);
 
   private final String name;
   private final DiskFile file;
@@ -41,16 +44,17 @@ public final class Segment implements BodySource {
 
   private final int recordBytes;
   private final int fileBytes;
+  private final boolean lacksAnIndex;
 
   /** Set by whichever thread fails to read a body, until the file has been verified. */
   private volatile boolean failed;
 
-  private Segment(String name, DiskFile file) throws IOException {
+  private Segment(String name, DiskFile file, WireReader head, boolean bySecondIndex)
+ throws IOException {
     this.name = name;
     this.file = file;
-    WireReader head = Frames.read(file, 0);
     long offset = Frames.HEADER_BYTES + (long) head.remaining();
-    FORMAT.expect(head);
+    long tailBytes = FORMAT.expectSince(1, head) == 1 ? 0 : offset + Integer.BYTES;
     long[] positions = PositionList.read(head).toArray();
     int[] offsets = new int[positions.length + 1];
     offsets[0] = (int) offset;
@@ -61,30 +65,43 @@ public final class Segment implements BodySource {
       offsets[i + 1] = (int) offset;
       whole += offset <= size ? 1 : 0;
     }
-    if (whole == 0 || offset < size || offset > Integer.MAX_VALUE) {
+    if (whole == 0 || offset + tailBytes < size || offset > Integer.MAX_VALUE) {
       throw new MalformedException("the file's length does not match its index");
     }
     positions = Arrays.copyOf(positions, whole);
     index = new BodyIndex(positions, offsets);
-    fileBytes = offsets[whole];
-    recordBytes = fileBytes - offsets[0];
+    fileBytes = Math.toIntExact(size);
+    recordBytes = offsets[whole] - offsets[0];
+    lacksAnIndex = bySecondIndex || tailBytes == 0 || size < offset + tailBytes;
     filter = new PositionFilter(positions);
     firstPosition = positions[0];
     lastPosition = positions[positions.length - 1];
   }
 
   /**
-   * Blocks. Throws {@link MalformedException} if the index is damaged. A file that is cut short has
+   * Blocks. Throws {@link MalformedException} if no index is sound. A file that is cut short has
    * the bodies before the cut.
    */
   static Segment open(Disk disk, String name) throws IOException {
     DiskFile file = disk.open(name);
     try {
-      return new Segment(name, file);
+      return open(name, file);
     } catch (IOException | RuntimeException e) {
       file.close();
       throw e;
     }
+  }
+
+  private static Segment open(String name, DiskFile file) throws IOException {
+    WireReader index;
+    try {
+      index = Frames.read(file, 0);
+    } catch (IOException | MalformedException e) {
+      Segment segment = new Segment(name, file, Frames.readLast(file), /* bySecondIndex= */ true);
+      LOG.warn("{} is read by its second index: {}", name, e.getMessage());
+      return segment;
+    }
+    return new Segment(name, file, index, /* bySecondIndex= */ false);
   }
 
   /** Blocks until the bodies, of which there must be some, are durable. See {@link Space}. */
@@ -99,7 +116,9 @@ public final class Segment implements BodySource {
     }
     WireWriter head = new WireWriter(Frames.HEADER_BYTES + index.size());
     Frames.write(head, index.array(), 0, index.size());
-    Space.write(disk, name, head.toBytes(), sorted.data(), sorted.bytes(), margin);
+    byte[] first = head.toBytes();
+    byte[] second = head.i32(first.length).toBytes();
+    Space.write(disk, name, first, sorted.data(), sorted.bytes(), second, margin);
     try {
       return open(disk, name);
     } catch (IOException | MalformedException e) {
@@ -185,6 +204,11 @@ public final class Segment implements BodySource {
     return null;
   }
 
+  /** Whether one more fault could hide all its bodies, so that it should be written again. */
+  boolean lacksAnIndex() {
+    return lacksAnIndex;
+  }
+
   boolean hasFailed() {
     return failed;
   }
@@ -195,10 +219,11 @@ public final class Segment implements BodySource {
    * @return those that are damaged, or all of them if the file could not be read
    */
   PositionList copy(BitSet chosen, Sink sink) {
-    byte[] image = new byte[fileBytes()];
+    int start = cursor().offset;
+    byte[] image = new byte[start + recordBytes];
     boolean read = true;
     try {
-      file.read(0, image, 0, image.length);
+      file.read(start, image, start, recordBytes);
     } catch (IOException e) {
       LOG.warn("{} cannot be read: {}", name, e.toString());
       read = false;

@@ -46,10 +46,17 @@ public final class Space {
   /** Blocks. Writes a file whole, or throws rather than leave less than the margin. */
   static void write(Disk disk, String name, byte[] head, byte[] data, int length, Margin margin)
       throws IOException {
-    long left = disk.freeBytes() - head.length - length;
+    write(disk, name, head, data, length, new byte[0], margin);
+  }
+
+  /** The same, for a file that has a tail after its data. */
+  static void write(
+      Disk disk, String name, byte[] head, byte[] data, int length, byte[] tail, Margin margin)
+      throws IOException {
+    long left = disk.freeBytes() - head.length - length - tail.length;
     if (left < margin.bytes()) {
       throw margin.canWait() ? new PutOffException() : new ExhaustedException(left, margin.bytes());
     }
-    disk.writeAtomically(name, head, data, length);
+    disk.writeAtomically(name, head, data, length, tail);
   }
 }

@@ -76,7 +76,7 @@ public final class Storage {
         } else if (segmentNames.claim(name)) {
           try {
             segments.add(Segment.open(disk, name));
-          } catch (IOException e) {
+          } catch (IOException | MalformedException e) {
             LOG.warn("{} cannot be read, so its bodies are looked for: {}", name, e.toString());
             unread.add(name);
           }

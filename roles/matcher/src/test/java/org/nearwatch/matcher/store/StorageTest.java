@@ -1,5 +1,6 @@
 package org.nearwatch.matcher.store;
 
+import java.util.function.BiPredicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -316,7 +317,7 @@ class StorageTest {
 
     restart();
     for (Segment file : storage.bodies().segments()) {
-      node.disk().flipBit(file.name(), file.fileBytes() - 1, 0);
+      node.disk().flipBit(file.name(), file.cursor().offset + file.recordBytes() - 1, 0);
     }
     assertThat(Arrays.asList(fetch(range(1, 100)))).containsNull();
     put(1, 100);
@@ -353,6 +354,10 @@ class StorageTest {
   void noFlippedBitIsEverReturnedAsData() throws IOException {
     put(1, 3);
     save(1, 3, 1, 2, 3);
+    Segment file = storage.bodies().segments().getFirst();
+    int start = file.cursor().offset;
+    BiPredicate<String, Integer> isSpare =
+        (name, at) -> name.equals(file.name()) && (at < start || at >= start + file.recordBytes());
     SimDisk sound = node.disk().copy();
     for (String name : sound.list()) {
       for (int offset = 0; offset < sound.readAll(name).length; offset++) {
@@ -361,18 +366,88 @@ class StorageTest {
         node.disk().flipBit(name, offset, offset % 8);
         storage = open();
 
-        assertThat(countSoundParts()).as("%s at %d", name, offset).isLessThan(4);
+        int parts = countSoundParts();
+        assertThat(parts == 4).as("%s at %d", name, offset).isEqualTo(isSpare.test(name, offset));
       }
     }
+  }
+
+  @Test
+  void noFlippedBitInAFileOfBodiesCostsMoreThanOneBody() throws IOException {
+    put(1, 3);
+    save(1, 3, 1, 2, 3);
+    SimDisk sound = node.disk().copy();
+    String name = sound.list().getFirst();
+    for (int bit = 0; bit < 8 * sound.readAll(name).length; bit++) {
+      node.kill();
+      node.replaceDisk(sound.copy());
+      node.disk().flipBit(name, bit / 8, bit % 8);
+      storage = open();
+      assertThat(countSoundParts()).as("bit %d", bit).isGreaterThanOrEqualTo(3);
+    }
+  }
+
+  @Test
+  void aFileWhoseFirstIndexCannotBeReadIsServedAndWrittenAgain() {
+    put(1, 100);
+    save(1, 100, range(1, 100));
+    String name = node.disk().list().getFirst();
+    node.disk().spoilSector(name, 20);
+    restart();
+    assertStored(range(1, 100));
+
+    assertThat(compact(100)).isEmpty();
+    assertThat(node.disk().list()).doesNotContain(name);
+    restart();
+    assertStored(range(1, 100));
+  }
+
+  @Test
+  void aFileOfVersion1GainsASecondIndex() throws IOException {
+    WireWriter index = new Format("nearwatch-bodies", 1).write(new WireWriter());
+    PositionList.of(7).write(index);
+    byte[] body = body(7);
+    index.varint(body.length);
+    WireWriter file = new WireWriter();
+    Frames.write(file, index.array(), 0, index.size());
+    file.raw(body, 0, body.length).i32(Bytes.checksum(body, 0, body.length));
+    save(1, 7, 7);
+    node.disk().writeAtomically(new FileNames("bodies").next(), file.array(), file.size());
+    restart();
+    assertStored(7);
+
+    compact(7);
+    node.disk().flipBit(node.disk().list().getFirst(), 20, 0);
+    restart();
+    assertStored(7);
+  }
+
+  @Test
+  void aFileWithNoSoundIndexStaysWhileItsBodiesAreMissing() throws IOException {
+    put(1, 3);
+    save(1, 3, 1, 2, 3);
+    String name = node.disk().list().getFirst();
+    int[] places = {20, node.disk().readAll(name).length - 20};
+    Arrays.stream(places).forEach(place -> node.disk().flipBit(name, place, 0));
+    restart();
+    world.runFor(10_000);
+    assertThat(incomplete()).hasSize(1);
+
+    Arrays.stream(places).forEach(place -> node.disk().flipBit(name, place, 0));
+    world.runFor(2000);
+    assertStored(1, 2, 3);
   }
 
   @Test
   void aTornFileIsDetected() throws IOException {
     put(1, 3);
     save(1, 3, 1, 2, 3);
+    Segment file = storage.bodies().segments().getFirst();
+    int bodiesEnd = file.cursor().offset + file.recordBytes();
     SimDisk sound = node.disk().copy();
     for (String name : sound.list()) {
-      for (int size = 0; size < sound.readAll(name).length; size++) {
+      int end = name.equals(file.name()) ? bodiesEnd : sound.readAll(name).length;
+      for (int size = 0; size < end; size++) {
         node.kill();
         node.replaceDisk(sound.copy());
         node.disk().open(name).truncate(size);
@@ -408,7 +483,7 @@ class StorageTest {
       node.disk().writeAtomically(name, file, file.length);
 
       storage = open();
-      refused += node.disk().list().contains(name) ? 0 : 1;
+      refused += storage.checkpoints().isEmpty() || storage.bodies().count() == 0 ? 1 : 0;
       compact(3);
     }
     assertThat(refused).isBetween(500, 1999);
@@ -419,7 +494,7 @@ class StorageTest {
     put(1, 100);
     Checkpoint checkpoint = save(1, 100, range(1, 100));
     String file = node.disk().list().getFirst();
-    node.disk().flipBit(file, node.disk().readAll(file).length - 9, 0);
+    node.disk().flipBit(file, node.disk().readAll(file).length / 2, 0);
 
     List<Checkpoint> incomplete = List.of();
     for (int round = 0; round <= 64 && incomplete.isEmpty(); round++) {
