@@ -163,7 +163,7 @@ final class LostGroups {
 
     Survey(Plan plan, Roster roster, Map<String, int[]> offers) {
       offers.values().forEach(groups -> live.addAll(new IntOpenHashSet(groups)));
-      double oldest = Double.POSITIVE_INFINITY;
+
       for (Member member : plan.members().values()) {
         Role role = member.node().role();
         if (role != Role.MATCHER && role != Role.LOG) {
@@ -180,11 +180,9 @@ final class LostGroups {
         }
         if (role == Role.MATCHER) {
           hear(plan, status);
-        } else if (status.ready()) {
-          oldest = Math.min(oldest, status.figures().getOrDefault("feed_oldest_position", 0.0));
         }
       }
-      oldestPosition = Double.isFinite(oldest) ? (long) oldest : 0;
+      oldestPosition = roster.oldestPosition().orElse(0);
     }
 
     private void hear(Plan plan, NodeStatus matcher) {

@@ -65,6 +65,11 @@ final class DiskSpace {
     return freeBytes < reserveBytes;
   }
 
+  /** Whether it is short or soon will be, which leaves time to trim before writes are refused. */
+  boolean isTightHere() {
+    return freeBytes / 2 < reserveBytes;
+  }
+
   private void measure() {
     env.loop().offload(env.disk()::freeBytes, this::measured, _ -> measured(0));
   }

@@ -72,7 +72,7 @@ public final class LogNode implements Node {
             .toList();
     space = new DiskSpace(env, spec, self, board);
     backlog = new RaftRetention(spec.settings());
-    trimming = new Trimming(env.loop(), board);
+    trimming = new Trimming(board);
     keeper = new Keeper(env, spec.settings(), peers, new Housekeeping());
     escrow = new Escrow(env, peers, keeper, this::isAlone, this::noteCommitted);
     stored = new StoredTicks(env.loop(), keeper, escrow);
@@ -305,7 +305,9 @@ public final class LogNode implements Node {
     @Override
     public long unneededPosition(Ledger ledger) {
       FeedState state = ledger.state();
-      long own = trimming.unneededPosition(state.plan(), ledger.ticks().start(), position());
+      long own =
+          trimming.unneededPosition(
+              state.plan(), ledger.ticks().start(), position(), space.isTightHere());
       return isReady() ? own : Math.max(own, trimming.trimmedBy(otherLogs));
     }
 

@@ -11,13 +11,11 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.PresenceReporter;
-import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Branch;
-import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
@@ -45,7 +43,7 @@ class KeepingTest {
   private final Env client = world.node(new Address("client", 1)).boot();
   private int batches;
   private long durablePosition;
-  private long holderPosition;
+
   private int[] liveGroups = {1, 2};
 
   @Test
@@ -86,7 +84,7 @@ class KeepingTest {
     log.propose(new PlanChange(1, List.of(new Step.SplitGroup(2, halves, "to give it parents"))));
     report(Samples.MATCHER, status -> status.durablePosition(9000).liveGroups(new int[] {1, 3}));
     write(10_000);
-    world.runFor(2 * Trimming.ALL_HEARD_MILLIS);
+    world.runFor(120_000);
     write(100);
 
     assertThat(log.figure(victim, "feed_lost_groups")).isZero();
@@ -94,44 +92,30 @@ class KeepingTest {
   }
 
   @Test
-  void aLostGroupHoldsTheFeedOnlyWhileSomeMatcherMightHaveItsState() {
-    NodeSpec other = new NodeSpec("other", Role.MATCHER, "other", new Address("other", 1), 0);
+  void aLostGroupHoldsTheFeedUntilItIsGivenUpHoweverTightTheDisk() {
     Branch halves = new Branch.Fork(new Split.Hash(1), new Branch.Leaf(3), new Branch.Leaf(4));
     log.propose(Samples.firstPlan());
-    log.propose(
-        new PlanChange(
-            1,
-            List.of(
-                new Step.SplitGroup(2, halves, "to give it parents"),
-                new Step.PutMember(new Member(other, false)))));
+    log.propose(new PlanChange(1, List.of(new Step.SplitGroup(2, halves, "to give it parents"))));
     liveGroups = new int[] {1, 3, 4};
-    holderPosition = 1500;
+    durablePosition = 1500;
     report(
-        Samples.MATCHER, status -> status.durablePosition(holderPosition).liveGroups(liveGroups));
+        Samples.MATCHER, status -> status.durablePosition(durablePosition).liveGroups(liveGroups));
     write(10_000);
     long oldest = log.node(victim).oldestPosition();
     assertThat(oldest).as("so that the feed cannot rebuild the group").isPositive();
+
     liveGroups = new int[] {1, 3};
-    holderPosition = 9000;
+    durablePosition = 9000;
+    machine.disk().setCapacityBytes(Settings.DEFAULTS.get(Setting.DISK_RESERVE_BYTES));
     write(100);
-    world.runFor(2 * Trimming.ALL_HEARD_MILLIS);
+    world.runFor(180_000);
     assertThat(log.figure(victim, "feed_lost_groups")).isOne();
-    assertThat(log.node(victim).oldestPosition()).as("a matcher that is down").isEqualTo(oldest);
+    assertThat(log.node(victim).oldestPosition()).isEqualTo(oldest);
 
-    durablePosition = 3000;
-    report(other, status -> status.durablePosition(durablePosition));
+    log.propose(new PlanChange(2, List.of(new Step.GiveUp(4, 5))));
+    liveGroups = new int[] {1, 3, 5};
     write(100);
-    assertThat(log.node(victim).oldestPosition())
-        .as("a matcher that is just back")
-        .isEqualTo(oldest);
-    world.runFor(Trimming.ALL_HEARD_MILLIS + 10_000);
-    assertThat(log.node(victim).oldestPosition()).as("a state on its disk").isBetween(2500L, 3000L);
-
-    durablePosition = Long.MAX_VALUE;
-    write(100);
-    assertThat(log.node(victim).oldestPosition()).as("a state in transit").isLessThan(3001L);
-    world.runFor(Trimming.ALL_HEARD_MILLIS + 20_000);
-    assertThat(log.node(victim).oldestPosition()).as("no state anywhere").isGreaterThan(6000L);
+    assertThat(log.node(victim).oldestPosition()).isGreaterThan(6000L);
   }
 
   @Test

@@ -201,6 +201,12 @@ final class BackEnd {
     }
   }
 
+  /** Leaves each log node less than twice its reserve, which is ample for any test's feed. */
+  void tightenLogDisks() {
+    long reserve = cluster.settings().get(Setting.DISK_RESERVE_BYTES);
+    log.addresses().forEach(each -> world.node(each).disk().setCapacityBytes(2 * reserve));
+  }
+
   void cutFromLog(String name) {
     log.addresses().forEach(each -> world.network().cut(each, address(name)));
   }

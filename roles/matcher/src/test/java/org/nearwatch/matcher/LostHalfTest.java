@@ -5,25 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.nearwatch.core.plan.Member;
-import org.nearwatch.core.plan.Step;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.testkit.SimDisk;
 
-/** Half of a merge holds the feed for as long as the group can be made whole, and no longer. */
+/** Half of a merge keeps its group from counting as lost while that can be made whole. */
 class LostHalfTest {
-  /** Well past the minute that the log waits before it trims past a lost group. */
+  /** Many rounds of every search, and of trimming. */
   private static final long LONG_MILLIS = 90_000;
 
   private BackEnd cluster = BackEnd.pastItsStart(1);
 
   @Test
-  void theLogIsTrimmedPastAHalfWhoseOtherHalfIsLost() throws IOException {
+  void aHalfWhoseOtherHalfIsLostIsNotServedOrWaitedFor() throws IOException {
     long after = mergeWithout(2, 2);
 
     cluster.world.runFor(LONG_MILLIS);
 
-    assertThat(cluster.isTrimmed(after)).isTrue();
+    assertThat(cluster.isTrimmed(after)).isFalse();
+    assertThat(cluster.status("m1").comingGroups()).isEmpty();
     assertThat(cluster.readAll("m1").values())
         .isNotEmpty()
         .allMatch(ReadOutcome.Unavailable.class::isInstance);
@@ -117,36 +116,6 @@ class LostHalfTest {
     cluster.world.runFor(LONG_MILLIS);
 
     assertThat(cluster.isTrimmed(after)).isTrue();
-  }
-
-  /** A disk comes late and becomes a half, and its matcher then sleeps while it is forgotten. */
-  @Test
-  void halvesThatTheLogHasBeenTrimmedPastHoldNothing() throws IOException {
-    cluster.stopWithout("m1", 2);
-    cluster.stopWithout("m2", 1);
-    SimDisk late = cluster.node("m2").disk();
-    int group = cluster.merge(1, 2);
-    long merged = cluster.plan().position();
-    cluster.start("m1");
-    cluster.restartOn("m2", new SimDisk());
-    cluster.await("m1 to let go", () -> cluster.status("m1").durablePosition() == Long.MAX_VALUE);
-    cluster.world.network().cut(BackEnd.address("m1"), BackEnd.address("m2"));
-    cluster.restartOn("m2", late);
-    cluster.await("a half", () -> cluster.figure("m2", "copies_stranded") == 1);
-    cluster.world.runFor(5000);
-    assertThat(cluster.status("m2").durablePosition()).isLessThan(merged);
-    cluster.node("m2").setPaused(true);
-    Member member = cluster.plan().members().get("m2");
-    cluster.change(new Step.DropCopy(group, "m2", false), new Step.RemoveMember("m2"));
-    cluster.world.runFor(LONG_MILLIS);
-    assertThat(cluster.isTrimmed(merged)).isTrue();
-
-    cluster.change(new Step.PutMember(member), new Step.AddCopy(group, "m2", "test"));
-    cluster.node("m2").setPaused(false);
-    cluster.world.runFor(20_000);
-
-    assertThat(cluster.figure("m2", "copies_stranded")).isEqualTo(1);
-    assertThat(cluster.status("m2").durablePosition()).isEqualTo(Long.MAX_VALUE);
   }
 
   private void setCapacityBytes(int bytes) {

@@ -125,7 +125,7 @@ class RecoveryTest {
   }
 
   @Test
-  void theLogIsTrimmedPastALostGroupOnceItsHoldersAreBackEmpty() {
+  void theLogIsTrimmedPastLostGroupsOnceTheyAreGivenUp() {
     BackEnd cluster = new BackEnd(6, BackEnd.FORGETFUL);
     cluster.split(2, 2);
     cluster.awaitTrimmed(cluster.history.position() + 200);
@@ -133,10 +133,8 @@ class RecoveryTest {
     cluster.restartOn("m2", new SimDisk());
     cluster.world.runFor(3000);
     long after = cluster.history.position();
-    cluster.setLoaded(false);
-    cluster.world.runFor(60_000);
+    List.copyOf(cluster.plan().groups().keySet()).forEach(cluster::giveUp);
 
-    cluster.setLoaded(true);
     cluster.awaitTrimmed(after);
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.testkit.KnownBug;
@@ -29,7 +28,6 @@ class SalvageTest {
   }
 
   @Test
-  @KnownBug("a minute after all matchers are up, the log trims what a lost group's old disk needs")
   void aDiskThatTurnsUpLateBringsItsGroupBack() {
     SubscriptionKey west = standingIn(1);
     SimDisk late = cluster.node("m1").disk();
@@ -42,13 +40,30 @@ class SalvageTest {
   }
 
   @Test
-  @KnownBug("a dead matcher that no planner replaces holds the feed until the log's disks fill")
-  void aDeadMatcherBesideASoundOneDoesNotHoldTheFeedForEver() {
+  void aDeadMatcherBesideASoundOneHoldsTheFeedOnlyWhileThereIsRoom() {
     cluster.node("m2").kill();
     long position = cluster.history.position();
-    cluster.world.runFor(120_000);
+    cluster.world.runFor(20_000);
+    assertThat(cluster.isTrimmed(position)).as("the feed is trimmed").isFalse();
 
-    assertThat(cluster.isTrimmed(position)).as("the feed is trimmed").isTrue();
+    cluster.tightenLogDisks();
+    cluster.awaitTrimmed(position);
+    cluster.restartOn("m1", cluster.node("m1").disk());
+    cluster.start("m2");
+    cluster.assertExact();
+  }
+
+  @Test
+  void theLastHolderToDieHoldsTheFeedHoweverTightTheDisks() {
+    cluster.node("m2").kill();
+    cluster.node("m1").kill();
+    cluster.tightenLogDisks();
+    cluster.world.runFor(20_000);
+    cluster.wipe("m2");
+    cluster.world.runFor(20_000);
+
+    cluster.start("m1");
+    cluster.assertExact();
   }
 
   @Test
@@ -60,18 +75,6 @@ class SalvageTest {
     cluster.start("m1");
 
     cluster.await("m1's copies", () -> cluster.liveGroups("m1").size() == 2);
-  }
-
-  @Test
-  void placingALostGroupDoesNotPutOffTrimming() {
-    cluster.wipe("m1", "m2");
-    cluster.world.runFor(5000);
-    long position = cluster.history.position();
-    cluster.world.runFor(45_000);
-    cluster.change(new Step.AddCopy(1, "m3", "test"));
-    cluster.world.runFor(35_000);
-
-    assertThat(cluster.isTrimmed(position)).as("the feed is trimmed").isTrue();
   }
 
   private SubscriptionKey standingIn(int group) {

@@ -95,6 +95,9 @@ final class Layout {
   /** The load that bands and pieces are shares of. */
   final double unit;
 
+  /** Some log node has the feed after this position. */
+  final long oldestPosition;
+
   private final Map<String, PlannedMatcher> matchersByName = new HashMap<>();
   private final LoadBook book;
   private int nextGroupId;
@@ -113,6 +116,7 @@ final class Layout {
     this.moves = moves;
     nextGroupId = plan.nextGroupId();
     stalled = lag.isStalled();
+    oldestPosition = liveness.oldestPosition();
     addMatchers(liveness, lag);
     // A drain never costs a copy: with too few matchers left, it waits for another to join.
     long staying = matchers.stream().filter(matcher -> !matcher.draining).count();

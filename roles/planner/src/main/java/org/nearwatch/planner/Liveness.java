@@ -34,6 +34,7 @@ final class Liveness {
   private final Set<String> diskFailing = new HashSet<>();
   private long now = Long.MIN_VALUE / 2;
   private long lastOutage = Long.MIN_VALUE / 2;
+  private long oldestPosition = Long.MAX_VALUE;
 
   /** Takes a roster that a majority of log nodes has just vouched for. */
   void observe(Plan plan, Roster roster, long nowMillis) {
@@ -51,6 +52,7 @@ final class Liveness {
         downSince.putIfAbsent(name, now);
       }
     }
+    oldestPosition = roster.oldestPosition().orElse(Long.MAX_VALUE);
     List<Member> matchers = plan.withRole(Role.MATCHER);
     diskFailing.clear();
     for (Member matcher : matchers) {
@@ -71,6 +73,11 @@ final class Liveness {
   /** Whether a matcher last said that its disk takes no writes. */
   boolean isDiskFailing(String name) {
     return diskFailing.contains(name);
+  }
+
+  /** Some log node has the feed after this position; the greatest long if none has said. */
+  long oldestPosition() {
+    return oldestPosition;
   }
 
   long downMillis(String name) {

@@ -105,7 +105,9 @@ final class Repair {
   }
 
   private void replace(PlannedGroup group) {
-    boolean hasSource = group.copies.stream().anyMatch(copy -> copy.report() != null);
+    boolean hasSource =
+        group.copies.stream().anyMatch(copy -> copy.report() != null)
+            || layout.plan.origin(group.inPlan) >= layout.oldestPosition;
     PlannedMatcher to = hasSource ? bestMatcher(group, null) : null;
     if (to == null || !to.canReceive()) {
       return;

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 
-/** No storm of the seeds lasts long enough for the log to take a group for lost. */
+/** No storm of the seeds leaves a group without a live copy for minutes. */
 class LongOutageTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})

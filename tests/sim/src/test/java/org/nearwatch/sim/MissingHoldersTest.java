@@ -82,7 +82,6 @@ class MissingHoldersTest {
   }
 
   @Test
-  @KnownBug("a group whose holders are all down is not rebuilt elsewhere, though the feed is whole")
   void aGroupWhoseHoldersAreDownIsRebuiltFromAWholeFeed() {
     begin(Settings.DEFAULTS);
     holders().forEach(name -> machine(name).kill());

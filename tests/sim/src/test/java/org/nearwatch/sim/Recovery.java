@@ -30,7 +30,6 @@ final class Recovery {
   /** The time that it takes for all statuses, and the gateways' rosters, to be renewed. */
   private static final long NEWS_MILLIS = 1100;
 
-  private static final long LOST_MILLIS = 60_000;
   private static final long LOOK_MILLIS = 100;
 
   private final Cluster cluster;
@@ -107,11 +106,9 @@ final class Recovery {
     await(NOTHING_IS_KEPT_FOR_EVER, HEAL_MILLIS, () -> leftovers(plan, end));
   }
 
-  /** Groups that are lost for good hold the feed for a minute, and no longer. */
-  void awaitTrimming() {
-    long end = feed.end();
+  /** Leaves time for all groups that are not lost to come back, and for the others to be known. */
+  void awaitLosses() {
     cluster.world.runFor(HEAL_MILLIS);
-    await(NOTHING_IS_KEPT_FOR_EVER, LOST_MILLIS + HEAL_MILLIS, () -> untrimmed(end));
   }
 
   /** Whether some matcher has half of a merge, and not the other. */

@@ -72,9 +72,9 @@ final class Simulation {
       storm("disaster");
       world.runFor(4000);
       operator.setRestless(false);
-      recovery.awaitTrimming();
+      recovery.awaitLosses();
       if (recovery.hasStrandedHalf()) {
-        trace.count("trimmed past half of a merge");
+        trace.count("half of a merge is stranded");
       }
       undertaker.giveUpWhatIsLost();
       calm();

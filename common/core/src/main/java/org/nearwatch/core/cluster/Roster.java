@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,16 @@ public record Roster(SortedMap<String, Sighting> sightings) {
 
   public @Nullable Sighting get(String name) {
     return sightings.get(name);
+  }
+
+  /** The least position after which a log node that is up and ready says that it has the feed. */
+  public OptionalLong oldestPosition() {
+    return sightings.values().stream()
+        .filter(each -> each.up() && each.status().ready())
+        .map(each -> each.status().figures().get("feed_oldest_position"))
+        .filter(Objects::nonNull)
+        .mapToLong(Double::longValue)
+        .min();
   }
 
   public boolean isUp(String name) {

@@ -133,7 +133,8 @@ public final class Health {
           Harm.LOST,
           ("%s are lost (%s): no matcher has their state, and the feed no longer has their history."
                + " Their subscriptions cannot be read, and subscribes in their areas are refused,"
-               + " until a matcher starts on a disk that has them, or you run `nearwatch give-up`")
+               + " until a matcher starts on a disk that has them, or you run `nearwatch give-up`."
+               + " Until then the log trims nothing, and its disks fill")
               .formatted(
                   share(lost.size()), listed(lost.stream().map(id -> "group " + id).toList())));
     }

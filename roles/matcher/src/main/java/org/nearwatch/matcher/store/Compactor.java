@@ -16,9 +16,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the body files in proportion to what results name. A round takes a {@link Census}, deletes
- * the files with nothing needed, and rewrites those that are mostly garbage, small or short of an index, one new file
- * at a time. All of the work is off the loop. A round can be spread over some time, so that the
- * matcher's use of the processor and the disk stays even.
+ * the files with nothing needed, and rewrites those that are mostly garbage, small or short of an
+ * index, one new file at a time. All of the work is off the loop. A round can be spread over some
+ * time, so that the matcher's use of the processor and the disk stays even.
  *
  * <p>A round is safe beside anything that starts during it. A copy that replays stores again the
  * bodies that the round may drop, and a fetched one brings its own, in files that the round does

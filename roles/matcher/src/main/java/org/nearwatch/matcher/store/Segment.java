@@ -50,7 +50,7 @@ public final class Segment implements BodySource {
   private volatile boolean failed;
 
   private Segment(String name, DiskFile file, WireReader head, boolean bySecondIndex)
- throws IOException {
+      throws IOException {
     this.name = name;
     this.file = file;
     long offset = Frames.HEADER_BYTES + (long) head.remaining();

@@ -8,8 +8,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files of bodies of which no index could be read at the start. Their bodies are missing like any
- * others, so each file is tried again until it opens, or nothing is missing and it can go.
+ * The files of bodies of which no index could be read at the start. Their bodies are missing like
+ * any others, so each file is tried again until it opens, or nothing is missing and it can go.
  */
 final class UnreadFiles {
   private static final Logger LOG = LoggerFactory.getLogger(UnreadFiles.class);
