@@ -5,7 +5,7 @@
 **How it shows.** 10,000 readers of 50 large results arrive within 2 s and never read. One of another user's new streams, of 500 subscriptions, gets its first results after 2.4 to 3.7 s. On three cores
 of a machine that was overloaded, it took 4.1 and 6.6 s with the present budgets, and 7.2 s before them.
 
-**Cause,** from the nodes' figures, sampled about every second. No profile was taken.
+**Cause,** as first guessed from the nodes' figures, sampled about every second.
 
 - While the crowd arrives, the matcher sends about 1,000 first results a second, against over 30,000 afterwards. Credit returns only after every waiting stream's turn, so that is probably what paces it.
 - The matcher answers the oldest, the newest and the narrowest stream's watch in turn. A wider stream in the middle of the crowd is none of these.
@@ -14,6 +14,13 @@ of a machine that was overloaded, it took 4.1 and 6.6 s with the present budgets
 **What failed.** Giving the third turn to the width with the fewest waiting watches, and not to the narrowest. The slowest stream took 2.2, 2.3 and 2.8 s, and one was closed and tried again in each run.
 It also lets a crowd of many different widths go before single watches. It was not kept.
 
-**Not tried.** Asking for one watch of a new stream at first, while many are unanswered.
+Asking for one watch of a new stream at first, and for the next 64 only once its reader has taken that result. The crowd then held about 8,000 of the matcher's watches for most of its arrival, where it
+asks for 500,000 now. But the slowest stream took 5.5, 3.8 and 3.6 s on four cores, against 6.6 s in one run without. Unsealing every watch's ids off the loop as well gave 4.3, 2.2 and 3.2 s. Neither was kept:
+the first costs every stream a round trip, and the second puts narrow streams behind wide ones.
+
+**What a profile showed,** with the first of those two. The gateway's one event loop never waits for four seconds. While the crowd arrives, about 40% of its samples unseal the 500,000 ids, in code that
+is not yet compiled, and most of the rest take connections in and parse requests. It also stands for 0.6 s of collections. Each turn of the loop reads every socket that is ready, so a round trip to a matcher takes
+several long turns. So the guess that credit paces the crowd was half right: credit is late because the loop is full. What is left is to do that work faster or on more cores, or to refuse new streams
+while a loop is full, which refuses the bystander too.
 
 **Test.** `StalledReadersTest.aStreamAmidAStalledCrowdDoesNotWaitForItWhileCreditIsSlow`, a known bug.
