@@ -9,13 +9,17 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
@@ -29,12 +33,20 @@ final class TcpNetwork implements Network {
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(Link.WRITABLE_BYTES / 2, Link.WRITABLE_BYTES);
 
+  /**
+   * A name server can hang, so each address that is looked up has a thread of its own. A fixed pool
+   * would fill, and hold up whatever else it serves.
+   */
+  private static final Executor LOOKUPS =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("lookup", true));
+
   private final EventLoopAdapter loop;
   private final @Nullable LinkSecurity security;
   private final Map<Format, Function<Link, LinkHandler>> services = new HashMap<>();
   private final Membership membership;
   private final Warnings warnings;
   private final Set<TcpLink> links = new HashSet<>();
+  private final Map<Address, List<TcpLink>> unresolved = new HashMap<>();
 
   TcpNetwork(EventLoopAdapter loop, @Nullable LinkSecurity security, Membership membership) {
     this.membership = membership;
@@ -73,12 +85,25 @@ final class TcpNetwork implements Network {
   @Override
   public Link connect(Address address, Format service, LinkHandler handler) {
     TcpLink link = TcpLink.dialled(loop, warnings, membership, address, service, handler);
-    // A name server can be slow, so the name is looked up off the loop.
-    loop.offload(
-        () -> new InetSocketAddress(address.host(), address.port()),
-        resolved -> dial(resolved, link),
-        _ -> link.fail());
+    List<TcpLink> waiting = unresolved.computeIfAbsent(address, this::lookUp);
+    waiting.removeIf(TcpLink::isClosed);
+    waiting.add(link);
     return link;
+  }
+
+  /** Gives the list of the links to dial once the name is known. */
+  private List<TcpLink> lookUp(Address address) {
+    List<TcpLink> waiting = new ArrayList<>();
+    LOOKUPS.execute(
+        () -> {
+          var resolved = new InetSocketAddress(address.host(), address.port());
+          loop.execute(
+              () -> {
+                unresolved.remove(address);
+                waiting.forEach(link -> dial(resolved, link));
+              });
+        });
+    return waiting;
   }
 
   private void dial(InetSocketAddress address, TcpLink link) {

@@ -66,6 +66,28 @@ class NodeRuntimeTest {
     assertThat(heard.take()).isEqualTo(niceness());
   }
 
+  @Test
+  void aNameServerThatHangsHoldsUpNeitherTheDiskNorOtherLinks() throws Exception {
+    int hosts = 100;
+    NodeRuntime runtime = runtime(null);
+    BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+    try {
+      runtime.start(
+          env -> {
+            for (int n = 0; n < hosts; n++) {
+              env.network()
+                  .connect(new Address(n + SilentNameServer.DOMAIN, 1), ECHO, (_, _) -> {});
+            }
+            env.loop().offload(() -> "written", heard::add, fatal::add);
+            return env;
+          });
+      assertThat(heard.poll(60, SECONDS)).isEqualTo("written");
+      assertThat(callFrom(runtime, echo(null), ECHO)).isEqualTo(LONG_TEXT);
+    } finally {
+      SilentNameServer.ANSWERS.release(hosts);
+    }
+  }
+
   private static int niceness() throws IOException {
     String stat = Files.readString(Path.of("/proc/thread-self/stat"));
     return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16]);
