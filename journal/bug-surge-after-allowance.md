@@ -12,7 +12,7 @@ The older rules remain, for entries that name them.
 
 **Tests.** `AdmissionTest.surgesWithNoPauseBetweenThemAreAllSpreadAlsoAfterARestart` and `aSurgeRightAfterAnImportSortedByPlaceIsSpread`. The first case gave 0, 23,454, 53,506 and 23,040 in one run, and 46,835, 0, 6,061 and 47,104 in another.
 
-**Still open.** That is twice a fair share, and the cause was not found. A guess is that the planner moved lanes while it balanced the five crowds, and does not part them again once they are empty.
+That is twice a fair share. The planner moves lanes while it balances the five crowds, and did not [part them again](bug-lanes-pile-up.md) once they were empty.
 
 **Cost.** A large sorted import puts more into lanes, so fan-out is higher for longer. The sorted import of 3 million in the manual deals 731,000, and is as before: fan-out 34.1 after a minute.
 One of 8 million dealt 2.75 million, where the allowance was a million, and had a fan-out of 49.8 at the end of loading, against 48.9 for the smaller. How long its sorting takes was not measured.

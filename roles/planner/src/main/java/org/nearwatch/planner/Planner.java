@@ -192,6 +192,7 @@ public final class Planner {
       EmptyGroups.addMissing(layout);
       annexing.run(layout, now);
       merging.run(layout, now);
+      LaneSpread.run(layout);
     }
     boolean loaded = layout.meanLoad > 0 && !layout.lightestFirst.isEmpty();
     imbalance = loaded ? 1 + layout.lightestFirst.last().excess() / layout.meanLoad : 1;

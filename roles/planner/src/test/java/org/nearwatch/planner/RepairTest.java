@@ -54,6 +54,23 @@ class RepairTest {
   }
 
   @Test
+  void aMatcherThatReturnsGetsItsShareOfTheLanesAgain() {
+    Rig rig = Rig.settled(6);
+    for (String matcher : List.of("m0", "m1", "m2")) {
+      rig.down.add(matcher);
+      rig.run(60);
+      rig.down.clear();
+      rig.run(120);
+    }
+
+    assertThat(rig.plan.lanes().stream().skip(1).flatMap(lane -> lane.groups().stream()))
+        .flatMap(group -> rig.plan.groups().get(group).matchers())
+        .containsExactlyInAnyOrderElementsOf(rig.matchers());
+    assertIndependent(rig);
+    assertThat(rig.isAtRest()).isTrue();
+  }
+
+  @Test
   void oneMatcherHasOneCopyUntilAnotherJoins() {
     Rig rig = new Rig(1, 1, 1);
     rig.run(3);

@@ -1,0 +1,52 @@
+package org.nearwatch.planner;
+
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.nearwatch.core.plan.Branch;
+
+/**
+ * Parts empty lanes that repairs and moves have brought together. They have no load, so {@link
+ * Balance} leaves them where they are, but the next surge is dealt to every lane alike.
+ */
+final class LaneSpread {
+  private LaneSpread() {}
+
+  /** Starts at most one move, to a matcher that has at least two lanes fewer. */
+  static void run(Layout layout) {
+    List<PlannedGroup> lanes =
+        layout.groups.stream().filter(group -> group.lane > 0 && isWhole(layout, group)).toList();
+    if (!layout.steps.isEmpty() || !lanes.stream().allMatch(PlannedGroup::isSettled)) {
+      return;
+    }
+    Map<PlannedMatcher, Integer> held = new IdentityHashMap<>();
+    lanes.forEach(lane -> lane.matchers.forEach(matcher -> held.merge(matcher, 1, Integer::sum)));
+    List<PlannedMatcher> fewestFirst =
+        layout.matchers.stream()
+            .filter(PlannedMatcher::welcomes)
+            .sorted(Comparator.comparingInt(matcher -> held.getOrDefault(matcher, 0)))
+            .toList();
+    for (PlannedGroup lane : lanes) {
+      if (lane.size() > 0 || !lane.estimate.isKnown()) {
+        continue;
+      }
+      for (PlannedMatcher from : lane.matchers) {
+        for (PlannedMatcher to : fewestFirst) {
+          if (held.getOrDefault(to, 0) + 1 >= held.getOrDefault(from, 0)) {
+            break;
+          }
+          if (lane.mayMove(from, to) && Score.isRoomy(layout, to, lane)) {
+            layout.move(lane, from, to, "a surge would find too many lanes on " + from.name);
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  /** The parts of a lane that has been split share its newcomers, and are merged once empty. */
+  private static boolean isWhole(Layout layout, PlannedGroup group) {
+    return layout.plan.lanes().contains(new Branch.Leaf(group.id()));
+  }
+}
