@@ -125,7 +125,6 @@ final class Machine {
 
   private static @Nullable String problem(Nearwatch client) throws InterruptedException {
     try {
-      client.call("GET", "/readyz");
       JsonNode cluster = client.call("GET", "/v1/cluster");
       return cluster.path("healthy").asBoolean()
           ? null

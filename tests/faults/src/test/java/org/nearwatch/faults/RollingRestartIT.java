@@ -3,7 +3,9 @@ package org.nearwatch.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.faults.Programs.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.faults.history.History;
@@ -39,6 +41,19 @@ class RollingRestartIT {
       }
       load.assertPromisesKept();
       assertThat(load.history.failedWrites).isEmpty();
+    }
+  }
+
+  @Test
+  void upSaysReadyThoughAGatewayWasLeftDrained() throws Exception {
+    Path dir = Programs.freshFolder("drained");
+    String options = "--matchers=1 --routers=1 --gateways=1";
+    try (var cluster = new Cluster(dir, Cluster.PORT, options, 256, null)) {
+      cluster.drain(cluster.node("gateway-1"));
+    }
+    try (var cluster = new Cluster(dir, Cluster.PORT, options, 256, null)) {
+      JsonNode gateway = Cluster.entry(cluster.awaitHealthy(), cluster.node("gateway-1"));
+      assertThat(gateway.path("draining").asBoolean()).isTrue();
     }
   }
 
