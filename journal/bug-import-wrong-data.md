@@ -17,4 +17,8 @@
 
 **Left.** A line break in the last column, and a stray comma in a row that also lacks its last cell, give valid rows that no reader can tell from meant ones.
 
+A row that leaves out its last cells, above a subtotal, is rejected though it is good. That cannot be cured: under `lat,lon,text,price,note`, the lines `1,2,desk,86` and `Total,86`
+are also what a careless export makes of one row whose price has a line break. The two need opposite answers, and a post cannot be withdrawn. The message gives the cure for each,
+and `RowsTest.aShortRowAboveASubtotalIsRejectedWithBothCuresAndReadOnceThatIsDeleted` replaces the test that expected the row to be read.
+
 **Cost.** A file whose rows end in a delimiter, but whose header does not, used to load. It is now refused, with the cure in the message.

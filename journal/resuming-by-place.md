@@ -1,5 +1,7 @@
 # Resuming an import by place
 
+This scheme was in no release, and has given way to [a record of the run](resuming-by-record.md).
+
 **Problem.** A row without an id needs a name that is the same after the user has edited the file, and the command keeps no state.
 
 | a row is named by | deleting or adding a row | editing a stored row, saving through a spreadsheet, another `--column` |

@@ -94,7 +94,8 @@ final class CsvRows implements Rows {
       if (waiting != null && !isPlaced && waiting.cells().size() + cells - 1 <= width()) {
         sink.reject(
             waiting.number(),
-            "the row seems to go on in line %d; put quotes round a value with a line break in it"
+            ("the row seems to go on in line %d; put quotes round a value with a line break in it,"
+                    + " or if that line is no part of the row, delete it")
                 .formatted(line.number()));
         waiting = null;
       }

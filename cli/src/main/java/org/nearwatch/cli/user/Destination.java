@@ -10,6 +10,7 @@ import org.nearwatch.client.Nearwatch;
 import org.nearwatch.client.Receipt;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
+import org.nearwatch.gateway.json.Line;
 import org.nearwatch.gateway.json.WriteParser;
 
 /** Where writes go: to a cluster, or in a dry run only through a gateway's checks. */
@@ -31,15 +32,20 @@ sealed interface Destination {
 
     @Override
     public CompletableFuture<Receipt> send(WriteKind kind, ObjectNode fields) {
-      ObjectNode write = Json.MAPPER.createObjectNode().put("op", kind.op());
-      byte[] line = write.setAll(fields).toString().getBytes(UTF_8);
       try {
-        parser.parse(null, line, 0, line.length);
+        check(kind, fields);
         return CompletableFuture.completedFuture(new Receipt("", 0, false));
       } catch (Problem problem) {
         return CompletableFuture.failedFuture(
             new IllegalArgumentException(problem.getMessage(), problem));
       }
+    }
+
+    /** Throws the {@link Problem} with which a gateway would answer. */
+    Line.Good check(WriteKind kind, ObjectNode fields) {
+      ObjectNode write = Json.MAPPER.createObjectNode().put("op", kind.op());
+      byte[] line = write.setAll(fields).toString().getBytes(UTF_8);
+      return parser.parse(null, line, 0, line.length);
     }
   }
 }

@@ -7,13 +7,10 @@ import java.io.PrintWriter;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
+import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.ZipException;
 import org.nearwatch.client.Json;
@@ -27,38 +24,41 @@ import org.nearwatch.client.Receipt;
  * their first ids.
  */
 final class FileImport implements Rows.Sink {
-  /** If so many rows are displaced, the file is another one, and memory is bounded. */
-  private static final int MOST_SET_ASIDE = 100_000;
+  /** It bounds memory. */
+  private static final int MOST_HELD = 100_000;
 
-  private record SetAside(long number, Rows.Row row, RowNames.Displaced cause) {}
+  /** A new row that stands above some of those that the run has sent before. */
+  private record Held(long number, Rows.Row row) {}
 
-  private final Destination destination;
   private final Columns columns;
   private final UUID run;
   private final RowNames names;
   private final Outcomes outcomes;
   private final PrintWriter err;
-  private final Queue<SetAside> setAside = new ArrayBlockingQueue<>(MOST_SET_ASIDE);
-  private boolean mustTellName;
+  private final Queue<Held> held = new ArrayDeque<>();
   private long rows;
   private long lastLine;
 
-  /** With {@code resumes}, rows may have been stored under this run's name before. */
+  /**
+   * @param records the folder with the records of runs
+   * @param resumes rows may have been stored under this run's name before
+   */
   FileImport(
       Destination destination,
       Columns columns,
+      Path records,
       UUID run,
       boolean resumes,
       PrintWriter out,
-      PrintWriter err) {
-    this.destination = destination;
+      PrintWriter err)
+      throws IOException {
     this.columns = columns;
     this.run = run;
     this.err = err;
     boolean isDry = destination instanceof Destination.DryRun;
-    names = new RowNames(destination, columns.kind, run, resumes);
+    names =
+        new RowNames(destination, columns.kind, records, run, resumes && !isDry, this::tellName);
     outcomes = new Outcomes(isDry, out, err);
-    mustTellName = !isDry && !resumes;
   }
 
   /** Imports a file, or standard input for {@code -}, and returns the exit status. */
@@ -70,7 +70,7 @@ final class FileImport implements Rows.Sink {
     boolean isPipe = !Files.isRegularFile(isStandard ? Path.of("/dev/stdin") : file);
     try (InputStream bytes = isStandard ? System.in : Files.newInputStream(file)) {
       Rows.in(bytes, isPipe, columns).readInto(this);
-      sendSetAside();
+      refuseHeld();
     } catch (CharacterCodingException e) {
       throw new IOException(
           "%s is not UTF-8 text%s; in a spreadsheet, save it as \"CSV UTF-8\""
@@ -79,7 +79,9 @@ final class FileImport implements Rows.Sink {
     } catch (ZipException | EOFException e) {
       throw new IOException(file + " is a gzip file that is cut short or damaged" + where(), e);
     } finally {
-      outcomes.finish();
+      try (names) {
+        outcomes.finish();
+      }
     }
     if (rows == 0) {
       err.println("the file has no rows");
@@ -90,64 +92,56 @@ final class FileImport implements Rows.Sink {
   /** For a run that did not end well. Any thread may call. */
   void explainResuming() {
     if (outcomes.mayHaveStored()) {
-      err.println("to run the file again and store no row twice, add --resume " + run);
+      err.println(names.howToRepeat());
     }
+  }
+
+  private void tellName() {
+    err.println("if this run is cut off, its name for resuming is " + run);
+    err.flush();
   }
 
   @Override
   public void accept(Rows.Row row) throws IOException, InterruptedException {
     count(row.line());
-    if (row.fields().has(columns.kind.retryField())) {
-      outcomes.add(rows, row, destination.send(columns.kind, row.fields()).thenApply(Optional::of));
+    Optional<CompletableFuture<Receipt>> sent = names.send(row);
+    if (sent.isPresent()) {
+      outcomes.add(rows, row, sent.get());
+    } else if (held.size() < MOST_HELD) {
+      held.add(new Held(rows, row));
+    } else {
+      refuse(rows, row, "too many new rows stand above those that the run has sent; resume again");
+    }
+    while (!held.isEmpty() && names.hasFoundAll()) {
+      Held each = held.remove();
+      outcomes.add(each.number(), each.row(), names.send(each.row()).orElseThrow());
+    }
+  }
+
+  private void refuseHeld() throws IOException, InterruptedException {
+    if (held.isEmpty()) {
       return;
     }
-    if (mustTellName) {
-      mustTellName = false;
-      err.println("if this run is cut off, its name for resuming is " + run);
-      err.flush();
+    for (Held each : held) {
+      refuse(each.number(), each.row(), "not stored, since it may be an edit of a stored row");
     }
-    sendUnnamed(rows, row);
+    outcomes.await();
+    err.println(
+        names.describeMissing()
+            + "; undo that and resume, or put the new rows in a file of their own and send it"
+            + " without --resume");
   }
 
-  private void sendUnnamed(long number, Rows.Row row) throws IOException, InterruptedException {
-    CompletableFuture<Optional<Receipt>> receipt = names.send(row).thenApply(Optional::of);
-    outcomes.add(
-        number,
-        row,
-        receipt.exceptionallyCompose(
-            failure ->
-                failure.getCause() instanceof RowNames.Displaced cause
-                        && setAside.offer(new SetAside(number, row, cause))
-                    ? CompletableFuture.completedFuture(Optional.empty())
-                    : CompletableFuture.failedFuture(failure)));
-  }
-
-  /** A displaced row tries the next seat if its own has found its owner, or else is rejected. */
-  private void sendSetAside() throws IOException, InterruptedException {
-    for (outcomes.await(); !setAside.isEmpty(); outcomes.await()) {
-      List<SetAside> all = new ArrayList<>(setAside);
-      setAside.clear();
-      all.sort(Comparator.comparingLong(SetAside::number));
-      List<Boolean> owned = all.stream().map(each -> names.isOwned(each.cause())).toList();
-      boolean anyMoves = owned.contains(true);
-      for (int i = 0; i < all.size(); i++) {
-        SetAside each = all.get(i);
-        if (owned.get(i)) {
-          sendUnnamed(each.number(), each.row());
-        } else if (anyMoves) {
-          setAside.add(each);
-        } else {
-          outcomes.add(each.number(), each.row(), CompletableFuture.failedFuture(each.cause()));
-        }
-      }
-    }
+  private void refuse(long number, Rows.Row row, String cause)
+      throws IOException, InterruptedException {
+    outcomes.add(number, row, CompletableFuture.failedFuture(new IllegalArgumentException(cause)));
   }
 
   @Override
   public void reject(long line, String cause) throws IOException, InterruptedException {
     count(line);
     var row = new Rows.Row(line, Json.MAPPER.createObjectNode(), Json.MAPPER.createObjectNode());
-    outcomes.add(rows, row, CompletableFuture.failedFuture(new IllegalArgumentException(cause)));
+    refuse(rows, row, cause);
   }
 
   private void count(long line) {

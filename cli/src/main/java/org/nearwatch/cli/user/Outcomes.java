@@ -3,7 +3,6 @@ package org.nearwatch.cli.user;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -31,8 +30,7 @@ final class Outcomes {
   private static final Set<Integer> NO_ACCESS = Set.of(401, 403, 495);
 
   /** It keeps only what is printed of a row, since many are under way. */
-  private record Pending(
-      long line, ObjectNode label, CompletableFuture<Optional<Receipt>> receipt) {}
+  private record Pending(long line, ObjectNode label, CompletableFuture<Receipt> receipt) {}
 
   private final boolean isDry;
   private final PrintWriter out;
@@ -57,12 +55,8 @@ final class Outcomes {
     this.err = err;
   }
 
-  /**
-   * Waits while too many rows are under way, and throws if the import cannot go on.
-   *
-   * @param receipt empty if the row will be added again
-   */
-  void add(long number, Rows.Row row, CompletableFuture<Optional<Receipt>> receipt)
+  /** Waits while too many rows are under way, and throws if the import cannot go on. */
+  void add(long number, Rows.Row row, CompletableFuture<Receipt> receipt)
       throws IOException, InterruptedException {
     ObjectNode label = isDry ? row.fields() : Json.MAPPER.createObjectNode().put("row", number);
     if (row.fields().has("key")) {
@@ -134,7 +128,7 @@ final class Outcomes {
       flush();
     }
     try {
-      row.receipt().join().ifPresent(receipt -> count(row, receipt));
+      count(row, row.receipt().join());
     } catch (CompletionException e) {
       countFailure(row.line(), e.getCause() == null ? e : e.getCause());
     }
@@ -168,7 +162,10 @@ final class Outcomes {
     out.print(Json.escape(printed.setAll(row.label()).toString(), Typed.UNPRINTABLE) + "\n");
   }
 
-  private void countFailure(long line, Throwable cause) {
+  private void countFailure(long line, Throwable cause) throws IOException {
+    if (cause instanceof IOException unrecorded) {
+      throw unrecorded;
+    }
     if (cause instanceof NearwatchException refusal
         && (refusal.isPassing() || NO_ACCESS.contains(refusal.status()))) {
       inDoubt = refusal.isPassing();

@@ -1,73 +1,78 @@
 package org.nearwatch.cli.user;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Json;
-import org.nearwatch.client.NearwatchException;
 import org.nearwatch.client.Receipt;
+import org.nearwatch.gateway.Problem;
 
 /**
- * Sends the rows that have no id or key, under names that survive edits to the file.
+ * Sends rows, and names those that have no id or key.
  *
- * <p>A run has numbered seats at each place, and a row is named after the first free one. On
- * resuming, a seat is passed only once a row of the file has been answered for it, so a row is
- * stored only when all that were stored at its place are accounted for. A row that meets other
- * content in its seat is {@link Displaced}. See journal/resuming-by-place.md.
+ * <p>Such a row goes into the {@link RunRecord} before it is sent, and is named after its index
+ * there. On resuming, a row that is in the record gets the name that it had. Any other row could be
+ * a stored one that was edited, so it is sent only once the whole record has been found in the
+ * file. See journal/resuming-by-record.md.
  */
-final class RowNames {
-  /** The row was stored with other content, or its seat belongs to a row further down. */
-  static final class Displaced extends RuntimeException {
-    private final long place;
-    private final int seat;
+final class RowNames implements Closeable {
+  /** The log's default retry window. A longer run cannot be resumed, so it needs no record. */
+  private static final int MOST_ROWS = 16_000_000;
 
-    private Displaced(long place, int seat) {
-      super(
-          "this run stored another row at this place, or this one before it was changed; if this"
-              + " one is new, send it without --resume",
-          null,
-          false,
-          false);
-      this.place = place;
-      this.seat = seat;
-    }
-  }
-
-  /** Each seat costs a round trip on resuming. Further rows at a place are named by content. */
-  private static final int SEATS = 50;
-
-  /** About ten metres, so that a spreadsheet's rounding moves no row. */
-  private static final double PLACES_A_DEGREE = 1e4;
-
-  /** Past the log's default retry window nothing can be resumed, so an endless pipe starts anew. */
-  private static final int MOST_COUNTS = 1 << 24;
+  private static final int LINES_SHOWN = 10;
+  private static final int NONE = -1;
 
   /** The UUID version of a run's name. Earlier releases gave 4, and named rows by their number. */
   private static final int VERSION = 8;
 
   private final Destination destination;
-  private final Destination checks = new Destination.DryRun();
+  private final Destination.DryRun checks = new Destination.DryRun();
   private final WriteKind kind;
   private final UUID run;
+  private final Path file;
   private final boolean resumes;
+  private final Runnable onRecorded;
 
-  /** How many seats are taken at a place, or how often a content has come. Guarded by this. */
-  private final Long2IntOpenHashMap counts = new Long2IntOpenHashMap();
+  /** It waits for the disk, while the reader gathers the rows for the next sync. */
+  private final ExecutorService sender =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
 
-  private int restarts;
+  /** The indexes of the recorded rows that the file has not shown yet. */
+  private final BitSet missing = new BitSet();
 
-  /** For each place, the last row whose seat is not settled. */
-  private final Map<Long, CompletableFuture<?>> queues = new ConcurrentHashMap<>();
+  /** For each content the first such index, and for each index the next with its content. */
+  private final Long2IntOpenHashMap first = new Long2IntOpenHashMap();
 
-  RowNames(Destination destination, WriteKind kind, UUID run, boolean resumes) {
+  private int[] next = new int[0];
+  private volatile @Nullable RunRecord record;
+  private volatile boolean isTooLong;
+
+  /** {@code onRecorded} is called before the first row that needs the run's name is sent. */
+  RowNames(
+      Destination destination,
+      WriteKind kind,
+      Path folder,
+      UUID run,
+      boolean resumes,
+      Runnable onRecorded)
+      throws IOException {
     if (run.version() != VERSION) {
       throw new IllegalArgumentException(
           ("the run %s was not begun by this release, which names rows in another way; resume it"
@@ -78,6 +83,17 @@ final class RowNames {
     this.kind = kind;
     this.run = run;
     this.resumes = resumes;
+    this.onRecorded = onRecorded;
+    file = RunRecord.fileOf(folder, run);
+    first.defaultReturnValue(NONE);
+    if (resumes && Files.exists(file)) {
+      record = RunRecord.open(file);
+      next = new int[record.rows()];
+      for (int index = next.length - 1; index >= 0; index--) {
+        next[index] = first.put(record.contents.getLong(index), index);
+      }
+      missing.set(0, next.length);
+    }
   }
 
   static UUID newRun() {
@@ -86,90 +102,117 @@ final class RowNames {
     return new UUID(high, random.getLeastSignificantBits());
   }
 
-  CompletableFuture<Receipt> send(Rows.Row row) throws InterruptedException {
+  /** Empty if the row is not in the record, and must wait until {@link #hasFoundAll}. */
+  Optional<CompletableFuture<Receipt>> send(Rows.Row row) throws IOException {
     ObjectNode fields = row.fields();
-    // A bad row must take no seat, or deleting it would move the rows behind it.
-    CompletableFuture<Receipt> checked = checks.send(kind, named(fields, run));
-    if (checked.isCompletedExceptionally() || destination instanceof Destination.DryRun) {
-      return checked;
+    if (fields.has(kind.retryField())) {
+      return hasFoundAll() ? Optional.of(inTurn(fields, NONE)) : Optional.empty();
+    } else if (destination instanceof Destination.DryRun) {
+      return Optional.of(inTurn(named(fields, run), NONE));
     }
-    long place = placeOf(fields) ^ ownerOf(row);
-    if (!resumes) {
-      int seat = count(place, 1);
-      return seat < SEATS ? sendAs(seatName(place, seat), fields) : sendByContent(place, fields);
-    }
-    CompletableFuture<?> ahead = queues.getOrDefault(place, CompletableFuture.completedFuture(0));
-    CompletableFuture<CompletableFuture<Receipt>> seated =
-        ahead.handleAsync((_, _) -> trySeat(place, fields), Thread::startVirtualThread);
-    queues.put(place, seated);
-    return seated.whenComplete((_, _) -> queues.remove(place, seated)).thenCompose(sent -> sent);
-  }
-
-  /** Whether another row has turned out to own the seat, so that this one may try the next. */
-  boolean isOwned(Displaced row) {
-    return count(row.place, 0) > row.seat;
-  }
-
-  /** Returns once it is known whether the row takes the seat. */
-  private CompletableFuture<Receipt> trySeat(long place, ObjectNode fields) {
-    int seat = count(place, 0);
+    long content;
     try {
-      if (seat >= SEATS) {
-        return sendByContent(place, fields);
-      }
-      Receipt receipt = sendAs(seatName(place, seat), fields).join();
-      count(place, 1);
-      return CompletableFuture.completedFuture(receipt);
-    } catch (InterruptedException e) {
-      throw new CompletionException(e);
-    } catch (CompletionException e) {
-      boolean isTaken =
-          e.getCause() instanceof NearwatchException refusal && refusal.status() == 409;
-      throw isTaken ? new Displaced(place, seat) : e;
+      content = contentOf(row);
+    } catch (Problem problem) {
+      // A bad row stays out of the record, so it may be mended or deleted.
+      return Optional.of(CompletableFuture.failedFuture(problem));
+    }
+    int index = first.get(content);
+    if (index != NONE) {
+      first.put(content, next[index]);
+      missing.clear(index);
+    } else if (hasFoundAll()) {
+      index = add(content, row.line());
+    } else {
+      return Optional.empty();
+    }
+    UUID name = index == NONE ? UUID.randomUUID() : hash(run + " row " + index);
+    return Optional.of(inTurn(named(fields, name), index));
+  }
+
+  boolean hasFoundAll() {
+    return missing.isEmpty();
+  }
+
+  /** Says which rows have not been found, by the lines on which they stood. */
+  String describeMissing() {
+    RunRecord read = requireNonNull(record);
+    int count = missing.cardinality();
+    String lines =
+        missing.stream()
+            .limit(LINES_SHOWN)
+            .mapToObj(index -> String.valueOf(read.lines.getLong(index)))
+            .collect(Collectors.joining(", "));
+    return count == 1
+        ? "the row that this run sent from line %s has been changed or removed".formatted(lines)
+        : "%,d rows that this run sent have been changed or removed, from lines %s%s"
+            .formatted(count, lines, count > LINES_SHOWN ? " and more" : "");
+  }
+
+  /** Any thread may ask. */
+  String howToRepeat() {
+    if (isTooLong) {
+      return "the run is longer than the log remembers retries, so it cannot be resumed";
+    } else if (record == null) {
+      return "each row that this run sent has its own %s, which keeps it from being stored twice"
+          .formatted(kind.retryField());
+    }
+    return "to run the file again and store no row twice, add --resume " + run;
+  }
+
+  @Override
+  public void close() throws IOException {
+    sender.shutdownNow();
+    if (record != null) {
+      record.close();
     }
   }
 
-  private CompletableFuture<Receipt> sendByContent(long place, ObjectNode fields)
-      throws InterruptedException {
-    ObjectNode rest = Json.MAPPER.createObjectNode().setAll(fields);
-    rest.put("lat", Math.round(fields.path("lat").asDouble() * 1e7));
-    rest.put("lon", Math.round(fields.path("lon").asDouble() * 1e7));
-    UUID content = hash(place + Json.escape(rest.toString(), Typed.UNPRINTABLE));
-    return sendAs(seatName(content, count(content.getMostSignificantBits(), 1)), fields);
-  }
-
-  /** Swapping the columns moves no row either. */
-  private static long placeOf(ObjectNode fields) {
-    long lat = Math.round(fields.path("lat").asDouble() * PLACES_A_DEGREE);
-    long lon = Math.round(fields.path("lon").asDouble() * PLACES_A_DEGREE);
-    return (Math.min(lat, lon) << Integer.SIZE) + Math.max(lat, lon);
+  private int add(long content, long line) throws IOException {
+    if (record == null && resumes) {
+      throw new IOException(
+          ("line %d has no %s, and there is no %s to say whether the run has stored it; resume on"
+                  + " the machine that began the run, with the same --runs and --column")
+              .formatted(line, kind.retryField(), file));
+    } else if (record == null) {
+      record = RunRecord.create(file);
+      onRecorded.run();
+    }
+    if (record.rows() < MOST_ROWS) {
+      return record.add(content, line);
+    }
+    if (!isTooLong) {
+      record.delete();
+      isTooLong = true;
+    }
+    return NONE;
   }
 
   /**
-   * A subscription's other columns are not sent, and may be all that tells one user's row from
-   * another's. Rows that differ in them must not answer for each other's seats.
+   * What the log compares in a retry, and a subscription's other columns. Those are not sent, but
+   * may be all that tells one user's row from another's.
    */
-  private static long ownerOf(Rows.Row row) {
-    List<String> values = row.others().valueStream().map(JsonNode::toString).sorted().toList();
-    return values.isEmpty() ? 0 : hash(values.toString()).getMostSignificantBits();
+  private long contentOf(Rows.Row row) {
+    long sent = checks.check(kind, named(row.fields(), run)).write().digest();
+    List<String> others = row.others().valueStream().map(JsonNode::toString).sorted().toList();
+    return others.isEmpty() ? sent : sent ^ hash(others.toString()).getMostSignificantBits();
   }
 
-  /** Adds to a count, and returns what it was. */
-  private synchronized int count(long key, int more) {
-    if (counts.size() == MOST_COUNTS && !counts.containsKey(key)) {
-      counts.clear();
-      restarts++;
-    }
-    return counts.addTo(key, more);
-  }
-
-  private synchronized String seatName(Object where, int seat) {
-    return restarts + " " + where + " " + seat;
-  }
-
-  private CompletableFuture<Receipt> sendAs(String name, ObjectNode fields)
-      throws InterruptedException {
-    return destination.send(kind, named(fields, hash(run + " " + name)));
+  private CompletableFuture<Receipt> inTurn(ObjectNode fields, int index) {
+    RunRecord holder = record;
+    return CompletableFuture.supplyAsync(
+            () -> {
+              try {
+                if (holder != null) {
+                  holder.sync(index);
+                }
+                return destination.send(kind, fields);
+              } catch (IOException | InterruptedException e) {
+                throw new CompletionException(e);
+              }
+            },
+            sender)
+        .thenCompose(sent -> sent);
   }
 
   private ObjectNode named(ObjectNode fields, UUID name) {

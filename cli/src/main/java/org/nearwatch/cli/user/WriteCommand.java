@@ -47,6 +47,14 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
   @Nullable UUID resume;
 
   @Option(
+      names = "--runs",
+      paramLabel = "DIR",
+      defaultValue = "${env:NEARWATCH_RUNS:-/var/tmp}",
+      description =
+          "Where --resume finds what a run has sent, or set NEARWATCH_RUNS (${DEFAULT-VALUE}).")
+  Path runs;
+
+  @Option(
       names = "--column",
       paramLabel = "FIELD=NAME",
       description = "Take a field from this column of FILE, as in lat=Y or text=Headline,Body.")
@@ -100,11 +108,12 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
     var named = new Columns(kind(), columns, err);
     UUID run = resume == null ? RowNames.newRun() : resume;
     if (dryRun) {
-      return new FileImport(new Destination.DryRun(), named, run, resume != null, out, err)
+      return new FileImport(new Destination.DryRun(), named, runs, run, resume != null, out, err)
           .run(source);
     }
     Nearwatch client = connection.open();
-    var job = new FileImport(new Destination.Cluster(client), named, run, resume != null, out, err);
+    var job =
+        new FileImport(new Destination.Cluster(client), named, runs, run, resume != null, out, err);
     var lastWord = new Thread(job::explainResuming);
     Runtime.getRuntime().addShutdownHook(lastWord);
     int status = job.run(source);

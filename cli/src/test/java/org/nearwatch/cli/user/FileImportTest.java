@@ -3,6 +3,7 @@ package org.nearwatch.cli.user;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +18,7 @@ import java.io.StringWriter;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -27,6 +29,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -34,9 +37,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.Nearwatch;
-import org.nearwatch.testkit.KnownBug;
 
 /** Imports against a stand-in gateway that knows a repeat by its id. */
 class FileImportTest {
@@ -48,8 +51,11 @@ class FileImportTest {
   private final StringWriter err = new StringWriter();
   private final PrintWriter ids = new PrintWriter(out);
   private final Set<UUID> begun = new HashSet<>();
-  private UUID run = RowNames.newRun();
+  private volatile UUID run = RowNames.newRun();
   private volatile int status = 200;
+
+  /** The most by which the rows that had come outnumbered those in the record. */
+  private volatile long unrecorded;
 
   @AutoClose private final StandInGateway gateway = new StandInGateway(this::answer);
 
@@ -98,27 +104,101 @@ class FileImportTest {
     assertThat(stored()).hasSize(63).doesNotHaveDuplicates();
   }
 
-  @Test
-  void aStoredRowThatWasEditedIsRefusedAndNotStoredAgain() throws Exception {
+  /** No reader can tell which of the rows that it has not seen before is the edited one. */
+  @ParameterizedTest
+  @CsvSource({
+    "1z 3x 2b 2c, the row that this run sent from line 2 has been changed",
+    "4a 2b 2c, the row that this run sent from line 2 has been changed",
+    "2c 2b 4z, the row that this run sent from line 2 has been changed",
+    "1z 3x 2b 2y, '2 rows that this run sent have been changed or removed, from lines 2, 5;'",
+    "3x, 3 rows that this run sent",
+  })
+  void afterAnEditOfAStoredRowNothingIsStoredUntilItIsUndone(String edited, String cause)
+      throws Exception {
     assertThat(post(table("1a 99x 2b 2c"), UTF_8)).isOne();
-    assertThat(post(table("1z 3x 2b 2y"), UTF_8)).isOne();
+    assertThat(post(table(edited), UTF_8)).isOne();
+    assertThat(stored()).containsExactlyInAnyOrder("1a", "2b", "2c");
+    assertThat(err.toString()).contains("may be an edit of a stored row", cause);
+
+    assertThat(post(table("1a 3x 2b 2c"), UTF_8)).isZero();
     assertThat(stored()).containsExactlyInAnyOrder("1a", "3x", "2b", "2c");
-    assertThat(err.toString()).contains("line 2: this run stored another", "line 5: this run");
   }
 
   @Test
-  @KnownBug("a row is known by its location, so one that is moved counts as new")
-  void aStoredRowWhoseLocationWasEditedIsNotStoredAgain() throws Exception {
+  void anEditedRowAtAPlaceThatHasVeryManyIsNotStoredAgain() throws Exception {
+    String many = IntStream.range(0, 60).mapToObj(n -> " 1n" + n).collect(joining());
+    assertThat(post(table("99x" + many + " 1z"), UTF_8)).isOne();
+    assertThat(post(table("99x" + many + " 1edited"), UTF_8)).isOne();
+    assertThat(stored()).hasSize(61);
+  }
+
+  @Test
+  void aSubscriptionWhoseOtherColumnsWereEditedIsNotMadeAgain() throws Exception {
+    String file = "who,lat,lon,keywords,k\n%s,1,2,bike,5\n";
+    assertThat(send(WriteKind.SUBSCRIBE, file.formatted("007"), UTF_8)).isZero();
+    assertThat(send(WriteKind.SUBSCRIBE, file.formatted("7"), UTF_8)).isOne();
+    assertThat(positions).hasSize(1);
+  }
+
+  @Test
+  void rowsThatGainOrLoseTheirIdsAreNotStoredAgain() throws Exception {
+    String without = "lat,lon,text\n1,2,a\n";
+    String with = "id,lat,lon,text\np1,1,2,a\n";
+    assertThat(post(without, UTF_8)).isZero();
+    assertThat(post(with, UTF_8)).isOne();
+    assertThat(positions).hasSize(1);
+
+    run = RowNames.newRun();
+    assertThat(post(with, UTF_8)).isZero();
+    assertThat(err.toString()).contains("has its own id").doesNotContain("--resume " + run);
+    assertThat(post(with, UTF_8)).isZero();
+    assertThatThrownBy(() -> post(without, UTF_8)).hasMessageContaining("line 2 has no id");
+    assertThat(positions).hasSize(2);
+  }
+
+  @Test
+  void aRunWhoseRecordIsGoneIsRefused() throws Exception {
     assertThat(post(table("1a 99x"), UTF_8)).isOne();
-    post(table("2a"), UTF_8);
+    Files.delete(RunRecord.fileOf(folder, run));
+    assertThatThrownBy(() -> post(table("2a"), UTF_8))
+        .hasMessageContaining("resume on the machine that began the run");
     assertThat(stored()).containsExactly("1a");
   }
 
   @Test
-  void aRunThatAnEarlierReleaseNamedIsRefusedSinceRowsAreCountedOtherwise() {
+  void aRecordThatACrashHasCutShortIsContinued() throws Exception {
+    assertThat(post(table("1a 99x"), UTF_8)).isOne();
+    Files.write(RunRecord.fileOf(folder, run), new byte[] {1, 2, 3}, APPEND);
+    assertThat(post(table("1a 2x"), UTF_8)).isZero();
+    assertThat(post(table("3y 2x 1a"), UTF_8)).isZero();
+    assertThat(stored()).containsExactlyInAnyOrder("1a", "2x", "3y");
+  }
+
+  @Test
+  void aRowIsInTheRecordBeforeItIsSent() throws Exception {
+    assertThat(post(TWINS + "1,2,bike\n".repeat(3000), UTF_8)).isZero();
+    assertThat(unrecorded).isZero();
+  }
+
+  @Test
+  void aNewRunDeletesOnlyOldRecords() throws Exception {
+    Path old = Files.createFile(RunRecord.fileOf(folder, RowNames.newRun()));
+    Path recent = Files.createFile(RunRecord.fileOf(folder, RowNames.newRun()));
+    Path other = Files.createFile(folder.resolve("other"));
+    Files.setLastModifiedTime(old, FileTime.fromMillis(0));
+    Files.setLastModifiedTime(other, FileTime.fromMillis(0));
+    assertThat(post(TWINS, UTF_8)).isZero();
+    assertThat(Stream.of(old, recent, other).filter(Files::exists)).containsExactly(recent, other);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TWINS, "id,lat,lon,text\np1,1,2,bike\n"})
+  void aRunThatAnEarlierReleaseNamedIsRefusedSinceRowsAreCountedOtherwise(String file) {
     run = UUID.randomUUID();
-    assertThatThrownBy(() -> post(TWINS, UTF_8)).hasMessageContaining("the command that began it");
-    assertThat(positions).isEmpty();
+    begun.add(run);
+    assertThatThrownBy(() -> post(file, UTF_8)).hasMessageContaining("the command that began it");
+    assertThat(contents).isEmpty();
+    assertThat(out.toString()).isEmpty();
   }
 
   @Test
@@ -152,6 +232,7 @@ class FileImportTest {
           new FileImport(
               new Destination.Cluster(client),
               columns(WriteKind.POST),
+              folder,
               run,
               false,
               new PrintWriter(flushed),
@@ -194,6 +275,7 @@ class FileImportTest {
   void aRunThatStoredNothingDoesNotOfferToResume() {
     assertThatThrownBy(() -> post(TWINS, UTF_16)).hasMessageContaining("is not UTF-8 text;");
     status = 401;
+    run = RowNames.newRun();
     assertThatThrownBy(() -> post(TWINS, UTF_8)).hasMessage("HTTP status 401");
     assertThat(err.toString()).doesNotContain("--resume");
   }
@@ -254,7 +336,7 @@ class FileImportTest {
 
   private int run(Destination to, WriteKind kind, byte[] content)
       throws IOException, InterruptedException {
-    var job = new FileImport(to, columns(kind), run, false, ids, new PrintWriter(err));
+    var job = new FileImport(to, columns(kind), folder, run, false, ids, new PrintWriter(err));
     int exit = job.run(Files.write(folder.resolve("rows"), content));
     job.explainResuming();
     return exit;
@@ -272,6 +354,7 @@ class FileImportTest {
           new FileImport(
               new Destination.Cluster(client),
               columns(kind),
+              folder,
               run,
               !begun.add(run),
               ids,
@@ -287,6 +370,8 @@ class FileImportTest {
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       String batch = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      long recorded = RunRecord.fileOf(folder, run).toFile().length() / 16;
+      unrecorded = Math.max(unrecorded, contents.size() + batch.lines().count() - recorded);
       exchange.sendResponseHeaders(status, 0);
       for (String line : (status == 200 ? batch : "").lines().toList()) {
         JsonNode write = Json.MAPPER.readTree(line);

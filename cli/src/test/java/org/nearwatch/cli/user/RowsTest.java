@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nearwatch.testkit.KnownBug;
 
 class RowsTest {
   @ParameterizedTest
@@ -195,12 +194,14 @@ class RowsTest {
     assertThat(read(WriteKind.POST, file)).hasSize(2).last(STRING).startsWith("3 {'lat':1");
   }
 
+  /** The same bytes are also one row whose price has a line break in it. */
   @Test
-  @KnownBug("a short row above a subtotal looks like one that a line break has cut")
-  void aShortRowAboveASubtotalIsRead() throws Exception {
-    assertThat(read(WriteKind.POST, "lat,lon,text,price,note\n1,2,desk,86\nTotal,86\n"))
+  void aShortRowAboveASubtotalIsRejectedWithBothCuresAndReadOnceThatIsDeleted() throws Exception {
+    String table = "lat,lon,text,price,note\n1,2,desk,86\n";
+    assertThat(read(WriteKind.POST, table + "Total,86\n"))
         .first(STRING)
-        .startsWith("2 {'lat':1");
+        .contains("2 the row seems to go on in line 3", "put quotes", "delete it");
+    assertThat(read(WriteKind.POST, table)).singleElement(STRING).startsWith("2 {'lat':1");
   }
 
   @Test
