@@ -13,7 +13,23 @@ for its point. A matcher that waits for the check reports its position, so that 
 
 **Test.** `ForgottenWritesTest.aLeapOverItsNewestCheckpointDoesNotVouchForAnOlderOne` and `StorageTest.noCheckpointReachesTheDiskBeforeItsMark`.
 
-**What is left.** A folder whose mark is missing or damaged is not checked, nor is a fetched checkpoint before its copy has moved.
-
 **Cost.** `nearwatch-feed-mark` 2; version 1 is read. A checkpoint waits for one more sync, which was not measured. A folder from a clone that is
 ahead stops the cluster's writes until its matcher is stopped; `problems` names it.
+
+## The holes that this left
+
+**How they showed.** In simulations, after the log had used positions again: a matcher served the forgotten history if its mark was missing, or if it had fetched its
+checkpoint while the feed rested. A matcher that had been paused meanwhile gave such a snapshot to another. It also kept its own bodies, which a replay does not store again.
+
+**Cause.** A checkpoint did not say which history it was of, and a route took the checksum of its first position from the router.
+
+**Fix.** A checkpoint and a snapshot carry the feed's checksum. The start checks those with the mark's, a fetch asks the log before it stores anything, and a route compares it.
+A matcher that is refused asks the log, and stops if the feed differs, since only a start distrusts bodies. Checking a fetch by its route alone was the first idea, but the
+wrong bodies are in the store by then.
+
+**Test.** Four in `ForgottenWritesTest`, from `aFolderWithNoMark…` to `aMatcherThatSleptThroughIt…`.
+
+**What is left.** A checkpoint of an earlier release, with no mark beside it, holds nothing to compare, until it is replaced. Nor does a position that the log has trimmed or leapt over.
+So if a log uses positions again and then leaps from before a matcher's newest checkpoint, the bodies that this names in between are not checked.
+
+**Cost.** `nearwatch-checkpoint` 3, with 1 and 2 read, and `nearwatch-copies` 3. A fetch needs a log node, whose answer comes while the snapshot does.

@@ -31,6 +31,7 @@ final class BackupRun {
   record Result(FeedBackup feed, FeedBackup.Extent extent, Map<Integer, GroupBackup> groups) {}
 
   private final Env env;
+  private final List<Address> logs;
   private final long patienceMillis;
   private final CompletableFuture<Result> result;
   private final FeedBackup feed;
@@ -45,6 +46,7 @@ final class BackupRun {
 
   BackupRun(Env env, List<Address> logs, long patienceMillis, CompletableFuture<Result> result) {
     this.env = env;
+    this.logs = logs;
     this.patienceMillis = patienceMillis;
     this.result = result;
     feed = new FeedBackup(env, logs);
@@ -121,6 +123,7 @@ final class BackupRun {
     fetching.add(id);
     GroupBackup.take(
         env,
+        logs,
         ++tries,
         source,
         id,

@@ -44,6 +44,14 @@ public final class RouteClient {
     /** The log has no feed that goes on from the copy's position, and its route is closed. */
     void onTrimmed(int group);
 
+    /**
+     * Hears the checksum that a router has for the position at which a route was opened. If the
+     * copy knows another, it returns false, and the route is refused.
+     */
+    default boolean onLocated(int group, int checksum) {
+      return true;
+    }
+
     /** No step is taken while this is true. The routes stay open, and their windows fill. */
     default boolean isHeld() {
       return false;
@@ -374,6 +382,9 @@ public final class RouteClient {
           && tick >= 0) {
         route.tick = tick;
         route.checksum = checksum;
+        if (!listener.onLocated(group, checksum)) {
+          trimmed(route);
+        }
         wake();
       }
     }

@@ -73,7 +73,7 @@ final class Copy {
   /** It has applied the feed through here. */
   long position;
 
-  /** The last step that it took, or that its parent did. */
+  /** The last step that it, its parent or its source took, or else where its route began. */
   FeedMark.@Nullable Point lastStep;
 
   /** A step at or soon after its basis, which tells whether that is of the log's history. */
@@ -134,6 +134,7 @@ final class Copy {
     Copy copy = new Copy(checkpoint.group(), State.STORED, position, List.of(checkpoint), position);
     copy.hasOwnCheckpoint = true;
     copy.exactAt = checkpoint.exactAt();
+    copy.lastStep = checkpoint.point();
     return copy;
   }
 
@@ -230,7 +231,8 @@ final class Copy {
     // A merge is a tick of its own, so a half is its parent as of the position before. Whoever
     // follows the feed from there meets the merge, and the parent cannot outlive it.
     return isHalf()
-        ? new Snapshot(firstParent, position - 1, 0, out.array(), out.size(), bodies)
-        : new Snapshot(group, position, isExact() ? 0 : exactAt, out.array(), out.size(), bodies);
+        ? new Snapshot(firstParent, position - 1, 0, lastStep, out.array(), out.size(), bodies)
+        : new Snapshot(
+            group, position, isExact() ? 0 : exactAt, lastStep, out.array(), out.size(), bodies);
   }
 }

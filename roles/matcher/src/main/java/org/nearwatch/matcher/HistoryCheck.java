@@ -1,14 +1,11 @@
 package org.nearwatch.matcher;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
-import org.nearwatch.core.record.Tick;
-import org.nearwatch.feed.FeedReader;
+import org.nearwatch.feed.FeedCheck;
 import org.nearwatch.matcher.store.FeedMark;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * cluster. The matcher then serves nothing and deletes nothing, since its disk may be the right
  * one.
  */
-final class HistoryCheck implements FeedReader.Listener {
+final class HistoryCheck implements FeedCheck.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryCheck.class);
 
   /** A log that has the position answers within a reader's round of all its nodes. */
@@ -30,10 +27,9 @@ final class HistoryCheck implements FeedReader.Listener {
           + " of the cluster. Put the right folders back, or start it on an empty one";
 
   private final Env env;
-  private final List<Address> sources;
+  private final List<Address> logs;
   private final Runnable passed;
   private List<FeedMark.Point> marks;
-  private FeedReader reader;
   private final long askedAtMillis;
   private boolean differs;
 
@@ -42,18 +38,20 @@ final class HistoryCheck implements FeedReader.Listener {
     this.marks = marks;
     this.passed = passed;
     askedAtMillis = env.loop().nowMillis();
-    sources = new ArrayList<>(logs);
-    Collections.rotate(sources, env.loop().random().nextInt(sources.size()));
-    reader = new FeedReader(env, sources, marks.getLast().position(), this);
+    this.logs = logs;
+    ask();
+  }
+
+  private void ask() {
+    var _ = new FeedCheck(env, logs, marks.getLast().position(), marks.getLast().checksum(), this);
   }
 
   @Override
-  public void onTick(Tick tick) {
-    reader.close();
-    FeedMark.Point mark = marks.getLast();
-    differs = tick.startPosition() < mark.position() || tick.checksumBefore() != mark.checksum();
+  public void onCompared(boolean same) {
+    differs = !same;
     if (differs) {
-      LOG.error("the log's feed differs from this folder's at position {}", mark.position());
+      LOG.error(
+          "the log's feed differs from this folder's at position {}", marks.getLast().position());
     } else {
       passed.run();
     }
@@ -64,12 +62,12 @@ final class HistoryCheck implements FeedReader.Listener {
    * older one may be from before the leap, and must be checked by its own point.
    */
   @Override
-  public void onTrimmed(long oldestPosition) {
+  public void onGone(long oldestPosition) {
     marks = marks.subList(0, marks.size() - 1);
     if (marks.isEmpty() || marks.getLast().position() < oldestPosition) {
       passed.run();
     } else {
-      reader = new FeedReader(env, sources, marks.getLast().position(), this);
+      ask();
     }
   }
 

@@ -271,6 +271,16 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   }
 
   @Override
+  public boolean onLocated(int group, int checksum) {
+    Copy copy = running(group);
+    FeedMark.Point located = new FeedMark.Point(copy.position, checksum);
+    if (copy.lastStep == null || copy.lastStep.position() != copy.position) {
+      copy.lastStep = located;
+    }
+    return located.equals(copy.lastStep);
+  }
+
+  @Override
   public void onTrimmed(int group) {
     Copy copy = running(group);
 

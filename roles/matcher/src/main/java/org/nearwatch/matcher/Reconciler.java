@@ -72,7 +72,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
     this.storage = storage;
     this.copies = copies;
     this.matching = matching;
-    fetcher = new Fetcher(env, self.name(), storage, this);
+    fetcher = new Fetcher(env, logs, self.name(), storage, this);
     rebuilder = new Rebuilder(env, logs, matching, this::onRebuilt);
     forebears = new Forebears(self.name(), copies);
     handover = new Handover(env, self, this);

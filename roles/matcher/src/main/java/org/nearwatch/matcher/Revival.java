@@ -9,6 +9,7 @@ import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.feed.FeedCheck;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.matcher.store.FeedMark;
 import org.nearwatch.matcher.store.Storage;
@@ -44,6 +45,9 @@ final class Revival {
 
   /** The copy's route has been refused, and it has stopped. */
   void onRefused(Copy copy) {
+    if (copy.lastStep != null) {
+      requireSameFeed(copy.lastStep);
+    }
     // A checkpoint that becomes exact only in a history which is lost would be refused again.
     if (copy.basis.stream().allMatch(each -> each.exactAt() <= copy.position)) {
       copy.setback = copy.basis.isEmpty() ? null : Copy.Setback.REFUSED;
@@ -52,6 +56,30 @@ final class Revival {
     if (copy.position > copy.durablePosition) {
       attempt(copy);
     }
+  }
+
+  /**
+   * If the log has used positions again, the bodies that are stored under them are wrong for every
+   * copy. Only a start, with its {@link HistoryCheck}, sorts that out.
+   */
+  private void requireSameFeed(FeedMark.Point seen) {
+    FeedCheck.Listener listener =
+        new FeedCheck.Listener() {
+          @Override
+          public void onCompared(boolean same) {
+            if (!same) {
+              throw new IllegalStateException(
+                  ("the log has lost acknowledged writes: at position %d it has another feed than"
+                       + " this node has seen. Start this node again, and if that repeats, on an"
+                       + " empty folder")
+                      .formatted(seen.position()));
+            }
+          }
+
+          @Override
+          public void onGone(long oldestPosition) {}
+        };
+    var _ = new FeedCheck(env, logs, seen.position(), seen.checksum(), listener);
   }
 
   private void attempt(Copy copy) {

@@ -1,7 +1,9 @@
 package org.nearwatch.matcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.Trouble;
@@ -79,6 +81,85 @@ class ForgottenWritesTest {
         .containsExactly(Trouble.Harm.LOST);
   }
 
+  @Test
+  void aFolderWithNoMarkIsCheckedByItsCheckpoints() throws IOException {
+    forget();
+    cluster.node("m3").disk().delete("feed-mark");
+    usePositionsAgain();
+    OTHERS.forEach(cluster::start);
+    cluster.world.runFor(10_000);
+
+    assertThat(cluster.status("m3").troubles())
+        .extracting(Trouble::harm)
+        .containsExactly(Trouble.Harm.LOST);
+  }
+
+  @Test
+  void aCheckpointThatWasFetchedWhileTheFeedRestedIsChecked() {
+    cluster.node("m3").kill();
+    cluster.change(new Step.AddCopy(1, "m3", "test"));
+    forgetAfter(
+        () -> {
+          rest();
+          cluster.world.runFor(1000);
+          cluster.start("m3");
+          cluster.awaitCopies();
+        },
+        OTHERS);
+    usePositionsAgain();
+    OTHERS.forEach(cluster::start);
+    cluster.world.runFor(10_000);
+
+    assertThat(cluster.status("m3").troubles())
+        .extracting(Trouble::harm)
+        .containsExactly(Trouble.Harm.LOST);
+  }
+
+  @Test
+  void noCopyIsTakenFromAMatcherThatIsStillInTheForgottenHistory() {
+    cluster.node("m3").kill();
+    cluster.change(new Step.AddCopy(1, "m3", "test"));
+    sleepThroughIt();
+    cluster.start("m3");
+    cluster.node("m1").setPaused(false);
+    cluster.world.runFor(10_000);
+
+    assertThat(cluster.figure("m3", "copies_fetched_total")).isZero();
+  }
+
+  @Test
+  void aMatcherThatSleptThroughItStopsAndThenTakesTheFeedThatTheLogHas() {
+    sleepThroughIt();
+    List.of("r1", "r2").forEach(cluster::start);
+    cluster.world.network().heal();
+    cluster.node("m1").setPaused(false);
+
+    assertThatThrownBy(() -> cluster.world.runFor(10_000))
+        .hasStackTraceContaining("has lost acknowledged writes");
+    cluster.node("m1").kill();
+    cluster.start("m1");
+    cluster.awaitCopies();
+  }
+
+  /** Only m1 has not stopped. It is paused, and cut off from the log. */
+  private void sleepThroughIt() {
+    forgetAfter(
+        () -> {
+          rest();
+          cluster.world.runFor(1000);
+          cluster.cutFromLog("m1");
+          cluster.node("m1").setPaused(true);
+        },
+        List.of("r1", "r2", "m2", "m3"));
+    usePositionsAgain();
+  }
+
+  private void usePositionsAgain() {
+    cluster.setLoaded(true);
+    cluster.await("new writes", () -> cluster.history.position() > forgottenThrough + 100);
+    rest();
+  }
+
   private void forget() {
     forget(() -> {});
   }
@@ -90,18 +171,27 @@ class ForgottenWritesTest {
   private void forget(Runnable more) {
     cluster.node("m3").kill();
     cluster.change(new Step.AddCopy(1, "m3", "test"));
+    forgetAfter(
+        () -> {
+          cluster.start("m3");
+          cluster.awaitCopies();
+          more.run();
+          cluster.world.runFor(500);
+        },
+        OTHERS);
+  }
+
+  /** The log forgets a second of writes, and all that come during {@code lost}. */
+  private void forgetAfter(Runnable lost, List<String> stopped) {
     rest();
     Plan survivor = cluster.plan();
     long kept = cluster.entries();
     cluster.setLoaded(true);
     cluster.world.runFor(1000);
-    cluster.start("m3");
-    cluster.awaitCopies();
-    more.run();
-    cluster.world.runFor(500);
+    lost.run();
     rest();
     forgottenThrough = cluster.history.position();
-    OTHERS.forEach(name -> cluster.node(name).kill());
+    stopped.forEach(name -> cluster.node(name).kill());
     cluster.loseAfter(kept, survivor);
   }
 

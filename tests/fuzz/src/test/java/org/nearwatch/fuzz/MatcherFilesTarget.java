@@ -34,7 +34,7 @@ final class MatcherFilesTarget implements Target {
             storage.bodies().put(++position, record, 0, record.length);
           }
           var snapshot =
-              new Snapshot(1, position, 0, state, state.length, engine.referencedPositions());
+              new Snapshot(1, position, 0, null, state, state.length, engine.referencedPositions());
           storage.save(snapshot, 1, _ -> {}, () -> {});
         });
     world.await("a checkpoint", 1000, () -> world.node(MATCHER).disk().list().equals(FILES));

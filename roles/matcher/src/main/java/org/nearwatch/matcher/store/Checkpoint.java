@@ -1,10 +1,13 @@
 package org.nearwatch.matcher.store;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A durable state of one group.
  *
  * @param position the state is the result of the feed up to here
  * @param exactAt but may lack posts until it has followed the feed this far
+ * @param point tells which history it is of; see {@link Snapshot}
  * @param planVersion the newest plan that the matcher knew when it wrote this
  * @param bodies the positions of the subscribes and posts that the state names
  */
@@ -13,12 +16,13 @@ public record Checkpoint(
     int group,
     long position,
     long exactAt,
+    FeedMark.@Nullable Point point,
     long planVersion,
     PositionList bodies,
     long fileBytes) {
   /** As if it named only those of its bodies that are among these. */
   public Checkpoint narrowedTo(PositionList needed) {
     return new Checkpoint(
-        file, group, position, exactAt, planVersion, bodies.within(needed), fileBytes);
+        file, group, position, exactAt, point, planVersion, bodies.within(needed), fileBytes);
   }
 }

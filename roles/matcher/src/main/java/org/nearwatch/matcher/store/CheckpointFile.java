@@ -13,14 +13,15 @@ import org.nearwatch.core.wire.WireWriter;
  * if they meet damage.
  *
  * <pre>
- *   frame(format, group, position, plan version, positions of bodies, exact at)
+ *   frame(format, group, position, plan version, positions of bodies, exact at, point)
  *   frame(the engine's state)
  * </pre>
  *
- * <p>Version 1 lacks "exact at", since it was written only of exact copies.
+ * <p>Version 1 lacks "exact at", since it was written only of exact copies. Versions 1 and 2 lack
+ * the point.
  */
 final class CheckpointFile {
-  static final Format FORMAT = new Format("nearwatch-checkpoint", 2);
+  static final Format FORMAT = new Format("nearwatch-checkpoint", 3);
 
   private CheckpointFile() {}
 
@@ -29,7 +30,7 @@ final class CheckpointFile {
     PositionList bodies = PositionList.of(snapshot.bodies());
     WireWriter head = FORMAT.write(new WireWriter());
     bodies.write(head.varint(snapshot.group()).varint(snapshot.position()).varint(planVersion));
-    head.varint(snapshot.exactAt());
+    FeedMark.Point.writeIfKnown(snapshot.point(), head.varint(snapshot.exactAt()));
     WireWriter image = new WireWriter(2 * Frames.HEADER_BYTES + head.size());
     Frames.write(image, head.array(), 0, head.size());
     Frames.writeHeader(image, snapshot.state(), 0, snapshot.length());
@@ -41,6 +42,7 @@ final class CheckpointFile {
         snapshot.group(),
         snapshot.position(),
         snapshot.exactAt(),
+        snapshot.point(),
         planVersion,
         bodies,
         bytes);
@@ -55,7 +57,9 @@ final class CheckpointFile {
       long planVersion = head.varlong();
       PositionList bodies = PositionList.read(head);
       long exactAt = version == 1 ? 0 : head.varlong();
-      return new Checkpoint(name, group, position, exactAt, planVersion, bodies, file.size());
+      FeedMark.Point point = version < 3 ? null : FeedMark.Point.readIfKnown(head);
+      return new Checkpoint(
+          name, group, position, exactAt, point, planVersion, bodies, file.size());
     }
   }
 

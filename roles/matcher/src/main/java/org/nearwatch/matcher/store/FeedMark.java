@@ -9,15 +9,17 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
- * Which history a disk belongs to: for each checkpoint, the feed's checksum at its position or soon
- * after. A checkpoint names only its position, and a log that has forgotten writes gives that out
- * again. The newest point vouches for all, but a leap may pass over it.
+ * Which history a disk belongs to, since a log that has forgotten writes gives their positions out
+ * again. Each checkpoint has a point of its own. This file has, for each, the newest that the
+ * matcher had seen by then, which also covers the bodies that other copies had stored. The newest
+ * point vouches for all, but a leap may pass over it.
  */
 public final class FeedMark {
   static final String FILE = "feed-mark";
@@ -30,10 +32,18 @@ public final class FeedMark {
     WireWriter write(WireWriter out) {
       return out.varint(position).i32(checksum);
     }
+
+    public static WireWriter writeIfKnown(@Nullable Point point, WireWriter out) {
+      return point == null ? out.bool(false) : point.write(out.bool(true));
+    }
+
+    public static @Nullable Point readIfKnown(WireReader in) {
+      return in.bool() ? new Point(in.varlong(), in.i32()) : null;
+    }
   }
 
   private final MarkFile file;
-  private final List<Point> atStart;
+  private final NavigableMap<Long, Point> atStart = new TreeMap<>();
   private final NavigableMap<Long, Point> marked = new TreeMap<>();
   private Point newest = new Point(0, 0);
   private long checkpointed;
@@ -41,8 +51,9 @@ public final class FeedMark {
   /** Reads the disk, and blocks. */
   FeedMark(Env env) throws IOException {
     file = new MarkFile(env, FILE, FORMAT);
-    atStart = Objects.requireNonNullElse(file.read(FeedMark::readPoints), List.of());
-    atStart.forEach(point -> marked.put(point.position(), point));
+    Objects.requireNonNullElse(file.read(FeedMark::readPoints), List.<Point>of())
+        .forEach(this::addFound);
+    marked.putAll(atStart);
   }
 
   private static List<Point> readPoints(WireReader in) {
@@ -53,9 +64,16 @@ public final class FeedMark {
     return points;
   }
 
-  /** Oldest first; empty if the disk had no sound mark. */
+  /** Adds the point of a checkpoint that was found at the start. The file may lack it. */
+  void addFound(@Nullable Point point) {
+    if (point != null) {
+      atStart.put(point.position(), point);
+    }
+  }
+
+  /** Oldest first. */
   public List<Point> atStart() {
-    return atStart;
+    return List.copyOf(atStart.values());
   }
 
   /** A copy has come this far. */
@@ -67,7 +85,7 @@ public final class FeedMark {
   }
 
   /**
-   * A checkpoint is about to be written. A fetched one is covered once its copy has moved.
+   * A checkpoint is about to be written.
    *
    * @param others those that are on the disk, whose points are kept
    */

@@ -99,6 +99,7 @@ public final class Storage {
       disk.delete(name);
     }
     newest.values().forEach(each -> add(each, Census.bytesOf(each.bodies(), segments)));
+    newest.values().forEach(each -> feedMark.addFound(each.point()));
     // A replay brings back whatever it needs of the bodies that no checkpoint names.
     Census census = Census.take(segments, checkpoints(), Claims.NONE);
     for (Segment unnamed : census.unneeded()) {

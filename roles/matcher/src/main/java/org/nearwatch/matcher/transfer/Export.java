@@ -10,6 +10,7 @@ import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.matcher.store.BodyStore;
+import org.nearwatch.matcher.store.FeedMark;
 import org.nearwatch.matcher.store.PositionList;
 import org.nearwatch.matcher.store.Snapshot;
 
@@ -42,7 +43,8 @@ final class Export {
     this.snapshot = snapshot;
     this.fetch = fetch;
     bodies.seal();
-    link.send(Message.BEGIN.start().varint(snapshot.position()).varint(snapshot.length()));
+    WireWriter begin = Message.BEGIN.start().varint(snapshot.position()).varint(snapshot.length());
+    link.send(FeedMark.Point.writeIfKnown(snapshot.point(), begin));
     loop.offloadChore(
         () -> PositionList.of(snapshot.bodies()).toArray(),
         sorted -> {

@@ -82,6 +82,7 @@ public final class Fetcher {
   }
 
   private final Env env;
+  private final List<Address> logs;
   private final String self;
   private final Storage storage;
   private final Listener listener;
@@ -96,8 +97,9 @@ public final class Fetcher {
   private boolean scheduled;
   private long fetched;
 
-  public Fetcher(Env env, String self, Storage storage, Listener listener) {
+  public Fetcher(Env env, List<Address> logs, String self, Storage storage, Listener listener) {
     this.env = env;
+    this.logs = logs;
     this.self = self;
     this.storage = storage;
     this.listener = listener;
@@ -195,8 +197,9 @@ public final class Fetcher {
     long since = Objects.requireNonNull(group.holder(self)).since();
     Import.Request request =
         want.byHalves
-            ? new Import.Request(listener.missingParent(group), group.bornAt() - 1, plan.version())
-            : new Import.Request(want.group, since, plan.version());
+            ? new Import.Request(
+                listener.missingParent(group), group.bornAt() - 1, plan.version(), logs)
+            : new Import.Request(want.group, since, plan.version(), logs);
     want.current =
         new Import(env, storage, source, request, outcome -> onOutcome(want, source, outcome));
     return true;

@@ -31,6 +31,7 @@ public record GroupBackup(long position, List<String> files) {
    */
   public static void take(
       Env env,
+      List<Address> logs,
       int serial,
       Address source,
       int group,
@@ -49,7 +50,7 @@ public record GroupBackup(long position, List<String> files) {
                   ? new GroupBackup(fetched.checkpoint().position(), corner.realNames())
                   : null);
         };
-    Import.Request request = new Import.Request(group, leastPosition, 0);
+    Import.Request request = new Import.Request(group, leastPosition, 0, logs);
     Storage.open(own, storage -> new Import(own, storage, source, request, ended));
   }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
@@ -16,8 +17,10 @@ import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.feed.FeedCheck;
 import org.nearwatch.matcher.store.BodyBuffer;
 import org.nearwatch.matcher.store.Checkpoint;
+import org.nearwatch.matcher.store.FeedMark;
 import org.nearwatch.matcher.store.PositionList;
 import org.nearwatch.matcher.store.Segment;
 import org.nearwatch.matcher.store.Snapshot;
@@ -26,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One try to take a group's snapshot from one matcher, and to make it a checkpoint here. */
-final class Import implements LinkHandler {
+final class Import implements LinkHandler, FeedCheck.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Import.class);
 
   /** Longer than a source's ordinary pauses, and short beside a repair. */
@@ -48,8 +51,10 @@ final class Import implements LinkHandler {
     OWN_DISK
   }
 
-  record Request(int group, long leastPosition, long planVersion) {}
+  /** The source may have slept while the log forgot writes, so {@code logs} must vouch for it. */
+  record Request(int group, long leastPosition, long planVersion, List<Address> logs) {}
 
+  private final Env env;
   private final Loop loop;
   private final Storage storage;
   private final Request request;
@@ -62,6 +67,11 @@ final class Import implements LinkHandler {
   private final List<Segment> files = new ArrayList<>();
   private BodyBuffer bodies = new BodyBuffer();
   private long position = -1;
+  private FeedMark.@Nullable Point point;
+
+  /** Until the log has answered. */
+  private @Nullable FeedCheck check;
+
   private int stateBytes;
   private int writes;
   private int creditsOwed;
@@ -70,6 +80,7 @@ final class Import implements LinkHandler {
   private boolean over;
 
   Import(Env env, Storage storage, Address source, Request request, Consumer<Outcome> done) {
+    this.env = env;
     this.loop = env.loop();
     this.storage = storage;
     this.request = request;
@@ -83,6 +94,9 @@ final class Import implements LinkHandler {
   void cancel() {
     over = true;
     hangUp();
+    if (check != null) {
+      check.close();
+    }
     storage.bodies().discard(takeFiles());
   }
 
@@ -110,6 +124,10 @@ final class Import implements LinkHandler {
         position = in.varlong();
         stateBytes = in.varint();
         require(!begun && position >= request.leastPosition(), "a snapshot is too old");
+        point = FeedMark.Point.readIfKnown(in);
+        if (point != null) {
+          check = new FeedCheck(env, request.logs(), point.position(), point.checksum(), this);
+        }
       }
       case STATE -> {
         require(begun && in.remaining() <= stateBytes - state.size(), "too much state");
@@ -133,6 +151,23 @@ final class Import implements LinkHandler {
   @Override
   public void onClosed(Link closed) {
     fail(Failure.UNREACHABLE);
+  }
+
+  @Override
+  public void onCompared(boolean same) {
+    check = null;
+    if (same) {
+      checkOnceWritten();
+    } else {
+      LOG.error("a snapshot of group {} is of another feed than the log's", request.group());
+      fail(Failure.UNREACHABLE);
+    }
+  }
+
+  /** Its route will be refused, unless a router still has what follows. */
+  @Override
+  public void onGone(long oldestPosition) {
+    onCompared(true);
   }
 
   private void onBodies(WireReader in) {
@@ -191,7 +226,7 @@ final class Import implements LinkHandler {
   }
 
   private void checkOnceWritten() {
-    if (received && writes == 0) {
+    if (received && writes == 0 && check == null) {
       loop.offloadChore(this::decode, this::install, this::onUnusable);
     }
   }
@@ -219,7 +254,13 @@ final class Import implements LinkHandler {
     }
     storage.install(
         new Snapshot(
-            request.group(), position, 0, state.array(), state.size(), positions.toLongArray()),
+            request.group(),
+            position,
+            0,
+            point,
+            state.array(),
+            state.size(),
+            positions.toLongArray()),
         takeFiles(),
         request.planVersion(),
         checkpoint -> {

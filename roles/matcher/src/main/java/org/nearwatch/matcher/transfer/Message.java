@@ -15,7 +15,7 @@ enum Message {
   /** The source has some, but is busy, loading or behind. */
   LATER,
 
-  /** {@code position, bytes of state}: a snapshot follows. */
+  /** {@code position, bytes of state, the snapshot's point}: a snapshot follows. */
   BEGIN,
 
   /** A chunk of the engine's state. */
@@ -42,7 +42,7 @@ enum Message {
   /** The record at each of those positions, or an empty one if the source cannot read it. */
   LENT;
 
-  static final Format SERVICE = new Format("nearwatch-copies", 2);
+  static final Format SERVICE = new Format("nearwatch-copies", 3);
 
   /** Single bodies go this many at a time, which keeps a message of the longest near the window. */
   static final int SINGLE_BODIES = 64;

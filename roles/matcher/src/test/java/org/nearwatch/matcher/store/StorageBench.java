@@ -96,7 +96,8 @@ public final class StorageBench {
     time("store and sync", 1, () -> fill(fetched));
     List<Checkpoint> checkpoints = new ArrayList<>();
     for (int group = 0; group < GROUPS; group++) {
-      Snapshot snapshot = new Snapshot(group, (long) BODIES * SPACING, 0, RECORD, 1, named(group));
+      Snapshot snapshot =
+          new Snapshot(group, (long) BODIES * SPACING, 0, null, RECORD, 1, named(group));
       checkpoints.add(await(done -> storage.save(snapshot, 1, done, () -> {})));
     }
     List<Segment> segments = storage.bodies().segments();

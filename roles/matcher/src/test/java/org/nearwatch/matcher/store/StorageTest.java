@@ -259,7 +259,8 @@ class StorageTest {
     Frames.write(file, STATE, 0, STATE.length);
     node.disk().writeAtomically(new FileNames("checkpoint").next(), file.array(), file.size());
     restart();
-    storage.save(new Snapshot(2, 60, 90, STATE, STATE.length, new long[0]), 8, _ -> {}, () -> {});
+    storage.save(
+        new Snapshot(2, 60, 90, null, STATE, STATE.length, new long[0]), 8, _ -> {}, () -> {});
     world.runFor(100);
     restart();
 
@@ -655,7 +656,7 @@ class StorageTest {
   }
 
   private static Snapshot snapshot(int group, long position, long... named) {
-    return new Snapshot(group, position, 0, STATE, STATE.length, named);
+    return new Snapshot(group, position, 0, null, STATE, STATE.length, named);
   }
 
   private static long[] range(long first, long last) {

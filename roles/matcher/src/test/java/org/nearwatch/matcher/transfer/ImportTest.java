@@ -92,7 +92,12 @@ class ImportTest {
             Message.SERVICE,
             _ ->
                 (link, _) -> {
-                  link.send(Message.BEGIN.start().varint(100).varint(world.random().nextInt(8)));
+                  link.send(
+                      Message.BEGIN
+                          .start()
+                          .varint(100)
+                          .varint(world.random().nextInt(8))
+                          .bool(false));
                   WireWriter noise = new WireWriter().u8(world.random().nextInt(12));
                   for (int left = world.random().nextInt(8); left > 0; left--) {
                     noise.u8(world.random().nextInt(1 << world.random().nextInt(9)));
@@ -108,7 +113,7 @@ class ImportTest {
   }
 
   private Import.Outcome fetch(long leastPosition) {
-    Import.Request request = new Import.Request(1, leastPosition, 1);
+    Import.Request request = new Import.Request(1, leastPosition, 1, List.of());
     var _ = new Import(targetEnv, targetStorage, source.address(), request, outcomes::add);
     world.await("the import", 120_000, () -> !outcomes.isEmpty());
     return outcomes.removeFirst();
@@ -141,6 +146,7 @@ class ImportTest {
                     group,
                     subscriptions,
                     0,
+                    null,
                     state.array(),
                     state.size(),
                     engine.referencedPositions());
