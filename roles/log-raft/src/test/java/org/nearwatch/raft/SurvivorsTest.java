@@ -37,7 +37,6 @@ class SurvivorsTest {
   }
 
   @Test
-  @KnownBug("a node that rejoins empties its folder first, though it has the only sound frame")
   void aRejoinKeepsAFrameThatIsDamagedOnTheSurvivor() throws IOException {
     try (RealLog log = new RealLog(root)) {
       log.start(0, 1, 2);
@@ -53,16 +52,16 @@ class SurvivorsTest {
       long later = log.write(1);
       log.await("a checkpoint", () -> checkpointed(log, 0) >= later);
       Path damaged = log.folder(0).resolve(TICKS);
-      Path sound = log.folder(1).resolve(TICKS);
+
       byte original = Files.readAllBytes(damaged)[50];
       flip(damaged, 50);
 
       log.start(1);
-      log.await("the rejoin", () -> !Files.exists(sound) || checkpointed(log, 1) >= later);
+      log.await("the rejoin", () -> checkpointed(log, 1) >= later);
+      log.awaitReady(0, 1);
 
-      assertThat(List.of(damaged, sound))
-          .filteredOn(Files::exists)
-          .anySatisfy(file -> assertThat(Files.readAllBytes(file)[50]).isEqualTo(original));
+      log.assertNothingLost(0, 0, 1);
+      assertThat(Files.readAllBytes(damaged)[50]).isEqualTo(original);
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.wire.Bytes;
@@ -32,7 +33,7 @@ record Checkpoint(int version, List<Listed> files, byte[] state) {
   record Listed(String name, long length) {
     /** The position or the ordinal after which the segment begins. */
     long start() {
-      return Long.parseLong(name.substring(name.indexOf('-') + 1));
+      return startOf(name);
     }
   }
 
@@ -44,6 +45,22 @@ record Checkpoint(int version, List<Listed> files, byte[] state) {
   FeedState readState(Settings settings, long salt) {
     return FeedState.read(
         new WireReader(state), version == 1 ? Rules.unnamed(settings) : null, salt);
+  }
+
+  /** The files of one series. */
+  List<Listed> filesOf(String prefix) {
+    return files.stream().filter(file -> file.name().startsWith(prefix)).toList();
+  }
+
+  /** The number with which a file's name ends. */
+  static long startOf(String name) {
+    return Long.parseLong(name.substring(name.lastIndexOf('-') + 1));
+  }
+
+  /** A number as part of a name, so that names sort by it. */
+  static String digits(long number) {
+    String digits = Long.toString(number);
+    return "0".repeat(16 - digits.length()) + digits;
   }
 
   static boolean isSegment(String name) {
@@ -67,6 +84,15 @@ record Checkpoint(int version, List<Listed> files, byte[] state) {
       return Leftovers.unlist(decode(disk.readAll(FILE)), names);
     } catch (IOException | MalformedException e) {
       throw new Ledger.FlawedException(FILE + " is damaged: " + e.getMessage(), List.of());
+    }
+  }
+
+  /** The state in the disk's checkpoint, if that can be read. Blocks. */
+  static @Nullable FeedState ownState(Disk disk) {
+    try {
+      return readOwn(disk).readState(Settings.DEFAULTS, 0);
+    } catch (Ledger.FlawedException | MalformedException e) {
+      return null;
     }
   }
 

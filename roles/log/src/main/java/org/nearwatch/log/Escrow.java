@@ -155,7 +155,7 @@ final class Escrow {
       LOG.error("this node has forked, by entry {}: {}", ledger.state().applied().index(), FORK);
       forks++;
       mending = true;
-      keeper.forked();
+      keeper.forked(position);
       followLedger();
     }
   }

@@ -106,16 +106,15 @@ public final class FeedBackup {
   private Checkpoint checkNewBytes(Checkpoint copied) throws IOException {
     for (Listed listed : copied.files()) {
       String name = listed.name();
-      for (long at = soundBytes.getOrDefault(name, 0L); at < listed.length(); ) {
-        int sound = Segment.soundFrames(env.disk(), name, at, listed.length()).length;
-        if (sound == 0) {
-          try (DiskFile file = env.disk().open(name)) {
-            file.truncate(at);
-          }
-          throw new Segment.DamagedException(name, at);
+      long sound =
+          Segment.soundThrough(
+              env.disk(), name, soundBytes.getOrDefault(name, 0L), listed.length());
+      soundBytes.put(name, sound);
+      if (sound < listed.length()) {
+        try (DiskFile file = env.disk().open(name)) {
+          file.truncate(sound);
         }
-        at += sound;
-        soundBytes.put(name, at);
+        throw new Segment.DamagedException(name, sound);
       }
     }
     return copied;

@@ -3,7 +3,9 @@ package org.nearwatch.log;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,7 @@ final class FeedFetch {
   /** After fetching this much the source has moved on, and it pays to ask it again. */
   private static final long LONG_ROUND_BYTES = 64 << 20;
 
-  /** Hears, off the loop, what is about to be fetched. */
+  /** Hears, off the loop, what is still to be fetched: at first, and after each file. */
   interface Room {
     void make(Checkpoint described, long lackingBytes) throws IOException;
   }
@@ -91,20 +93,30 @@ final class FeedFetch {
         }
       }
     }
-    room.make(described, found.stream().mapToLong(lack -> lack.to() - lack.from()).sum());
+    room.make(described, bytesOf(found));
     return found;
+  }
+
+  private static long bytesOf(Collection<Lack> lacks) {
+    return lacks.stream().mapToLong(lack -> lack.to() - lack.from()).sum();
   }
 
   private void store(Lack lack, WireReader piece) {
     if (piece.remaining() != lack.to() - lack.from()) {
       throw new MalformedException("a piece of " + lack.name() + " has the wrong length");
     }
+    Checkpoint described = Objects.requireNonNull(checkpoint);
+    boolean endsFile = lacks.isEmpty() || !lacks.getFirst().name().equals(lack.name());
+    long lacking = bytesOf(lacks);
     offload(
         () -> {
           try (DiskFile file = env.disk().open(lack.name())) {
             file.append(piece.array(), piece.offset(), piece.remaining());
             // Whoever opens the file next takes what it holds for synced.
             file.sync();
+          }
+          if (endsFile) {
+            room.make(described, lacking);
           }
           return piece.remaining();
         },

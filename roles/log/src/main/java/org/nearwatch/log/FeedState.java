@@ -130,6 +130,14 @@ final class FeedState {
     return leaps.stream().anyMatch(leap -> at > leap.from() && at < leap.to());
   }
 
+  /** How far a feed that had come to this position is the same as this one. */
+  long lastSharedWith(long at) {
+    return leaps.stream()
+        .filter(leap -> at <= leap.to())
+        .mapToLong(Leap::from)
+        .reduce(at, Math::min);
+  }
+
   /** Makes this the state of a backup, which leaps at whichever entry comes next. */
   void detach() {
     applied = Restoration.POINT;
@@ -410,7 +418,7 @@ final class FeedState {
     tickCount = 0;
   }
 
-  private long positionOf(long wanted) {
+  long positionOf(long wanted) {
     long found = wanted;
     for (int i = 0; i < leaps.size() && found > leaps.get(i).from(); i++) {
       found += leaps.get(i).to() - leaps.get(i).from();

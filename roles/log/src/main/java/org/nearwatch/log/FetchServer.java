@@ -1,11 +1,14 @@
 package org.nearwatch.log;
 
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.log.FrameSearch.Wanted;
 
 /**
  * Lets another log node copy this one's state. It closes the link on any request that it cannot
@@ -15,7 +18,8 @@ import org.nearwatch.core.wire.WireWriter;
  *   DESCRIBE  least index, the same for a node in dispute plus 1,
  *             whether a leader should answer                gets a checkpoint of this moment
  *   READ      name, offset, length                          gets those bytes of a segment
- *   FRAMES    name, offset, limit                           gets the sound frames there, if any
+ *   FRAMES    name, offset, limit, where they start         gets those sound frames, if any
+ *   SPARES    the same                                      gets a position, and those of a spare
  * </pre>
  *
  * <p>A node whose own feed is damaged has no state to give, but still answers {@code FRAMES}.
@@ -25,7 +29,7 @@ import org.nearwatch.core.wire.WireWriter;
  * the entries itself.
  */
 final class FetchServer {
-  static final Format SERVICE = new Format("feed-copy", 2);
+  static final Format SERVICE = new Format("feed-copy", 3);
 
   /** As much as a link queues before its sender must pause. */
   static final int PIECE_BYTES = 1 << 20;
@@ -33,7 +37,8 @@ final class FetchServer {
   enum Request {
     DESCRIBE,
     READ,
-    FRAMES
+    FRAMES,
+    SPARES
   }
 
   private final Env env;
@@ -52,36 +57,43 @@ final class FetchServer {
   private void answer(Link link, WireReader in) {
     Ledger open = keeper.ledger();
     Request request = in.oneOf(Request.values());
-    if (open == null && request == Request.FRAMES && keeper.mayServeFiles()) {
-      frames(link, in.string(), in.varlong(), in.varlong());
-      return;
-    }
-    if (open == null || (escrow.isDisputed() && !escrow.vouchesFor(open.lastSynced().point()))) {
+    if (request == Request.SPARES) {
+      Wanted wanted = Wanted.read(in);
+      reply(link, () -> Spares.find(env.disk(), wanted).write(new WireWriter()));
+    } else if (request == Request.FRAMES) {
+      frames(link, open, Wanted.read(in));
+    } else if (open == null || hasNothingAgreed(open)) {
       link.close();
-      return;
-    }
-    switch (request) {
-      case DESCRIBE -> describe(link, open, in.varlong(), in.varlong() - 1, in.bool());
-      case READ -> read(link, open, in.string(), in.varlong(), in.varint());
-      case FRAMES -> {
-        String name = in.string();
-        Segment segment = open.segment(name);
-        long offered = segment == null ? 0 : offered(open, segment);
-        frames(link, name, in.varlong(), Math.min(offered, in.varlong()));
-      }
+    } else if (request == Request.DESCRIBE) {
+      describe(link, open, in.varlong(), in.varlong() - 1, in.bool());
+    } else {
+      read(link, open, in.string(), in.varlong(), in.varint());
     }
   }
 
-  private void frames(Link link, String name, long offset, long limit) {
-    if (!Checkpoint.isSegment(name) || offset < 0 || limit < 0) {
-      link.close();
+  private boolean hasNothingAgreed(Ledger open) {
+    return escrow.isDisputed() && !escrow.vouchesFor(open.lastSynced().point());
+  }
+
+  private void frames(Link link, @Nullable Ledger open, Wanted wanted) {
+    if (open == null ? !keeper.mayServeFiles() : hasNothingAgreed(open)) {
+      link.send(new WireWriter().bytes(new byte[0]));
       return;
     }
-    env.loop()
-        .offload(
-            () -> Segment.soundFrames(env.disk(), name, offset, limit),
-            frames -> link.send(new WireWriter().bytes(frames)),
-            _ -> link.close());
+    long last =
+        open == null || !escrow.isDisputed()
+            ? Long.MAX_VALUE
+            : wanted.isTicks() ? open.lastSynced().position() : open.lastSynced().ordinal();
+    reply(
+        link,
+        () -> {
+          byte[] frames = FrameSearch.find(env.disk(), "", wanted);
+          return new WireWriter().bytes(Segment.framesThrough(frames, end -> end <= last));
+        });
+  }
+
+  private void reply(Link link, Loop.Work<WireWriter> work) {
+    env.loop().offload(work, link::send, _ -> link.close());
   }
 
   private void describe(

@@ -56,6 +56,9 @@ final class Keeper {
     boolean isDisputed();
 
     boolean isShortOfRoom();
+
+    /** Whether the ledger keeps up with the log. */
+    boolean isReady();
   }
 
   private record Waiter(long index, Consumer<LogPoint> done) {}
@@ -81,6 +84,9 @@ final class Keeper {
   private boolean triedDisk;
   private boolean damaged;
   private boolean worthless;
+
+  /** How far a worthless ledger had been vouched for. */
+  private long soundThrough = Long.MAX_VALUE;
 
   /** The damaged ledger's state is sound, and is to be made durable before it is closed. */
   private boolean worthSaving;
@@ -196,8 +202,9 @@ final class Keeper {
     }
   }
 
-  /** The open ledger holds another feed than the other nodes do, so none of it can be kept. */
-  void forked() {
+  /** The open ledger holds another feed than the other nodes do, past this position. */
+  void forked(long vouchedPosition) {
+    soundThrough = Math.max(0, vouchedPosition);
     setAside(Objects.requireNonNull(ledger));
     worthless = true;
     env.loop().execute(this::step);
@@ -266,7 +273,8 @@ final class Keeper {
 
   private void create(Runnable then) {
     long salt = env.loop().random().nextLong();
-    replace(() -> Ledger.create(env.disk(), settings, salt), then);
+    long sound = soundThrough;
+    replace(() -> Ledger.create(env.disk(), settings, salt, sound), then);
   }
 
   private void openOwn() {
@@ -289,7 +297,7 @@ final class Keeper {
     worthSaving = false;
     env.loop()
         .offload(
-            open.checkpoint(0),
+            open.checkpoint(0, /* caughtUp= */ false),
             synced -> {
               busy = false;
               durable = synced.point();
@@ -334,6 +342,7 @@ final class Keeper {
     checkpointAtMillis = env.loop().nowMillis();
     trimmedAtMillis = checkpointAtMillis;
     worthless = false;
+    soundThrough = Long.MAX_VALUE;
     mender.startOver();
     then.run();
     owner.opened(opened);
@@ -401,7 +410,7 @@ final class Keeper {
     checkpointAtMillis = env.loop().nowMillis();
     env.loop()
         .offload(
-            open.checkpoint(owner.unneededPosition(open)),
+            open.checkpoint(owner.unneededPosition(open), owner.isReady()),
             synced -> {
               busy = false;
               complained = false;

@@ -70,10 +70,15 @@ final class Ledger {
     return Math.clamp(keptBytes / 8, SMALLEST_SEGMENT_BYTES, LARGEST_SEGMENT_BYTES);
   }
 
-  /** Deletes whatever the disk holds of a feed, and starts an empty one. Blocks. */
+  /** Starts an empty feed, and makes {@link Spares} of whatever the disk holds of one. Blocks. */
   static Ledger create(Disk disk, Settings settings, long salt) throws IOException {
-    disk.delete(Checkpoint.FILE);
-    disk.syncNames();
+    return create(disk, settings, salt, Long.MAX_VALUE);
+  }
+
+  /** The same, in place of a feed that forked after a position. */
+  static Ledger create(Disk disk, Settings settings, long salt, long soundThrough)
+      throws IOException {
+    Spares.setAside(disk, soundThrough);
     Ledger ledger = new Ledger(disk, settings, salt);
     ledger.discardUnlisted();
     return ledger;
@@ -256,8 +261,9 @@ final class Ledger {
    * Call {@link #synced} with its result. If it finds damage, this ledger is of no more use.
    *
    * @param unneededPosition no matcher needs the feed at or before this
+   * @param caughtUp it has all that any spare could have
    */
-  Loop.Work<Synced> checkpoint(long unneededPosition) {
+  Loop.Work<Synced> checkpoint(long unneededPosition, boolean caughtUp) {
     long forgotten = state.keys().oldest() - 1;
     List<Segment> dropped = new ArrayList<>(keys.trim(forgotten, 0));
     dropped.addAll(ticks.trim(unneededPosition, settings.get(Setting.RETENTION_BYTES)));
@@ -283,6 +289,11 @@ final class Ledger {
       disk.syncNames();
       disk.writeAtomically(Checkpoint.FILE, encoded, encoded.length);
       deleteTrimmed(checkpoint);
+      if (caughtUp) {
+        Spares.dropAll(disk);
+      } else {
+        Spares.dropReplaced(disk, checkpoint);
+      }
       return next;
     };
   }

@@ -11,14 +11,12 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceBoard;
 import org.nearwatch.core.cluster.Role;
-import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Tick;
-import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.ClusterKey;
 
@@ -92,11 +90,8 @@ public final class LogNode implements Node {
 
   /** The last entry that the checkpoint on a node's disk covers, if it can be read. Blocks. */
   public static LogPoint checkpointed(Disk disk) {
-    try {
-      return Checkpoint.readOwn(disk).readState(Settings.DEFAULTS, 0).applied();
-    } catch (Ledger.FlawedException | MalformedException e) {
-      return LogPoint.NONE;
-    }
+    FeedState state = Checkpoint.ownState(disk);
+    return state == null ? LogPoint.NONE : state.applied();
   }
 
   /** Whether it is a full member that hears a leader and keeps up. */
@@ -309,6 +304,11 @@ public final class LogNode implements Node {
           trimming.unneededPosition(
               state.plan(), ledger.ticks().start(), position(), space.isTightHere());
       return isReady() ? own : Math.max(own, trimming.trimmedBy(otherLogs));
+    }
+
+    @Override
+    public boolean isReady() {
+      return LogNode.this.isReady();
     }
 
     @Override

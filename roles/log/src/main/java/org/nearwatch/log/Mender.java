@@ -120,7 +120,10 @@ final class Mender {
             link,
             wish,
             UnaryOperator.identity(),
-            (described, lacking) -> Leftovers.makeRoom(env.disk(), described, lacking + reserve),
+            (described, lacking) -> {
+              Spares.dropReplaced(env.disk(), described);
+              Leftovers.makeRoom(env.disk(), described, lacking + reserve);
+            },
             checkpoint -> {
               refusalsInARow = checkpoint == null && link.wasReached() ? refusalsInARow + 1 : 0;
               if (checkpoint == null) {

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.log.Checkpoint.Listed;
 
 /** One attempt to open a checkpoint's {@link Ledger}, mending the files that are not sound. */
@@ -66,11 +67,17 @@ final class Salvage {
   }
 
   private void patch(List<Listed> files, boolean ownFirst, Consumer<IOException> otherwise) {
+    FeedState state;
+    try {
+      state = checkpoint.readState(settings, 0);
+    } catch (MalformedException e) {
+      otherwise.accept(new IOException(Checkpoint.FILE + " is damaged: " + e.getMessage(), e));
+      return;
+    }
     var _ =
         new Patchwork(
             env,
-            peers,
-            ownFirst,
+            new FrameSources(env, peers, state, ownFirst),
             files,
             failure -> {
               if (failure == null) {

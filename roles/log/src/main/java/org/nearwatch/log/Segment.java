@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
@@ -23,14 +24,15 @@ import org.nearwatch.core.wire.WireReader;
  * </pre>
  *
  * <p>The file has no header: the checkpoint that lists it gives its format's version. Its bytes
- * follow from the feed alone, so two nodes' files of one name differ only in length.
+ * follow from the feed alone, so two nodes' files of one name differ only in length. Their settings
+ * say where a file ends and the next begins.
  *
  * <p>Even an unsynced append can wait for a slow disk's journal, so the loop only queues frames.
  * Whoever needs them in the file writes them out first. The calls that throw {@link IOException}
  * block, and any thread may make them; the others belong to the loop.
  */
 final class Segment {
-  private static final int HEADER_BYTES = 24;
+  static final int HEADER_BYTES = 24;
 
   /** A read takes at most this much too many, and a gigabyte needs 256 KiB of marks. */
   private static final int MARK_EVERY_BYTES = 64 << 10;
@@ -248,20 +250,66 @@ final class Segment {
     }
   }
 
+  /** The offset at which the sound frames end that follow {@code from}, up to {@code limit}. */
+  static long soundThrough(Disk disk, String name, long from, long limit) throws IOException {
+    long at = from;
+    for (int sound = 1; sound > 0 && at < limit; at += sound) {
+      sound = soundFrames(disk, name, at, limit).length;
+    }
+    return at;
+  }
+
+  static boolean isSoundAt(DiskFile file, long offset) {
+    return parse(readFrame(file, offset, file.size() - offset), (_, _, _) -> {}) > 0;
+  }
+
+  /** The start that is named by a header at this offset. */
+  static long startAt(byte[] data, int at) {
+    return Bytes.getLong(data, at + 8);
+  }
+
+  static long endAt(byte[] data, int at) {
+    return Bytes.getLong(data, at + 16);
+  }
+
+  /** Where the last of some sound frames ends. */
+  static long endOf(byte[] frames) {
+    long[] last = {0};
+    parse(frames, (_, end, _) -> last[0] = end);
+    return last[0];
+  }
+
+  /** The first of these frames, as far as they are sound and their ends are wanted. */
+  static byte[] framesThrough(byte[] frames, LongPredicate wantedEnd) {
+    int[] length = {0};
+    parse(
+        frames,
+        (_, end, payload) -> {
+          if (payload.offset() == length[0] + HEADER_BYTES && wantedEnd.test(end)) {
+            length[0] = payload.offset() + payload.remaining();
+          }
+        });
+    return Arrays.copyOf(frames, length[0]);
+  }
+
   /** Passes on the sound frames of one read, and returns their bytes. */
   private static WireReader readRun(DiskFile file, long from, long limit, Frames frames) {
     long left = Math.min(limit, file.size()) - from;
     byte[] data = readOrNothing(file, from, Math.min(SCAN_BYTES, left));
     int sound = parse(data, frames);
-    if (sound == 0 && left >= HEADER_BYTES) {
+    if (sound == 0) {
       // The first frame may be longer than that read, or lie before the sector that failed it.
-      byte[] header = readOrNothing(file, from, HEADER_BYTES);
-      long claimed =
-          header.length == 0 ? 0 : HEADER_BYTES + Integer.toUnsignedLong(Bytes.getInt(header, 4));
-      data = readOrNothing(file, from, claimed <= left ? claimed : 0);
+      data = readFrame(file, from, left);
       sound = parse(data, frames);
     }
     return new WireReader(data, 0, sound);
+  }
+
+  private static byte[] readFrame(DiskFile file, long from, long mostBytes) {
+    byte[] header = readOrNothing(file, from, mostBytes >= HEADER_BYTES ? HEADER_BYTES : 0);
+    long claimed =
+        header.length == 0 ? 0 : HEADER_BYTES + Integer.toUnsignedLong(Bytes.getInt(header, 4));
+    return readOrNothing(file, from, claimed <= mostBytes ? claimed : 0);
   }
 
   private static byte[] readOrNothing(DiskFile file, long from, long count) {
@@ -306,9 +354,7 @@ final class Segment {
         break;
       }
       frames.frame(
-          Bytes.getLong(data, at + 8),
-          Bytes.getLong(data, at + 16),
-          new WireReader(data, at + HEADER_BYTES, size));
+          startAt(data, at), endAt(data, at), new WireReader(data, at + HEADER_BYTES, size));
       at += HEADER_BYTES + size;
     }
     return at;

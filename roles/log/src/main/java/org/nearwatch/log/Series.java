@@ -65,8 +65,7 @@ final class Series {
   /** Adds a frame, with no use of the disk. */
   void add(long start, long end, byte[] payload, int length) {
     if (segments.isEmpty() || segments.getLast().length() >= segmentBytes) {
-      String digits = Long.toString(start);
-      segments.add(new Segment(disk, prefix + "0".repeat(16 - digits.length()) + digits));
+      segments.add(new Segment(disk, prefix + Checkpoint.digits(start)));
     }
     segments.getLast().append(start, end, payload, length);
   }

@@ -160,6 +160,19 @@ class KeepingTest {
   }
 
   @Test
+  void aNodeThatRejoinsNeedsNoRoomForTwoFeeds() {
+    long end = write(10_000);
+    machine.disk().setCapacityBytes(machine.disk().usedBytes() * 3 / 2);
+    machine.kill();
+    log.consensus().rejoin(victim.address());
+    log.start(victim);
+    log.awaitReady();
+
+    assertThat(log.figure(victim, "feed_copies_total")).isOne();
+    assertThat(read(end - 1, end).records.keySet()).containsExactly(end);
+  }
+
+  @Test
   void aNodeWhoseOwnFeedHasFilledItsDiskTrimsItOnceItMay() {
     log.propose(Samples.firstPlan());
     write(10_000);

@@ -39,6 +39,7 @@ public final class ModelConsensus {
   private final Set<Address> slow = new HashSet<>();
   private final Set<Address> deceived = new HashSet<>();
   private final Set<Address> heldBack = new HashSet<>();
+  private final Set<Address> rejoining = new HashSet<>();
   private BiConsumer<LogPoint, byte[]> witness = (_, _) -> {};
   private long firstIndex;
   private long term;
@@ -91,6 +92,11 @@ public final class ModelConsensus {
     heldBack.add(address);
   }
 
+  /** Has a node give up its state when it next starts, as after a forced recovery. */
+  void rejoin(Address address) {
+    rejoining.add(address);
+  }
+
   public long nextIndex() {
     return firstIndex + log.size();
   }
@@ -115,7 +121,9 @@ public final class ModelConsensus {
     Member(Env env, Address address, Replica replica) {
       this.address = address;
       this.replica = replica;
-      env.loop().execute(() -> reach(firstIndex - 1));
+      Runnable begin = () -> reach(firstIndex - 1);
+      reaching = rejoining.remove(address);
+      env.loop().execute(reaching ? () -> replica.reset(begin) : begin);
       env.loop().every(POLL_MILLIS, this::poll);
     }
 

@@ -9,9 +9,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.feed.Outcome;
 import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimNode;
 import org.nearwatch.testkit.SimWorld;
@@ -75,6 +77,102 @@ class RotTest {
     }
 
     machine(leader).disk().flipBit(TICKS, 50, 3);
+    assertWhole(TICKS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {Checkpoint.TICKS, Checkpoint.KEYS})
+  void aNodeThatRejoinsKeepsTheOnlySoundFrameThroughACrash(String series) throws IOException {
+    String name = series + "0".repeat(16);
+    fill(name);
+    NodeSpec rejoining = followers.getFirst();
+    log.specs().forEach(node -> machine(node).cutPower());
+    machine(leader).disk().flipBit(name, 50, 3);
+    machine(followers.getLast()).replaceDisk(new SimDisk());
+    for (int changes = 0; changes < 30; changes++) {
+      log.consensus().rejoin(rejoining.address());
+      machine(rejoining).disk().crashAfter(changes, machine(rejoining)::cutPower);
+      log.start(rejoining);
+      world.runFor(200);
+      machine(rejoining).disk().crashAfter(0, null);
+      machine(rejoining).cutPower();
+    }
+    log.specs().forEach(log::start);
+
+    assertWhole(name);
+    world.runFor(15_000);
+    assertThat(machine(rejoining).disk().list()).noneMatch(file -> file.startsWith("spare"));
+  }
+
+  @Test
+  void aNodeThatRejoinsGivesNoKeyOfALostHistory() throws IOException {
+    fill(KEYS);
+    NodeSpec rejoining = followers.getFirst();
+    log.specs().forEach(node -> machine(node).cutPower());
+    SimDisk before = machine(leader).disk().copy();
+    log.specs().forEach(log::start);
+    log.awaitReady();
+    long lostFrom = log.consensus().nextIndex();
+    log.append(posts("lost", 1));
+    log.append(posts("lost too", 1));
+    world.runFor(1500);
+    log.specs().forEach(node -> machine(node).cutPower());
+    log.consensus().loseFrom(lostFrom);
+    log.consensus().leap();
+    for (NodeSpec survivor : List.of(leader, followers.getLast())) {
+      machine(survivor).replaceDisk(before.copy());
+      log.start(survivor);
+    }
+    log.restartWriter();
+    log.append(posts("kept", 1));
+    world.runFor(135_000);
+    for (NodeSpec survivor : List.of(leader, followers.getLast())) {
+      machine(survivor).cutPower();
+      machine(survivor).disk().flipBit(KEYS, machine(survivor).disk().readAll(KEYS).length - 1, 3);
+    }
+    log.consensus().rejoin(rejoining.address());
+    log.specs().forEach(log::start);
+    world.runFor(10_000);
+
+    assertThat(log.status(leader).troubles()).singleElement().asString().contains(KEYS);
+  }
+
+  @Test
+  void nodesWhoseFilesEndAtOtherPlacesMendEachOther() throws IOException {
+    NodeSpec odd = followers.getFirst();
+    Settings small = Settings.DEFAULTS.with(Setting.RETRY_WINDOW_POSITIONS, 16_000);
+    machine(odd).kill();
+    log.start(odd, small);
+    fill(KEYS);
+    log.specs().forEach(node -> machine(node).cutPower());
+    String second =
+        machine(odd).disk().list().stream()
+            .filter(name -> name.startsWith(Checkpoint.KEYS))
+            .toList()
+            .get(1);
+    machine(odd).disk().flipBit(second, 50, 3);
+    machine(leader).disk().flipBit(KEYS, sound.length - 50, 3);
+    machine(followers.getLast()).disk().flipBit(KEYS, sound.length - 50, 3);
+    assertThat(machine(odd).disk().readAll(KEYS)).hasSizeLessThan(sound.length / 2);
+    log.specs().forEach(log::start);
+
+    log.awaitReady();
+    assertThat(log.append(List.of(Samples.post("0 0"), Samples.post("7 999"))))
+        .extracting(Outcome::position)
+        .containsExactly(1L, end);
+  }
+
+  @Test
+  void checkpointsThatCannotBeReadForAWhileOnAllThreeCostNothing() throws IOException {
+    fill(TICKS);
+    for (NodeSpec node : log.specs()) {
+      machine(node).cutPower();
+      machine(node).disk().failReads(Checkpoint.FILE);
+      log.start(node);
+    }
+    world.runFor(10_000);
+    log.specs().forEach(node -> machine(node).disk().failReads(null));
+
     assertWhole(TICKS);
   }
 

@@ -144,7 +144,7 @@ class RulesTest {
     }
 
     void restart(int window) throws IOException {
-      ledger.checkpoint(0).call();
+      ledger.checkpoint(0, /* caughtUp= */ true).call();
       Checkpoint stored = Checkpoint.decode(disk.readAll(Checkpoint.FILE));
       ledger = Ledger.open(disk, settings(window), window, stored);
     }

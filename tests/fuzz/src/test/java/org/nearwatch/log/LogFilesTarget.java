@@ -172,6 +172,11 @@ public final class LogFilesTarget implements Target {
     }
 
     @Override
+    public boolean isReady() {
+      return true;
+    }
+
+    @Override
     public boolean isDisputed() {
       return false;
     }

@@ -1,0 +1,111 @@
+package org.nearwatch.log;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.io.DiskFile;
+import org.nearwatch.core.wire.Bytes;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * Finds sound frames in files that may be damaged, and may end at other places than the asker's. No
+ * ledger need be open. Every call blocks.
+ */
+final class FrameSearch {
+  /** As much as one call of the system reads. */
+  private static final int SCAN_BYTES = 1 << 20;
+
+  private static final int SECTOR_BYTES = 512;
+
+  /**
+   * The frames that follow a position or an ordinal.
+   *
+   * @param name the asker's file, in which they would begin at {@code offset} and end by {@code
+   *     limit}
+   */
+  record Wanted(String name, long offset, long limit, long after) {
+    boolean isTicks() {
+      return name.startsWith(Checkpoint.TICKS);
+    }
+
+    /** What is left once these have come. */
+    Wanted past(byte[] frames) {
+      return new Wanted(name, offset + frames.length, limit, Segment.endOf(frames));
+    }
+
+    WireWriter write(WireWriter out) {
+      return out.string(name).varint(offset).varint(limit).varint(after);
+    }
+
+    static Wanted read(WireReader in) {
+      Wanted wanted = new Wanted(in.string(), in.varlong(), in.varlong(), in.varlong());
+      if (!Checkpoint.isSegment(wanted.name) || wanted.offset < 0 || wanted.limit < wanted.offset) {
+        throw new MalformedException("frames are wanted from no part of a segment");
+      }
+      return wanted;
+    }
+  }
+
+  private FrameSearch() {}
+
+  /** About a megabyte of them, or none, from the files whose names have this prefix. */
+  static byte[] find(Disk disk, String prefix, Wanted wanted) throws IOException {
+    byte[] there =
+        Segment.soundFrames(disk, prefix + wanted.name(), wanted.offset(), wanted.limit());
+    if (there.length > 0 && Segment.startAt(there, 0) == wanted.after()) {
+      return there;
+    }
+    String series = prefix + (wanted.isTicks() ? Checkpoint.TICKS : Checkpoint.KEYS);
+    // Two, since files that were being fetched may lie among those that the node had.
+    List<String> nearest =
+        disk.list().reversed().stream()
+            .filter(
+                name ->
+                    name.startsWith(series)
+                        && Checkpoint.isSegment(name.substring(prefix.length())))
+            .filter(name -> Checkpoint.startOf(name) <= wanted.after())
+            .limit(2)
+            .toList();
+    for (String name : nearest) {
+      long at = offsetOf(disk, name, 0, start -> start == wanted.after());
+      if (at >= 0) {
+        return Segment.soundFrames(disk, name, at, at + wanted.limit() - wanted.offset());
+      }
+    }
+    return new byte[0];
+  }
+
+  /** Where the first sound frame with such a start begins, at or past {@code from}; or -1. */
+  static long offsetOf(Disk disk, String name, long from, LongPredicate test) throws IOException {
+    try (DiskFile file = disk.open(name)) {
+      for (long at = from; at < file.size(); at += SCAN_BYTES) {
+        byte[] data = new byte[(int) Math.min(SCAN_BYTES + Segment.HEADER_BYTES, file.size() - at)];
+        readWhatCanBe(file, at, data, 0, data.length);
+        for (int i = 0; i + Segment.HEADER_BYTES < data.length; i++) {
+          long start = Segment.startAt(data, i);
+          if (test.test(start)
+              && Segment.endAt(data, i) > start
+              && Bytes.getInt(data, i + Integer.BYTES) > 0
+              && Segment.isSoundAt(file, at + i)) {
+            return at + i;
+          }
+        }
+      }
+    }
+    return -1;
+  }
+
+  private static void readWhatCanBe(DiskFile file, long offset, byte[] into, int from, int count) {
+    try {
+      file.read(offset + from, into, from, count);
+    } catch (IOException e) {
+      if (count > SECTOR_BYTES) {
+        readWhatCanBe(file, offset, into, from, count / 2);
+        readWhatCanBe(file, offset, into, from + count / 2, count - count / 2);
+      }
+    }
+  }
+}

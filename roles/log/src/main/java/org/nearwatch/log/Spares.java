@@ -1,0 +1,145 @@
+package org.nearwatch.log;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.io.DiskFile;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.log.Checkpoint.Listed;
+
+/**
+ * The segments of a feed that this node has given up. One may have the only sound copy of a frame,
+ * so it stays until its replacement is durable and has been checked. Its name says to what position
+ * that feed had come. Every call blocks.
+ */
+final class Spares {
+  private static final String PREFIX = "spare-";
+  private static final Pattern SPARE = Pattern.compile(PREFIX + "\\d{16}-(ticks|keys)-\\d{16}");
+
+  /** The checkpoint takes such a name first, so that a crash leaves the rest to be done again. */
+  private static final Pattern MARK = Pattern.compile(PREFIX + "\\d{16}-");
+
+  private static final int MARK_LENGTH = PREFIX.length() + 17;
+
+  /** Frames of a feed that ended at a position. It may have gone on in a history that is lost. */
+  record Found(long position, byte[] frames) {
+    static final Found NOTHING = new Found(0, new byte[0]);
+
+    WireWriter write(WireWriter out) {
+      return out.varint(position).bytes(frames);
+    }
+
+    static Found read(WireReader in) {
+      return new Found(in.varlong(), in.bytes());
+    }
+  }
+
+  private Spares() {}
+
+  /**
+   * Leaves the disk with no checkpoint, and makes spares of its segments.
+   *
+   * @param soundThrough what follows this position is of a fork
+   */
+  static void setAside(Disk disk, long soundThrough) throws IOException {
+    List<String> names = disk.list();
+    String mark = names.stream().filter(MARK.asMatchPredicate()).findAny().orElse(null);
+    if (mark == null) {
+      mark = PREFIX + Checkpoint.digits(Math.min(soundThrough, position(disk, names))) + "-";
+    }
+    if (names.contains(Checkpoint.FILE)) {
+      disk.rename(Checkpoint.FILE, mark);
+    }
+    disk.syncNames();
+    for (String name : names) {
+      if (Checkpoint.isSegment(name)
+          && (!names.contains(mark + name) || size(disk, name) > size(disk, mark + name))) {
+        disk.rename(name, mark + name);
+      }
+    }
+    disk.syncNames();
+    disk.delete(mark);
+  }
+
+  private static long position(Disk disk, List<String> names) {
+    FeedState state = Checkpoint.ownState(disk);
+    return state != null
+        ? state.position()
+        : names.stream()
+            .filter(name -> Checkpoint.isSegment(name) && name.startsWith(Checkpoint.TICKS))
+            .mapToLong(Checkpoint::startOf)
+            .max()
+            .orElse(0);
+  }
+
+  private static long size(Disk disk, String name) throws IOException {
+    try (DiskFile file = disk.open(name)) {
+      return file.size();
+    }
+  }
+
+  static Found find(Disk disk, FrameSearch.Wanted wanted) throws IOException {
+    for (String mark :
+        all(disk).reversed().stream()
+            .map(name -> name.substring(0, MARK_LENGTH))
+            .distinct()
+            .toList()) {
+      byte[] frames = FrameSearch.find(disk, mark, wanted);
+      if (frames.length > 0) {
+        return new Found(Checkpoint.startOf(mark.substring(0, MARK_LENGTH - 1)), frames);
+      }
+    }
+    return Found.NOTHING;
+  }
+
+  /**
+   * Deletes each spare that a checkpoint has trimmed, or has in whole and sound files on this disk.
+   * So a node never needs room for two feeds. The last of a series stays, since nothing says where
+   * it ends.
+   */
+  static void dropReplaced(Disk disk, Checkpoint checkpoint) throws IOException {
+    List<String> spares = all(disk);
+    for (int at = 1; at < spares.size(); at++) {
+      String spare = spares.get(at - 1);
+      String series = spare.substring(0, spare.lastIndexOf('-'));
+      if (spares.get(at).startsWith(series)
+          && areSound(
+              disk,
+              checkpoint.filesOf(series.substring(MARK_LENGTH)),
+              Checkpoint.startOf(spare),
+              Checkpoint.startOf(spares.get(at)))) {
+        // A fetch syncs the bytes of a file, but not its name.
+        disk.syncNames();
+        disk.delete(spare);
+      }
+    }
+  }
+
+  private static boolean areSound(Disk disk, List<Listed> files, long after, long through)
+      throws IOException {
+    if (files.isEmpty() || files.getLast().start() < through) {
+      return false;
+    }
+    for (int at = files.size() - 2; at >= 0; at--) {
+      Listed file = files.get(at);
+      if (file.start() < through
+          && files.get(at + 1).start() > after
+          && Segment.soundThrough(disk, file.name(), 0, file.length()) < file.length()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  static void dropAll(Disk disk) throws IOException {
+    for (String spare : all(disk)) {
+      disk.delete(spare);
+    }
+  }
+
+  private static List<String> all(Disk disk) throws IOException {
+    return disk.list().stream().filter(SPARE.asMatchPredicate()).toList();
+  }
+}
