@@ -122,15 +122,19 @@ final class Ledger {
   private void load(Checkpoint checkpoint, long salt, List<Checkpoint.Listed> known)
       throws IOException {
     state = checkpoint.readState(settings, salt);
+    OldWindow oldWindow = new OldWindow();
+    Segment.Frames keyFrames =
+        (start, end, rows) -> {
+          oldWindow.sawFrame(start);
+          state.keys().read(start, end, rows);
+        };
     String damage = null;
     List<Checkpoint.Listed> damaged = new ArrayList<>();
     List<Checkpoint.Listed> files = checkpoint.files();
     for (Checkpoint.Listed listed : files.subList(assumeOldTicks(files, known), files.size())) {
       Series series = keys.owns(listed.name()) ? keys : ticks;
       Segment.Frames frames =
-          damage != null
-              ? (_, _, _) -> {}
-              : series.equals(keys) ? state.keys()::read : this::checkTick;
+          damage != null ? (_, _, _) -> {} : series.equals(keys) ? keyFrames : this::checkTick;
       if (!series.load(listed, frames)) {
         damaged.add(listed);
         damage =
@@ -144,6 +148,9 @@ final class Ledger {
         || keys.end() != state.ordinal()
         || !chainsTo(state.checksum())) {
       throw new MalformedException("its files do not end where its state does");
+    }
+    if (checkpoint.version() == 1) {
+      oldWindow.require(state.rules().retryWindow(), checkpoint, state.ordinal());
     }
     for (Segment segment : segments()) {
       segment.sync();
