@@ -18,4 +18,4 @@ start of a whole cluster, and nine bytes in each greeting. The simulated network
 
 Ratis's client has no place for a header. So a restored log's first peers take their ids from the backup's `raft.seed`, and `PortGuard` turns away what
 is meant for another peer. That does not part two restores of one backup. Mixing the log nodes' addresses in would, but one address that is mended
-between two nodes' first starts would then split the log.
+between two nodes' first starts would then split the log. So [the nodes draw an id at the gate](bug-restores-share-peers.md).

@@ -14,6 +14,16 @@ record ClusterId(long number) implements Comparable<ClusterId> {
     return new ClusterId(random.nextLong() | 1);
   }
 
+  /** An id for one restore of the backup that has this one. The upper half is the backup's. */
+  ClusterId drawRestored(RandomGenerator random) {
+    return new ClusterId(backup() << Integer.SIZE | Integer.toUnsignedLong(random.nextInt()) | 1);
+  }
+
+  /** What the ids of all restores of one backup share. */
+  long backup() {
+    return number >>> Integer.SIZE;
+  }
+
   boolean isKnown() {
     return number != 0;
   }

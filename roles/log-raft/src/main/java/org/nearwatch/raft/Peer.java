@@ -23,7 +23,8 @@ record Peer(String id, Address address) {
 
   /**
    * This founder in a restored log. Ratis's requests name no cluster, so its peers' ids must differ
-   * from those of the log that was backed up, which may still call this address.
+   * from those of the log that was backed up, and of its other restores, which may still call this
+   * address.
    */
   Peer restoredIn(ClusterId cluster) {
     return new Peer(name() + "_" + Long.toHexString(cluster.number() & ~1L), address);

@@ -2,6 +2,7 @@ package org.nearwatch.raft;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -248,19 +249,20 @@ final class PeerStore {
   private void sprout() throws IOException {
     ClusterId restored = Seed.read(disk);
     if (restored != null && peer == null) {
-      cluster = restored;
-      write(
-          founders.stream()
-              .filter(each -> each.name().equals(name))
-              .findAny()
-              .orElseThrow()
-              .restoredIn(restored),
-          Restoration.POINT);
+      becomeRestored(restored.drawRestored(new SecureRandom()));
     }
     if (restored != null) {
       disk.delete(Seed.FILE);
       disk.syncNames();
     }
+  }
+
+  /** Only for a restored folder that has not been part of a log yet. */
+  synchronized void becomeRestored(ClusterId of) throws IOException {
+    cluster = of;
+    Peer founder =
+        founders.stream().filter(each -> each.name().equals(name)).findAny().orElseThrow();
+    write(founder.restoredIn(of), Restoration.POINT);
   }
 
   private void readPeer(boolean mayGiveUp) throws IOException {

@@ -265,6 +265,10 @@ final class RaftConsensus implements Consensus {
         ClusterId cluster = heard.isKnown() ? heard : ClusterId.draw(loop.random());
         replaceDisk(Peer.founder(self), cluster, this::inspect);
       }
+      case StartGate.JoinRestore(ClusterId cluster) -> {
+        leaveGate();
+        offLoop(() -> store.becomeRestored(cluster), this::inspect);
+      }
       case StartGate.Rejoin(String reason, ClusterId cluster, List<Peer> known, LogPoint best) -> {
         Peer fresh = Peer.successor(self, known, loop.random().nextLong());
         LOG.warn("{}: rejoining the log as {} at {}", reason, fresh.id(), fresh.address());

@@ -10,7 +10,8 @@ import org.nearwatch.core.wire.WireWriter;
 
 /**
  * The file that tells a log node that its folder was restored from a backup, and is not to be
- * emptied. It holds the id of the new log, and no address. The first start deletes it.
+ * emptied. It holds an id, from which that of the new log is drawn, and no address. The first start
+ * deletes it.
  */
 public final class Seed {
   public static final String FILE = "raft.seed";

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.log.LogPoint;
+import org.nearwatch.log.Restoration;
 
 /**
  * What a log node has promised, by its disk or its running server.
@@ -28,6 +29,11 @@ record Standing(@Nullable Peer peer, long term, LogPoint end, List<Peer> members
   /** Whether it has never heard of an election. */
   boolean isBlank() {
     return term == 0 && end.equals(LogPoint.NONE);
+  }
+
+  /** Whether it has a backup's state, and has not heard of an election since. */
+  boolean isJustRestored() {
+    return term == Restoration.POINT.term() && end.equals(Restoration.POINT);
   }
 
   void write(WireWriter out) {

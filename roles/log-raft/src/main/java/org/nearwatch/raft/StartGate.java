@@ -46,6 +46,9 @@ final class StartGate {
   /** Take the founder's peer on an empty disk, and ask again. Draw the id if it is unknown. */
   record Found(ClusterId cluster) implements Verdict {}
 
+  /** Take this id, which another node has drawn for the same restore, and ask again. */
+  record JoinRestore(ClusterId cluster) implements Verdict {}
+
   /** Empty the disk, take a new peer, and have the leader swap it in. */
   record Rejoin(String reason, ClusterId cluster, List<Peer> known, LogPoint floor)
       implements Verdict {}
@@ -74,13 +77,20 @@ final class StartGate {
     noteHolder(holders, self.name(), own, cluster);
     answers.forEach(
         (name, answer) -> noteHolder(holders, name, answer.standing(), answer.cluster()));
-    if (holders.size() > 1) {
-      return disagree(holders.values());
-    }
-    ClusterId common = holders.isEmpty() ? ClusterId.UNKNOWN : holders.firstKey();
-
     List<Standing> all = new ArrayList<>(List.of(own));
     answers.values().forEach(answer -> all.add(answer.standing()));
+    ClusterId common = holders.isEmpty() ? ClusterId.UNKNOWN : holders.firstKey();
+    if (holders.size() > 1) {
+      if (common.backup() != holders.lastKey().backup()
+          || !all.stream().allMatch(each -> each.isBlank() || each.isJustRestored())) {
+        return disagree(holders.values());
+      }
+      // Each has drawn an id for this restore, and all take the least.
+      return own.isJustRestored() && !cluster.equals(common)
+          ? new JoinRestore(common)
+          : new Wait("waiting for the restored log nodes to agree on an id");
+    }
+
     Standing best =
         all.stream()
             .max(Comparator.comparing(Standing::countedEnd).thenComparing(Standing::isMember))

@@ -70,8 +70,8 @@ final class Revival {
             if (!same) {
               throw new IllegalStateException(
                   ("the log has lost acknowledged writes: at position %d it has another feed than"
-                       + " this node has seen. Start this node again, and if that repeats, on an"
-                       + " empty folder")
+                          + " this node has seen. Start this node again, and if that repeats, on an"
+                          + " empty folder")
                       .formatted(seen.position()));
             }
           }
