@@ -64,7 +64,7 @@ class OldWindowTest implements FeedState.Effects {
 
   /** Its state lacks the rules, the oldest key, two checksums and the trail. */
   private Checkpoint checkpointOfFirstVersion() throws IOException {
-    Checkpoint now = ledger.checkpoint(0).call().checkpoint();
+    Checkpoint now = ledger.checkpoint(0, /* caughtUp= */ true).call().checkpoint();
     WireReader in = new WireReader(now.state());
     var _ = Rules.read(in);
     in.varlong();
