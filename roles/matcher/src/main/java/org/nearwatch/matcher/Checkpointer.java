@@ -172,6 +172,9 @@ final class Checkpointer {
         copies.all().stream()
             .filter(copy -> copy.isRunning() && (copy.isExact() || storage.isFailing()))
             .toList();
+    if (copies.all().stream().noneMatch(Copy::isRunning)) {
+      storage.forgetRefusedCheckpoint();
+    }
     for (Copy copy : running) {
       if (copy.caughtUp && !copy.hasOwnCheckpoint) {
         return copy;

@@ -180,6 +180,35 @@ class DamageTest {
   }
 
   @Test
+  void aMatcherThatWasEmptiedWhileItsDiskFailedDoesNotCountAsFailingForEver() {
+    cluster.setLoaded(false);
+    cluster.world.runFor(3000);
+    cluster.change(new Step.AddCopy(1, "m3", "test"));
+    cluster.awaitCopies();
+    disk("m3").setCapacityBytes(0);
+    cluster.change(new Step.SetCopies(2));
+    cluster.await("the disk to be named", () -> cluster.figure("m3", "disk_failing") == 1);
+    cluster.change(new Step.DropCopy(1, "m3", false));
+    cluster.await("the copy to go", () -> cluster.figure("m3", "copies") == 0);
+
+    disk("m3").setCapacityBytes(SimDisk.AMPLE_BYTES);
+    cluster.await("the disk to be cleared", () -> cluster.figure("m3", "disk_failing") == 0);
+  }
+
+  @Test
+  void aWriteThatHangsIsNamed() {
+    cluster.stopWatching();
+    cluster.setLoaded(false);
+    cluster.world.runFor(3000);
+    cluster.change(new Step.AddCopy(1, "m3", "test"));
+    disk("m3").setSlowestMillis(1_000_000_000);
+
+    cluster.await("the hang to be named", () -> cluster.figure("m3", "disk_failing") == 1);
+    assertThat(cluster.figure("m3", "body_disk_reads_total")).isZero();
+    assertThat(cluster.status("m3").troubles()).asString().contains("does not answer");
+  }
+
+  @Test
   void filesOfBodiesThatCannotBeReadAtTheStartAreKeptAndTriedAgain() {
     restartAtRest();
     cluster.node("m2").kill();

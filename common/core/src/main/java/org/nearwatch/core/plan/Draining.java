@@ -39,6 +39,12 @@ public final class Draining {
       obstacles.add(onTooFewHosts + " groups are on fewer than " + copies.hostsWanted() + " hosts");
     }
     Roster.Sighting own = roster.get(name);
+    if (held == 0 && own != null && own.up()) {
+      int spares = own.status().liveGroups().length + own.status().comingGroups().length;
+      if (spares > 0) {
+        obstacles.add("it still has " + spares + " groups that no other matcher has whole");
+      }
+    }
     if (plan.planner().equals(name) || (own != null && own.up() && own.status().leader())) {
       obstacles.add("it leads");
     }

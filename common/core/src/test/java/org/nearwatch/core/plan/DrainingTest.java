@@ -41,6 +41,19 @@ class DrainingTest {
   }
 
   @Test
+  void aMatcherMustHaveHandedOverWhatThePlanHasTakenFromIt() throws Exception {
+    put("a", Role.MATCHER, true);
+    put("b", Role.MATCHER, false);
+    apply(new Step.AddLane(new Branch.Leaf(1), List.of(List.of("b"))));
+    var status = new NodeStatus.Builder(plan.members().get("a").node()).liveGroups(new int[] {1});
+    roster.sightings().put("a", new Roster.Sighting(status.build(), 0));
+    assertThat(obstacles("a")).singleElement().asString().contains("no other matcher has whole");
+
+    hear("a", false, 0);
+    assertThat(obstacles("a")).isEmpty();
+  }
+
+  @Test
   void twoDrainingGatewaysCannotStandInForEachOther() throws Exception {
     put("a", Role.GATEWAY, true);
     put("b", Role.GATEWAY, true);

@@ -120,7 +120,11 @@ final class Compactor {
             usage ->
                 usage.segment().hasFailed()
                     || Math.floorMod(usage.segment().name().hashCode() + round, SCRUB_ROUNDS) == 0)
-        .map(usage -> usage.segment().copy(usage.needed(), (_, _, _, _) -> {}))
+        .map(
+            usage -> {
+              usage.segment().verifyIndexes();
+              return usage.segment().copy(usage.needed(), (_, _, _, _) -> {});
+            })
         .toList();
   }
 

@@ -44,7 +44,7 @@ public final class Segment implements BodySource {
 
   private final int recordBytes;
   private final int fileBytes;
-  private final boolean lacksAnIndex;
+  private volatile boolean lacksAnIndex;
 
   /** Set by whichever thread fails to read a body, until the file has been verified. */
   private volatile boolean failed;
@@ -207,6 +207,15 @@ public final class Segment implements BodySource {
   /** Whether one more fault could hide all its bodies, so that it should be written again. */
   boolean lacksAnIndex() {
     return lacksAnIndex;
+  }
+
+  /** Blocks. Reads both indexes, which nothing else does until the next start. */
+  void verifyIndexes() {
+    try {
+      lacksAnIndex |= Frames.read(file, 0).remaining() != Frames.readLast(file).remaining();
+    } catch (IOException | MalformedException e) {
+      lacksAnIndex = true;
+    }
   }
 
   boolean hasFailed() {

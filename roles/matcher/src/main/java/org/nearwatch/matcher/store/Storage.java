@@ -354,6 +354,11 @@ public final class Storage {
     return failing || bodies.isFailing();
   }
 
+  /** No copy is left whose checkpoint could show the disk mended, so the next fetch must. */
+  public void forgetRefusedCheckpoint() {
+    failing = false;
+  }
+
   /** Whether a write has just been refused, even one of a fetch, which nothing here waits for. */
   public boolean hasJustFailed() {
     return bodies.writes().hasFailedWithin(FAILED_MILLIS);

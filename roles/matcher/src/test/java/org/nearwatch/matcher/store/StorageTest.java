@@ -403,6 +403,22 @@ class StorageTest {
     assertStored(range(1, 100));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rotInEitherIndexIsFoundAndMendedByTheScrub(boolean second) throws IOException {
+    put(1, 100);
+    save(1, 100, range(1, 100));
+    String name = node.disk().list().getFirst();
+    node.disk().flipBit(name, second ? node.disk().readAll(name).length - 20 : 20, 0);
+
+    for (int round = 0; round <= 64; round++) {
+      assertThat(compact(100)).isEmpty();
+    }
+    assertThat(node.disk().list()).doesNotContain(name);
+    restart();
+    assertStored(range(1, 100));
+  }
+
   @Test
   void aFileOfVersion1GainsASecondIndex() throws IOException {
     WireWriter index = new Format("nearwatch-bodies", 1).write(new WireWriter());
