@@ -311,7 +311,7 @@ paths:
   /v1/groups/{groups}/give-up:
     post:
       operationId: giveUp
-      summary: End the subscriptions of lost groups for good, so that their areas work again
+      summary: End for good what cannot be rescued of lost groups, so that their areas work again
       description: It gives up all the groups or none, and answers 409 unless each of them is lost.
       security: [{ operate: [] }]
       parameters:

@@ -64,7 +64,9 @@ are refused for a closed group now go away.
 
 With that, 500 seeds passed. Of those, 97 had a disaster, and 948 groups were given up.
 
-## Not covered
+## Not covered at first
+
+These have since been mended: see [dead holders](bug-dead-holders-not-rebuilt.md) and [giving up](bug-give-up-ends-too-much.md).
 
 - A group whose holders are all down is rebuilt only when one of them is started again, if need be on an empty folder.
 - A merged group with one surviving parent is rebuilt only if the feed can rebuild both.

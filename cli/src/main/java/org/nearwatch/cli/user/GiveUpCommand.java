@@ -13,7 +13,8 @@ import picocli.CommandLine.Parameters;
 /** {@code nearwatch give-up}. */
 @Command(
     name = "give-up",
-    description = "End the subscriptions of lost groups for good, so that their areas work again.")
+    description =
+        "End for good what cannot be rescued of lost groups, so that their areas work again.")
 public final class GiveUpCommand extends OperatorCommand {
   static final class Which {
     @Parameters(paramLabel = "GROUP", arity = "1..*", description = "As `status` names them.")
@@ -31,7 +32,7 @@ public final class GiveUpCommand extends OperatorCommand {
     String groups =
         which.all ? "lost" : which.groups.stream().map(String::valueOf).collect(joining(","));
     JsonNode answer = client.call("POST", "/v1/groups/" + groups + "/give-up");
-    return "gave up groups %s at position %d; their subscriptions now read 410"
+    return "gave up groups %s at position %d; the subscriptions that could not be rescued now read 410"
         .formatted(answer.path("groups"), answer.path("position").asLong());
   }
 }

@@ -270,7 +270,12 @@ public final class GatewayNode implements Node {
           chosen.clear();
           chosen.addAll(lostGroups.choose(plan, named));
           return IntStream.range(0, chosen.size())
-              .<Step>mapToObj(i -> new Step.GiveUp(chosen.get(i), plan.nextGroupId() + i))
+              .<Step>mapToObj(
+                  i ->
+                      new Step.GiveUp(
+                          chosen.get(i),
+                          plan.nextGroupId() + i,
+                          LostGroups.rescue(plan, roster.roster(), chosen.get(i))))
               .toList();
         },
         position -> done.accept(chosen, position),

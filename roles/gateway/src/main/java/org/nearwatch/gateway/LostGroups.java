@@ -4,19 +4,23 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Remnant;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Rescue;
 
 /**
  * Finds the groups that cannot serve a new subscription, and which of those are lost.
@@ -143,6 +147,22 @@ final class LostGroups {
       }
     }
     return groups;
+  }
+
+  /** All that is left of a group: the feed, and the earliest remnant from which that goes on. */
+  static Rescue rescue(Plan plan, Roster roster, int group) {
+    long after =
+        roster.oldestPosition().orElseThrow(() -> new Problem(503, "no log node is ready"));
+    Remnant remnant =
+        Objects.requireNonNull(plan.groups().get(group)).matchers().stream()
+            .map(roster::get)
+            .filter(Objects::nonNull)
+            .flatMap(holder -> holder.status().remnants().stream())
+            .filter(each -> each.group() == group)
+            .filter(each -> plan.losses().lastKept(each.position()) >= after)
+            .min(Comparator.comparingLong(Remnant::position))
+            .orElse(null);
+    return new Rescue(after, remnant);
   }
 
   private String notLost(int group) {

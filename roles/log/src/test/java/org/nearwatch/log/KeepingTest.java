@@ -17,6 +17,7 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.PlanChange;
+import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.wire.Bytes;
@@ -112,7 +113,7 @@ class KeepingTest {
     assertThat(log.figure(victim, "feed_lost_groups")).isOne();
     assertThat(log.node(victim).oldestPosition()).isEqualTo(oldest);
 
-    log.propose(new PlanChange(2, List.of(new Step.GiveUp(4, 5))));
+    log.propose(new PlanChange(2, List.of(new Step.GiveUp(4, 5, Rescue.NONE))));
     liveGroups = new int[] {1, 3, 5};
     write(100);
     assertThat(log.node(victim).oldestPosition()).isGreaterThan(6000L);

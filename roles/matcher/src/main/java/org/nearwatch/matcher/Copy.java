@@ -147,6 +147,11 @@ final class Copy {
     return new Copy(group, State.FORMING, bornAt, kept, origin);
   }
 
+  /** It only keeps the remnant of a lost group, until the group has been made from that. */
+  static Copy ofRemnant(int group, Checkpoint remnant) {
+    return new Copy(group, State.BROKEN, remnant.position(), List.of(remnant), remnant.position());
+  }
+
   /** A group made from this one at the position of its retirement. */
   Copy heir(int child, State initial) {
     Copy heir = new Copy(child, initial, position, basis, durablePosition);

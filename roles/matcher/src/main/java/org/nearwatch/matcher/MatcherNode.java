@@ -130,6 +130,7 @@ public final class MatcherNode implements Node {
       if (!reconciler.hasPlan()) {
         return;
       }
+      reconciler.remnants().report(status);
       long planPosition = reconciler.plan().position();
       List<Group> lacking = reconciler.lacking();
       List<Copy> live = copies.all().stream().filter(Copy::isLive).toList();

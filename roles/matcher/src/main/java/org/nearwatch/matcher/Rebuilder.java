@@ -8,11 +8,15 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
@@ -31,6 +35,8 @@ import org.slf4j.LoggerFactory;
  * posts after the group's {@link Plan#origin origin}, and of the subscribes and unsubscribes that
  * the present plan puts into it. None of its ancestors is made again, so the memory needed is only
  * the group's own. The feed comes straight from the log, in one pass for all groups of one origin.
+ *
+ * <p>A group that takes a lost one's place may also have a {@link Seed} of older subscriptions.
  */
 final class Rebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuilder.class);
@@ -45,10 +51,11 @@ final class Rebuilder {
   private final List<Address> logs;
   private final Matching matching;
   private final BiConsumer<Group, Engine> rebuilt;
-  private final SortedMap<Integer, Group> waiting = new TreeMap<>();
+  private final SortedMap<Integer, Part> waiting = new TreeMap<>();
   private final SortedMap<Long, Pass> passesByOrigin = new TreeMap<>();
   private final Map<Long, Long> retryAtMillisByOrigin = new HashMap<>();
   private Plan plan = Plan.EMPTY;
+  private Collection<Integer> wanted = List.of();
   private long rebuiltCount;
 
   /** {@code rebuilt} is given an engine that stands at the group's birth. */
@@ -62,6 +69,7 @@ final class Rebuilder {
   /** Drops the work for any group but these, which the plan gives to this matcher. */
   void keepOnly(Plan latest, Collection<Integer> groups) {
     plan = latest;
+    wanted = groups;
     waiting.keySet().retainAll(groups);
     for (Pass pass : List.copyOf(passesByOrigin.values())) {
       if (pass.parts.keySet().retainAll(groups) && pass.parts.isEmpty()) {
@@ -70,14 +78,31 @@ final class Rebuilder {
     }
   }
 
+  /** Subscriptions from before the origin, with their results as of a position at or after it. */
+  record Seed(Engine engine, long position) {}
+
   /** Tries to rebuild one of those groups. Ask again for as long as it has no other source. */
-  void ask(Group group) {
-    long origin = plan.origin(group);
-    retryAtMillisByOrigin.values().removeIf(at -> at <= env.loop().nowMillis());
-    if (!retryAtMillisByOrigin.containsKey(origin) && !underWay().contains(group.id())) {
-      waiting.put(group.id(), group);
-      passesByOrigin.computeIfAbsent(origin, Pass::new);
+  void ask(Group group, @Nullable Seed seed) {
+    if (wants(group)) {
+      waiting.put(group.id(), new Part(group, new Engine(), seed));
+      passesByOrigin.computeIfAbsent(origin(group), Pass::new);
     }
+  }
+
+  /** Whether asking for a group would begin anything now. */
+  boolean wants(Group group) {
+    long origin = origin(group);
+    retryAtMillisByOrigin.values().removeIf(at -> at <= env.loop().nowMillis());
+    return wanted.contains(group.id())
+        && !retryAtMillisByOrigin.containsKey(origin)
+        && !underWay().contains(group.id())
+        && !(waiting.containsKey(group.id()) && passesByOrigin.containsKey(origin));
+  }
+
+  /** The position after which a group's pass reads the feed. */
+  long origin(Group group) {
+    Rescue rescue = plan.losses().rescues().get(group.id());
+    return rescue == null ? plan.origin(group) : rescue.after();
   }
 
   /** The groups for which the log has begun to give the feed. */
@@ -98,7 +123,8 @@ final class Rebuilder {
   long[] named() {
     return passesByOrigin.values().stream()
         .flatMap(pass -> pass.parts.values().stream())
-        .flatMapToLong(part -> Arrays.stream(part.engine().referencedPositions()))
+        .flatMap(Part::engines)
+        .flatMapToLong(engine -> Arrays.stream(engine.referencedPositions()))
         .toArray();
   }
 
@@ -107,16 +133,21 @@ final class Rebuilder {
         passesByOrigin.values().stream().mapToLong(pass -> pass.phrases.bytes()).sum();
     return passesByOrigin.values().stream()
         .flatMap(pass -> pass.parts.values().stream())
-        .map(part -> Copy.Weight.of(part.engine()))
+        .flatMap(Part::engines)
+        .map(Copy.Weight::of)
         .reduce(new Copy.Weight(phraseBytes, 0), Copy.Weight::plus);
   }
 
-  /** How many groups with parents have been rebuilt. */
+  /** How many groups have been rebuilt, but for those that were born empty. */
   long rebuiltCount() {
     return rebuiltCount;
   }
 
-  private record Part(Group group, Engine engine) {}
+  private record Part(Group group, Engine engine, @Nullable Seed seed) {
+    Stream<Engine> engines() {
+      return seed == null ? Stream.of(engine) : Stream.of(engine, seed.engine());
+    }
+  }
 
   private final class Pass implements FeedReader.Listener {
     final long origin;
@@ -161,17 +192,17 @@ final class Rebuilder {
 
     /** Groups join until the first tick, so those that were lost together share a pass. */
     private void takeWaiting() {
-      for (Group group : List.copyOf(waiting.values())) {
-        if (plan.origin(group) == origin) {
-          waiting.remove(group.id());
-          parts.put(group.id(), new Part(group, new Engine()));
+      for (Part part : List.copyOf(waiting.values())) {
+        if (origin(part.group()) == origin) {
+          waiting.remove(part.group().id());
+          parts.put(part.group().id(), part);
+          part.engines().forEach(engine -> engine.forEachPhrase(phrases::add));
         }
       }
     }
 
     private void learn(long position, byte[] data, int at, int length) {
-      if (Records.kind(data, at) == Records.SUBSCRIBE
-          && partOf(Records.key(data, at, position)) != null) {
+      if (Records.kind(data, at) == Records.SUBSCRIBE && ownerOf(data, at, position) != null) {
         phrases.addKeywordsOf(data, at);
       }
     }
@@ -180,34 +211,47 @@ final class Rebuilder {
       @Nullable Part[] owners = new Part[batch.size()];
       for (int i = 0; i < owners.length; i++) {
         if (batch.kind(i) != Records.POST) {
-          owners[i] = partOf(Records.key(batch.array(i), batch.offset(i), batch.position(i)));
+          owners[i] = ownerOf(batch.array(i), batch.offset(i), batch.position(i));
         }
       }
-      int[] picks = new int[batch.size()];
       for (Part part : parts.values()) {
-        int count = 0;
-        for (int i = 0; i < owners.length && batch.position(i) < part.group().bornAt(); i++) {
-          if (batch.kind(i) == Records.POST || part.equals(owners[i])) {
-            picks[count++] = i;
-          }
+        IntPredicate concerns = i -> batch.kind(i) == Records.POST || part.equals(owners[i]);
+        apply(part.engine(), part.group(), concerns);
+        Seed seed = part.seed();
+        if (seed != null) {
+          apply(
+              seed.engine(),
+              part.group(),
+              concerns.and(
+                  i -> batch.position(i) > seed.position() && batch.kind(i) != Records.SUBSCRIBE));
         }
-        part.engine().apply(batch, picks, count);
       }
       matching.storeBodies(batch);
     }
 
-    private @Nullable Part partOf(SubscriptionKey key) {
+    private void apply(Engine engine, Group group, IntPredicate picked) {
+      int[] picks =
+          IntStream.range(0, batch.size())
+              .filter(picked.and(i -> batch.position(i) < group.bornAt()))
+              .toArray();
+      engine.apply(batch, picks, picks.length);
+    }
+
+    /** The part that a subscribe or an unsubscribe goes to. A seed may have one that reads lost. */
+    private @Nullable Part ownerOf(byte[] data, int at, long position) {
+      SubscriptionKey key = Records.key(data, at, position);
       Group group = plan.locate(key);
-      return group == null || plan.losses().lostAt(key) > 0 ? null : parts.get(group.id());
+      boolean lost = Records.kind(data, at) == Records.SUBSCRIBE && plan.losses().lostAt(key) > 0;
+      return group == null || lost ? null : parts.get(group.id());
     }
 
     private void finish(Part part) {
       parts.remove(part.group().id());
-      if (!part.group().parents().isEmpty()) {
+      if (origin < part.group().bornAt()) {
         LOG.info("rebuilt group {} from the feed after position {}", part.group().id(), origin);
         rebuiltCount++;
       }
-      rebuilt.accept(part.group(), part.engine());
+      rebuilt.accept(part.group(), part.engines().reduce(Engine::merge).orElseThrow());
     }
 
     private void awaitDisk() {

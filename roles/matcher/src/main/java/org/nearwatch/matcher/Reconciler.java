@@ -9,6 +9,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.matcher.store.Checkpoint;
 import org.nearwatch.matcher.store.Claims;
@@ -52,6 +53,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
   private final Rebuilder rebuilder;
   private final Handover handover;
   private final Forebears forebears;
+  private final Remnants remnants;
 
   private Plan plan = Plan.EMPTY;
   private boolean hasPlan;
@@ -75,6 +77,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
     fetcher = new Fetcher(env, logs, self.name(), storage, this);
     rebuilder = new Rebuilder(env, logs, matching, this::onRebuilt);
     forebears = new Forebears(self.name(), copies);
+    remnants = new Remnants(self.name(), storage, copies);
     handover = new Handover(env, self, this);
     loop.every(PASS_MILLIS, this::pass);
   }
@@ -86,6 +89,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
       nextOfferAtMillis = now;
       hasPlan = true;
       plan = latest;
+      storage.follow(latest.losses());
       forebears.follow(latest);
       matching.follow(latest);
       passSoon();
@@ -114,6 +118,10 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
 
   Fetcher fetcher() {
     return fetcher;
+  }
+
+  Remnants remnants() {
+    return remnants;
   }
 
   Rebuilder rebuilder() {
@@ -159,6 +167,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
     if (!hasPlan) {
       return;
     }
+    remnants.keep(plan);
     forebears.needless().forEach(this::drop);
     List<Group> spares = new ArrayList<>();
 
@@ -268,13 +277,18 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
   /** The fetcher goes on looking meanwhile, and whichever of the two ends first gives the copy. */
   @Override
   public void onNoSource(Group group) {
-    rebuilder.ask(group);
+    Rescue rescue = plan.losses().rescues().get(group.id());
+    if (rescue == null) {
+      rebuilder.ask(group, null);
+    } else if (rebuilder.wants(group)) {
+      remnants.load(group.id(), rescue, seed -> rebuilder.ask(group, seed));
+    }
   }
 
   private void onRebuilt(Group group, Engine engine) {
     if (!copies.hasUsable(group.id())) {
       Copy copy =
-          Copy.newborn(group.id(), group.bornAt(), plan.origin(group), copies.get(group.id()));
+          Copy.newborn(group.id(), group.bornAt(), rebuilder.origin(group), copies.get(group.id()));
       copies.put(copy);
       matching.start(copy, engine);
     }

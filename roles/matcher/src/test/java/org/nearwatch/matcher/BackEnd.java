@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -25,6 +26,7 @@ import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
+import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -264,10 +266,20 @@ final class BackEnd {
 
   /** Restarts the log with only its first entries, which made the given plan. */
   void loseAfter(long entries, Plan survivor) {
+    loseAfter(entries, survivor, log.addresses().stream().map(_ -> new SimDisk()).toList());
+  }
+
+  List<SimDisk> logDisks() {
+    return log.addresses().stream().map(address -> world.node(address).disk().copy()).toList();
+  }
+
+  void loseAfter(long entries, Plan survivor, List<SimDisk> disks) {
     // A gateway ends its streams when it starts again, or finds that the plan was lost.
     stream.close();
     log.addresses().forEach(address -> world.node(address).kill());
-    log.addresses().forEach(address -> world.node(address).replaceDisk(new SimDisk()));
+    for (int i = 0; i < disks.size(); i++) {
+      world.node(log.addresses().get(i)).replaceDisk(disks.get(i));
+    }
     log.consensus().loseFrom(entries);
     log.restartWriter();
     log.specs().forEach(log::start);
@@ -315,12 +327,27 @@ final class BackEnd {
     return merged;
   }
 
-  /** Returns the empty group that takes its place. */
+  /** Ends all its subscriptions, and returns the empty group that takes its place. */
   int giveUp(int group) {
+    return giveUp(group, Rescue.NONE, _ -> false);
+  }
+
+  /** {@code inRemnant} picks the older subscriptions that must go on. */
+  int giveUp(int group, Rescue rescue, Predicate<SubscriptionKey> inRemnant) {
     Plan before = plan;
-    long position = change(new Step.GiveUp(group, plan.nextGroupId()));
-    history.lose(key -> key.position() < position && before.locate(key).id() == group);
+    long position = change(new Step.GiveUp(group, plan.nextGroupId(), rescue));
+    long through = Math.min(position, rescue.after());
+    history.lose(
+        key ->
+            key.position() <= through && before.locate(key).id() == group && !inRemnant.test(key));
     return before.nextGroupId();
+  }
+
+  long oldestPosition() {
+    return log.specs().stream()
+        .mapToLong(each -> log.node(each).oldestPosition())
+        .min()
+        .orElseThrow();
   }
 
   private static Branch leaf(int group) {

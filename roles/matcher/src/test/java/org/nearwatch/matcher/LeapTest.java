@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.testkit.SimDisk;
 
 /** Routers, matchers and a stream, when an operator forces the log on and positions leap. */
 class LeapTest {
@@ -63,6 +67,34 @@ class LeapTest {
       assertThat(cluster.figure(matcher, "copies_abandoned_total")).isEqualTo(4);
       assertThat(cluster.figure(matcher, "copies_rebuilt_total")).isZero();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCheckpointInAGapIsARemnantUnlessItIsPastALeapThatWasLostToo(boolean leapt) {
+    BackEnd cluster = new BackEnd(5, BackEnd.FORGETFUL.with(Setting.RETENTION_BYTES, 64 << 10));
+    cluster.awaitTrimmed(cluster.history.position());
+    cluster.setLoaded(false);
+    cluster.world.runFor(3000);
+    Plan survivor = cluster.plan();
+    long kept = cluster.entries();
+    List<SimDisk> disks = cluster.logDisks();
+    if (leapt) {
+      // Real leaps would both land on one position, since the simulated clock is not set.
+      cluster.change(new Step.Leapt(cluster.history.position()));
+    }
+    cluster.history.post();
+    cluster.world.runFor(3000);
+    List<String> others = List.of("r1", "r2", "m1", "m2", "m3");
+    others.forEach(name -> cluster.node(name).kill());
+
+    cluster.loseAfter(kept, survivor, disks);
+    cluster.leap();
+    others.forEach(cluster::start);
+    cluster.world.runFor(10_000);
+
+    assertThat(cluster.figure("m1", "copies_lacking")).isEqualTo(2);
+    assertThat(cluster.status("m1").remnants()).hasSize(leapt ? 0 : 2);
   }
 
   @Test

@@ -3,7 +3,10 @@ package org.nearwatch.matcher;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.Remnant;
+import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.testkit.KnownBug;
@@ -14,17 +17,91 @@ class SalvageTest {
   private final BackEnd cluster = BackEnd.pastItsStart(1);
 
   @Test
-  @KnownBug("a merged group is lost as a whole if only one of its parents survives")
-  void theSurvivingParentOfAMergeIsServed() throws IOException {
+  void givingUpSparesTheSubscriptionsThatTheFeedStillHas() {
+    cluster.wipe("m1", "m2");
+    int old = cluster.history.standing().size();
+    for (int i = 0; i < 10; i++) {
+      cluster.history.subscribe(true);
+    }
+    cluster.world.runFor(5000);
+    Rescue rescue = new Rescue(cluster.oldestPosition(), null);
+
+    cluster.giveUp(1, rescue, _ -> false);
+    cluster.giveUp(2, rescue, _ -> false);
+    cluster.assertExact();
+    assertThat(cluster.history.lost()).hasSize(old);
+  }
+
+  @Test
+  void theSurvivingParentOfAMergeIsServedOnceTheRestIsGivenUp() throws IOException {
     SubscriptionKey west = standingIn(1);
+    SubscriptionKey ended = standingIn(1, 1);
+    Rescue rescue = strand();
+    cluster.history.end(ended);
+    cluster.world.runFor(1000);
+
+    cluster.giveUp(3, rescue, SalvageTest::isWest);
+    assertThat(cluster.read(west)).isInstanceOf(ReadOutcome.Found.class);
+    assertThat(cluster.read(ended)).isNotInstanceOf(ReadOutcome.Found.class);
+    cluster.stopWatching();
+    cluster.assertExact();
+  }
+
+  @Test
+  void aRemnantOutlivesPowerCutsAndASecondGiveUp() throws IOException {
+    Rescue rescue = strand();
+    cluster.wipe("m2");
+    cluster.node("m2").kill();
+    cluster.node("m1").disk().failReads("checkpoint");
+    int fresh = cluster.giveUp(3, rescue, SalvageTest::isWest);
+    cluster.world.runFor(10_000);
+    assertThat(cluster.status("m1").troubles()).asString().contains("fails to read checkpoint-");
+
+    cluster.node("m1").disk().failReads(null);
+    for (int millis = 0; millis < 1000; millis += 100) {
+      cluster.node("m1").cutPower();
+      cluster.start("m1");
+      cluster.world.runFor(millis);
+    }
+    Remnant remnant = cluster.status("m1").remnants().getFirst();
+    cluster.giveUp(fresh, new Rescue(rescue.after(), remnant), SalvageTest::isWest);
+    cluster.start("m2");
+    cluster.assertExact();
+  }
+
+  @Test
+  void aRemnantThatProvesDamagedIsOfferedNoMore() throws IOException {
+    Rescue rescue = strand();
+    for (String name : List.of("m1", "m2")) {
+      SimDisk disk = cluster.node(name).disk();
+      for (String file : cluster.files(name, "checkpoint")) {
+        disk.flipBit(file, disk.readAll(file).length - 1, 0);
+      }
+    }
+    int fresh = cluster.giveUp(3, rescue, SalvageTest::isWest);
+    cluster.world.runFor(5000);
+
+    for (String name : List.of("m1", "m2")) {
+      assertThat(cluster.status(name).remnants()).isEmpty();
+      assertThat(cluster.status(name).comingGroups()).isEmpty();
+    }
+    cluster.giveUp(fresh, new Rescue(rescue.after(), null), _ -> false);
+    cluster.assertExact();
+  }
+
+  /** Merges groups 1 and 2 into 3, when no disk has 2. */
+  private Rescue strand() throws IOException {
     cluster.stopWithout("m1", 2);
     cluster.stopWithout("m2", 2);
     cluster.merge(1, 2);
     cluster.start("m1");
     cluster.start("m2");
     cluster.world.runFor(20_000);
+    return new Rescue(cluster.oldestPosition(), cluster.status("m1").remnants().getFirst());
+  }
 
-    assertThat(cluster.read(west)).isInstanceOf(ReadOutcome.Found.class);
+  private static boolean isWest(SubscriptionKey key) {
+    return key.lonE7() < 0;
   }
 
   @Test
@@ -78,9 +155,14 @@ class SalvageTest {
   }
 
   private SubscriptionKey standingIn(int group) {
+    return standingIn(group, 0);
+  }
+
+  private SubscriptionKey standingIn(int group, int index) {
     SubscriptionKey key =
         cluster.history.standing().stream()
             .filter(each -> cluster.plan().locate(each).id() == group)
+            .skip(index)
             .findFirst()
             .orElseThrow();
     assertThat(cluster.read(key)).isInstanceOf(ReadOutcome.Found.class);

@@ -38,10 +38,11 @@ final class Watcher implements EventSink {
     unchecked.forEach(event -> history.assertExact(event.key(), event.position(), event.matches()));
     unchecked.clear();
     assertThat(lost).containsExactlyInAnyOrderElementsOf(history.lost());
-    for (Event event : latest) {
-      if (lost.contains(event.key())) {
+    for (int i = 0; i < latest.length; i++) {
+      if (lost.contains(keys.get(i))) {
         continue;
       }
+      Event event = latest[i];
       history.assertExact(event.key(), Math.max(progress, event.position()), event.matches());
     }
   }

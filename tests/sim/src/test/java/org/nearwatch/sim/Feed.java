@@ -6,11 +6,13 @@ import static org.nearwatch.sim.Promise.WRITES_KEEP_THEIR_ORDER;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import org.nearwatch.core.cluster.Remnant;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
@@ -28,6 +30,10 @@ final class Feed {
   private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
   private final List<Consumer<Step>> stepListeners = new ArrayList<>();
   private final List<ObjLongConsumer<byte[]>> writeListeners = new ArrayList<>();
+
+  /** For each parent of a merge, the last plan that had it. */
+  private final Map<Integer, Plan> lastPlans = new HashMap<>();
+
   private Plan plan = Plan.EMPTY;
   private long shown;
 
@@ -52,12 +58,30 @@ final class Feed {
     if (tick.isPlan()) {
       for (Step step : PlanChange.of(tick).steps()) {
         trace.note("plan: " + step.getClass().getSimpleName(), tick.endPosition() + " " + step);
-        if (step instanceof Step.GiveUp(int group, _)) {
-          subscriptions.values().stream()
-              .filter(each -> before.locate(each.key).id() == group)
-              .forEach(each -> each.lose(tick.endPosition()));
+        if (step instanceof Step.MergeGroups merge) {
+          List.of(merge.low(), merge.high()).forEach(parent -> lastPlans.put(parent, before));
+        } else if (step instanceof Step.GiveUp loss) {
+          giveUp(before, loss, tick.endPosition());
         }
         stepListeners.forEach(listener -> listener.accept(step));
+      }
+    }
+  }
+
+  private void giveUp(Plan before, Step.GiveUp loss, long position) {
+    Remnant half = loss.rescue().remnant();
+    for (Subscription each : subscriptions.values()) {
+      if (before.locate(each.key).id() != loss.group()) {
+        continue;
+      }
+      if (each.key.position() > loss.rescue().after()) {
+        trace.count("rescued from the feed");
+      } else if (half != null
+          && lastPlans.get(half.source()).locate(each.key).id() == half.source()) {
+        trace.count("rescued from half of a merge");
+        each.doubt(position);
+      } else {
+        each.lose(position);
       }
     }
   }
@@ -160,7 +184,9 @@ final class Feed {
 
   void checkLost(Subscription subscription, long position) {
     RESULTS_ARE_EXACT.require(
-        subscription.lostAt() <= position, () -> subscription + " is not lost at " + position);
+        subscription.doubtedAt() <= position
+            && (subscription.lostAt() <= end() || subscription.hasEndedBy(end())),
+        () -> subscription + " is not lost at " + position);
   }
 
   /**

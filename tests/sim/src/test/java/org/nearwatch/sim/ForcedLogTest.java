@@ -17,6 +17,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -213,15 +214,19 @@ class ForcedLogTest {
   }
 
   @Test
-  @KnownBug("once its group is given up, an id that had been unsubscribed counts as lost")
   void anIdThatWasUnsubscribedStaysSoWhenItsGroupIsGivenUp() {
     SubscriptionKey key = write(Records.subscribe(0, 0, 1, WORD, new byte[8])).key();
     write(Records.unsubscribe(key));
     gateway.changePlan(
-        plan -> List.of(new Step.GiveUp(plan.locate(key).id(), plan.nextGroupId())),
+        plan ->
+            List.of(
+                new Step.GiveUp(
+                    plan.locate(key).id(),
+                    plan.nextGroupId(),
+                    new Rescue(key.position() - 1, null))),
         _ -> {},
         _ -> {});
-    world.await("the loss", LIMIT_MILLIS, () -> gateway.view().plan().losses().lostAt(key) > 0);
+    world.await("the loss", LIMIT_MILLIS, () -> !gateway.view().plan().losses().areas().isEmpty());
 
     assertThat(read(key)).isInstanceOf(ReadOutcome.Gone.class);
   }

@@ -2,6 +2,7 @@ package org.nearwatch.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
@@ -54,31 +56,35 @@ class MissingHoldersTest {
   private SubscriptionKey first;
 
   @Test
-  @KnownBug("subscribes are acknowledged for some seconds after their group's last copy is gone")
-  void aSubscribeJustAfterItsGroupIsLostIsRefusedOrServed() {
+  void aSubscribeJustAfterItsGroupIsLostIsServedOnceThatIsGivenUp() {
     beginWithATrimmedFeed();
     wipeHolders();
     List<Outcome> outcomes = new ArrayList<>();
     Problem refusal = gateway.write(SUBSCRIBE, outcomes::addAll);
-    world.runFor(20_000);
-
-    if (refusal == null && outcomes.getFirst().isInFeed()) {
-      assertThat(read(outcomes.getFirst().key())).isInstanceOf(ReadOutcome.Found.class);
+    for (int i = 0; i < 180; i++) {
+      log.append(Samples.posts("later " + i, 20));
+      world.runFor(500);
     }
+    giveUp();
+
+    assertThat(refusal).isNull();
+    assertThat(read(outcomes.getFirst().key())).isInstanceOf(ReadOutcome.Found.class);
   }
 
   @Test
-  @KnownBug("giving a group up also ends the subscriptions that the feed could rebuild")
   void givingUpSparesASubscriptionThatIsStillInTheFeed() {
     beginWithATrimmedFeed();
     SubscriptionKey recent = log.append(SUBSCRIBE).getFirst().key();
+    SubscriptionKey ended = log.append(SUBSCRIBE).getFirst().key();
+    log.append(List.of(new Write(Records.unsubscribe(ended), null)));
     wipeHolders();
     world.runFor(20_000);
-    gateway.giveUp(List.of(), (_, _) -> {}, _ -> {});
-    world.await("the loss", LIMIT_MILLIS, () -> plan().losses().lostAt(first) > 0);
+    giveUp();
     assertThat(log.specs()).allMatch(node -> log.node(node).oldestPosition() < recent.position());
 
     assertThat(read(recent)).isInstanceOf(ReadOutcome.Found.class);
+    assertThat(read(ended)).isInstanceOf(ReadOutcome.Gone.class);
+    assertThat(read(first)).isInstanceOf(ReadOutcome.Lost.class);
   }
 
   @Test
@@ -135,13 +141,18 @@ class MissingHoldersTest {
   }
 
   @Test
-  @KnownBug("a group is lost with its old subscriptions if all its checkpoints saw a lost write")
-  void anOldSubscriptionOutlivesAForcedRecovery() {
+  void anOldSubscriptionOutlivesAForcedRecoveryUnlessALostPostWasInItsResult() {
     beginWithATrimmedFeed();
+    SubscriptionKey touched = subscribe("lamp");
+    SubscriptionKey spared = subscribe("sofa");
+    long kept = post("sofa", 900);
+    post("lamp", 900);
+    awaitTrimmed(post("lamp", 800));
     world.runFor(5000);
     long entries = log.consensus().nextIndex();
     List<SimDisk> old = log.addresses().stream().map(at -> world.node(at).disk().copy()).toList();
     log.append(SUBSCRIBE);
+    post("lamp", 700);
     world.runFor(3000);
     cluster.nodes().forEach(node -> world.node(node.address()).kill());
     for (int i = 0; i < old.size(); i++) {
@@ -153,21 +164,49 @@ class MissingHoldersTest {
     log.awaitReady();
     others.forEach(this::start);
     world.runFor(20_000);
+    giveUp();
 
-    assertThat(read(first)).isInstanceOf(ReadOutcome.Found.class);
+    assertThat(read(touched)).isInstanceOf(ReadOutcome.Lost.class);
+    assertThat(((ReadOutcome.Found) read(spared)).matches())
+        .map(Post::position)
+        .containsExactly(kept);
+    long nearer = post("sofa", 500);
+    world.runFor(1000);
+    assertThat(((ReadOutcome.Found) read(spared)).matches())
+        .map(Post::position)
+        .containsExactly(nearer);
   }
 
   private void beginWithATrimmedFeed() {
     begin(Settings.DEFAULTS.with(Setting.CHECKPOINT_MILLIS, 500).with(Setting.RETENTION_BYTES, 0));
-    for (int i = 0; !isTrimmedPastFirst(); i++) {
+    awaitTrimmed(first.position());
+  }
+
+  private SubscriptionKey subscribe(String word) {
+    byte[] record = Records.subscribe(0, 0, 1, word.getBytes(UTF_8), new byte[8]);
+    return log.append(List.of(new Write(record, null))).getFirst().key();
+  }
+
+  private long post(String word, int latE7) {
+    byte[] record = Records.post(latE7, 0, word.getBytes(UTF_8), new byte[8]);
+    return log.append(List.of(new Write(record, null))).getFirst().position();
+  }
+
+  private void giveUp() {
+    gateway.giveUp(List.of(), (_, _) -> {}, problem -> fail(problem.getMessage()));
+    world.await("the loss", LIMIT_MILLIS, () -> plan().losses().lostAt(first) > 0);
+  }
+
+  private void awaitTrimmed(long position) {
+    for (int i = 0; !isTrimmed(position); i++) {
       assertThat(i).as("batches until the feed is trimmed").isLessThan(200);
-      log.append(Samples.posts(i + " ", 100));
+      log.append(Samples.posts(position + " " + i + " ", 100));
       world.runFor(500);
     }
   }
 
-  private boolean isTrimmedPastFirst() {
-    return log.specs().stream().allMatch(n -> log.node(n).oldestPosition() > first.position());
+  private boolean isTrimmed(long position) {
+    return log.specs().stream().allMatch(n -> log.node(n).oldestPosition() > position);
   }
 
   private void begin(Settings settings) {

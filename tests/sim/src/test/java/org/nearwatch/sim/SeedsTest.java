@@ -46,6 +46,7 @@ class SeedsTest {
             "read: Gone",
             "read: Lost",
             "read: Unavailable",
+            "rescued from the feed",
             "stream: end",
             "stream: lost",
             "subscriptions dealt into lanes",

@@ -32,6 +32,7 @@ final class Subscription {
   private int scanned;
   private long endedAt = Long.MAX_VALUE;
   private long lostAt = Long.MAX_VALUE;
+  private long doubtedAt = Long.MAX_VALUE;
 
   /** {@code posts} has all earlier posts now, and goes on growing. */
   Subscription(long position, byte[] record, List<Listing> posts) {
@@ -50,6 +51,16 @@ final class Subscription {
 
   void lose(long position) {
     lostAt = Math.min(lostAt, position);
+    doubt(position);
+  }
+
+  void doubt(long position) {
+    doubtedAt = Math.min(doubtedAt, position);
+  }
+
+  /** From here on a gateway may call it lost once it has ended, even if a remnant had kept it. */
+  long doubtedAt() {
+    return doubtedAt;
   }
 
   /** Where it was given up, or the greatest long. A copy may have its result as of there. */

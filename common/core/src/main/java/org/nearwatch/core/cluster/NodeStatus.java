@@ -20,6 +20,7 @@ import org.nearwatch.core.wire.WireWriter;
  * @param liveDiskBytes the same for its disk
  * @param comingGroups the groups of which a matcher has state that is not live, but may become so
  * @param damagedGroups those of its live groups that name a body which it can get from nowhere
+ * @param remnants what a matcher has of groups that it holds, and cannot bring back whole
  * @param troubles what it knows to be wrong with itself; any makes the cluster unhealthy
  * @param figures numbers for operators; the names of running totals end in {@code _total}
  */
@@ -34,6 +35,7 @@ public record NodeStatus(
     int[] liveDiskBytes,
     int[] comingGroups,
     int[] damagedGroups,
+    List<Remnant> remnants,
     List<Trouble> troubles,
     Figures figures) {
   private static final int KIB = 1024;
@@ -62,7 +64,7 @@ public record NodeStatus(
       out.varint(Math.ceilDiv(liveDiskBytes[i], KIB));
     }
     out.ints(comingGroups, comingGroups.length).ints(damagedGroups, damagedGroups.length);
-    out.list(troubles, Trouble::write);
+    out.list(remnants, Remnant::write).list(troubles, Trouble::write);
   }
 
   static Builder readWithoutFigures(WireReader in) {
@@ -77,6 +79,7 @@ public record NodeStatus(
       diskBytes[i] = readKib(in);
     }
     status.liveGroups(groups, bytes, diskBytes).comingGroups(in.ints()).damagedGroups(in.ints());
+    status.remnants(in.list(Remnant::read));
     status.troubles.addAll(in.list(Trouble::read));
     return status;
   }
@@ -97,6 +100,7 @@ public record NodeStatus(
         liveDiskBytes,
         comingGroups,
         damagedGroups,
+        remnants,
         troubles,
         others);
   }
@@ -115,6 +119,7 @@ public record NodeStatus(
     private int[] liveDiskBytes = new int[0];
     private int[] comingGroups = new int[0];
     private int[] damagedGroups = new int[0];
+    private List<Remnant> remnants = List.of();
 
     public Builder(NodeSpec node) {
       this.node = node;
@@ -162,6 +167,11 @@ public record NodeStatus(
       return this;
     }
 
+    public Builder remnants(List<Remnant> value) {
+      remnants = value;
+      return this;
+    }
+
     /**
      * Adds a line to the cluster's problems, after this node's name and a colon. Nodes that say the
      * same words share a line.
@@ -193,6 +203,7 @@ public record NodeStatus(
           liveDiskBytes,
           comingGroups,
           damagedGroups,
+          remnants,
           List.copyOf(troubles),
           fixed);
     }

@@ -45,6 +45,7 @@ public record Plan(
   private static final int PAUSED = 1;
   private static final int HAS_LOSSES = 2;
   private static final int HAS_ANNEX = 4;
+  private static final int HAS_RESCUES = 8;
 
   /** Before the first change: no lanes, so no subscription can be admitted. */
   public static final Plan EMPTY =
@@ -144,9 +145,9 @@ public record Plan(
    * to rebuild the group.
    */
   public long origin(Group group) {
-    return group.parents().isEmpty()
-        ? group.bornAt()
-        : losses.emptyAt().getOrDefault(group.id(), 0L);
+    return losses
+        .emptyAt()
+        .getOrDefault(group.id(), group.parents().isEmpty() ? group.bornAt() : 0);
   }
 
   public List<Member> withRole(Role role) {
@@ -164,6 +165,7 @@ public record Plan(
     boolean hasLosses = !losses.equals(Losses.NONE);
     int flags =
         (paused ? PAUSED : 0) | (hasLosses ? HAS_LOSSES : 0) | (annex != null ? HAS_ANNEX : 0);
+    flags |= losses.hasRescues() ? HAS_RESCUES : 0;
     out.varint(nextGroupId).varint(copies).u8(flags).string(planner).varint(moves);
     out.list(
         events,
@@ -187,13 +189,14 @@ public record Plan(
     int nextGroupId = in.varint();
     int copies = in.varint();
     int flags = in.u8();
-    if (flags > (PAUSED | HAS_LOSSES | HAS_ANNEX)) {
+    if (flags > (PAUSED | HAS_LOSSES | HAS_ANNEX | HAS_RESCUES)) {
       throw new MalformedException("a plan has unknown flags");
     }
     String planner = in.string();
     long moves = in.varlong();
     List<Event> events = in.list(_ -> new Event(in.varlong(), in.string(), in.string()));
-    Losses losses = (flags & HAS_LOSSES) == 0 ? Losses.NONE : Losses.read(in);
+    Losses losses =
+        (flags & HAS_LOSSES) == 0 ? Losses.NONE : Losses.read(in, (flags & HAS_RESCUES) != 0);
     Annex annex = (flags & HAS_ANNEX) == 0 ? null : new Annex(in.varlong(), Branch.read(in));
     if (!areLeaves(groups.keySet(), lanes, annex)
         || nextGroupId <= (groups.isEmpty() ? 0 : groups.lastKey())) {

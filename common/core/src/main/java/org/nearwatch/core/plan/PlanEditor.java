@@ -28,7 +28,7 @@ final class PlanEditor {
   private final List<Plan.Event> events;
   private final Map<Integer, Step.SplitGroup> splits = new HashMap<>();
   private final Map<Integer, Step.MergeGroups> mergesByLow = new HashMap<>();
-  private final Map<Integer, Integer> freshByGivenUp = new HashMap<>();
+  private final Map<Integer, Step.GiveUp> givenUp = new HashMap<>();
   private @Nullable Annex annex;
   private Split.@Nullable Since closing;
   private Losses losses;
@@ -59,7 +59,7 @@ final class PlanEditor {
     for (Step step : change.steps()) {
       apply(step);
     }
-    if (!splits.isEmpty() || !mergesByLow.isEmpty() || !freshByGivenUp.isEmpty()) {
+    if (!splits.isEmpty() || !mergesByLow.isEmpty() || !givenUp.isEmpty()) {
       for (int lane = 0; lane < lanes.size(); lane++) {
         lanes.set(lane, regrow(lanes.get(lane), 0));
       }
@@ -83,7 +83,7 @@ final class PlanEditor {
         planner,
         moves,
         List.copyOf(events.subList(Math.max(0, events.size() - EVENTS_KEPT), events.size())),
-        losses.after(position, base.wholeLanes(), freshByGivenUp, groups));
+        losses.after(position, base.wholeLanes(), givenUp.values(), groups));
   }
 
   private void apply(Step step) throws RejectedException {
@@ -101,11 +101,7 @@ final class PlanEditor {
       case Step.AddLane lane -> addLane(lane);
       case Step.SplitGroup split -> split(split);
       case Step.MergeGroups merge -> merge(merge);
-      case Step.GiveUp(int id, int fresh) -> {
-        create(fresh, List.of(), retire(id).matchers());
-        freshByGivenUp.put(id, fresh);
-        note("give up group " + id + " for the empty group " + fresh, "it was lost");
-      }
+      case Step.GiveUp loss -> giveUp(loss);
       case Step.AddCopy(int id, String matcher, String reason) -> {
         Group group = group(id);
         require(group.holder(matcher) == null, matcher + " already holds group " + id);
@@ -165,6 +161,19 @@ final class PlanEditor {
         merge.reason());
   }
 
+  private void giveUp(Step.GiveUp loss) throws RejectedException {
+    boolean empty = loss.rescue().equals(Rescue.NONE);
+
+    create(loss.fresh(), List.of(), retire(loss.group()).matchers());
+    givenUp.put(loss.group(), loss);
+    note(
+        "give up group "
+            + loss.group()
+            + (empty ? " for the empty group " : " for group ")
+            + loss.fresh(),
+        "it was lost");
+  }
+
   private Group retire(int id) throws RejectedException {
     Group group = group(id);
     require(group.bornAt() < position, "group " + id + " is new in this change");
@@ -191,8 +200,9 @@ final class PlanEditor {
     if (!(branch instanceof Branch.Fork(Split split, Branch low, Branch high))) {
       int id = ((Branch.Leaf) branch).group();
       Step.SplitGroup step = splits.get(id);
+      Step.GiveUp loss = givenUp.get(id);
       return step == null
-          ? new Branch.Leaf(freshByGivenUp.getOrDefault(id, id))
+          ? new Branch.Leaf(loss == null ? id : loss.fresh())
           : regrow(step.into(), depth);
     }
     if (low instanceof Branch.Leaf(int lowId) && high instanceof Branch.Leaf(int highId)) {
@@ -212,7 +222,7 @@ final class PlanEditor {
     Set<Integer> annexed = Set.copyOf(annex.tree().groups());
     Map<Integer, Branch> heirs = new HashMap<>();
     splits.forEach((id, split) -> heirs.put(id, split.into()));
-    freshByGivenUp.forEach((id, fresh) -> heirs.put(id, new Branch.Leaf(fresh)));
+    givenUp.forEach((id, loss) -> heirs.put(id, new Branch.Leaf(loss.fresh())));
     for (Step.MergeGroups merge : List.copyOf(mergesByLow.values())) {
       if (annexed.contains(merge.low()) && annexed.contains(merge.high())) {
         mergesByLow.remove(merge.low());

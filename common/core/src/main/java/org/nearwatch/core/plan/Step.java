@@ -26,10 +26,10 @@ public sealed interface Step {
   record MergeGroups(int low, int high, int merged, String reason) implements Step {}
 
   /**
-   * Retires a lost group, ends its subscriptions for good, and puts an empty group in its place, on
-   * the same matchers.
+   * Retires a lost group, ends for good the subscriptions that cannot be rescued, and puts a group
+   * of the others in its place, on the same matchers.
    */
-  record GiveUp(int group, int fresh) implements Step {}
+  record GiveUp(int group, int fresh, Rescue rescue) implements Step {}
 
   /** Says that the feed has leapt to here from a position, and lost whatever followed that. */
   record Leapt(long from) implements Step {}
@@ -86,7 +86,10 @@ public sealed interface Step {
       case SetPaused(boolean paused) -> out.u8(7).bool(paused);
       case SetCopies(int copies) -> out.u8(8).varint(copies);
       case SetPlanner(String name) -> out.u8(9).string(name);
-      case GiveUp(int group, int fresh) -> out.u8(10).varint(group).varint(fresh);
+      case GiveUp(int group, int fresh, Rescue rescue) when rescue.equals(Rescue.NONE) ->
+          out.u8(10).varint(group).varint(fresh);
+      case GiveUp(int group, int fresh, Rescue rescue) ->
+          rescue.write(out.u8(14).varint(group).varint(fresh));
       case Leapt(long from) -> out.u8(11).varint(from);
       case LeaptEarlier(long from, long to) -> out.u8(13).varint(from).varint(to);
       case CloseLanes(long before) -> out.u8(12).varint(before);
@@ -105,10 +108,11 @@ public sealed interface Step {
       case 7 -> new SetPaused(in.bool());
       case 8 -> new SetCopies(in.varint());
       case 9 -> new SetPlanner(in.string());
-      case 10 -> new GiveUp(in.varint(), in.varint());
+      case 10 -> new GiveUp(in.varint(), in.varint(), Rescue.NONE);
       case 11 -> new Leapt(in.varlong());
       case 12 -> new CloseLanes(in.varlong());
       case 13 -> new LeaptEarlier(in.varlong(), in.varlong());
+      case 14 -> new GiveUp(in.varint(), in.varint(), Rescue.read(in));
       default -> throw new MalformedException("unknown kind of plan step");
     };
   }

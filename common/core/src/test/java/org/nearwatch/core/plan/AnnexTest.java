@@ -128,7 +128,7 @@ class AnnexTest {
     change(300, split(8, new Split.Longitude(0), 9));
     Plan before = plan;
 
-    change(2000, new Step.GiveUp(9, 11), new Step.GiveUp(7, 12));
+    change(2000, new Step.GiveUp(9, 11, Rescue.NONE), new Step.GiveUp(7, 12, Rescue.NONE));
 
     assertThat(keys)
         .allMatch(

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Remnant;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -29,7 +31,7 @@ class LossesTest {
 
   @Test
   void aLossCoversJustItsGroupsEarlierKeysWhateverThePlanBecomes() throws Exception {
-    change(100, new Step.GiveUp(1, 4));
+    change(100, new Step.GiveUp(1, 4, Rescue.NONE));
     assertThat(plan.lanes().getFirst().groups()).containsExactly(4, 2);
     change(200, new Step.MergeGroups(4, 2, 5, "test"));
     change(300, new Step.SplitGroup(5, fork(new Split.Hash(1), 6, 7), "test"));
@@ -39,7 +41,7 @@ class LossesTest {
     assertThat(lostAt(99, 1, 0)).as("the sibling's").isZero();
     assertThat(lostAt(99, -1, 1)).as("another lane's").isZero();
 
-    change(400, new Step.GiveUp(6, 8), new Step.GiveUp(7, 9));
+    change(400, new Step.GiveUp(6, 8, Rescue.NONE), new Step.GiveUp(7, 9, Rescue.NONE));
     assertThat(lostAt(99, -1, 0)).isEqualTo(100);
     assertThat(lostAt(101, -1, 0)).isEqualTo(400);
     assertThat(plan.losses().areas().getLast().tree()).isInstanceOf(Branch.Leaf.class);
@@ -47,9 +49,9 @@ class LossesTest {
 
   @Test
   void aGroupsOriginIsWhereAllItsAncestorsWereLastEmpty() throws Exception {
-    change(100, new Step.GiveUp(1, 4));
+    change(100, new Step.GiveUp(1, 4, Rescue.NONE));
     change(200, new Step.SplitGroup(4, fork(new Split.Hash(1), 5, 6), "test"));
-    change(300, new Step.GiveUp(6, 7));
+    change(300, new Step.GiveUp(6, 7, Rescue.NONE));
     assertThat(List.of(origin(2), origin(5), origin(7))).containsExactly(1L, 100L, 300L);
 
     change(400, new Step.MergeGroups(5, 7, 8, "test"));
@@ -61,11 +63,29 @@ class LossesTest {
 
   @Test
   void aGroupCannotBeGivenUpTwiceOrForAnOldId() throws Exception {
-    change(100, new Step.GiveUp(1, 4));
+    change(100, new Step.GiveUp(1, 4, Rescue.NONE));
 
-    assertThatThrownBy(() -> change(200, new Step.GiveUp(1, 5))).hasMessage("there is no group 1");
-    assertThatThrownBy(() -> change(200, new Step.GiveUp(2, 1)))
+    assertThatThrownBy(() -> change(200, new Step.GiveUp(1, 5, Rescue.NONE)))
+        .hasMessage("there is no group 1");
+    assertThatThrownBy(() -> change(200, new Step.GiveUp(2, 1, Rescue.NONE)))
         .hasMessage("group id 1 is not new");
+  }
+
+  @Test
+  void aRescueSparesTheLaterKeysAndSaysWhenceTheNewGroupIsRebuilt() throws Exception {
+    Rescue seeded = new Rescue(70, new Remnant(2, 9, 80));
+    change(100, new Step.GiveUp(1, 4, new Rescue(60, null)), new Step.GiveUp(2, 5, seeded));
+
+    assertThat(List.of(lostAt(60, -1, 0), lostAt(70, 1, 0))).containsOnly(100L);
+    assertThat(List.of(lostAt(61, -1, 0), lostAt(71, 1, 0))).containsOnly(0L);
+    assertThat(origin(4)).isEqualTo(60);
+    assertThat(origin(5)).as("the feed alone lacks what the remnant has").isZero();
+    assertThat(plan.losses().rescues()).containsOnly(Map.entry(5, seeded));
+
+    change(200, new Step.MergeGroups(4, 5, 6, ""));
+    assertThat(origin(6)).isZero();
+    assertThat(plan.losses().rescues()).isEmpty();
+    assertThat(lostAt(61, -1, 0)).isZero();
   }
 
   /** Both the change and the plan pass through their bytes. */

@@ -272,6 +272,8 @@ final class Watch extends Interest {
       source.answered();
     }
     answered = true;
+    // It has outlived any loss of its group so far.
+    lostAt = 0;
     become(next, cut.position());
   }
 

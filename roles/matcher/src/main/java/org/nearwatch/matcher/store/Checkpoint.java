@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param exactAt but may lack posts until it has followed the feed this far
  * @param point tells which history it is of; see {@link Snapshot}
  * @param planVersion the newest plan that the matcher knew when it wrote this
+ * @param leaptTo where the last leap before its position landed, or 0; the greatest long if unknown
  * @param bodies the positions of the subscribes and posts that the state names
  */
 public record Checkpoint(
@@ -18,11 +19,20 @@ public record Checkpoint(
     long exactAt,
     FeedMark.@Nullable Point point,
     long planVersion,
+    long leaptTo,
     PositionList bodies,
     long fileBytes) {
   /** As if it named only those of its bodies that are among these. */
   public Checkpoint narrowedTo(PositionList needed) {
     return new Checkpoint(
-        file, group, position, exactAt, point, planVersion, bodies.within(needed), fileBytes);
+        file,
+        group,
+        position,
+        exactAt,
+        point,
+        planVersion,
+        leaptTo,
+        bodies.within(needed),
+        fileBytes);
   }
 }

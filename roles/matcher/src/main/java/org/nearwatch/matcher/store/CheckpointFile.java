@@ -13,24 +13,25 @@ import org.nearwatch.core.wire.WireWriter;
  * if they meet damage.
  *
  * <pre>
- *   frame(format, group, position, plan version, positions of bodies, exact at, point)
+ *   frame(format, group, position, plan version, positions of bodies, exact at, point, leap)
  *   frame(the engine's state)
  * </pre>
  *
  * <p>Version 1 lacks "exact at", since it was written only of exact copies. Versions 1 and 2 lack
- * the point.
+ * the point, and those before 4 the leap.
  */
 final class CheckpointFile {
-  static final Format FORMAT = new Format("nearwatch-checkpoint", 3);
+  static final Format FORMAT = new Format("nearwatch-checkpoint", 4);
 
   private CheckpointFile() {}
 
-  static Checkpoint write(Disk disk, String name, Snapshot snapshot, long planVersion)
+  static Checkpoint write(Disk disk, String name, Snapshot snapshot, long planVersion, long leaptTo)
       throws IOException {
     PositionList bodies = PositionList.of(snapshot.bodies());
     WireWriter head = FORMAT.write(new WireWriter());
     bodies.write(head.varint(snapshot.group()).varint(snapshot.position()).varint(planVersion));
     FeedMark.Point.writeIfKnown(snapshot.point(), head.varint(snapshot.exactAt()));
+    head.varint(leaptTo);
     WireWriter image = new WireWriter(2 * Frames.HEADER_BYTES + head.size());
     Frames.write(image, head.array(), 0, head.size());
     Frames.writeHeader(image, snapshot.state(), 0, snapshot.length());
@@ -44,6 +45,7 @@ final class CheckpointFile {
         snapshot.exactAt(),
         snapshot.point(),
         planVersion,
+        leaptTo,
         bodies,
         bytes);
   }
@@ -58,8 +60,9 @@ final class CheckpointFile {
       PositionList bodies = PositionList.read(head);
       long exactAt = version == 1 ? 0 : head.varlong();
       FeedMark.Point point = version < 3 ? null : FeedMark.Point.readIfKnown(head);
+      long leaptTo = version < 4 ? Long.MAX_VALUE : head.varlong();
       return new Checkpoint(
-          name, group, position, exactAt, point, planVersion, bodies, file.size());
+          name, group, position, exactAt, point, planVersion, leaptTo, bodies, file.size());
     }
   }
 

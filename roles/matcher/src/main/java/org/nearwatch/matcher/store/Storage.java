@@ -10,11 +10,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.slf4j.Logger;
@@ -53,6 +55,7 @@ public final class Storage {
   private long checkpointBytes;
   private long checkpointsWritten;
   private boolean failing;
+  private @Nullable Losses losses;
 
   /** Reads the disk. Blocks, and runs before the loop is given the object. */
   private Storage(Env env) throws IOException {
@@ -129,6 +132,11 @@ public final class Storage {
               throw new UncheckedIOException(
                   "cannot read the matcher's folder: " + e.getMessage(), e);
             });
+  }
+
+  /** Checkpoints note the leaps that came before them. */
+  public void follow(Losses latest) {
+    losses = latest;
   }
 
   public ClusterMark mark() {
@@ -225,13 +233,15 @@ public final class Storage {
     files.addAll(bodies.segments());
     feedMark.cover(snapshot.position(), checkpoints.values());
     String name = names.next();
+    long leaptTo = losses == null ? Long.MAX_VALUE : losses.leaptToBy(snapshot.position());
     Integer group = snapshot.group();
     beingWritten.add(group);
     bodies
         .writes()
         .chore(
             () -> {
-              Checkpoint checkpoint = CheckpointFile.write(env.disk(), name, snapshot, planVersion);
+              Checkpoint checkpoint =
+                  CheckpointFile.write(env.disk(), name, snapshot, planVersion, leaptTo);
               return new Written(checkpoint, Census.bytesOf(checkpoint.bodies(), files));
             },
             written -> {
