@@ -14,6 +14,14 @@ step would have done the same harm.
 
 **Cost.** One more application of the plan in each round that has steps, and one for each step in a round with a rejection. Not timed.
 
-**Left open.** The deepest group is not split again, so it grows until subscribes are refused for room (`DeepPlanTest.itIsSplit`, a known bug). Rotating the tree would cure it, as a
-run of cuts along one axis can be rebalanced without moving any subscription. That is a new kind of step in the log's rules, and merges and the annex rest on the tree's shape. It
-was not tried. At the default group size it takes some 6 million subscriptions sorted along one line.
+## The deepest group was never split again
+
+It grew until subscribes were refused for room. At the default group size that takes some 6 million subscriptions sorted along one line.
+
+**Fix.** A group that is too deep for the cut that its holder offers is halved by hash, with a split of the kind `Overflow`, which the limit of 200 does not count. Halves by hash grow alike, so 50 more levels are never used up.
+
+Raising the limit would only have moved it. It would also have made a log node accept, in its replay after an upgrade, a change that it had rejected before. Rotating the tree cures only runs of cuts along one axis.
+
+**Test.** `DeepPlanTest.itIsSplit`.
+
+**Cost.** Each such half is sent all the posts of its area.

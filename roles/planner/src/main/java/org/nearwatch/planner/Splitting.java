@@ -10,8 +10,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.plan.Annex;
 import org.nearwatch.core.plan.Branch;
+import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.placement.meter.SplitAsk;
@@ -267,6 +270,10 @@ final class Splitting {
       refusedAt.put(group.id(), now);
       return;
     }
+    if (isTooDeep(layout.plan, group.id(), offer.tree())) {
+      halve(layout, group);
+      return;
+    }
     Branch into = renumber(offer.tree(), layout::newGroupId);
     List<Integer> children = into.groups();
     for (int i = 0; i < children.size(); i++) {
@@ -275,6 +282,26 @@ final class Splitting {
     }
     group.touched = true;
     layout.steps.add(new Step.SplitGroup(group.id(), into, reason(layout, group, ask, offer)));
+  }
+
+  /** It leaves one level for a lane to be closed, and one for the annex. */
+  private static boolean isTooDeep(Plan plan, int group, Branch into) {
+    int room = Branch.MAX_DEPTH - 2 - into.depth(_ -> true, _ -> true);
+    return Stream.concat(plan.lanes().stream(), Stream.ofNullable(plan.annex()).map(Annex::tree))
+        .anyMatch(tree -> tree.depth(id -> id == group, _ -> true) > room);
+  }
+
+  private void halve(Layout layout, PlannedGroup group) {
+    Branch into =
+        new Branch.Fork(
+            new Split.Overflow(group.id()),
+            new Branch.Leaf(layout.newGroupId()),
+            new Branch.Leaf(layout.newGroupId()));
+    into.forEachGroup(child -> book.bequeath(child, group.estimate.part(0.5, 0.5)));
+    group.touched = true;
+    layout.steps.add(
+        new Step.SplitGroup(
+            group.id(), into, "it is too deep in the plan for any cut but by hash"));
   }
 
   private static Branch renumber(Branch branch, IntSupplier ids) {
@@ -314,7 +341,7 @@ final class Splitting {
           switch (split) {
             case Split.Latitude _, Split.Longitude _ -> "area";
             case Split.Keyword _ -> "keyword";
-            case Split.Hash _, Split.Since _, Split.Lane _ -> "hash";
+            case Split.Hash _, Split.Overflow _, Split.Since _, Split.Lane _ -> "hash";
           });
       collectKinds(low, kinds);
       collectKinds(high, kinds);

@@ -8,7 +8,6 @@ import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
-import org.nearwatch.testkit.KnownBug;
 
 /** One group stands as deep as a plan allows, and grows too large. The rig fails on a rejection. */
 class DeepPlanTest {
@@ -50,7 +49,6 @@ class DeepPlanTest {
   }
 
   @Test
-  @KnownBug("a group that is 200 splits deep is not split again")
   void itIsSplit() {
     rig.run(60);
     assertThat(rig.plan.groups().values()).map(Group::id).doesNotContain(deepest);

@@ -3,6 +3,8 @@ package org.nearwatch.core.plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -10,7 +12,11 @@ import org.nearwatch.core.wire.WireWriter;
 
 /** A tree of splits whose leaves are groups. */
 public sealed interface Branch {
+  /** The most splits above a group, not counting those of the kind {@link Split.Overflow}. */
   int MAX_DEPTH = 200;
+
+  /** And counting them, which leaves room for more groups than any cluster has. */
+  int MAX_LEVELS = 250;
 
   record Leaf(int group) implements Branch {}
 
@@ -33,6 +39,19 @@ public sealed interface Branch {
         high.forEachGroup(visitor);
       }
     }
+  }
+
+  /**
+   * The most splits of the given kinds that stand above one of the given groups; negative if none
+   * is here.
+   */
+  default int depth(IntPredicate groups, Predicate<Split> counted) {
+    return switch (this) {
+      case Leaf(int group) -> groups.test(group) ? 0 : Integer.MIN_VALUE;
+      case Fork(Split split, Branch low, Branch high) ->
+          Math.max(low.depth(groups, counted), high.depth(groups, counted))
+              + (counted.test(split) ? 1 : 0);
+    };
   }
 
   /** The groups from low to high. */
@@ -58,8 +77,9 @@ public sealed interface Branch {
   }
 
   private static Branch read(WireReader in, int depth) {
-    if (depth > MAX_DEPTH) {
-      throw new MalformedException("a plan is deeper than " + MAX_DEPTH);
+    // The outline of a loss has one more level than its lane.
+    if (depth > MAX_LEVELS + 1) {
+      throw new MalformedException("a plan is deeper than " + MAX_LEVELS);
     }
     int group = in.varint();
     return group > 0

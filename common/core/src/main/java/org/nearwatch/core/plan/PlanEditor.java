@@ -61,7 +61,8 @@ final class PlanEditor {
     }
     if (!splits.isEmpty() || !mergesByLow.isEmpty() || !givenUp.isEmpty()) {
       for (int lane = 0; lane < lanes.size(); lane++) {
-        lanes.set(lane, regrow(lanes.get(lane), 0));
+        lanes.set(lane, regrow(lanes.get(lane)));
+        requireShallow(lanes.get(lane), 0);
       }
       regrowAnnex();
     }
@@ -69,7 +70,9 @@ final class PlanEditor {
     if (closing != null) {
       closeLanes(closing);
     }
-    require(annex == null || depth(annex.tree()) < Branch.MAX_DEPTH, "the plan would be too deep");
+    if (annex != null) {
+      requireShallow(annex.tree(), 1);
+    }
     return new Plan(
         base.version() + 1,
         position,
@@ -195,15 +198,12 @@ final class PlanEditor {
     nextGroupId = id + 1;
   }
 
-  private Branch regrow(Branch branch, int depth) throws RejectedException {
-    require(depth <= Branch.MAX_DEPTH, "the plan would be too deep");
+  private Branch regrow(Branch branch) {
     if (!(branch instanceof Branch.Fork(Split split, Branch low, Branch high))) {
       int id = ((Branch.Leaf) branch).group();
       Step.SplitGroup step = splits.get(id);
       Step.GiveUp loss = givenUp.get(id);
-      return step == null
-          ? new Branch.Leaf(loss == null ? id : loss.fresh())
-          : regrow(step.into(), depth);
+      return step == null ? new Branch.Leaf(loss == null ? id : loss.fresh()) : regrow(step.into());
     }
     if (low instanceof Branch.Leaf(int lowId) && high instanceof Branch.Leaf(int highId)) {
       Step.MergeGroups step = mergesByLow.get(lowId);
@@ -212,7 +212,7 @@ final class PlanEditor {
         return new Branch.Leaf(step.merged());
       }
     }
-    return new Branch.Fork(split, regrow(low, depth + 1), regrow(high, depth + 1));
+    return new Branch.Fork(split, regrow(low), regrow(high));
   }
 
   private void regrowAnnex() {
@@ -245,10 +245,12 @@ final class PlanEditor {
     require(Plan.areLeaves(groups.keySet(), lanes, annex), "a lane is not split where it closes");
   }
 
-  private static int depth(Branch branch) {
-    return branch instanceof Branch.Fork fork
-        ? 1 + Math.max(depth(fork.low()), depth(fork.high()))
-        : 0;
+  private static void requireShallow(Branch tree, int above) throws RejectedException {
+    require(
+        above + tree.depth(_ -> true, split -> !(split instanceof Split.Overflow))
+                <= Branch.MAX_DEPTH
+            && above + tree.depth(_ -> true, _ -> true) <= Branch.MAX_LEVELS,
+        "the plan would be too deep");
   }
 
   private Group group(int id) throws RejectedException {

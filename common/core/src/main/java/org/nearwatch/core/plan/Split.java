@@ -62,6 +62,17 @@ public sealed interface Split {
     }
   }
 
+  /**
+   * Like {@link Hash}, for a group that stands as deep as other splits may. Its sides grow alike,
+   * whatever order subscriptions come in, so it adds few levels.
+   */
+  record Overflow(int salt) implements Split {
+    @Override
+    public boolean isHigh(SubscriptionKey key) {
+      return dice(key.position(), salt) < 128;
+    }
+  }
+
   /** By when it was made: at or after a position is high. */
   record Since(long position) implements Split {
     @Override
@@ -91,6 +102,7 @@ public sealed interface Split {
       case Hash(int salt) -> out.u8(3).i32(salt);
       case Since(long position) -> out.u8(4).varint(position);
       case Lane(int from) -> out.u8(5).varint(from);
+      case Overflow(int salt) -> out.u8(6).i32(salt);
     }
   }
 
@@ -102,6 +114,7 @@ public sealed interface Split {
       case 3 -> new Hash(in.i32());
       case 4 -> new Since(in.varlong());
       case 5 -> new Lane(in.varint());
+      case 6 -> new Overflow(in.i32());
       default -> throw new MalformedException("unknown kind of split");
     };
   }

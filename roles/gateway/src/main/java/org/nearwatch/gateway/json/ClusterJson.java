@@ -44,7 +44,8 @@ public final class ClusterJson {
           yield new Region(south, high ? cut : west, north, high ? east : cut, byKeyword, byHash);
         }
         case Split.Keyword _ -> new Region(south, west, north, east, byKeyword + 1, byHash);
-        case Split.Hash _ -> new Region(south, west, north, east, byKeyword, byHash + 1);
+        case Split.Hash _, Split.Overflow _ ->
+            new Region(south, west, north, east, byKeyword, byHash + 1);
         case Split.Since _, Split.Lane _ -> this;
       };
     }
