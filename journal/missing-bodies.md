@@ -17,4 +17,4 @@ The list holds 131,072 positions. A later round of compaction finds the rest.
 
 - A matcher lends any body that it has, once the log has vouched for its disk. If two log disks forgot writes, a file from before that could hold another record at a position past the feed mark, until compaction drops it.
 - Checkpoint files are verified only when they are loaded.
-- A checkpoint whose head cannot be read at the start stops the node until the disk recovers or the file is moved away.
+

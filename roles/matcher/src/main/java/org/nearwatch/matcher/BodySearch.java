@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Address;
@@ -27,6 +29,7 @@ final class BodySearch {
   private final String self;
   private final BodyStore store;
   private final BooleanSupplier held;
+  private final Supplier<LongStream> awaited;
   private final Runnable found;
   private final Sweep ownDisk = new Sweep(this::reread);
   private final Sweep feed = new Sweep(this::readFeed);
@@ -35,7 +38,8 @@ final class BodySearch {
 
   /**
    * @param held true while no more bodies may be stored
-   * @param found run when some have been stored
+   * @param awaited the bodies that readers wait for, which alone are looked for meanwhile
+   * @param found run when some can be read
    */
   BodySearch(
       Env env,
@@ -43,7 +47,9 @@ final class BodySearch {
       String self,
       BodyStore store,
       BooleanSupplier held,
+      Supplier<LongStream> awaited,
       Runnable found) {
+    this.awaited = awaited;
     this.env = env;
     this.logs = logs;
     this.self = self;
@@ -100,7 +106,11 @@ final class BodySearch {
   }
 
   private void mend(long position, byte[] data, int from, int length) {
-    mended += store.mend(position, data, from, length) ? 1 : 0;
+    if (!held.getAsBoolean()) {
+      mended += store.mend(position, data, from, length) ? 1 : 0;
+    } else if (store.missing().contains(position)) {
+      store.cache(position, data, from, length);
+    }
   }
 
   /** Goes through the missing bodies in rising order, at one place. */
@@ -124,7 +134,15 @@ final class BodySearch {
     }
 
     long[] peek(int most) {
-      return held.getAsBoolean() ? new long[0] : store.missing().after(passed, most);
+      return held.getAsBoolean()
+          ? awaited
+              .get()
+              .filter(position -> position > passed)
+              .sorted()
+              .distinct()
+              .limit(most)
+              .toArray()
+          : store.missing().after(passed, most);
     }
 
     @Override

@@ -64,6 +64,13 @@ final class Copies {
     release(copy.basis);
   }
 
+  /** Puts a checkpoint whose head has been read at last in the place of its stand-in. */
+  void identify(Copy unknown, Checkpoint found) {
+    byGroup.remove(unknown.group);
+    storage.identify(found);
+    put(Copy.stored(found));
+  }
+
   /** Puts in a stopped copy's place what a restart would find of it, and returns that. */
   List<Copy> revert(Copy copy) {
     byGroup.remove(copy.group, copy);

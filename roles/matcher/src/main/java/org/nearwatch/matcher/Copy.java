@@ -132,6 +132,11 @@ final class Copy {
   static Copy stored(Checkpoint checkpoint) {
     long position = checkpoint.position();
     Copy copy = new Copy(checkpoint.group(), State.STORED, position, List.of(checkpoint), position);
+    if (checkpoint.isUnknown()) {
+      // Like a retired group, it is kept until all that may descend from it is safe: see Forebears.
+      copy.state = State.BROKEN;
+      copy.setback = Setback.UNREADABLE;
+    }
     copy.hasOwnCheckpoint = true;
     copy.exactAt = checkpoint.exactAt();
     copy.lastStep = checkpoint.point();

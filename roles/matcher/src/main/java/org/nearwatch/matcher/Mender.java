@@ -12,6 +12,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
@@ -51,6 +53,7 @@ final class Mender implements Bodies {
   private final MissingBodies missing;
   private final Copies copies;
   private final BodySearch search;
+  private final BooleanSupplier held;
   private final Set<Waiter> waiters = new LinkedHashSet<>();
   private Supplier<Claims> claims = () -> Claims.after(0);
   private boolean hasPlan;
@@ -82,7 +85,8 @@ final class Mender implements Bodies {
     this.copies = copies;
     store = storage.bodies();
     missing = store.missing();
-    search = new BodySearch(env, logs, self, store, held, this::onFound);
+    search = new BodySearch(env, logs, self, store, held, this::awaited, this::onFound);
+    this.held = held;
     loop.every(REVIEW_MILLIS, this::review);
   }
 
@@ -119,7 +123,7 @@ final class Mender implements Bodies {
           } else {
             done.accept(records);
           }
-          if (missing.noted() != noted) {
+          if (missing.noted() != noted || held.getAsBoolean()) {
             search.start();
           }
         });
@@ -130,9 +134,25 @@ final class Mender implements Bodies {
     boolean awaited = false;
     for (int i = 0; i < positions.length; i++) {
       records[i] = records[i] == null ? store.peek(positions[i]) : records[i];
-      awaited |= records[i] == null && missing.isNewerThan(WAIT_MILLIS, positions[i]);
+      awaited |= records[i] == null && !isNowhere(positions[i]);
     }
     return awaited;
+  }
+
+  private LongStream awaited() {
+    return waiters.stream()
+        .flatMapToLong(
+            waiter ->
+                IntStream.range(0, waiter.positions.length)
+                    .filter(i -> waiter.records[i] == null)
+                    .mapToLong(i -> waiter.positions[i]));
+  }
+
+  /** While nothing may be stored, a body stays missing however often it is found. */
+  private boolean isNowhere(long position) {
+    return missing.contains(position)
+        && !missing.isNewerThan(WAIT_MILLIS, position)
+        && !held.getAsBoolean();
   }
 
   private void onFound() {
@@ -236,8 +256,7 @@ final class Mender implements Bodies {
   }
 
   private boolean isAnyNowhere(long[] positions) {
-    return Arrays.stream(positions)
-        .anyMatch(at -> missing.contains(at) && !missing.isNewerThan(WAIT_MILLIS, at));
+    return Arrays.stream(positions).anyMatch(this::isNowhere);
   }
 
   private List<Copy> suspects() {

@@ -3,6 +3,7 @@ package org.nearwatch.matcher;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
@@ -11,6 +12,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.feed.FeedCheck;
 import org.nearwatch.feed.FeedReader;
+import org.nearwatch.matcher.store.Checkpoint;
 import org.nearwatch.matcher.store.FeedMark;
 import org.nearwatch.matcher.store.Storage;
 import org.slf4j.Logger;
@@ -86,14 +88,30 @@ final class Revival {
     if (copy.setback == null || !trying.add(copy)) {
       return;
     }
-    if (copy.setback == Copy.Setback.UNREADABLE) {
-      storage.load(
-          copy.basis.getFirst(),
-          _ -> true,
-          _ -> revert(copy),
-          failure -> settle(copy, failure.damaged() ? null : Copy.Setback.UNREADABLE));
+    Checkpoint first = copy.basis.getFirst();
+    Consumer<Storage.LoadFailure> failed =
+        failure -> settle(copy, failure.damaged() ? null : Copy.Setback.UNREADABLE);
+    if (first.isUnknown()) {
+      storage.readHead(first, found -> identify(copy, found), failed);
+    } else if (copy.setback == Copy.Setback.UNREADABLE) {
+      storage.load(first, _ -> true, _ -> revert(copy), failed);
     } else {
       new LogCheck(copy);
+    }
+  }
+
+  /** Another state of its group goes first, but is known to do only once it is live. */
+  private void identify(Copy unknown, Checkpoint found) {
+    trying.remove(unknown);
+    Copy other = copies.get(found.group());
+    if (!copies.contains(unknown)) {
+      return;
+    }
+    if (other != null && other.isLive()) {
+      copies.remove(unknown);
+    } else if (other == null || (other.isBroken() && !other.mayReturn())) {
+      copies.identify(unknown, found);
+      changed.run();
     }
   }
 
@@ -119,9 +137,9 @@ final class Revival {
             copy ->
                 status.trouble(
                     Trouble.Harm.AT_RISK,
-                    ("its disk fails to read %s, of group %d, for which the log keeps the feed:"
+                    ("its disk fails to read %s, for which the log keeps the feed:"
                             + " mend the disk, or move that file away and restart it")
-                        .formatted(copy.basis.getFirst().file(), copy.group)));
+                        .formatted(copy.basis.getFirst().file())));
   }
 
   /** Asks the log itself, and not a router, for the feed that the checkpoints would need. */

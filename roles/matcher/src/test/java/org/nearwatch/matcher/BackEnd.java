@@ -464,6 +464,14 @@ final class BackEnd {
 
   /** Reads all that one matcher should hold, through a plan that names no other. */
   Map<SubscriptionKey, ReadOutcome> readAll(String name) {
+    return read(
+        name,
+        history.subscriptions().stream()
+            .filter(key -> plan.locate(key).holder(name) != null)
+            .toList());
+  }
+
+  Map<SubscriptionKey, ReadOutcome> read(String name, List<SubscriptionKey> keys) {
     TreeMap<Integer, Group> groups = new TreeMap<>(plan.groups());
     for (Group group : groupsOf(name)) {
       List<Group.Holder> alone = List.of(group.holder(name));
@@ -484,10 +492,7 @@ final class BackEnd {
             0,
             List.of(),
             plan.losses()));
-    List<SubscriptionKey> keys =
-        history.subscriptions().stream()
-            .filter(key -> plan.locate(key).holder(name) != null)
-            .toList();
+
     Map<SubscriptionKey, ReadOutcome> outcomes = new HashMap<>();
     for (SubscriptionKey key : keys) {
       reader.read(key, history.position(), 5_000_000_000L, outcome -> outcomes.put(key, outcome));

@@ -167,6 +167,25 @@ class DamageTest {
   }
 
   @Test
+  void aMatcherWhoseDiskIsDeadServesWhatOthersLendItThoughItCanStoreNoMore() {
+    cluster = new BackEnd(1, BackEnd.FORGETFUL.with(Setting.UNWRITTEN_BYTES, 1 << 20));
+    for (int i = 0; i < 1000; i++) {
+      cluster.history.hoard(15_000);
+    }
+    cluster.await("the subscribes", cluster.history::isQuiet);
+    cluster.awaitTrimmed(cluster.history.position());
+    restartAtRest();
+    disk("m1").failReads("");
+
+    for (SubscriptionKey key : cluster.history.subscriptions()) {
+      assertThat(cluster.read("m1", List.of(key)).get(key)).isInstanceOf(ReadOutcome.Found.class);
+      cluster.world.runFor(20);
+    }
+    cluster.world.runFor(5000);
+    assertThat(cluster.status("m1").damagedGroups()).isEmpty();
+  }
+
+  @Test
   void aMatcherWithNoCopiesSaysThatItsDiskFailsItsFetches() {
     disk("m3").failReads("bodies");
     cluster.change(new Step.AddCopy(1, "m3", "test"));
@@ -237,15 +256,15 @@ class DamageTest {
   }
 
   @Test
-  void aFileThatCannotBeReadAtTheStartIsNamed() {
-    disk("m1").failReads("checkpoint");
+  void aMarkThatCannotBeReadAtTheStartIsNamed() {
+    disk("m1").failReads("cluster");
 
     assertThatThrownBy(
             () -> {
               cluster.restartOn("m1", disk("m1"));
               cluster.assertExact();
             })
-        .hasStackTraceContaining(cluster.files("m1", "checkpoint").getFirst() + " cannot be read");
+        .hasStackTraceContaining("cluster cannot be read");
   }
 
   /** Afterwards no body is in memory, and no watcher brings one there. */

@@ -9,7 +9,6 @@ import org.nearwatch.core.cluster.Remnant;
 import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.ReadOutcome;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** What some disk still has should be served, when the feed can no longer rebuild a group. */
@@ -144,7 +143,6 @@ class SalvageTest {
   }
 
   @Test
-  @KnownBug("a matcher does not start while the head of one of its checkpoints cannot be read")
   void aMatcherStartsThoughOneCheckpointCannotBeRead() {
     SimDisk disk = cluster.node("m1").disk();
     cluster.node("m1").kill();
@@ -152,6 +150,25 @@ class SalvageTest {
     cluster.start("m1");
 
     cluster.await("m1's copies", () -> cluster.liveGroups("m1").size() == 2);
+    cluster.assertExact();
+    assertThat(cluster.status("m1").troubles()).isEmpty();
+  }
+
+  @Test
+  void aLastCheckpointWhoseHeadCannotBeReadKeepsItsBodiesAndItsGroupFromBeingLost() {
+    SimDisk disk = cluster.node("m1").disk();
+    cluster.node("m1").kill();
+    String file = cluster.files("m1", "checkpoint").getLast();
+    disk.failReads(file);
+    cluster.wipe("m2");
+    cluster.start("m1");
+    cluster.world.runFor(30_000);
+    assertThat(cluster.liveGroups("m1")).hasSize(1);
+    assertThat(cluster.status("m1").comingGroups()).isNotEmpty();
+    assertThat(cluster.status("m1").troubles()).asString().contains("fails to read " + file);
+
+    disk.failReads(null);
+    cluster.assertExact();
   }
 
   private SubscriptionKey standingIn(int group) {

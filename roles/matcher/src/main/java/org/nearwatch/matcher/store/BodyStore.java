@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -93,6 +92,7 @@ public final class BodyStore {
   /** The size of a file, once the disk has been measured. A backup keeps nothing free. */
   private long freeUnitBytes;
 
+  private long foundThrough;
   private long storedBytes;
   private long refusals;
   private long diskBytes;
@@ -120,7 +120,13 @@ public final class BodyStore {
   /** Takes in files from before the start. */
   void addFound(List<Segment> found) {
     replace(List.of(), found);
+    found.forEach(file -> foundThrough = Math.max(foundThrough, file.lastPosition()));
     found.stream().filter(file -> file.lastPosition() > vouchedThrough).forEach(doubted::add);
+  }
+
+  /** No file from before the start has a later body. */
+  long foundThrough() {
+    return foundThrough;
   }
 
   /** Stores a copy of a record. It can be read at once. */
@@ -138,6 +144,11 @@ public final class BodyStore {
       add(position, data, from, length);
     }
     return wanted;
+  }
+
+  /** Lets {@link #peek} give a record for a short while, without storing it. */
+  public void cache(long position, byte[] data, int from, int length) {
+    coldReads.remember(position, Arrays.copyOfRange(data, from, from + length));
   }
 
   public MissingBodies missing() {
@@ -421,7 +432,7 @@ public final class BodyStore {
     List<Segment> changed = new ArrayList<>(segments);
     changed.removeAll(removed);
     changed.addAll(added);
-    changed.sort(Comparator.comparing(Segment::name).reversed());
+    changed.sort(Segment.NEWEST_FIRST);
     segments = List.copyOf(changed);
     diskBytes = segments.stream().mapToLong(Segment::fileBytes).sum();
     discard(removed);

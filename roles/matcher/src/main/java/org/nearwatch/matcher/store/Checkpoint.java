@@ -22,6 +22,19 @@ public record Checkpoint(
     long leaptTo,
     PositionList bodies,
     long fileBytes) {
+  /**
+   * Stands in for a file whose head cannot be read, and which so may be of any group and position.
+   *
+   * @param number below 1, which no group's is
+   */
+  static Checkpoint unknown(String file, int number) {
+    return new Checkpoint(file, number, 0, 0, null, 0, 0, PositionList.of(), 0);
+  }
+
+  public boolean isUnknown() {
+    return group < 1;
+  }
+
   /** As if it named only those of its bodies that are among these. */
   public Checkpoint narrowedTo(PositionList needed) {
     return new Checkpoint(

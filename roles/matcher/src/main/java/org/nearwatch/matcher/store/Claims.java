@@ -1,6 +1,7 @@
 package org.nearwatch.matcher.store;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -45,6 +46,15 @@ public final class Claims {
   /** Every body after a position. */
   public static Claims after(long position) {
     return new Claims(List.of(new Span(position, PositionList.END)), new long[0]);
+  }
+
+  /** These, and every body up to a position. */
+  Claims andThrough(long position) {
+    List<Span> spans = new ArrayList<>(List.of(new Span(0, position)));
+    for (int i = 0; i + 1 < edges.length; i += 2) {
+      spans.add(new Span(edges[i], edges[i + 1]));
+    }
+    return new Claims(spans, named);
   }
 
   /** A position is in a span if an odd number of edges lie below it. */

@@ -221,7 +221,7 @@ final class ColdReads {
         });
   }
 
-  private void remember(long position, byte @Nullable [] record) {
+  void remember(long position, byte @Nullable [] record) {
     if (record != null) {
       cache.put(position, record, 0, record.length);
       if (cache.bytes() > CACHE_BYTES / 2) {

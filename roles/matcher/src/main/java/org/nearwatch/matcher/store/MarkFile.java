@@ -46,6 +46,8 @@ final class MarkFile {
     } catch (MalformedException e) {
       LOG.warn("{} is damaged, and will be written again: {}", name, e.getMessage());
       return null;
+    } catch (IOException e) {
+      throw new IOException(name + " cannot be read: " + e.getMessage(), e);
     }
   }
 

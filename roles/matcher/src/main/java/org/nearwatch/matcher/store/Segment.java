@@ -3,6 +3,7 @@ package org.nearwatch.matcher.store;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
@@ -34,6 +35,9 @@ public final class Segment implements BodySource {
   static final int TARGET_BYTES = 8 << 20;
 
   static final Format FORMAT = new Format("nearwatch-bodies", 2);
+
+  /** Of a body's repeats the newest counts, since it may have been stored to mend an older one. */
+  static final Comparator<Segment> NEWEST_FIRST = Comparator.comparing(Segment::name).reversed();
 
   private final String name;
   private final DiskFile file;

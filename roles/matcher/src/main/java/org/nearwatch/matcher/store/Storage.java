@@ -16,6 +16,7 @@ import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -90,10 +91,9 @@ public final class Storage {
         LOG.warn("{} is damaged, and will be replaced from a copy: {}", name, e.getMessage());
         useless.add(name);
       } catch (IOException e) {
-        throw new IOException(
-            "%s cannot be read: %s. If the disk is sound but for this file, move the file away, and what it held is fetched from other nodes"
-                .formatted(name, e.getMessage()),
-            e);
+        LOG.warn("{} cannot be read, and is tried again: {}", name, e.toString());
+        Checkpoint unknown = Checkpoint.unknown(name, -newest.size());
+        newest.put(unknown.group(), unknown);
       }
     }
     // Only now, so that a disk with a file of an unknown version is left untouched.
@@ -103,8 +103,9 @@ public final class Storage {
     }
     newest.values().forEach(each -> add(each, Census.bytesOf(each.bodies(), segments)));
     newest.values().forEach(each -> feedMark.addFound(each.point()));
+    segments.sort(Segment.NEWEST_FIRST);
     // A replay brings back whatever it needs of the bodies that no checkpoint names.
-    Census census = Census.take(segments, checkpoints(), Claims.NONE);
+    Census census = Census.take(segments, checkpoints(), hasUnknown() ? Claims.ALL : Claims.NONE);
     for (Segment unnamed : census.unneeded()) {
       unnamed.delete(disk);
       segments.remove(unnamed);
@@ -125,7 +126,8 @@ public final class Storage {
         .offload(
             () -> new Storage(env),
             storage -> {
-              storage.unread.forEach(new UnreadFiles(env, storage.bodies)::retry);
+              storage.unread.forEach(
+                  new UnreadFiles(env, storage.bodies, storage::hasUnknown)::retry);
               opened.accept(storage);
             },
             e -> {
@@ -277,11 +279,20 @@ public final class Storage {
       Function<WireReader, T> decode,
       Consumer<T> done,
       Consumer<LoadFailure> failed) {
+    read(
+        checkpoint,
+        () -> decode.apply(CheckpointFile.readState(env.disk(), checkpoint.file())),
+        done,
+        failed);
+  }
+
+  private <T> void read(
+      Checkpoint checkpoint, Loop.Work<T> work, Consumer<T> done, Consumer<LoadFailure> failed) {
     env.loop()
         .offloadChore(
             () -> {
               try {
-                return decode.apply(CheckpointFile.readState(env.disk(), checkpoint.file()));
+                return work.call();
               } catch (MalformedException e) {
                 throw new IOException(e.getMessage(), e);
               }
@@ -292,6 +303,22 @@ public final class Storage {
               String what = damaged ? " is damaged: " : " cannot be read: ";
               failed.accept(new LoadFailure(damaged, checkpoint.file() + what + e.getMessage()));
             });
+  }
+
+  /** Whether a checkpoint may name any of the bodies that were found at the start. */
+  private boolean hasUnknown() {
+    return checkpoints.values().stream().anyMatch(Checkpoint::isUnknown);
+  }
+
+  /** Tries again to read the head of an {@link Checkpoint#isUnknown unknown} checkpoint. */
+  public void readHead(
+      Checkpoint unknown, Consumer<Checkpoint> done, Consumer<LoadFailure> failed) {
+    read(unknown, () -> CheckpointFile.readHead(env.disk(), unknown.file()), done, failed);
+  }
+
+  /** Puts what {@link #readHead} gave in the place of the unknown checkpoint. */
+  public void identify(Checkpoint found) {
+    add(found, Census.bytesOf(found.bodies(), bodies.segments()));
   }
 
   /** The room that a checkpoint and its bodies would take if it shared none with another. */
@@ -337,7 +364,8 @@ public final class Storage {
     if (compactor.isRunning()) {
       throw new IllegalStateException("a round of compaction is under way");
     }
-    compactor.start(needs, claims, thorough, spreadMillis, ended);
+    Claims all = hasUnknown() ? claims.andThrough(bodies.foundThrough()) : claims;
+    compactor.start(needs, all, thorough, spreadMillis, ended);
   }
 
   public void hurryCompaction() {

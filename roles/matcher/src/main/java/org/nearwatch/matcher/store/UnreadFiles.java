@@ -2,6 +2,7 @@ package org.nearwatch.matcher.store;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.wire.MalformedException;
 import org.slf4j.Logger;
@@ -17,8 +18,11 @@ final class UnreadFiles {
 
   private final Env env;
   private final BodyStore store;
+  private final BooleanSupplier needsUnknown;
 
-  UnreadFiles(Env env, BodyStore store) {
+  /** {@code needsUnknown} is true while a body may be needed without being known as missing. */
+  UnreadFiles(Env env, BodyStore store, BooleanSupplier needsUnknown) {
+    this.needsUnknown = needsUnknown;
     this.env = env;
     this.store = store;
   }
@@ -42,7 +46,7 @@ final class UnreadFiles {
   }
 
   private void deleteIfReplaced(String name) {
-    if (!store.missing().isEmpty() || store.hasShedAfter(0)) {
+    if (!store.missing().isEmpty() || store.hasShedAfter(0) || needsUnknown.getAsBoolean()) {
       retry(name);
       return;
     }

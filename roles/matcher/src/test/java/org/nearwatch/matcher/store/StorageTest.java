@@ -420,6 +420,22 @@ class StorageTest {
   }
 
   @Test
+  void aRestartKeepsTheMendedBodyAndNotTheDamagedOne() {
+    put(1, 100);
+    save(1, 100, range(1, 100));
+    Segment file = storage.bodies().segments().getFirst();
+    node.disk().flipBit(file.name(), file.cursor().offset, 0);
+    restart();
+    storage.bodies().missing().add(1);
+    storage.bodies().mend(1, body(1), 0, body(1).length);
+    storage.bodies().seal();
+    world.runFor(100);
+
+    restart();
+    assertStored(range(1, 100));
+  }
+
+  @Test
   void aFileOfVersion1GainsASecondIndex() throws IOException {
     WireWriter index = new Format("nearwatch-bodies", 1).write(new WireWriter());
     PositionList.of(7).write(index);
