@@ -1,7 +1,7 @@
 package org.nearwatch.planner;
 
 import java.util.Comparator;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.nearwatch.core.plan.Branch;
@@ -20,7 +20,7 @@ final class LaneSpread {
     if (!layout.steps.isEmpty() || !lanes.stream().allMatch(PlannedGroup::isSettled)) {
       return;
     }
-    Map<PlannedMatcher, Integer> held = new IdentityHashMap<>();
+    Map<PlannedMatcher, Integer> held = new HashMap<>();
     lanes.forEach(lane -> lane.matchers.forEach(matcher -> held.merge(matcher, 1, Integer::sum)));
     List<PlannedMatcher> fewestFirst =
         layout.matchers.stream()
