@@ -275,7 +275,7 @@ public final class GatewayNode implements Node {
                       new Step.GiveUp(
                           chosen.get(i),
                           plan.nextGroupId() + i,
-                          LostGroups.rescue(plan, roster.roster(), chosen.get(i))))
+                          lostGroups.rescue(plan, roster.roster(), chosen.get(i))))
               .toList();
         },
         position -> done.accept(chosen, position),

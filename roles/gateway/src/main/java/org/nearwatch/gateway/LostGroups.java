@@ -11,7 +11,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Remnant;
@@ -149,15 +151,30 @@ final class LostGroups {
     return groups;
   }
 
-  /** All that is left of a group: the feed, and the earliest remnant from which that goes on. */
-  static Rescue rescue(Plan plan, Roster roster, int group) {
+  /** All that is left of a group that {@link #choose} has given. */
+  Rescue rescue(Plan plan, Roster roster, int group) {
     long after =
         roster.oldestPosition().orElseThrow(() -> new Problem(503, "no log node is ready"));
-    Remnant remnant =
+    List<NodeStatus> holders =
         Objects.requireNonNull(plan.groups().get(group)).matchers().stream()
             .map(roster::get)
             .filter(Objects::nonNull)
-            .flatMap(holder -> holder.status().remnants().stream())
+            .map(Roster.Sighting::status)
+            .toList();
+    List<List<Long>> lists =
+        holders.stream().map(NodeStatus::missingBodies).filter(list -> !list.isEmpty()).toList();
+    if (damaged.contains(group) && !lists.isEmpty()) {
+      SortedSet<Long> unreadable = new TreeSet<>(lists.getFirst()).headSet(after + 1);
+      lists.forEach(list -> unreadable.retainAll(Set.copyOf(list)));
+      if (unreadable.isEmpty()) {
+        throw new Problem(
+            409, "group " + group + " is not lost: another node has what each holder lacks");
+      }
+      return new Rescue(after, null, List.copyOf(unreadable));
+    }
+    Remnant remnant =
+        holders.stream()
+            .flatMap(holder -> holder.remnants().stream())
             .filter(each -> each.group() == group)
             .filter(each -> plan.losses().lastKept(each.position()) >= after)
             .min(Comparator.comparingLong(Remnant::position))

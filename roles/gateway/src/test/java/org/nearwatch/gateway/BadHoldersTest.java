@@ -62,6 +62,20 @@ class BadHoldersTest {
     assertThatThrownBy(() -> groups.choose(plan, List.of())).hasMessageContaining("no group");
   }
 
+  @Test
+  void givingUpNamesOnlyTheBodiesThatNoHolderHasAndThatTheLogHasTrimmed() {
+    LostGroups groups = new LostGroups();
+    NodeSpec log = new NodeSpec("log", Role.LOG, "log", new Address("log", 7000), 0);
+    hear(new NodeStatus.Builder(log).ready(true).figure("feed_oldest_position", 100));
+    hear(status("m1").damagedGroups(new int[] {1}).missingBodies(List.of(5L, 101L)));
+    hear(status("m2").damagedGroups(new int[] {1}).missingBodies(List.of(6L, 101L)));
+    groups.reviewDamage(plan, roster);
+    assertThatThrownBy(() -> groups.rescue(plan, roster, 1)).hasMessageContaining("not lost");
+
+    hear(status("m1").damagedGroups(new int[] {1}).missingBodies(List.of(5L, 6L, 101L)));
+    assertThat(groups.rescue(plan, roster, 1).unreadable()).containsExactly(6L);
+  }
+
   private void hear(NodeStatus.Builder builder) {
     NodeStatus status = builder.build();
     roster.sightings().put(status.node().name(), new Roster.Sighting(status, 0));

@@ -1,5 +1,7 @@
 package org.nearwatch.matcher;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,9 +14,9 @@ import org.nearwatch.core.plan.Step;
 import org.nearwatch.engine.Engine;
 
 /**
- * Turns retired copies into their heirs; one that was given up has none. It goes by the step in the
- * feed and never by the plan, so a copy that replays passes through groups that the plan has long
- * forgotten.
+ * Turns retired copies into their heirs; one that was given up has one only if it was pruned. It
+ * goes by the step in the feed and never by the plan, so a copy that replays passes through groups
+ * that the plan has long forgotten.
  *
  * <p>The engines are rebuilt on another thread. Nothing else touches a retired engine, and the
  * matcher's other groups go on meanwhile.
@@ -35,6 +37,7 @@ final class Lineage {
     switch (step) {
       case Step.SplitGroup split -> split(parent, engine, split.into());
       case Step.MergeGroups merge -> merge(parent, engine, merge.merged());
+      case Step.GiveUp loss when loss.rescue().prunes() -> prune(parent, engine, loss);
       case Step.GiveUp _ -> {}
       default -> throw new IllegalStateException(step + " cannot retire group " + parent.group);
     }
@@ -53,6 +56,16 @@ final class Lineage {
       }
     }
     form(heirs, () -> engine.partition(children.size(), key -> children.indexOf(into.locate(key))));
+  }
+
+  private void prune(Copy parent, Engine engine, Step.GiveUp loss) {
+    if (!copies.hasUsable(loss.fresh())) {
+      Copy heir = parent.heir(loss.fresh(), Copy.State.FORMING);
+      heir.inherited = Copy.Weight.of(engine);
+      copies.put(heir);
+      LongSet unreadable = new LongOpenHashSet(loss.rescue().unreadable());
+      form(List.of(heir), () -> List.of(Remnants.sift(engine, _ -> true, unreadable::contains)));
+    }
   }
 
   private void merge(Copy parent, Engine engine, int merged) {

@@ -47,6 +47,9 @@ final class Mender implements Bodies {
   /** A review goes through every checkpoint's list, but only while something is missing. */
   private static final long REVIEW_MILLIS = 1000;
 
+  /** They go into every status and roster, at a few bytes each. */
+  private static final int MOST_LISTED = 4096;
+
   private final Loop loop;
 
   private final BodyStore store;
@@ -304,13 +307,19 @@ final class Mender implements Bodies {
         suspects().stream().mapToInt(copy -> copy.group).filter(confirmed::contains).toArray();
     status.figure("bodies_mended_total", search.mended()).damagedGroups(damaged);
     if (damaged.length > 0) {
+      boolean listed = missing.size() <= MOST_LISTED;
+      if (listed) {
+        status.missingBodies(
+            Arrays.stream(missing.after(0, MOST_LISTED)).filter(this::isNowhere).boxed().toList());
+      }
       status.trouble(
           Trouble.Harm.NO_READS,
           ("groups %s name posts or subscribes that it cannot read, and has found on no other node"
                   + " so far. Only the subscriptions that name them get 503. Mend the disk or bring"
-                  + " back a matcher; failing that, end those subscriptions, or give up these"
-                  + " groups by number")
-              .formatted(Arrays.toString(damaged)));
+                  + " back a matcher; failing that, give up these groups by number, which ends %s")
+              .formatted(
+                  Arrays.toString(damaged),
+                  listed ? "only those" : "all their old subscriptions, as so much is missing"));
     }
   }
 }

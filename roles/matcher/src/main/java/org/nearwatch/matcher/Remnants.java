@@ -6,6 +6,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Remnant;
@@ -108,15 +110,11 @@ final class Remnants {
     long kept = now.losses().lastKept(checkpoint.position());
     storage.load(
         checkpoint,
-        in -> {
-          Engine all = Engine.read(in);
-          return all.split(
-                  key ->
-                      key.position() <= rescue.after()
-                          && isIn(now, group, key)
-                          && endsBy(all, key, kept))
-              .matching();
-        },
+        in ->
+            sift(
+                Engine.read(in),
+                key -> key.position() <= rescue.after() && isIn(now, group, key),
+                body -> body > kept),
         engine -> {
           loading.remove(group);
           loaded.accept(new Rebuilder.Seed(engine, kept));
@@ -139,9 +137,16 @@ final class Remnants {
     return located != null && located.id() == group;
   }
 
-  private static boolean endsBy(Engine engine, SubscriptionKey key, long position) {
+  /** A new engine of the wanted subscriptions that name no lost subscribe or post. */
+  static Engine sift(Engine engine, Predicate<SubscriptionKey> wanted, LongPredicate lost) {
     long[] posts = new long[Records.MAX_K];
-    return Arrays.stream(posts, 0, engine.result(key.position(), posts))
-        .allMatch(post -> post <= position);
+    return engine
+        .split(
+            key ->
+                wanted.test(key)
+                    && !lost.test(key.position())
+                    && Arrays.stream(posts, 0, engine.result(key.position(), posts))
+                        .noneMatch(lost))
+        .matching();
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.WireReader;
@@ -122,6 +123,28 @@ class DamageTest {
 
     cluster.restartOn("m2", sound);
     cluster.assertExact();
+  }
+
+  @Test
+  void givingUpADamagedGroupEndsOnlyTheSubscriptionThatNamesTheBody() throws IOException {
+    restartAtRest();
+    SubscriptionKey victim = rot("m1", 0);
+    rot("m2", 0);
+    SimDisk before = disk("m2").copy();
+    HOLDERS.forEach(cluster::readAll);
+    cluster.await("the damage", () -> cluster.status("m1").damagedGroups().length > 0);
+    List<Long> missing = cluster.status("m1").missingBodies();
+    assertThat(missing).containsExactly(victim.position());
+    cluster.node("m2").kill();
+
+    Rescue rescue = new Rescue(cluster.oldestPosition(), null, missing);
+    cluster.giveUp(cluster.plan().locate(victim).id(), rescue, key -> !key.equals(victim));
+    cluster.setLoaded(true);
+    cluster.assertExact();
+    cluster.node("m1").kill();
+    cluster.restartOn("m2", before);
+    cluster.assertExact();
+    cluster.await("m2 to be well", () -> cluster.status("m2").troubles().isEmpty());
   }
 
   @Test

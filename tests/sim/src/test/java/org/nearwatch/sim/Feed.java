@@ -76,6 +76,9 @@ final class Feed {
       }
       if (each.key.position() > loss.rescue().after()) {
         trace.count("rescued from the feed");
+      } else if (loss.rescue().prunes() && !each.names(loss.rescue().unreadable(), position)) {
+        trace.count("rescued from a damaged group");
+        each.doubt(position);
       } else if (half != null
           && lastPlans.get(half.source()).locate(each.key).id() == half.source()) {
         trace.count("rescued from half of a merge");

@@ -2,7 +2,9 @@ package org.nearwatch.sim;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.testkit.SimWorld;
 
 /** One cluster with its users, of which every choice follows from one seed. */
@@ -76,8 +78,13 @@ final class Simulation {
       if (recovery.hasStrandedHalf()) {
         trace.count("half of a merge is stranded");
       }
+      // The users look mostly at new subscriptions, and it is old ones that are lost.
+      List<Subscription> oldest = writers.known().stream().limit(80).toList();
+      watchers.getFirst().turnTo(oldest);
       undertaker.giveUpWhatIsLost();
       calm();
+      NodeSpec gateway = cluster.all(Role.GATEWAY).getFirst();
+      oldest.forEach(each -> readers.read(gateway, each, GatewayNode.NEWEST, _ -> {}));
       faults.begin();
       storm("storm after a disaster");
       calm();

@@ -3,6 +3,7 @@ package org.nearwatch.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
@@ -66,6 +67,11 @@ final class Subscription {
   /** Where it was given up, or the greatest long. A copy may have its result as of there. */
   long lostAt() {
     return lostAt;
+  }
+
+  boolean names(List<Long> bodies, long position) {
+    return bodies.contains(key.position())
+        || Arrays.stream(resultAt(position)).anyMatch(bodies::contains);
   }
 
   boolean hasEndedBy(long position) {

@@ -20,6 +20,7 @@ import org.nearwatch.core.wire.WireWriter;
  * @param liveDiskBytes the same for its disk
  * @param comingGroups the groups of which a matcher has state that is not live, but may become so
  * @param damagedGroups those of its live groups that name a body which it can get from nowhere
+ * @param missingBodies all that it can get from nowhere, or none if they are too many to list
  * @param remnants what a matcher has of groups that it holds, and cannot bring back whole
  * @param troubles what it knows to be wrong with itself; any makes the cluster unhealthy
  * @param figures numbers for operators; the names of running totals end in {@code _total}
@@ -35,6 +36,7 @@ public record NodeStatus(
     int[] liveDiskBytes,
     int[] comingGroups,
     int[] damagedGroups,
+    List<Long> missingBodies,
     List<Remnant> remnants,
     List<Trouble> troubles,
     Figures figures) {
@@ -64,6 +66,7 @@ public record NodeStatus(
       out.varint(Math.ceilDiv(liveDiskBytes[i], KIB));
     }
     out.ints(comingGroups, comingGroups.length).ints(damagedGroups, damagedGroups.length);
+    out.list(missingBodies, (body, _) -> out.varint(body));
     out.list(remnants, Remnant::write).list(troubles, Trouble::write);
   }
 
@@ -79,7 +82,7 @@ public record NodeStatus(
       diskBytes[i] = readKib(in);
     }
     status.liveGroups(groups, bytes, diskBytes).comingGroups(in.ints()).damagedGroups(in.ints());
-    status.remnants(in.list(Remnant::read));
+    status.missingBodies(in.list(WireReader::varlong)).remnants(in.list(Remnant::read));
     status.troubles.addAll(in.list(Trouble::read));
     return status;
   }
@@ -100,6 +103,7 @@ public record NodeStatus(
         liveDiskBytes,
         comingGroups,
         damagedGroups,
+        missingBodies,
         remnants,
         troubles,
         others);
@@ -119,6 +123,7 @@ public record NodeStatus(
     private int[] liveDiskBytes = new int[0];
     private int[] comingGroups = new int[0];
     private int[] damagedGroups = new int[0];
+    private List<Long> missingBodies = List.of();
     private List<Remnant> remnants = List.of();
 
     public Builder(NodeSpec node) {
@@ -167,6 +172,11 @@ public record NodeStatus(
       return this;
     }
 
+    public Builder missingBodies(List<Long> value) {
+      missingBodies = value;
+      return this;
+    }
+
     public Builder remnants(List<Remnant> value) {
       remnants = value;
       return this;
@@ -203,6 +213,7 @@ public record NodeStatus(
           liveDiskBytes,
           comingGroups,
           damagedGroups,
+          missingBodies,
           remnants,
           List.copyOf(troubles),
           fixed);

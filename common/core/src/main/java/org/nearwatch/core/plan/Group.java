@@ -10,8 +10,8 @@ import org.nearwatch.core.wire.WireWriter;
  *
  * @param id from 1, and never used again
  * @param bornAt the position of the plan record that made it
- * @param parents the one group that was split or the two that were merged; none if it began empty,
- *     or took the place of a lost one
+ * @param parents the one group that was split or pruned, or the two that were merged; none if it
+ *     began empty, or took the place of a lost one
  */
 public record Group(int id, long bornAt, List<Integer> parents, List<Holder> holders) {
   /** A matcher that is to have a copy, and the position of the plan record that said so. */

@@ -70,7 +70,7 @@ public record Losses(
 
   /**
    * The position at which a subscription was given up, or 0 if it never was. Only its group knows
-   * whether a remnant has kept it all the same.
+   * whether a {@link Rescue} has kept it all the same.
    */
   public long lostAt(SubscriptionKey key) {
     for (Gap gap : gaps) {
@@ -144,7 +144,7 @@ public record Losses(
       byLastLost
           .computeIfAbsent(Math.min(rescue.after(), position - 1), _ -> new HashSet<>())
           .add(step.group());
-      empty.put(step.fresh(), rescue.remnant() == null ? Math.min(rescue.after(), position) : 0);
+      empty.put(step.fresh(), rescue.isFeedAlone() ? Math.min(rescue.after(), position) : 0);
       if (rescue.remnant() != null) {
         seeded.put(step.fresh(), rescue);
       }
@@ -161,7 +161,7 @@ public record Losses(
     for (Group group : groups.values()) {
       List<Integer> parents = group.parents();
       if (!parents.isEmpty() && emptyAt.keySet().containsAll(parents)) {
-        empty.put(
+        empty.putIfAbsent(
             group.id(),
             parents.stream().mapToLong(id -> emptyAt.getOrDefault(id, 0L)).min().orElseThrow());
       }

@@ -167,14 +167,15 @@ final class PlanEditor {
   private void giveUp(Step.GiveUp loss) throws RejectedException {
     boolean empty = loss.rescue().equals(Rescue.NONE);
 
-    create(loss.fresh(), List.of(), retire(loss.group()).matchers());
+    List<Integer> parents = loss.rescue().prunes() ? List.of(loss.group()) : List.of();
+    create(loss.fresh(), parents, retire(loss.group()).matchers());
     givenUp.put(loss.group(), loss);
     note(
         "give up group "
             + loss.group()
             + (empty ? " for the empty group " : " for group ")
             + loss.fresh(),
-        "it was lost");
+        loss.rescue().prunes() ? "some of its posts were lost" : "it was lost");
   }
 
   private Group retire(int id) throws RejectedException {
