@@ -16,4 +16,9 @@ a second had vouched for, and nobody vouches for a node that is far behind. It n
 
 **Cost.** A crash between the deletion and the new checkpoint leaves the node to copy another's state.
 
-**Left.** A node that is started on a full disk trims nothing, since it has not passed the gate. `problems` says to free space or replace the disk.
+## A node that is started on a full disk
+
+It trimmed nothing, for three reasons. Opening the feed wrote the checkpoint again. The feed was not used before Ratis started, which needs 8 MiB. And with all three full, nobody vouched for anybody.
+Now an unchanged checkpoint is not written, a node that the gate would let resume hands its feed to the keeper at once, and one that is short of room trims by its own feed's end.
+
+`KeepingTest.nodesThatAreStartedOnDisksWhichTheirFeedHasFilledTrimIt` and `ReturnTest.aNodeThatCannotStartPassesOnWhatOnlyItHas` show it. A full node that must rejoin as a new peer still needs 8 MiB to be freed.

@@ -20,5 +20,4 @@ with all three damaged the log stays down.
 
 **Cost.** A repair needs room for one more segment, up to 32 MiB, and copies all of it. A start takes one more pass of checksums over the Raft log. Neither was measured.
 
-**Left.** A frame that is damaged on every disk keeps the log down. After a forced recovery the other survivor empties its folder, and so the only sound copy of an old
-frame can go while the survivor's is rotten and not yet scanned.
+**Later.** What this left is in the entries on [a rejoin](bug-rejoin-deletes-only-frame.md) and on [`raft.peer`](bug-two-damaged-peer-files.md).

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.Redial;
@@ -22,18 +23,19 @@ import org.nearwatch.log.LogPoint;
  * so it works before Ratis has started and whichever peers the nodes are.
  *
  * <pre>
- *   question   round, the asker's standing, a floor to hold, whether it gets no entries
+ *   question   round, the asker's standing, a floor to hold, whether it gets no entries,
+ *              its address
  *   answer     round, an {@link Answer}
  * </pre>
  */
 final class Members {
-  private static final Format SERVICE = new Format("log-members", 3);
+  private static final Format SERVICE = new Format("log-members", 4);
 
   /** A running node asks four times in this time. */
   private static final long RECENT_MILLIS = 1000;
 
   /** A leader swaps in a starved asker that is no member yet. */
-  record Question(Standing asker, LogPoint floor, boolean starved) {}
+  record Question(Standing asker, LogPoint floor, boolean starved, Address from) {}
 
   interface Listener {
     /** It may answer later, or never. */
@@ -68,7 +70,7 @@ final class Members {
     WireWriter out = new WireWriter().varint(round);
     question.asker().write(out);
     question.floor().write(out);
-    out.bool(question.starved());
+    question.from().write(out.bool(question.starved()));
     links.stream().filter(Redial::isWritable).forEach(link -> link.send(out));
   }
 
@@ -94,7 +96,7 @@ final class Members {
   private void hearQuestion(Link link, WireReader in) {
     long asked = in.varlong();
     listener.asked(
-        new Question(Standing.read(in), LogPoint.read(in), in.bool()),
+        new Question(Standing.read(in), LogPoint.read(in), in.bool(), Address.read(in)),
         answer -> {
           WireWriter out = new WireWriter().varint(asked);
           answer.write(out);

@@ -45,6 +45,12 @@ record Peer(String id, Address address) {
     return at(node, number | 1, offset);
   }
 
+  /** This peer on the host and in the ports of a node at that address. */
+  Peer movedTo(Address node) {
+    int offset = Math.floorMod(address.port() - node.port() - 1, NodeSpec.LOG_PORTS - 1) + 1;
+    return new Peer(id, new Address(node.host(), node.port() + offset));
+  }
+
   private static boolean contains(int[] values, int wanted) {
     return IntStream.of(values).anyMatch(value -> value == wanted);
   }

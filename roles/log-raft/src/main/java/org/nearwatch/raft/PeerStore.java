@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -13,12 +14,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
-import org.nearwatch.core.wire.Bytes;
-import org.nearwatch.core.wire.Format;
-import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.Text;
-import org.nearwatch.core.wire.WireReader;
-import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.log.LogNode;
 import org.nearwatch.log.LogPoint;
 import org.nearwatch.log.Restoration;
@@ -26,14 +22,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * All that a peer keeps on disk: Ratis's folder, and one file that says which node's and cluster's
- * folder it is, and from which entry on it must be whole. Without that file the folder counts for
- * nothing. Every call may block, and any thread may make it.
+ * All that a peer keeps on disk: Ratis's folder, and a {@link PeerFile}, without which the folder
+ * counts for nothing. Every call may block, and any thread may make it.
  */
 final class PeerStore {
   private static final Logger LOG = LoggerFactory.getLogger(PeerStore.class);
-  private static final Format FORMAT = new Format("raft-peer", 2);
-  static final String FILE = "raft.peer";
+
   private static final String ORDER_SPENT = "raft.order-spent";
 
   /** More than the nodes that were left behind can have got through. */
@@ -101,6 +95,14 @@ final class PeerStore {
     stepOverDamage(peer, mayGiveUp);
     try {
       RatisFiles.Log log = ratis.mend(released, mayGiveUp);
+      LogPoint feed = LogNode.checkpointed(disk);
+      if (log.end().isBefore(feed)) {
+        // The feed has only committed entries, which may be the last of their kind. Nothing is
+        // written yet, since a full disk must answer at the gate too.
+        LOG.warn("the Raft log lacks entries through {}, and now begins after them", feed.index());
+        released = feed;
+        log = ratis.mend(released, mayGiveUp);
+      }
       LogEntryProto configuration = log.configuration();
       List<Peer> members = configuration == null ? firstMembers(peer) : peersOf(configuration);
       appliedMembers = log.applied();
@@ -155,6 +157,7 @@ final class PeerStore {
 
   /** Takes what another node has lent, in place of any entries that the best log lacks. */
   synchronized void adopt(LogPoint end, List<LogEntryProto> entries) throws IOException {
+    write(Objects.requireNonNull(peer), released);
     ratis.renewNewestSegment();
     if (entries.getFirst().getIndex() <= end.index()) {
       ratis.cutAfter(entries.getFirst().getIndex() - 1);
@@ -168,8 +171,7 @@ final class PeerStore {
     peer = null;
     released = LogPoint.NONE;
     cluster = ClusterId.UNKNOWN;
-    disk.delete(FILE);
-    disk.syncNames();
+    PeerFile.delete(disk);
     ratis.deleteAll();
   }
 
@@ -180,6 +182,7 @@ final class PeerStore {
 
   /** The last step before Ratis starts, after which all that it will find is durable. */
   synchronized void enterTerm(Peer self, long term) throws IOException {
+    write(self, released);
     ratis.renewNewestSegment();
     ratis.enterTerm(term, self);
     if (appliedMembers != null) {
@@ -203,6 +206,7 @@ final class PeerStore {
    */
   synchronized void goOnAlone(
       Peer self, LogPoint logEnd, LogPoint feed, long highestTerm, byte[] leap) throws IOException {
+    write(self, released);
     LogPoint end = logEnd;
     if (feed.index() > logEnd.index()) {
       release(self, feed);
@@ -269,24 +273,15 @@ final class PeerStore {
     peer = null;
     released = LogPoint.NONE;
     cluster = ClusterId.UNKNOWN;
-    if (!disk.list().contains(FILE)) {
-      return;
-    }
     try {
-      byte[] data = disk.readAll(FILE);
-      int length = data.length - Integer.BYTES;
-      if (length < 0 || Bytes.checksum(data, 0, length) != Bytes.getInt(data, length)) {
-        throw new MalformedException("it fails its checksum");
+      PeerFile file = PeerFile.read(disk);
+      if (file != null) {
+        cluster = file.cluster();
+        released = file.released();
+        peer = file.peer();
       }
-      WireReader in = new WireReader(data, 0, length);
-      FORMAT.expect(in);
-      Peer owner = Peer.read(in);
-      LogPoint point = LogPoint.read(in);
-      cluster = new ClusterId(in.i64());
-      released = point;
-      peer = owner;
-    } catch (IOException | MalformedException e) {
-      giveUp(FILE, e, mayGiveUp);
+    } catch (IOException e) {
+      giveUp(PeerFile.NAME, e, mayGiveUp);
     }
   }
 
@@ -294,7 +289,7 @@ final class PeerStore {
   private static void giveUp(String file, Exception cause, boolean mayGiveUp) throws IOException {
     if (!mayGiveUp) {
       throw new IOException(
-          "%s is damaged (%s). This disk is kept as it is until other nodes have the log"
+          "%s is damaged or cannot be read (%s). This disk is kept as it is until the other nodes have all of the log"
               .formatted(file, cause.getMessage()),
           cause);
     }
@@ -302,12 +297,7 @@ final class PeerStore {
   }
 
   private void write(Peer owner, LogPoint point) throws IOException {
-    WireWriter out = FORMAT.write(new WireWriter());
-    owner.write(out);
-    point.write(out);
-    out.i64(cluster.number());
-    out.i32(Bytes.checksum(out.array(), 0, out.size()));
-    disk.writeAtomically(FILE, out.array(), out.size());
+    new PeerFile(owner, point, cluster).write(disk);
     peer = owner;
     released = point;
   }

@@ -72,12 +72,17 @@ final class RaftConsensus implements Consensus {
   private final Members members;
   private final DiskProbe probe;
   private final Watchdog watchdog = new Watchdog();
+  private final Whereabouts whereabouts = new Whereabouts();
   private final ExecutorService control =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("raft").factory());
   private volatile LogPoint floor = LogPoint.NONE;
   private volatile boolean closed;
   private volatile @Nullable RatisRun toClose;
   private Set<String> without = Set.of();
+
+  /** From when the server has stopped until the disk has been read. */
+  private @Nullable Absence absence;
+
   private @Nullable Standing atGate;
   private StartGate.@Nullable Resume resuming;
   private @Nullable Running running;
@@ -89,6 +94,7 @@ final class RaftConsensus implements Consensus {
   private boolean refused;
   private boolean borrowing;
   private boolean triedBorrowing;
+  private boolean vouchedAtGate;
 
   RaftConsensus(
       Env env,
@@ -204,19 +210,21 @@ final class RaftConsensus implements Consensus {
   }
 
   private void inspect() {
-    // A read may fail for a moment on all disks at once, and nothing may be given up for that.
-    List<Answer> recent = members.recentAnswers(_ -> true);
-    boolean othersHaveTheLog =
-        refused
-            && (recent.stream().anyMatch(Answer::leading)
-                || (members.allAnswer()
-                    && recent.stream().noneMatch(each -> each.standing().isBlank())));
+    offLoop(this::closeRatis, _ -> readDisk());
+  }
+
+  private void readDisk() {
+    if (absence == null) {
+      absence = new Absence(self.name());
+      members.forget();
+    }
+    // While writes fail too, it is the whole disk that is away, and it may come back as it was.
+    boolean mayGiveUp = refused && probe.isSound() && absence.isReplaceable();
     offLoop(
-        () -> {
-          closeRatis();
-          return new Inspected(store.inspect(othersHaveTheLog), store.hasOrder(!ordered.isEmpty()));
-        },
+        () -> new Inspected(store.inspect(mayGiveUp), store.hasOrder(!ordered.isEmpty())),
         inspected -> {
+          absence = null;
+          vouchedAtGate = false;
           members.forget();
           // The gate finds it anew, and the only log that reached it may be gone.
           floor = LogPoint.NONE;
@@ -237,13 +245,32 @@ final class RaftConsensus implements Consensus {
     if (atGate != null && couldStart() && !borrowing) {
       tryGate(atGate);
     }
-    if (atGate != null || refused) {
-      Standing own = Objects.requireNonNullElse(atGate, Standing.EMPTY);
-      members.ask(
-          new Members.Question(own, resuming == null ? LogPoint.NONE : resuming.floor(), false));
+    if (atGate != null && probe.isFailing() && !vouchedAtGate) {
+      vouchIfOurs(atGate);
+    }
+    if (absence != null) {
+      absence.hear(members.recentAnswers(_ -> true), members.allAnswer());
+    }
+    if (atGate != null || absence != null) {
+      ask(
+          Objects.requireNonNullElse(atGate, Standing.EMPTY),
+          resuming == null ? LogPoint.NONE : resuming.floor(),
+          false);
     }
     if (running != null) {
       watch(running);
+    }
+  }
+
+  private void ask(Standing own, LogPoint floorToHold, boolean starved) {
+    members.ask(new Members.Question(own, floorToHold, starved, self.address()));
+  }
+
+  /** The replica may then trim the feed, which may be what has filled the disk. */
+  private void vouchIfOurs(Standing own) {
+    if (gate.decide(own, store.cluster(), members.answers(), without) instanceof StartGate.Resume) {
+      vouchedAtGate = true;
+      replica.reach(store.released().index(), _ -> {});
     }
   }
 
@@ -377,6 +404,7 @@ final class RaftConsensus implements Consensus {
   private void start(Peer peer, long term, LogPoint joinPoint) {
     leaveGate();
     replica.reach(store.released().index(), _ -> {});
+    var _ = whereabouts.note(peer, self.address());
     Relay relay = new Relay(loop, replica, store, peer, this::poll);
     offLoop(
         () -> {
@@ -384,7 +412,7 @@ final class RaftConsensus implements Consensus {
             store.spendOrder();
           }
           store.enterTerm(peer, term);
-          RatisRun run = new RatisRun(peer, relay, store, settings, keys, () -> floor);
+          RatisRun run = new RatisRun(peer, relay, store, settings, keys, () -> floor, whereabouts);
           toClose = run;
           return run;
         },
@@ -430,7 +458,7 @@ final class RaftConsensus implements Consensus {
       askedAtMillis = now;
       run.keepChannels(members.recentAnswers(_ -> true));
       boolean unfed = !own.isMember() && run.appliedIndex() < 0 && !run.isBusy();
-      members.ask(new Members.Question(own, LogPoint.NONE, unfed || watchdog.isStarved()));
+      ask(own, LogPoint.NONE, unfed || watchdog.isStarved());
     }
   }
 
@@ -522,7 +550,13 @@ final class RaftConsensus implements Consensus {
     @Override
     public void asked(Members.Question question, Consumer<Answer> reply) {
       floor = floor.max(question.floor());
-      if (atGate != null) {
+      Peer asker = question.asker().peer();
+      if (asker != null && whereabouts.note(asker, question.from()) && running != null) {
+        running.ratis().reconnect(asker);
+      }
+      if (absence != null && absence.isExcused() && (refused || probe.isFailing())) {
+        reply.accept(Answer.resting(Standing.EMPTY, floor, ClusterId.UNKNOWN, false));
+      } else if (atGate != null) {
         reply.accept(Answer.resting(atGate, floor, store.cluster(), !without.isEmpty()));
       } else if (running != null) {
         running.answer(question, floor, isFit(), reply);

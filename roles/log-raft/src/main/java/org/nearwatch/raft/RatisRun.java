@@ -31,6 +31,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.netty.util.ResourceLeakDetector;
+import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.Setting;
@@ -71,7 +72,8 @@ final class RatisRun {
       PeerStore store,
       Settings settings,
       @Nullable Keys keys,
-      Supplier<LogPoint> floor)
+      Supplier<LogPoint> floor,
+      Whereabouts whereabouts)
       throws IOException {
     // Ratis's own copy of Netty would take a stack trace for one buffer in 128. None are ours.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
@@ -95,11 +97,13 @@ final class RatisRun {
             .setServerId(peer.raftId())
             .setGroup(RaftGroup.valueOf(RatisSettings.GROUP, members))
             .setOption(RaftStorage.StartupOption.RECOVER)
-            .setProperties(RatisSettings.of(peer, store.ratisFiles().root(), settings))
+            .setProperties(
+                RatisSettings.of(whereabouts.find(peer), store.ratisFiles().root(), settings))
             .setParameters(parameters)
             .setStateMachine(relay)
             .setThreadGroup(RatisThreads.GROUP)
             .build();
+    dialBy(whereabouts);
     server.start();
     division = server.getDivision(RatisSettings.GROUP);
     relay.data().attach(division.getRaftLog());
@@ -107,6 +111,15 @@ final class RatisRun {
     elections = new Elections(division);
     guard.tell(elections);
     elections.start();
+  }
+
+  @SuppressWarnings("unchecked")
+  private void dialBy(Whereabouts whereabouts) {
+    Object proxies = ((RaftServerRpcWithProxy<?, ?>) server.getServerRpc()).getProxies();
+    var dial = (CheckedFunction<RaftPeer, ?, IOException>) Reach.get(proxies, "createProxy");
+    CheckedFunction<RaftPeer, ?, IOException> followed =
+        member -> dial.apply(whereabouts.find(Peer.of(member)).toRaft());
+    Reach.set(proxies, "createProxy", followed);
   }
 
   Peer peer() {
@@ -143,6 +156,28 @@ final class RatisRun {
     }
     List<Peer> members = division.getRaftConf().getAllPeers().stream().map(Peer::of).toList();
     return new Standing(peer, term(), end, members);
+  }
+
+  /** The same, without the entries that a follower has not synced. */
+  @Nullable Standing promised() {
+    Standing all = standing();
+    long index = relay.data().syncedIndex();
+    if (all == null || mayCommit() || index >= all.end().index()) {
+      return all;
+    }
+    TermIndex synced;
+    try {
+      synced = division.getRaftLog().getTermIndex(index);
+    } catch (IllegalStateException closed) {
+      return null;
+    }
+    LogPoint end = synced == null ? LogPoint.NONE : new LogPoint(synced.getTerm(), index);
+    return new Standing(peer, all.term(), end.max(store.released()), all.members());
+  }
+
+  /** Whether it leads, ready or not. */
+  boolean mayCommit() {
+    return division.getInfo().isLeader();
   }
 
   /** The last entry, synced or not. Null if the server has closed. */

@@ -139,7 +139,7 @@ final class Running {
   }
 
   void answer(Members.Question question, LogPoint floor, boolean fit, Consumer<Answer> reply) {
-    Standing standing = ratis.standing();
+    Standing standing = isStalled() ? ratis.promised() : ratis.standing();
     if (standing == null) {
       return;
     }
@@ -165,10 +165,12 @@ final class Running {
 
   /**
    * The end may become a floor, which nobody could meet if a crash then took it from this disk. But
-   * a disk that hangs is not waited for, since no other node can start without an answer.
+   * a disk that hangs is not waited for, since no other node can start without an answer. A
+   * follower then names what it has synced, which is all that it has acknowledged. A leader cannot,
+   * since it may yet commit the rest by what the asker has acknowledged and forgotten.
    */
   private void replyOnceSynced(Answer answer, Consumer<Answer> reply, long deadlineMillis) {
-    if (ratis.hasSynced(answer.standing().end().index()) || isStalled()) {
+    if (ratis.hasSynced(answer.standing().end().index()) || (isStalled() && ratis.mayCommit())) {
       reply.accept(answer);
     } else if (loop.nowMillis() < deadlineMillis) {
       loop.schedule(SYNC_POLL_MILLIS, () -> replyOnceSynced(answer, reply, deadlineMillis));

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,8 +14,8 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.feed.Outcome;
+import org.nearwatch.log.LogPoint;
 import org.nearwatch.log.Samples;
-import org.nearwatch.testkit.KnownBug;
 
 /** The leader's disk goes bad in one way or another, and the two sound nodes must go on. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -94,15 +93,28 @@ class BadDiskTest {
   }
 
   @Test
-  @KnownBug("a log node whose folder is gone does not answer at the gate, so no other can start")
   void aNodeWhoseFolderIsGoneKeepsNoOtherFromStarting() throws Exception {
     Files.move(log.folder(bad), root.resolve("lost"));
     awaitOthersGoingOn();
     log.stop(sound[0]);
     log.start(sound[0]);
 
-    assertThat(IntStream.range(0, 3))
-        .anyMatch(_ -> log.tryWrite(List.of(Samples.post("after"))).getFirst().isInFeed());
+    log.awaitReady(sound);
+    log.assertNothingLost(0, sound);
+  }
+
+  /** That end would be the floor of a node that starts, and only the hung one could meet it. */
+  @Test
+  void aFollowerWhoseSyncsHangNamesNoEntryThatItHasNotSynced() throws Exception {
+    int hung = sound[0];
+    Innards innards = new Innards(log.host(hung));
+    try (var held = new HeldSyncs(innards)) {
+      log.await("a sync to hang", held::isHolding);
+      LogPoint unsynced = innards.end();
+      log.await("the node to say so", () -> log.figure(hung, "disk_failing") == 1);
+
+      assertThat(log.ask(hung).standing().end()).isLessThan(unsynced).isNotEqualTo(LogPoint.NONE);
+    }
   }
 
   /** What a failed sync leaves in a file may be only in memory, and later syncs will not say so. */

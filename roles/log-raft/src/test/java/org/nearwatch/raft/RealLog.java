@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,6 +40,7 @@ import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
+import org.nearwatch.log.LogPoint;
 import org.nearwatch.log.Samples;
 import org.nearwatch.log.Tail;
 import org.nearwatch.runtime.NodeRuntime;
@@ -234,6 +236,30 @@ final class RealLog implements Closeable {
   boolean leads(int node) {
     NodeStatus status = statuses.get(node);
     return status != null && status.leader();
+  }
+
+  /** What a node answers to one that is starting. */
+  Answer ask(int node) {
+    CompletableFuture<Answer> first = new CompletableFuture<>();
+    NodeSpec asked = spec.nodes().get(node);
+    Members.Listener listener =
+        new Members.Listener() {
+          @Override
+          public void asked(Members.Question question, Consumer<Answer> reply) {}
+
+          @Override
+          public void answered(Answer answer, Answer before, long silenceMillis) {
+            first.complete(answer);
+          }
+        };
+    var question = new Members.Question(Standing.EMPTY, LogPoint.NONE, false, asked.address());
+    onClient(
+        env -> {
+          Members members = new Members(env, List.of(asked), listener);
+          return env.loop().every(PROBE_MILLIS, () -> members.ask(question));
+        });
+    await("an answer", first::isDone);
+    return first.join();
   }
 
   /** What a node says is wrong with it. */

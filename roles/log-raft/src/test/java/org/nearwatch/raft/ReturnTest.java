@@ -5,6 +5,8 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,15 +48,13 @@ class ReturnTest {
   void aNodeThatCannotStartPassesOnWhatOnlyItHas() throws IOException {
     try (RealLog log = new RealLog(root)) {
       leaveWritesOnTheFirstAlone(log);
-      // As a full disk does, this keeps the probe from passing.
-      Path probe = log.folder(0).resolve("files/raft.probe");
-      Files.delete(probe);
-      Files.createDirectory(probe);
+      setCanStart(log, 0, false);
       log.start(0, 1, 2);
 
       log.awaitReady(1, 2);
       log.assertNothingLost(0, 1, 2);
-      Files.delete(probe);
+      log.await("the feed to be open for trimming", () -> log.figure(0, "feed_bytes") > 0);
+      setCanStart(log, 0, true);
       log.assertNothingLost(0, 0);
     }
   }
@@ -92,23 +92,95 @@ class ReturnTest {
       log.awaitReady(0, 1, 2);
       log.write(10);
       log.stop(0, 1, 2);
-      Path aside = root.resolve("aside");
-      for (int node = 0; node < 2; node++) {
-        Path file = log.folder(node).resolve("files/" + PeerStore.FILE);
-        Files.move(file, aside, REPLACE_EXISTING);
-        Files.createDirectory(file);
-      }
+      setPeerFilesReadable(log, 0, false);
+      setPeerFilesReadable(log, 1, false);
       log.start(0, 1, 2);
       assertThat(log.tryWrite(List.of(Samples.post("too soon"))))
           .extracting(Outcome::status)
           .containsExactly(Outcome.Status.UNKNOWN);
       assertThat(log.segments(0)).isNotEmpty();
       log.stop(1);
-      Files.move(aside, log.folder(1).resolve("files/" + PeerStore.FILE), REPLACE_EXISTING);
+      setPeerFilesReadable(log, 1, true);
       log.start(1);
 
       log.awaitReady(0, 1, 2);
       log.assertNothingLost(0, 0, 1, 2);
+    }
+  }
+
+  @Test
+  void aDiskThatCannotBeReadForAWhileIsKeptWhileTheLogNeedsIt() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      log.awaitReady(0, 1, 2);
+      log.stop(2);
+      log.write(100);
+      log.stop(1);
+      setCanStart(log, 2, false);
+      setPeerFilesReadable(log, 1, false);
+      log.start(1, 2);
+      log.await("the full disk", () -> log.figure(2, "raft_at_gate") == 1);
+      assertThat(log.tryWrite(List.of(Samples.post("too soon"))))
+          .extracting(Outcome::status)
+          .containsExactly(Outcome.Status.UNKNOWN);
+      log.stop(0, 1);
+      assertThat(log.segments(1)).isNotEmpty();
+
+      log.wipe(0);
+      setPeerFilesReadable(log, 1, true);
+      setCanStart(log, 2, true);
+      log.start(0, 1);
+
+      log.awaitReady(0, 1, 2);
+      log.assertNothingLost(0, 0, 1, 2);
+    }
+  }
+
+  @Test
+  void nodesThatHaveAllMovedWithTheirFoldersGoOn() throws IOException {
+    RealLog before = new RealLog(root);
+    try (before) {
+      before.start(0, 1, 2);
+      before.awaitReady(0, 1, 2);
+      before.write(10);
+    }
+    try (var _ = occupy(before, 0);
+        var _ = occupy(before, 1);
+        var _ = occupy(before, 2);
+        RealLog log = new RealLog(root)) {
+      log.acknowledged.putAll(before.acknowledged);
+      log.start(0, 1, 2);
+
+      log.awaitReady(0, 1, 2);
+      log.assertNothingLost(0, 0, 1, 2);
+    }
+  }
+
+  private static ServerSocket occupy(RealLog log, int node) throws IOException {
+    int port = Peer.founder(log.spec.nodes().get(node)).address().port();
+    return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+  }
+
+  private static void setPeerFilesReadable(RealLog log, int node, boolean readable)
+      throws IOException {
+    for (String name : List.of(PeerFile.NAME, PeerFile.COPY)) {
+      Path file = log.folder(node).resolve("files/" + name);
+      Path aside = log.folder(node).resolve(name);
+      if (readable) {
+        Files.move(aside, file, REPLACE_EXISTING);
+      } else {
+        Files.move(file, aside);
+        Files.createDirectory(file);
+      }
+    }
+  }
+
+  /** As a full disk does, a folder in its way keeps the probe from passing. */
+  private static void setCanStart(RealLog log, int node, boolean can) throws IOException {
+    Path probe = log.folder(node).resolve("files/raft.probe");
+    Files.delete(probe);
+    if (!can) {
+      Files.createDirectory(probe);
     }
   }
 
@@ -135,10 +207,12 @@ class ReturnTest {
 
   private static void flipPeerFiles(RealLog log, int... nodes) throws IOException {
     for (int node : nodes) {
-      Path file = log.folder(node).resolve("files/" + PeerStore.FILE);
-      byte[] data = Files.readAllBytes(file);
-      data[data.length / 2] ^= 1;
-      Files.write(file, data);
+      for (String name : List.of(PeerFile.NAME, PeerFile.COPY)) {
+        Path file = log.folder(node).resolve("files/" + name);
+        byte[] data = Files.readAllBytes(file);
+        data[data.length / 2] ^= 1;
+        Files.write(file, data);
+      }
     }
   }
 
@@ -188,6 +262,8 @@ class ReturnTest {
     log.awaitReady(0, 1, 2);
     log.stop(2);
     log.write(2000);
+    log.await(
+        "a checkpoint", () -> Forks.listsKeys(log.folder(0).resolve("files/feed.checkpoint")));
     log.stop(0, 1);
     log.restore(1, old);
   }
@@ -195,7 +271,8 @@ class ReturnTest {
   private static void askToBeFilledAndVanish(RealLog log, NodeSpec node) {
     Peer fresh = Peer.successor(node, List.of(Peer.founder(node)), 7);
     Members.Question question =
-        new Members.Question(new Standing(fresh, 0, LogPoint.NONE, List.of()), LogPoint.NONE, true);
+        new Members.Question(
+            new Standing(fresh, 0, LogPoint.NONE, List.of()), LogPoint.NONE, true, node.address());
     AtomicBoolean heard = new AtomicBoolean();
     Members.Listener listener =
         new Members.Listener() {

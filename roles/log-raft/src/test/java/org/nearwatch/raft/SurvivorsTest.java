@@ -66,20 +66,41 @@ class SurvivorsTest {
   }
 
   @Test
-  @KnownBug("two log nodes whose peer files are damaged wait for an operator")
-  void rotInTwoPeerFilesStopsNoWrites() throws IOException {
+  void rotInAllPeerFilesStopsNoWrites() throws IOException {
     try (RealLog log = new RealLog(root)) {
       log.start(0, 1, 2);
       log.awaitReady(0, 1, 2);
       log.write(10);
       log.stop(0, 1, 2);
-      for (int node : List.of(1, 2)) {
-        Path file = log.folder(node).resolve("files/" + PeerStore.FILE);
+      for (int node : List.of(0, 1, 2)) {
+        Path file = log.folder(node).resolve("files/" + PeerFile.NAME);
         flip(file, Files.size(file) / 2);
       }
       log.start(0, 1, 2);
 
-      assertThat(log.tryWrite(Samples.posts("after", 1))).allMatch(Outcome::isInFeed);
+      log.awaitReady(0, 1, 2);
+      log.assertNothingLost(0, 0, 1, 2);
+    }
+  }
+
+  @Test
+  void aSurvivorWhoseFeedIsAheadOfItsRaftLogCountsForItsFeed() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      log.awaitReady(0, 1, 2);
+      log.stop(1);
+      long end = log.write(100);
+      log.await("a checkpoint", () -> checkpointed(log, 0) >= end);
+      log.stop(0, 2);
+      for (Path segment : log.segments(0)) {
+        Files.delete(segment);
+      }
+      // Of two with the order, the one that has more goes on.
+      log.startWithout(0, Set.of("log-2"));
+      log.startWithout(1, Set.of("log-2"));
+      log.await("a leader", () -> log.leads(0) || log.leads(1));
+
+      log.assertNothingLost(0, log.leads(0) ? 0 : 1);
     }
   }
 

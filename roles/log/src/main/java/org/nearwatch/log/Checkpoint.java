@@ -2,6 +2,7 @@ package org.nearwatch.log;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,15 @@ record Checkpoint(int version, List<Listed> files, byte[] state) {
       return Leftovers.unlist(decode(disk.readAll(FILE)), names);
     } catch (IOException | MalformedException e) {
       throw new Ledger.FlawedException(FILE + " is damaged: " + e.getMessage(), List.of());
+    }
+  }
+
+  /** Whether the disk's checkpoint is this one. Blocks. */
+  static boolean isOwn(Disk disk, byte[] encoded) {
+    try {
+      return Arrays.equals(readOwn(disk).encode(), encoded);
+    } catch (Ledger.FlawedException e) {
+      return false;
     }
   }
 

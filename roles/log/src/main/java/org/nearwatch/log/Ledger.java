@@ -80,7 +80,7 @@ final class Ledger {
       throws IOException {
     Spares.setAside(disk, soundThrough);
     Ledger ledger = new Ledger(disk, settings, salt);
-    ledger.discardUnlisted();
+    ledger.discardUnlisted(/* keepMarks= */ false);
     return ledger;
   }
 
@@ -107,8 +107,12 @@ final class Ledger {
     try {
       ledger.load(checkpoint, salt, known);
       byte[] encoded = checkpoint.encode();
-      disk.writeAtomically(Checkpoint.FILE, encoded, encoded.length);
-      ledger.discardUnlisted();
+      // A node must open its own feed on a full disk, since only then can it trim it.
+      boolean kept = Checkpoint.isOwn(disk, encoded);
+      if (!kept) {
+        disk.writeAtomically(Checkpoint.FILE, encoded, encoded.length);
+      }
+      ledger.discardUnlisted(/* keepMarks= */ kept);
       return ledger;
     } catch (IOException e) {
       ledger.close();
@@ -193,13 +197,13 @@ final class Ledger {
     return loadedChecksum == null || loadedChecksum == checksum;
   }
 
-  private void discardUnlisted() throws IOException {
+  private void discardUnlisted(boolean keepMarks) throws IOException {
     for (Segment segment : segments()) {
       segment.cutFile();
     }
     for (String name : disk.list()) {
       if (name.equals(Patchwork.DRAFT)
-          || Leftovers.isMark(name)
+          || (Leftovers.isMark(name) && !keepMarks)
           || (Checkpoint.isSegment(name) && segment(name) == null)) {
         disk.delete(name);
       }

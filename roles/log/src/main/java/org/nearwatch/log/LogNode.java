@@ -300,9 +300,10 @@ public final class LogNode implements Node {
     @Override
     public long unneededPosition(Ledger ledger) {
       FeedState state = ledger.state();
+      // A node whose disk is full applies nothing, so it may never be vouched for.
+      long end = space.isShortHere() ? state.position() : position();
       long own =
-          trimming.unneededPosition(
-              state.plan(), ledger.ticks().start(), position(), space.isTightHere());
+          trimming.unneededPosition(state.plan(), ledger.ticks().start(), end, space.isTightHere());
       return isReady() ? own : Math.max(own, trimming.trimmedBy(otherLogs));
     }
 

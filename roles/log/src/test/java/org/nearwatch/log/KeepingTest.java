@@ -8,6 +8,8 @@ import static org.nearwatch.log.Samples.posts;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.PresenceReporter;
@@ -188,6 +190,32 @@ class KeepingTest {
 
     assertThat(read(end - 1, end).records.keySet()).containsExactly(end);
     assertThat(log.figure(victim, "feed_copies_total")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void nodesThatAreStartedOnDisksWhichTheirFeedHasFilledTrimIt(int count) {
+    List<NodeSpec> full = log.specs().subList(0, count);
+    log.propose(Samples.firstPlan());
+    write(10_000);
+    for (NodeSpec node : full) {
+      SimNode stopped = world.node(node.address());
+      stopped.kill();
+      stopped.disk().setCapacityBytes(stopped.disk().usedBytes());
+      log.consensus().holdBack(node.address());
+      world.runFor(11_000);
+    }
+    durablePosition = 10_000;
+    report(
+        Samples.MATCHER, status -> status.durablePosition(durablePosition).liveGroups(liveGroups));
+    full.forEach(log::start);
+
+    world.await(
+        "room",
+        30_000,
+        () ->
+            full.stream()
+                .allMatch(node -> world.node(node.address()).disk().freeBytes() > RETENTION_BYTES));
   }
 
   @Test

@@ -36,11 +36,11 @@ public final class PeerFileTarget implements Target {
     Disk disk = new SimDisk();
     WireWriter file = new WireWriter().raw(input, 0, input.length);
     file.i32(Bytes.checksum(input, 0, input.length));
-    disk.writeAtomically(PeerStore.FILE, file.array(), file.size());
+    disk.writeAtomically(PeerFile.NAME, file.array(), file.size());
     PeerStore store = new PeerStore("log-1", disk, NO_RATIS_FILES, FOUNDERS);
     Standing own;
     try {
-      own = store.inspect(/* mayGiveUp= */ true);
+      own = inspect(store, disk);
     } catch (Format.UnknownVersionException | PeerStore.ForeignDiskException refusedByName) {
       return;
     }
@@ -57,6 +57,21 @@ public final class PeerFileTarget implements Target {
     }
   }
 
+  /** Until it may give up, a file that makes no sense is an error, and no empty disk. */
+  private static Standing inspect(PeerStore store, Disk disk) throws IOException {
+    byte[] before = disk.readAll(PeerFile.NAME);
+    Standing kept;
+    try {
+      kept = store.inspect(/* mayGiveUp= */ false);
+      assertThat(kept.peer()).isNotNull();
+    } catch (IOException refused) {
+      kept = Standing.EMPTY;
+    }
+    assertThat(disk.readAll(PeerFile.NAME)).isEqualTo(before);
+    assertThat(store.inspect(/* mayGiveUp= */ true)).isEqualTo(kept);
+    return kept;
+  }
+
   private static Answer answer(int node) {
     Standing standing = new Standing(FOUNDERS.get(node), 3, new LogPoint(3, 9), FOUNDERS);
     return Answer.resting(standing, LogPoint.NONE, CLUSTER, false);
@@ -67,7 +82,7 @@ public final class PeerFileTarget implements Target {
     PeerStore store = new PeerStore("log-1", disk, NO_RATIS_FILES, FOUNDERS);
     store.become(peer, CLUSTER);
     store.release(peer, new LogPoint(2, 5));
-    byte[] file = disk.readAll(PeerStore.FILE);
+    byte[] file = disk.readAll(PeerFile.NAME);
     return Arrays.copyOf(file, file.length - Integer.BYTES);
   }
 }

@@ -1,0 +1,54 @@
+package org.nearwatch.raft;
+
+import java.util.List;
+import org.nearwatch.log.LogPoint;
+
+/**
+ * What a node may do whose Raft server has stopped, and whose disk does not say where it stands.
+ * The fault may pass, and the disk may have writes that only one other has. Confined to the loop.
+ */
+final class Absence {
+  private final String name;
+
+  /** A leader's log ended here after this node's last promise. */
+  private LogPoint needed = LogPoint.NONE;
+
+  private boolean excused;
+  private boolean replaceable;
+
+  Absence(String name) {
+    this.name = name;
+  }
+
+  /** Takes the recent answers to questions that were asked after the server had stopped. */
+  void hear(List<Answer> answers, boolean fromAll) {
+    Standing leader =
+        answers.stream().filter(Answer::leading).map(Answer::standing).findAny().orElse(null);
+    if (leader != null && leader.term() > needed.term()) {
+      needed = leader.end();
+    }
+    replaceable = leader != null && otherMembersHaveTheLog(leader.members(), answers);
+    excused |=
+        replaceable || (fromAll && answers.stream().noneMatch(each -> each.standing().isBlank()));
+  }
+
+  private boolean otherMembersHaveTheLog(List<Peer> members, List<Answer> answers) {
+    List<Peer> others = members.stream().filter(peer -> !peer.name().equals(name)).toList();
+    List<Peer> whole =
+        answers.stream()
+            .filter(each -> each.run() != 0 && !each.standing().countedEnd().isBefore(needed))
+            .map(each -> each.standing().peer())
+            .toList();
+    return 2 * others.size() > members.size() && whole.containsAll(others);
+  }
+
+  /** Whether it may answer at the gate as an empty disk would, so that the others can start. */
+  boolean isExcused() {
+    return excused;
+  }
+
+  /** Whether it may give up what it cannot read: the log goes on, and has all, without it. */
+  boolean isReplaceable() {
+    return replaceable;
+  }
+}
