@@ -3,12 +3,14 @@ package org.nearwatch.delivery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.testkit.KnownBug;
 
 /** The position that a gateway's proof of freshness rests on. */
 class ServedTest {
@@ -128,6 +130,25 @@ class ServedTest {
       assertThat(sink.isBehind(four.client.served())).as("at %d", four.client.served()).isFalse();
     }
     assertThat(four.client.served()).isGreaterThan(four.feed.position() / 2);
+  }
+
+  /** The late group has no news, so every result is fresh, but it must catch up for progress. */
+  @Test
+  @KnownBug("progress comes up to twice a group's lag late, and only results count as served")
+  void progressIsWithinTwoSecondsWhileResultsAreProvenFresh() {
+    Rig four = new Rig(4, 4);
+    CheckedSink sink = four.watch(List.of(four.subscribe(1, 1), four.subscribe(3, 1)));
+    four.awaitFresh(sink, 200);
+    four.matchers.subList(0, 2).forEach(matcher -> matcher.lagTicks = 1400 / Rig.TICK_MILLIS);
+    four.traffic = () -> four.postNearer(3);
+    List<Long> ends = new ArrayList<>();
+    for (int tenth = 0; tenth < 100; tenth++) {
+      ends.add(four.feed.position());
+      four.world.runFor(100);
+      if (tenth >= 19 && four.client.served() >= ends.get(tenth - 17)) {
+        assertThat(sink.progress).as("at %d00 ms", tenth).isGreaterThanOrEqualTo(ends.get(tenth - 19));
+      }
+    }
   }
 
   @Test
