@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,9 +48,11 @@ public final class KeywordSpellings {
     String plain = PlainSpelling.of(typed);
     List<String> spellings = new ArrayList<>(List.of(plain));
     add(spellings, closedUp(typed, joints));
-    if (plain.chars().filter(c -> c == ' ').count() > Spellings.CONTEXT_WORDS) {
-      // A post's stretch may be too short for it, so it must also be found as typed.
+    // A post's stretch may be too short for it, so it must also be found in the words as typed.
+    if (outgrowsAStretch(plain)) {
       add(spellings, typed);
+    }
+    if (outgrowsAStretch(typed)) {
       return spellings;
     }
     for (int mix = 1; joints.size() <= Spellings.MIXED_JOINTS && mix < 1 << joints.size(); mix++) {
@@ -68,7 +71,28 @@ public final class KeywordSpellings {
         add(spellings, one.substring(0, gap.start()) + other + one.substring(gap.end()));
       }
     }
+    if (outgrowsAStretch(plain)) {
+      partlyPlain(typed).forEach(spelling -> add(spellings, spelling));
+    }
     return spellings;
+  }
+
+  private static boolean outgrowsAStretch(String words) {
+    return words.chars().filter(c -> c == ' ').count() > Spellings.CONTEXT_WORDS;
+  }
+
+  /** Up to {@link #MOST} ways to leave each word as typed or spell it plainly. */
+  private static List<String> partlyPlain(String typed) {
+    List<String> ways = List.of("");
+    for (String word : typed.split(" ", -1)) {
+      List<String> forms = Stream.of(word, PlainSpelling.of(word)).distinct().toList();
+      ways =
+          ways.stream()
+              .flatMap(start -> forms.stream().map(form -> start + " " + form))
+              .limit(MOST)
+              .toList();
+    }
+    return ways.stream().map(way -> way.substring(1)).toList();
   }
 
   private static void add(List<String> spellings, String spelling) {

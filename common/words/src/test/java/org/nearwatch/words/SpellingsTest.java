@@ -70,6 +70,10 @@ class SpellingsTest {
           90 x200               | Mattress 90 x 200
           s23                   | 2023 S 23
           s23                   | the 'S 23' model
+          pirelli 225/45r17 94w | Pirelli 225/45 R17 94W
+          shelf 60x25x180 cm    | Shelf 60 x25 x180 cm
+          usb-c hi-fi 30w 3m    | USBC Hi-Fi 30W 3m
+          pixel8 pro xl 128gb bay blue | Pixel8 Pro XL 128 GB Bay Blue
           """)
   void aKeywordFindsAnotherSpelling(String keyword, String text) {
     assertThat(Stored.mentions(Stored.post(text), Stored.keywords(keyword))).isTrue();
