@@ -4,12 +4,13 @@ import { byId, distance, element, figure, inputById, say } from "./dom.js";
 import { Liveness } from "./liveness.js";
 import { NearestMap } from "./nearest-map.js";
 import { NearwatchError } from "./nearwatch.js";
+import { Searches } from "./searches.js";
 import { Stored } from "./stored.js";
 
 /** @import { Match, Result, Watch } from "./nearwatch.js" */
+/** @import { Search } from "./searches.js" */
 /** @import { Session } from "./session.js" */
 /** @typedef {{lat: number, lon: number}} Pin */
-/** @typedef {Pin & {id: string, keywords: string[], k: number}} Search */
 
 /** A browser has one subscription, which its tabs share and its next visit finds again. */
 const STORED_AS = `nearwatch ${new URL(".", location.href).pathname}`;
@@ -35,8 +36,7 @@ export class Nearest {
   #asked = 0;
   /** The id that Stop is ending, whose end is no surprise. */
   #stopping = "";
-  /** @type {Stored<Search>} */
-  #stored = new Stored(STORED_AS);
+  #searches = new Searches(STORED_AS);
   /** @type {Stored<string[]>} The ids that were replaced, until the cluster has ended them. */
   #replaced = new Stored(`${STORED_AS} replaced`);
 
@@ -62,7 +62,9 @@ export class Nearest {
     byId("stop").addEventListener("click", () => this.#stop());
     // A stream that was resumed waits for its position, which another cluster may never reach.
     this.liveness.onUnknown = () => this.#watch(this.#current?.search);
-    addEventListener("storage", ({ key }) => key === STORED_AS && this.resume());
+    addEventListener("storage", ({ key }) => {
+      if (this.#searches.isKey(key) && this.#searches.all().at(-1)?.id !== this.#current?.search.id) this.resume();
+    });
     session.onToken = () => this.resume();
   }
 
@@ -75,13 +77,14 @@ export class Nearest {
 
   /** Shows the subscription that this browser has, if any. */
   resume() {
-    const search = this.#stored.get();
+    const older = this.#searches.all();
+    const search = older.pop();
     if (search) {
       inputById("keywords").value = search.keywords.join(", ");
       inputById("k").valueAsNumber = search.k;
     }
     this.#watch(search);
-    for (const id of this.#replaced.get() ?? []) this.#drop(id);
+    for (const id of new Set([...older.map((each) => each.id), ...(this.#replaced.get() ?? [])])) this.#drop(id);
   }
 
   /** The old subscription and its list stay until the new one is stored. */
@@ -134,7 +137,7 @@ export class Nearest {
 
   /** @param {string} id It has ended. */
   #forget(id) {
-    if (this.#stored.get()?.id === id) this.#stored.set(undefined);
+    this.#searches.remove(id);
     if (this.#current?.search.id === id) this.#watch(undefined);
   }
 
@@ -147,8 +150,9 @@ export class Nearest {
 
   /** @param {Search} search */
   #replace(search) {
-    for (const old of new Set([this.#current?.search.id, this.#stored.get()?.id])) if (old) this.#drop(old);
-    this.#stored.set(search);
+    const older = new Set([this.#current?.search, ...this.#searches.all()].map((each) => each?.id));
+    this.#searches.add(search);
+    for (const id of older) if (id) this.#drop(id);
     this.#watch(search);
   }
 
@@ -156,6 +160,7 @@ export class Nearest {
   async #drop(id) {
     const others = () => (this.#replaced.get() ?? []).filter((each) => each !== id);
     this.#replaced.set([...others(), id]);
+    this.#searches.remove(id);
     try {
       await unsubscribe(this.#session.client, id);
       this.#replaced.set(others().length > 0 ? others() : undefined);

@@ -11,6 +11,14 @@ export class Stored {
     this.key = key;
   }
 
+  static keys() {
+    try {
+      return Object.keys(localStorage);
+    } catch {
+      return [];
+    }
+  }
+
   /** @returns {T | undefined} */
   get() {
     try {

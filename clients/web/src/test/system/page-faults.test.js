@@ -57,6 +57,32 @@ test("the page under faults", async (t) => {
       assert.equal(await page.textContent("#problem"), "");
     });
 
+    await first.test("loses no subscription to a tab that hears of the last one's end too late", async () => {
+      const old = await watch("1.5, 1.5");
+      const stale = await page.evaluate(() => ({ ...localStorage }));
+      const living = await watch("1.6, 1.6");
+      await until(async () => assert.equal(await status(old), 410));
+      // A browser gives each tab a copy of the storage, which takes other tabs' changes late.
+      await page.evaluate((copy) => sessionStorage.setItem("stale", JSON.stringify(copy)), stale);
+      await page.addInitScript(() => {
+        const copy = JSON.parse(sessionStorage.getItem("stale") ?? "null");
+        sessionStorage.removeItem("stale");
+        if (!copy) return;
+        const writes = localStorage;
+        Object.setPrototypeOf(copy, {
+          getItem: (key) => copy[key] ?? null,
+          setItem: (key, value) => writes.setItem(key, value),
+          removeItem: (key) => writes.removeItem(key),
+        });
+        Object.defineProperty(window, "localStorage", { value: copy });
+      });
+      await page.reload();
+      await shows("#problem", "ended elsewhere");
+
+      await page.reload();
+      await until(async () => assert.equal(await subscription(), living));
+    });
+
     await first.test("ends a replaced subscription at the next visit, if it could not at once", async () => {
       const old = await watch("2, 2");
       await refuseUnsubscribes();

@@ -146,7 +146,9 @@ class ServedTest {
       ends.add(four.feed.position());
       four.world.runFor(100);
       if (tenth >= 19 && four.client.served() >= ends.get(tenth - 17)) {
-        assertThat(sink.progress).as("at %d00 ms", tenth).isGreaterThanOrEqualTo(ends.get(tenth - 19));
+        assertThat(sink.progress)
+            .as("at %d00 ms", tenth)
+            .isGreaterThanOrEqualTo(ends.get(tenth - 19));
       }
     }
   }
