@@ -2,8 +2,8 @@ package org.nearwatch.cli.user;
 
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -12,7 +12,6 @@ import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.apache.commons.io.input.ProxyReader;
-import org.jspecify.annotations.Nullable;
 import org.nearwatch.cli.user.Header.Line;
 
 /**
@@ -20,6 +19,9 @@ import org.nearwatch.cli.user.Header.Line;
  * their headings, it is rejected.
  */
 final class CsvRows implements Rows {
+  /** A write has no room for more. It bounds memory on input that has no delimiters. */
+  private static final int MOST_LINES_OF_A_ROW = 8192;
+
   private final BufferedReader in;
   private final Columns columns;
   private final boolean mayBeCut;
@@ -36,7 +38,7 @@ final class CsvRows implements Rows {
     Header header = Header.find(in, columns);
     var table = new Table(header, sink);
     table.passOver(header);
-    var rest = new Rest(in, table);
+    var rest = new Rest(in);
     CSVParser parser = header.format().parse(rest);
     Iterator<CSVRecord> records = parser.iterator();
     long line = header.lastLine() + 1;
@@ -62,8 +64,11 @@ final class CsvRows implements Rows {
     private final Sink sink;
     private Layout layout;
 
-    /** A row that lacks its last cells waits for the next line, which may have them. */
-    private @Nullable Line waiting;
+    /** A line that lacks cells waits for the next, which may have them. Several are one cut row. */
+    private final List<Line> waiting = new ArrayList<>();
+
+    /** How many cells those lines have as one row. */
+    private int joinedCells;
 
     private boolean hasRows;
 
@@ -91,16 +96,11 @@ final class CsvRows implements Rows {
       int cells = line.cells().size();
       boolean isPlaced = degreesIn(line) == 2;
       hasRows |= isPlaced;
-      if (waiting != null && !isPlaced && waiting.cells().size() + cells - 1 <= width()) {
-        sink.reject(
-            waiting.number(),
-            ("the row seems to go on in line %d; put quotes round a value with a line break in it,"
-                    + " or if that line is no part of the row, delete it")
-                .formatted(line.number()));
-        waiting = null;
+      boolean goesOn = mayGoOnIn(line);
+      if (!goesOn) {
+        release();
       }
-      release();
-      if (isCut) {
+      if (isCut && !goesOn) {
         sink.reject(
             line.number(),
             "the input ends without a line break, so this row may be cut short; if it is whole,"
@@ -109,18 +109,65 @@ final class CsvRows implements Rows {
         return;
       } else if (cells > width()) {
         sink.reject(line.number(), tooLong(line));
-      } else if (cells < width() && isPlaced) {
-        waiting = line;
+      } else if (hasRowsInAQuote(line)) {
+        sink.reject(
+            line.number(),
+            "a quote in this row seems to enclose the rows below it; put quotes round a value that"
+                + " has one, and write that one as \"\"");
+      } else if (cells < width()) {
+        joinedCells = goesOn ? joinedCells + cells - 1 : cells;
+        waiting.add(line);
       } else {
         send(line);
       }
     }
 
-    void release() throws IOException, InterruptedException {
-      if (waiting != null) {
-        send(waiting);
-        waiting = null;
+    /** Whether this line may be more of the waiting row, after a line break outside quotes. */
+    private boolean mayGoOnIn(Line line) {
+      int joined = joinedCells + line.cells().size() - 1;
+      if (waiting.isEmpty()
+          || line.cells().size() >= width()
+          || joinedCells >= width()
+          || waiting.size() == MOST_LINES_OF_A_ROW) {
+        return false;
+      } else if (degreesIn(waiting.getLast()) < 2) {
+        // A text that has line breaks may have delimiters too, so the sum proves nothing.
+        return true;
+      } else if (degreesIn(line) < 2) {
+        return joined <= width();
       }
+      // Each could be a short row. The rest of a text is hardly a number of degrees.
+      return joined == width() && !layout.placeColumns().contains(0);
+    }
+
+    /** Many programs write tabs and never quote, so two stray quotes can make one cell of rows. */
+    private boolean hasRowsInAQuote(Line line) {
+      return delimiter.equals("\t")
+          && String.join(delimiter, line.cells())
+                  .lines()
+                  .filter(text -> degreesIn(new Line(0, List.of(text.split(delimiter)))) == 2)
+                  .count()
+              > 1;
+    }
+
+    void release() throws IOException, InterruptedException {
+      for (Line line : waiting) {
+        if (waiting.size() == 1) {
+          send(line);
+        } else if (line.equals(waiting.getFirst())) {
+          sink.reject(
+              line.number(),
+              ("the row seems to go on in line %d; put quotes round a value with a line break in"
+                      + " it, or if that line is no row, delete it, or give each row all its"
+                      + " delimiters")
+                  .formatted(waiting.get(1).number()));
+        } else {
+          sink.reject(
+              line.number(),
+              "it seems to be part of the row on line " + waiting.getFirst().number());
+        }
+      }
+      waiting.clear();
     }
 
     private void send(Line line) throws IOException, InterruptedException {
@@ -134,9 +181,10 @@ final class CsvRows implements Rows {
     }
 
     /** Says whether a line that is no row is a header, and throws if it is one that is no use. */
-    private boolean takeAsHeader(Line line) throws IOException {
+    private boolean takeAsHeader(Line line) throws IOException, InterruptedException {
       List<String> names = Header.names(line.cells());
       if (columns.hasPlace(names) && degreesIn(line) == 0) {
+        release();
         layout = columns.ofTable(line.number(), names);
         return true;
       }
@@ -205,25 +253,14 @@ final class CsvRows implements Rows {
   /** Notices an end in the middle of a line. The parser reads that far only for the last row. */
   private static final class Rest extends ProxyReader {
     boolean isCut;
-    private final Table table;
     private char last = '\n';
 
-    Rest(BufferedReader in, Table table) {
+    Rest(BufferedReader in) {
       super(in);
-      this.table = table;
     }
 
     @Override
     public int read(char[] into, int offset, int length) throws IOException {
-      if ((last == '\n' || last == '\r') && !ready()) {
-        // On a slow pipe, no row may wait for a line that may never come.
-        try {
-          table.release();
-        } catch (InterruptedException _) {
-          Thread.currentThread().interrupt();
-          throw new InterruptedIOException();
-        }
-      }
       int count = super.read(into, offset, length);
       last = count > 0 ? into[offset + count - 1] : last;
       isCut = count < 0 && last != '\n' && last != '\r';

@@ -37,8 +37,7 @@ interface Rows {
    * @param isPipe the input also ends if its writer dies
    */
   static Rows in(InputStream bytes, boolean isPipe, Columns columns) throws IOException {
-    InputStream plain = unpacked(bytes);
-    InputStream unmarked = BOMInputStream.builder().setInputStream(plain).get();
+    InputStream unmarked = BOMInputStream.builder().setInputStream(unpacked(bytes)).get();
     BufferedReader in = new BufferedReader(new InputStreamReader(unmarked, UTF_8.newDecoder()));
     in.mark(PEEK_CHARS);
     char[] peeked = new char[PEEK_CHARS];
@@ -56,9 +55,8 @@ interface Rows {
     }
     in.reset();
     Rows json = JsonRows.of(start, in, columns);
-    // JSON and gzip show for themselves whether they are whole.
-    boolean mayBeCut = isPipe && !(plain instanceof GZIPInputStream);
-    return json != null ? json : new CsvRows(in, columns, mayBeCut);
+    // JSON shows whether it is whole. gzip does not, since it ends properly when its input dies.
+    return json != null ? json : new CsvRows(in, columns, isPipe);
   }
 
   private static InputStream unpacked(InputStream bytes) throws IOException {

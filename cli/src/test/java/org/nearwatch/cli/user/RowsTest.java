@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
@@ -13,6 +14,7 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -227,26 +229,47 @@ class RowsTest {
         .endsWith("3 {'lat':3,'lon':4,'text':'b'}");
   }
 
-  @Test
-  @Timeout(60)
-  void aShortRowDoesNotWaitForTheNextOnASlowPipe() throws IOException {
-    try (var writer = new PipedOutputStream();
-        var pipe = new PipedInputStream(writer)) {
-      writer.write("lat,lon,text,size\n1,2,Desk\n".getBytes(UTF_8));
-      var columns = new Columns(WriteKind.POST, List.of(), new PrintWriter(Writer.nullWriter()));
-      var stopAtOnce =
-          new Rows.Sink() {
-            @Override
-            public void accept(Rows.Row row) throws IOException {
-              throw new IOException("took line " + row.line());
-            }
-
-            @Override
-            public void reject(long line, String cause) {}
-          };
-      assertThatThrownBy(() -> Rows.in(pipe, true, columns).readInto(stopAtOnce))
-          .hasMessage("took line 2");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,text,lat,lon,price\n2,Desk\nsolid pine,52.5,13.4,80\n9,Vase,5,6,7\n",
+        "id,text,lat,lon,price\n2,Desk\nbig, old\n\npine,52.5,13.4,80\n9,Vase,5,6,7\n",
+        "id,lat,lon,text,sqm,rooms,city\n3,52.5,13.4,Flat\nsunny,80,2,Berlin\n9,5,6,Vase\n",
+        "lat,lon,text,price\n52.5,13.4,Sofa\nred,80\n5,6,Vase\n",
+        "lat\tlon\ttext\n1\t2\t\"Old bike\n1\t2\tSofa\n1\t2\tScreen 27\"\n5\t6\tVase\n",
+        "text\tlat\tlon\n\"Old bike\t1\t2\nScreen 27\"\t3\t4\nVase\t5\t6\n",
+      })
+  void noPartOfARowThatIsCutOrEnclosesOthersIsRead(String table) throws Exception {
+    for (boolean isPipe : List.of(false, true)) {
+      assertThat(read(WriteKind.POST, table, isPipe))
+          .filteredOn(row -> row.contains("{"))
+          .singleElement(STRING)
+          .contains("'lat':5,'lon':6,'text':'Vase'");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lat,lon,text,price,note\n1,2,a\n3,4,b\n",
+        "id,lat,lon,text,price\nx,1,2,a\ny,3,4,b\n",
+        "text,lat,lon\na,1,2\nFurniture\nb,3,4\n",
+        "lat,lon,text\n1,2,\"Sizes\n38,40,42\"\n3,4,b\n",
+        "lat\tlon\ttext\n1\t2\t\"two\nlines\"\n3\t4\tb\n"
+      })
+  void shortRowsAndQuotedLineBreaksAreRead(String table) throws Exception {
+    assertThat(read(WriteKind.POST, table)).filteredOn(row -> row.contains("'lat':")).hasSize(2);
+  }
+
+  @Test
+  void aTableThatGzipHasClosedMayStillEndInsideARow() throws Exception {
+    var packed = new ByteArrayOutputStream();
+    try (var gzip = new GZIPOutputStream(packed)) {
+      gzip.write("text,lat,lon\nSofa,48.137,1".getBytes(UTF_8));
+    }
+    assertThat(read(WriteKind.POST, packed.toByteArray(), true))
+        .singleElement(STRING)
+        .startsWith("2 the input ends without a line break");
   }
 
   @Test
@@ -261,12 +284,27 @@ class RowsTest {
 
   private static List<String> read(WriteKind kind, String file, boolean isPipe, String... choices)
       throws IOException, InterruptedException {
+    return read(kind, file.getBytes(UTF_8), isPipe, choices);
+  }
+
+  /** A pipe gives one byte at a time, and never has the next one ready. */
+  private static List<String> read(WriteKind kind, byte[] file, boolean isPipe, String... choices)
+      throws IOException, InterruptedException {
+    var bytes =
+        new ByteArrayInputStream(file) {
+          @Override
+          public synchronized int read(byte[] into, int offset, int length) {
+            return super.read(into, offset, isPipe ? Math.min(length, 1) : length);
+          }
+
+          @Override
+          public synchronized int available() {
+            return isPipe ? 0 : super.available();
+          }
+        };
     List<String> rows = new ArrayList<>();
     PrintWriter notes = new PrintWriter(Writer.nullWriter());
-    Rows.in(
-            new ByteArrayInputStream(file.getBytes(UTF_8)),
-            isPipe,
-            new Columns(kind, List.of(choices), notes))
+    Rows.in(bytes, isPipe, new Columns(kind, List.of(choices), notes))
         .readInto(
             new Rows.Sink() {
               @Override
