@@ -152,13 +152,23 @@ paths:
         - { $ref: "#/components/parameters/ProgressMs" }
         - { $ref: "#/components/parameters/LastEventId" }
         - { $ref: "#/components/parameters/LastEventIdInQuery" }
+        - { name: upload, in: query, description: A random name for a body that comes in pieces., schema: { type: string, minLength: 1, maxLength: 128 } }
+        - { name: piece, in: query, description: Which piece this request has., schema: { type: integer, minimum: 0, maximum: 7 } }
+        - { name: pieces, in: query, description: How many pieces the body has., schema: { type: integer, minimum: 1, maximum: 8 } }
       requestBody:
         required: true
-        content: { application/json: { schema: { $ref: "#/components/schemas/Watch" } } }
+        content:
+          application/json: { schema: { $ref: "#/components/schemas/Watch" } }
+          application/octet-stream: { schema: { type: string, description: A piece of that JSON. } }
       responses:
         "200":
           description: Events named result, results, progress and end; see the schemas of those names.
           content: { text/event-stream: { schema: { type: string } } }
+        "202":
+          description: The pieces that this gateway still lacks.
+          content:
+            application/json:
+              schema: { type: object, required: [lacks], additionalProperties: false, properties: { lacks: { type: array, items: { type: integer } } } }
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/NoCredential" }
         "403": { $ref: "#/components/responses/Forbidden" }
@@ -517,6 +527,7 @@ components:
         title: { type: string }
         status: { type: integer }
         detail: { type: string }
+        singly: { type: boolean, description: "In a line of a batch: the cause of this 429 or 503 does not hold up other writes." }
     Matches:
       type: array
       maxItems: 20

@@ -15,8 +15,8 @@ Found by a model testing known bugs. With 10,000 subscriptions that changed 20 t
 3. The groups that are furthest behind go first, except after a round that was cut short.
 4. The `id:` of a `change` is the position that all groups have passed, at whatever aims. It is safe to resume from, and needs no memory in a matcher.
 
-**Still open.** If the matches that leave during a round outgrow a 128th of a matcher's heap, or their posts are no longer stored, the aim is lost. The reader then has the `id:` but no `progress`, and the Java client
-resumes only from the latter. Sending that position as `progress` would be false: it lies below changes already sent, and a match that was in a result there may have left unseen.
+**Still open.** If the matches that leave during a round outgrow a 128th of a matcher's heap, or their posts are no longer stored, the aim is lost. The reader then has the `id:` but no `progress`. The Java client
+resumed only from the latter, and so began again each time; it now takes the `id:`, and hands it to `onResumable` (`ChangesTest.itResumesFromTheLastEventsIdAndNotFromAChangesPosition`). Sending that position as `progress` would be false: it lies below changes already sent, and a match that was in a result there may have left unseen.
 A full cure must keep a second set of results, with their posts, for each slow reader.
 
 **Tests.** `ChangeStreamTest.aReaderWhoseRoundsOutlastTheHistoryGetsProgress` and `aReaderWhoseRoundsNeverEndGetsEveryGroupAndAPositionToResumeFrom`, and `SearchTest.anAimThatIsHeldOutlastsTheStepsAfterIt`.

@@ -4,8 +4,9 @@
 
 **Cause.** The batcher retried the refused lines alone, and took nothing new until their patience was over.
 
-**Fix.** Refused lines move to a second queue, with its own sender and choice of gateway; see [refused-writes-aside](refused-writes-aside.md). One case is
-left: a whole batch of lines that all get 503 looks like an outage, and still holds up what follows. It has a todo test.
+**Fix.** Refused lines move to a second queue, with its own sender and choice of gateway; see [refused-writes-aside](refused-writes-aside.md). At first a
+whole batch of lines that all got 503 still looked like an outage. The gateway now marks them, which `WritesTest.aFullBatchThatIsRefusedSinglyHoldsUpNoOther` and its twin show. The
+scripted gateway of that twin had to give the mark too, since without it the answer is that of an outage.
 
 **Test.** `WritesTest.refusedWritesHoldUpNoOther` and `aWriteInDoubtIsNotOvertaken`, and their twins in `writes.test.js`.
 

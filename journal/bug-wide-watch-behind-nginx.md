@@ -1,11 +1,19 @@
-# A wide watch fails behind a default nginx (open)
+# A wide watch failed behind a default nginx
 
 **Found by** a model testing the clients. With 30,000 ids both clients failed at once, with only "HTTP status 413".
 
 **Cause.** All ids go into one request, at 47 bytes each, and nginx takes 1 MiB.
 
-**Not fixed.** Three ways were thought through, and none was built. Ids are encrypted, so compression cannot bring 100,000 down to 10 bytes each. Several streams
-behind one listener need not ever have a progress at the same position, so they cannot promise that every result is exact as of one position that never falls.
-Sending the ids in pieces needs a new call, and state that ties several requests to one gateway. The error now names the setting, and so does the manual.
+**Fix.** The body goes in pieces of 1 MB, under a random name. Each gateway gathers what reaches it and answers with what it lacks, so a balancer needs no affinity: the client
+sends what the gateway that is furthest along still lacks.
 
-**Test.** `nginx.test.js`, "the widest watch gets through", marked todo.
+| not built | why |
+|---|---|
+| Compression | Ids are encrypted, so 100,000 cannot come down to 10 bytes each |
+| Several streams behind one listener | They need never have a `progress` at the same position, so no position is exact for all results |
+
+**What failed.** At first an equally short list replaced the best one. With two gateways in turn, each was then sent what the other lacked, for ever.
+
+**Tests.** `nginx.test.js`, "the widest watch gets through"; `UploadTest` and `upload.test.js` for balancers; `WatchPiecesTest` for the room.
+
+**Cost.** Three query parameters and a 202 in the API. Behind a balancer of `n` gateways, the widest watch takes `4n + 1` requests, and the other gateways hold its pieces for 30 s.

@@ -2,14 +2,18 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { answer, badGateway, lines, POST, scripted } from "./scripted.js";
+import { answer, badGateway, cut, lines, POST, scripted } from "./scripted.js";
 
 const LIMIT = { timeout: 60_000 };
 
-/** Answers each line with the status that `statusOf` gives its id and the request's URL. */
+/** Answers each line with the status that `statusOf` gives its id and the request's URL, or with a whole problem. */
 const byLine = (statusOf) => (response, body) => {
   const statuses = body.split("\n").map((line) => statusOf(JSON.parse(line).id, response.req.url));
-  response.end(lines(statuses.map((status) => (status === 200 ? { position: 1 } : { error: { status } }))));
+  response.end(
+    lines(
+      statuses.map((status) => (status === 200 ? { position: 1 } : { error: status.status ? status : { status } })),
+    ),
+  );
 };
 
 for (const status of [429, 503]) {
@@ -33,28 +37,41 @@ for (const status of [429, 503]) {
   });
 }
 
-const FULL_BATCH = "a whole batch of subscribes into a lost group is taken for an outage of the log";
-
-test("a full batch of lines that get 503 holds up no other", { ...LIMIT, todo: FULL_BATCH }, async (t) => {
-  const { client } = await scripted(t, [byLine((id) => (id ? 200 : 503))], { patienceMs: 1000 });
+test("a full batch of lines that get 503 holds up no other", LIMIT, async (t) => {
+  let isLost = true;
+  const { client } = await scripted(t, [byLine((id) => (id || !isLost ? 200 : { status: 503, singly: true }))]);
   const search = { lat: 1, lon: 2, keywords: ["bike"], k: 1 };
   const refused = Promise.allSettled(Array.from({ length: 5000 }, () => client.subscribe(search)));
   const first = await Promise.race([refused, client.post(POST).catch((failure) => failure)]);
+  isLost = false;
   await refused;
   assert.equal(first.position, 1);
 });
 
-test("a write in doubt is not overtaken", LIMIT, async (t) => {
-  const stored = [];
-  let second;
-  const inDoubt = byLine(() => {
-    second ??= client.post({ ...POST, id: "second" });
-    return 503;
+for (const status of [429, 503]) {
+  test(`a write that gets ${status}, but not singly, is not overtaken`, LIMIT, async (t) => {
+    const stored = [];
+    let second;
+    const failing = byLine(() => {
+      second ??= client.post({ ...POST, id: "second" });
+      return status;
+    });
+    const { client, requests } = await scripted(t, [failing, failing, byLine((id) => stored.push(id) && 200)]);
+    await client.post({ ...POST, id: "first" });
+    await second;
+    assert.deepEqual(stored, ["first", "second"]);
+    assert.ok(requests.every(({ body }) => body.split("\n")[0].includes('"first"')));
   });
-  const { client } = await scripted(t, [inDoubt, inDoubt, byLine((id) => stored.push(id) && 200)]);
-  await client.post({ ...POST, id: "first" });
-  await second;
-  assert.deepEqual(stored, ["first", "second"]);
+}
+
+test("a link that cannot carry a full batch gets small ones, which grow again", LIMIT, async (t) => {
+  t.mock.method(performance, "now", () => 0);
+  const { client, requests } = await scripted(t, [cut, byLine(() => 200)]);
+  await Promise.all(Array.from({ length: 200 }, () => client.post({ ...POST, text: "bike ".repeat(2000) })));
+  assert.deepEqual(
+    requests.slice(0, 7).map(({ body }) => body.split("\n").length),
+    [79, 4, 7, 14, 27, 53, 79],
+  );
 });
 
 test("queued writes share their patience", LIMIT, async (t) => {

@@ -2,24 +2,26 @@ import { NearwatchError } from "./error.js";
 
 /** @import { Pulse } from "./pulse.js" */
 
+/** @typedef {<T>(pending: Promise<T>) => Promise<T>} InTime Ends the connection if this takes too long. */
+
 /** Stands among the events where the stream turned out to be held up. No event's name has a line break. */
 export const HELD_UP = "held\nup";
 
 /**
  * The events of one connection, until it throws because that was closed, fell silent or stalled.
- * @param {() => Promise<Response>} open
+ * @param {(inTime: InTime) => Promise<Response>} open
  * @param {AbortController} connection
  * @param {Pulse} pulse
  * @param {number} silenceMs How long to wait for a byte.
  */
 export async function* events(open, connection, pulse, silenceMs) {
-  /** @type {<T>(pending: Promise<T>) => Promise<T>} */
+  /** @type {InTime} */
   const inTime = (pending) => {
     const silent = () => connection.abort(new NearwatchError(0, `the stream was silent for ${silenceMs} ms`));
     const timer = setTimeout(silent, silenceMs);
     return pending.finally(() => clearTimeout(timer));
   };
-  const reader = (await inTime(open())).body?.getReader();
+  const reader = (await open(inTime)).body?.getReader();
   const decoder = new TextDecoder();
   let rest = "";
   let name = "";

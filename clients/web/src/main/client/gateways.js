@@ -2,7 +2,7 @@ import { jsonOrNothing, NearwatchError, refusal } from "./error.js";
 import { Patience } from "./patience.js";
 
 /** A gateway answers within 5 s, if only with a 503. */
-const ANSWER_MS = 10_000;
+export const ANSWER_MS = 10_000;
 
 /** HTTP to a list of gateways. It stays with one until that one fails. */
 export class Gateways {

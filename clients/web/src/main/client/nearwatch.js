@@ -5,6 +5,7 @@ import { NearwatchError } from "./error.js";
 import { Gateways } from "./gateways.js";
 import { randomName } from "./random-name.js";
 import { ResultStream } from "./result-stream.js";
+import { DEFAULT_STREAMS } from "./stream-slots.js";
 import { WriteBatcher } from "./write-batcher.js";
 
 export { NearwatchError };
@@ -81,7 +82,7 @@ export { NearwatchError };
 export class Nearwatch {
   #gateways;
   #writes;
-  #silenceMs;
+  #streaming;
 
   /**
    * @param {string | readonly string[]} urls The gateways.
@@ -89,11 +90,13 @@ export class Nearwatch {
    * @param {string} [options.token] A bearer token.
    * @param {number} [options.patienceMs] How long a write or a read is retried, from the call: a minute.
    * @param {number} [options.silenceMs] How long a stream may be silent, or without progress: 8 s.
+   * @param {number} [options.streams] How many watches keep a stream open to one gateway, while the rest take
+   *   turns: 4 in a browser, and elsewhere all.
    */
-  constructor(urls, { token, patienceMs = 60_000, silenceMs = 8000 } = {}) {
+  constructor(urls, { token, patienceMs = 60_000, silenceMs = 8000, streams = DEFAULT_STREAMS } = {}) {
     this.#gateways = new Gateways([urls].flat(), token?.trim(), patienceMs);
     this.#writes = new WriteBatcher(this.#gateways);
-    this.#silenceMs = silenceMs;
+    this.#streaming = { silenceMs, streams };
   }
 
   /** @param {Post} post */
@@ -138,8 +141,8 @@ export class Nearwatch {
     if (!(Number.isSafeInteger(known.position) && known.position >= 0)) {
       throw new TypeError(`known.position must be a position, got ${known.position}`);
     }
-    const silenceMs = this.#silenceMs;
-    const stream = new ResultStream(this.#gateways, live, listener, { progressMs, readToken, known, silenceMs });
+    const options = { progressMs, readToken, known, ...this.#streaming };
+    const stream = new ResultStream(this.#gateways, live, listener, options);
     return { done: stream.run(), close: () => stream.close() };
   }
 

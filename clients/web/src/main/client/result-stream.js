@@ -3,9 +3,15 @@ import { NearwatchError } from "./error.js";
 import { events, HELD_UP } from "./events.js";
 import { Patience } from "./patience.js";
 import { Pulse } from "./pulse.js";
+import { takeSlot } from "./stream-slots.js";
+import { Upload } from "./upload.js";
 
+/** @import { InTime } from "./events.js" */
 /** @import { Gateways } from "./gateways.js" */
 /** @import { Known, Listener, Match, ReadToken } from "./nearwatch.js" */
+
+/** Between the turns of a watch that has no stream of its own. Its results are then still within 2 s. */
+const TURN_PAUSE_MS = 500;
 
 /** A stream of results that outlives its connections. */
 export class ResultStream {
@@ -27,12 +33,16 @@ export class ResultStream {
   #wake = () => {};
   /** @type {string | undefined} */
   #token;
+  #upload = new Upload();
+  /** The present connection has no slot, so it ends at its first progress. */
+  #isTurn = false;
 
   /**
    * @param {Gateways} gateways
    * @param {Set<string>} live
    * @param {Listener} listener
-   * @param {{progressMs: number, readToken: ReadToken | undefined, known: Known, silenceMs: number}} options
+   * @param {{progressMs: number, readToken: ReadToken | undefined, known: Known, silenceMs: number,
+   *   streams: number}} options
    */
   constructor(gateways, live, listener, options) {
     this.gateways = gateways;
@@ -86,11 +96,18 @@ export class ResultStream {
     const gateway = this.gateways.current;
     const connection = new AbortController();
     this.#connection = connection;
+    const freeSlot = await takeSlot(this.gateways.urls[gateway], this.options.streams);
+    this.#isTurn = !freeSlot;
     try {
-      const stream = events(() => this.#open(gateway), connection, this.#pulse, this.options.silenceMs);
+      const stream = events((inTime) => this.#open(gateway, inTime), connection, this.#pulse, this.options.silenceMs);
       for await (const { name, data } of stream) {
         yield* this.#take(name, data);
         if (this.live.size === 0) return;
+        if (this.#isTurn && name === "progress") {
+          connection.abort();
+          yield () => new Promise((resolve) => setTimeout(resolve, TURN_PAUSE_MS));
+          return;
+        }
       }
     } catch (cause) {
       if (this.#closed) return;
@@ -99,24 +116,45 @@ export class ResultStream {
       yield () => this.#patience.waitOut(failure);
     } finally {
       connection.abort();
+      freeSlot?.();
     }
   }
 
-  /** @param {number} gateway */
-  async #open(gateway) {
+  /** A turn asks for the present, since a gateway that is cut off would answer each with the same old position. */
+  get #start() {
+    if (this.#isTurn) return { progressMs: 0, minPosition: undefined };
+    return { progressMs: this.options.progressMs, minPosition: this.#position || undefined };
+  }
+
+  /**
+   * @param {number} gateway
+   * @param {InTime} inTime
+   */
+  #open(gateway, inTime) {
     const { signal } = this.#connection;
-    const { progressMs, readToken } = this.options;
-    if (readToken === undefined) {
-      this.#asked = [...this.live];
-      const body = JSON.stringify({
-        subscriptions: this.#asked,
-        // Changes can be asked for only if this holds the matches that the gateway will leave out.
-        compact: this.#knownAt === 0 || this.#asked.every((id) => this.#latest.get(id)?.every(isWhole)),
-        min_position: this.#position || undefined,
-        known_at: this.#knownAt || undefined,
-      });
-      return this.gateways.send(gateway, `/v1/watch?progress_ms=${progressMs}`, { method: "POST", body, signal });
-    }
+    if (this.options.readToken !== undefined) return inTime(this.#openOne(gateway, this.options.readToken));
+    const { progressMs, minPosition } = this.#start;
+    this.#asked = [...this.live];
+    const whole = JSON.stringify({
+      subscriptions: this.#asked,
+      // Changes can be asked for only if this holds the matches that the gateway will leave out.
+      compact: this.#knownAt === 0 || this.#asked.every((id) => this.#latest.get(id)?.every(isWhole)),
+      min_position: minPosition,
+      known_at: this.#knownAt || undefined,
+    });
+    const path = `/v1/watch?progress_ms=${progressMs}`;
+    return this.#upload.send(whole, async (query, body) => {
+      const answer = await inTime(this.gateways.send(gateway, path + query, { method: "POST", body, signal }));
+      return answer.status === 202 ? new Response(await inTime(answer.text()), { status: 202 }) : answer;
+    });
+  }
+
+  /**
+   * @param {number} gateway
+   * @param {ReadToken} readToken
+   */
+  async #openOne(gateway, readToken) {
+    const { signal } = this.#connection;
     if (this.#token !== undefined) {
       try {
         return await this.#openWith(this.#token, gateway);
@@ -135,9 +173,9 @@ export class ResultStream {
    */
   #openWith(token, gateway) {
     const { signal } = this.#connection;
-    const { progressMs } = this.options;
+    const { progressMs, minPosition } = this.#start;
     const query = new URLSearchParams({ token, progress_ms: String(progressMs) });
-    if (this.#position > 0) query.set("min_position", String(this.#position));
+    if (minPosition) query.set("min_position", String(minPosition));
     const [id] = this.live;
     return this.gateways.send(gateway, `/v1/subscriptions/${encodeURIComponent(id)}/events?${query}`, { signal });
   }

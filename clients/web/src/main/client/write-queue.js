@@ -1,4 +1,5 @@
 import { afterDoubt, isInDoubt, jsonOrNothing, NearwatchError, refusal } from "./error.js";
+import { ANSWER_MS } from "./gateways.js";
 import { Patience } from "./patience.js";
 
 /** @import { Gateways } from "./gateways.js" */
@@ -22,6 +23,12 @@ const BATCH_LINES = 5000;
 /** With one more line of the greatest length, a batch is still under the 1 MiB that nginx lets through. */
 const BATCH_BYTES = 768 << 10;
 
+/** A link of 4 KB a second carries this in time. */
+const LEAST_BATCH_BYTES = 32 << 10;
+
+/** If an answer takes longer, a batch of twice the size might not get one in time. */
+const QUICK_MS = ANSWER_MS / 4;
+
 const NOT_ASCII = /[^ -~]/g;
 
 /** Sends whatever has gathered as one batch, one batch at a time, so that writes keep their order. */
@@ -29,6 +36,7 @@ export class WriteQueue {
   /** @type {Line[]} */
   #queue = [];
   #sending = false;
+  #batchBytes = BATCH_BYTES;
   #waits = new Patience(Infinity);
   #gateways;
   #refused;
@@ -60,25 +68,34 @@ export class WriteQueue {
     this.#waits = new Patience(Infinity);
     while (this.#queue.length > 0) {
       let count = 0;
-      for (let bytes = 0; count < Math.min(this.#queue.length, BATCH_LINES) && bytes < BATCH_BYTES; count++) {
+      let bytes = 0;
+      for (; count < Math.min(this.#queue.length, BATCH_LINES) && bytes < this.#batchBytes; count++) {
         bytes += mostBytes(this.#queue[count].json);
       }
-      await this.#send(this.#queue.splice(0, count));
+      await this.#send(this.#queue.splice(0, count), bytes);
     }
     this.#sending = false;
   }
 
-  /** @param {Line[]} lines */
-  async #send(lines) {
+  /**
+   * @param {Line[]} lines
+   * @param {number} bytes
+   */
+  async #send(lines, bytes) {
     const gateway = this.#gateways.current;
     let open = lines;
     let failure;
     try {
+      const askedAt = performance.now();
       ({ open, failure } = this.#settle(lines, await this.#ask(gateway, lines)));
+      if (bytes >= this.#batchBytes / 2 && performance.now() - askedAt < QUICK_MS) {
+        this.#batchBytes = Math.min(2 * this.#batchBytes, BATCH_BYTES);
+      }
       if (!failure) return;
       this.#gateways.blame(gateway, failure);
     } catch (cause) {
       failure = this.#gateways.blame(gateway, cause);
+      if ([0, 408].includes(failure.status) && !wasNeverSent(cause)) this.#batchBytes = LEAST_BATCH_BYTES;
       for (const line of lines) line.inDoubt ||= isInDoubt(failure) && !wasNeverSent(cause);
       if (!failure.passing) {
         for (const line of lines) giveUp(line, failure);
@@ -103,8 +120,8 @@ export class WriteQueue {
   }
 
   /**
-   * Gives the writes that this queue must send again, and why. One that got a 5xx may have met a fault of the
-   * whole log, so it keeps its place until a later one is stored.
+   * Gives the writes that this queue must send again, and why. A write keeps its place, unless it was refused
+   * singly or a later one is stored.
    * @param {Line[]} lines
    * @param {any[]} answers
    */
@@ -126,7 +143,7 @@ export class WriteQueue {
       } else if (!refused.passing || this.#isOutOfPatience(line)) {
         giveUp(line, refused);
         if (isInDoubt(refused)) failure = refused;
-      } else if (!this.#refused || (isInDoubt(refused) && i > lastStored)) {
+      } else if (!this.#refused || (i > lastStored && !error.singly)) {
         open.push(line);
         failure = refused;
       } else if (!this.#refused.offer(line)) {

@@ -66,26 +66,36 @@ test("awkward posts", async (t) => {
     for (const match of [...matches, ...JSON.parse(line).matches]) assert.equal(match.data, data);
   });
 
-  await t.test("a client sends the largest post", { todo: "the op and id that it adds count too" }, async () => {
+  await t.test("a client sends the largest post", async () => {
     const fields = { lat: 1, lon: 0, text: "desk", data: "" };
     const data = "x".repeat((16 << 10) - JSON.stringify(fields).length);
     await assert.doesNotReject(client.post({ ...fields, data }));
+    await assert.rejects(client.post({ ...fields, data: `${data}x` }), { status: 400 });
+    writeFileSync(scratchPath("largest.ndjson"), JSON.stringify({ ...fields, data }));
+    const sent = java("post", scratchPath("largest.ndjson"));
+    assert.equal(await sent.status, 0, sent.err);
   });
 
-  await t.test(
-    "a page has seven watches",
-    { todo: "a browser opens six HTTP/1.1 connections to a host" },
-    async (t) => {
-      const { id } = await client.subscribe({ lat: 0, lon: 0, keywords: ["lamp"], k: 1 });
-      const { page } = await openPage(t, url);
-      const outcomes = await page.evaluate(async (id) => {
-        const { Nearwatch } = await import(`${location.origin}/nearwatch.js`);
-        const inPage = new Nearwatch(location.origin);
-        const firstCall = (tell) =>
-          inPage.watch(id, { onResult: () => tell("result"), onInterruption: ({ message }) => tell(message) });
-        return Promise.all(Array.from({ length: 7 }, () => new Promise(firstCall)));
-      }, id);
-      assert.deepEqual(outcomes, Array(7).fill("result"));
-    },
-  );
+  await t.test("two tabs have seven watches each, and still make calls", async (t) => {
+    const { id } = await client.subscribe({ lat: 0, lon: 0, keywords: ["lamp"], k: 1 });
+    const { page } = await openPage(t, `${url}/healthz`);
+    const [other] = await Promise.all([page.waitForEvent("popup"), page.evaluate(() => void open("/healthz"))]);
+    await other.waitForLoadState();
+    const watchSeven = async (id) => {
+      const { Nearwatch } = await import(`${location.origin}/nearwatch.js`);
+      globalThis.inPage = new Nearwatch(location.origin);
+      globalThis.heard = Array.from({ length: 7 }, () => []);
+      const firstCall = (own, tell) =>
+        inPage.watch(id, {
+          onResult: ({ matches }) => tell(own.push(matches.length) && "result"),
+          onInterruption: ({ message }) => tell(message),
+        });
+      return Promise.all(heard.map((own) => new Promise((tell) => firstCall(own, tell))));
+    };
+    for (const tab of [page, other]) assert.deepEqual(await tab.evaluate(watchSeven, id), Array(7).fill("result"));
+    await other.evaluate(() => inPage.post({ lat: 1, lon: 0, text: "lamp" }));
+    for (const tab of [page, other]) {
+      await until(async () => assert.deepEqual(await tab.evaluate(() => heard), Array(7).fill([0, 1])));
+    }
+  });
 });

@@ -87,10 +87,11 @@ test("behind nginx", async (t) => {
     assert.equal(await sent.status, 0, sent.err);
   });
 
-  await t.test("the widest watch gets through", { todo: "its request is over nginx's limit of 1 MiB" }, async () => {
+  await t.test("the widest watch gets through", async () => {
     const ids = Array.from({ length: 100_000 }, (_, i) => `${i}`.padStart(id.length, "A"));
-    const wide = client.watch(ids, { onResult: assert.fail, onEnd: () => wide.close() });
-    await assert.doesNotReject(wide.done);
+    const ended = new Set();
+    await client.watch(ids, { onResult: assert.fail, onEnd: (id) => ended.add(id) }).done;
+    assert.deepEqual(ended, new Set(ids));
   });
 
   await t.test("both clients recover from 10 s of 502s", async () => {

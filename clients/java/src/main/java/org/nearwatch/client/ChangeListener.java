@@ -2,11 +2,17 @@ package org.nearwatch.client;
 
 /** Hears the changes of all subscriptions, on one thread. While it is busy, the stream waits. */
 public interface ChangeListener {
-  /** After an interruption, the changes since the last progress come again, as they are by then. */
+  /** After an interruption, the changes since the last resumable position may come again. */
   void onChange(Change change);
 
-  /** Every match that is in a result as of this position has come. Store it, to resume from. */
+  /** Every match that is in a result as of this position has come. */
   default void onProgress(long position) {}
+
+  /**
+   * Store this position, to resume from. It moves with each progress, and also for a reader that is
+   * too slow to get any.
+   */
+  default void onResumable(long position) {}
 
   /** The connection was lost, and is being made again. */
   default void onInterruption(NearwatchException cause) {}

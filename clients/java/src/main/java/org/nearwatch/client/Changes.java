@@ -1,11 +1,12 @@
 package org.nearwatch.client;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A stream of all changes that outlives its connections. It resumes from its last progress until it
- * is closed, and keeps nothing else.
+ * A stream of all changes that outlives its connections. It resumes from the id of its last event
+ * until it is closed, and keeps nothing else.
  */
 public final class Changes implements AutoCloseable {
   private record Progress(long position) {}
@@ -42,15 +43,26 @@ public final class Changes implements AutoCloseable {
     }
 
     @Override
-    public void take(String event, String json) {
+    public void take(String event, String id, String json) {
       if (event.equals("change")) {
         Change change = Json.answer(json, Change.class);
         reader.tell(() -> listener.onChange(change));
+        if (id.matches("\\d{1,18}")) {
+          resumeFrom(Long.parseLong(id));
+        }
       } else if (event.equals("progress")) {
         long position = Json.answer(json, Progress.class).position();
-        query = query.resumed(position);
+        resumeFrom(position);
         pulse.progressed(position);
         reader.tell(() -> listener.onProgress(position));
+      }
+    }
+
+    private void resumeFrom(long position) {
+      if (!query.after().equals(OptionalLong.of(position))) {
+        query = query.resumed(position);
+        pulse.madeHeadway();
+        reader.tell(() -> listener.onResumable(position));
       }
     }
 

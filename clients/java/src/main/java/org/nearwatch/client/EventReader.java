@@ -14,7 +14,7 @@ final class EventReader {
     Request request();
 
     /** A {@link NearwatchException} ends the connection. */
-    void take(String event, String json);
+    void take(String event, String id, String json);
 
     default boolean wantsMore() {
       return true;
@@ -31,6 +31,7 @@ final class EventReader {
   private final Source source;
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private final Thread thread = new Thread(this::run);
+  private final Upload upload = new Upload();
   private Patience patience = Patience.endless();
 
   EventReader(Gateways gateways, Duration silence, Pulse pulse, Source source) {
@@ -92,7 +93,12 @@ final class EventReader {
   }
 
   private void follow(int gateway) throws InterruptedException {
-    Request request = source.request();
+    upload.begin(source.request());
+    while (goesOn() && !readAnswer(gateway, upload.next())) {}
+  }
+
+  /** False if the gateway waits for more of the request. */
+  private boolean readAnswer(int gateway, Request request) throws InterruptedException {
     var answer =
         gateways.send(
             gateway,
@@ -101,11 +107,15 @@ final class EventReader {
             request.body(),
             HttpResponse.BodyHandlers.ofPublisher());
     try (StreamLines lines = StreamLines.of(answer.body())) {
-      if (answer.statusCode() != 200) {
+      if (answer.statusCode() == 202) {
+        upload.heard(Json.orMissing(String.valueOf(lines.next(silence))));
+        return false;
+      } else if (answer.statusCode() != 200) {
         String problem = String.valueOf(lines.next(silence));
         throw NearwatchException.of(answer.statusCode(), Json.orMissing(problem));
       }
       String event = "";
+      String id = "";
       String data = "";
       pulse.connected();
       while (goesOn()) {
@@ -119,15 +129,19 @@ final class EventReader {
         }
         if (line.startsWith("event:")) {
           event = line.substring("event:".length()).strip();
+        } else if (line.startsWith("id:")) {
+          id = line.substring("id:".length()).strip();
         } else if (line.startsWith("data:")) {
           data = line.substring("data:".length());
         } else if (line.isBlank() && !data.isEmpty()) {
-          source.take(event, data);
+          source.take(event, id, data);
+          id = "";
           data = "";
           patience = Patience.endless();
           pulse.heardEvent();
         }
       }
+      return true;
     }
   }
 }

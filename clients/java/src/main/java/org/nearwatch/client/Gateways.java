@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** HTTP to a list of gateways. It stays with one until that one fails. */
 final class Gateways {
   /** A gateway answers within 5 s, if only with a 503. */
-  private static final Duration ANSWER_WAIT = Duration.ofSeconds(10);
+  static final Duration ANSWER_WAIT = Duration.ofSeconds(10);
 
   private final HttpClient http;
   private final List<String> urls;

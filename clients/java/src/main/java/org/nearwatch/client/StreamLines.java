@@ -23,21 +23,31 @@ final class StreamLines implements Flow.Subscriber<String>, AutoCloseable {
   private final BlockingQueue<Optional<String>> lines = new LinkedBlockingQueue<>();
   private final CompletableFuture<Flow.Subscription> flow = new CompletableFuture<>();
 
+  private volatile long heardNanos = System.nanoTime();
+
   private StreamLines() {}
 
   static StreamLines of(Flow.Publisher<List<ByteBuffer>> body) {
     StreamLines lines = new StreamLines();
     body.subscribe(
-        HttpResponse.BodySubscribers.fromLineSubscriber(
-            lines, self -> self, StandardCharsets.UTF_8, "\n"));
+        lines
+        .new Bytes(
+            HttpResponse.BodySubscribers.fromLineSubscriber(
+                lines, self -> self, StandardCharsets.UTF_8, "\n")));
     return lines;
   }
 
-  /** The next line, or null at the end of the body. */
+  /**
+   * The next line, or null at the end of the body. It may take as long as its bytes keep coming.
+   */
   @Nullable String next(Duration silence) throws InterruptedException {
     Optional<String> line = lines.poll(silence.toMillis(), TimeUnit.MILLISECONDS);
-    if (line == null) {
-      throw new NearwatchException(0, "the stream was silent for " + silence.toSeconds() + " s");
+    while (line == null) {
+      long leftNanos = silence.toNanos() - (System.nanoTime() - heardNanos);
+      if (leftNanos <= 0) {
+        throw new NearwatchException(0, "the stream was silent for " + silence.toSeconds() + " s");
+      }
+      line = lines.poll(leftNanos, TimeUnit.NANOSECONDS);
     }
     flow.thenAccept(subscription -> subscription.request(1));
     return line.orElse(null);
@@ -67,5 +77,35 @@ final class StreamLines implements Flow.Subscriber<String>, AutoCloseable {
   @Override
   public void close() {
     flow.thenAccept(Flow.Subscription::cancel);
+  }
+
+  /** Notes when bytes last came. */
+  private final class Bytes implements Flow.Subscriber<List<ByteBuffer>> {
+    private final Flow.Subscriber<List<ByteBuffer>> splitter;
+
+    Bytes(Flow.Subscriber<List<ByteBuffer>> splitter) {
+      this.splitter = splitter;
+    }
+
+    @Override
+    public void onSubscribe(Flow.Subscription subscription) {
+      splitter.onSubscribe(subscription);
+    }
+
+    @Override
+    public void onNext(List<ByteBuffer> bytes) {
+      heardNanos = System.nanoTime();
+      splitter.onNext(bytes);
+    }
+
+    @Override
+    public void onError(Throwable failure) {
+      splitter.onError(failure);
+    }
+
+    @Override
+    public void onComplete() {
+      splitter.onComplete();
+    }
   }
 }

@@ -77,7 +77,7 @@ public final class Watch implements AutoCloseable {
     }
 
     @Override
-    public void take(String event, String json) {
+    public void take(String event, String id, String json) {
       takeEvent(event, json);
     }
 

@@ -19,6 +19,12 @@ final class WriteQueue {
   /** With one more line, a batch is still under the 1 MiB that nginx lets through. */
   private static final int BATCH_BYTES = 768 << 10;
 
+  /** A link of 4 KB a second carries this in time. */
+  private static final int LEAST_BATCH_BYTES = 32 << 10;
+
+  /** If an answer takes longer, a batch of twice the size might not get one in time. */
+  private static final long QUICK_NANOS = Gateways.ANSWER_WAIT.toNanos() / 4;
+
   private final Gateways gateways;
   private final @Nullable WriteQueue refused;
   private final Deque<PendingWrite> queue = new ArrayDeque<>();
@@ -28,6 +34,7 @@ final class WriteQueue {
   /** Callers that wait for room. Their writes are still taken after a close. */
   private int blocked;
 
+  private int batchBytes = BATCH_BYTES;
   private Patience waits = Patience.endless();
 
   /**
@@ -94,7 +101,7 @@ final class WriteQueue {
       wait();
     }
     List<PendingWrite> batch = new ArrayList<>();
-    for (int bytes = 0; !queue.isEmpty() && batch.size() < BATCH_LINES && bytes < BATCH_BYTES; ) {
+    for (int bytes = 0; !queue.isEmpty() && batch.size() < BATCH_LINES && bytes < batchBytes; ) {
       bytes += queue.element().json.length + 1;
       batch.add(queue.remove());
     }
@@ -108,6 +115,9 @@ final class WriteQueue {
     try {
       failure = settle(batch, ask(gateway, batch));
     } catch (NearwatchException whole) {
+      if (whole.isInDoubt() && (whole.status() == 0 || whole.status() == 408)) {
+        batchBytes = LEAST_BATCH_BYTES;
+      }
       for (PendingWrite write : batch) {
         write.inDoubt |= whole.isInDoubt();
       }
@@ -134,7 +144,11 @@ final class WriteQueue {
       body.writeBytes(write.json);
       body.write('\n');
     }
+    long askedNanos = System.nanoTime();
     String text = gateways.ask(gateway, "POST", "/v1/batch", body.toByteArray());
+    if (body.size() >= batchBytes / 2 && System.nanoTime() - askedNanos < QUICK_NANOS) {
+      batchBytes = Math.min(2 * batchBytes, BATCH_BYTES);
+    }
     List<JsonNode> answers = text.lines().map(Json::orMissing).toList();
     if (answers.size() != batch.size()
         || !answers.stream().allMatch(each -> isStored(each) || each.path("error").isObject())) {
@@ -145,8 +159,7 @@ final class WriteQueue {
 
   /**
    * Leaves in the batch only the writes that this queue must send again, and says why, or null if
-   * there are none. One that got a 5xx may have met a fault of the whole log, so it keeps its place
-   * until a later one is stored.
+   * there are none. A write keeps its place, unless it was refused singly or a later one is stored.
    */
   private @Nullable NearwatchException settle(List<PendingWrite> batch, List<JsonNode> answers) {
     int lastStored = answers.size() - 1;
@@ -171,7 +184,7 @@ final class WriteQueue {
       } else if (!refusal.isPassing() || gateways.isOutOfPatience(write.sinceNanos)) {
         write.giveUp(refusal);
         failure = refusal.isInDoubt() ? refusal : failure;
-      } else if (refused == null || (refusal.isInDoubt() && i > lastStored)) {
+      } else if (refused == null || (i > lastStored && !error.path("singly").asBoolean())) {
         batch.add(write);
         failure = refusal;
       } else if (!refused.offer(write)) {

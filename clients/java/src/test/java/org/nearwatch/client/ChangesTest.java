@@ -21,9 +21,12 @@ class ChangesTest {
       "event: change\ndata: {'id':'s','position':12,'order':[11,3],'added':[{'position':11}]}\n\n";
 
   @Test
-  void itResumesFromItsLastProgressAndNotFromALaterChange() throws IOException {
+  void itResumesFromTheLastEventsIdAndNotFromAChangesPosition() throws IOException {
     List<String> answers =
-        List.of("event: progress\ndata: {'position':9}\n\n" + CHANGE, CHANGE, "{'detail':'no'}");
+        List.of(
+            "event: progress\ndata: {'position':9}\n\n" + CHANGE,
+            "id: 10\n" + CHANGE,
+            "{'detail':'no'}");
     List<String> queries = new CopyOnWriteArrayList<>();
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
@@ -31,22 +34,36 @@ class ChangesTest {
         exchange -> {
           String answer = answers.get(queries.size()).replace('\'', '"');
           queries.add(exchange.getRequestURI().getQuery());
-          exchange.sendResponseHeaders(answer.startsWith("event") ? 200 : 403, 0);
+          exchange.sendResponseHeaders(answer.startsWith("{") ? 403 : 200, 0);
           exchange.getResponseBody().write(answer.getBytes(UTF_8));
           exchange.close();
         });
     server.start();
     List<Change> seen = new CopyOnWriteArrayList<>();
+    List<String> resumable = new CopyOnWriteArrayList<>();
+    var listener =
+        new ChangeListener() {
+          @Override
+          public void onChange(Change change) {
+            seen.add(change);
+          }
+
+          @Override
+          public void onResumable(long position) {
+            resumable.add(position + " after " + seen.size());
+          }
+        };
     try (Nearwatch client =
             Nearwatch.at("http://127.0.0.1:" + server.getAddress().getPort()).connect();
-        Changes changes = client.changes(ChangeQuery.fromNow().inPart(1, 4), seen::add)) {
+        Changes changes = client.changes(ChangeQuery.fromNow().inPart(1, 4), listener)) {
       assertThatThrownBy(changes.done()::join).hasRootCauseMessage("no");
     } finally {
       server.stop(0);
     }
 
     String first = "part=1/4&every_ms=1000";
-    assertThat(queries).containsExactly(first, first + "&after=9", first + "&after=9");
+    assertThat(queries).containsExactly(first, first + "&after=9", first + "&after=10");
+    assertThat(resumable).containsExactly("9 after 0", "10 after 2");
     assertThat(seen).hasSize(2);
     assertThat(seen.get(0).order()).containsExactly(11L, 3L);
     assertThat(seen.get(0).added()).map(Match::position).containsExactly(11L);

@@ -38,6 +38,10 @@ class WritesTest {
   /** By the request's path and the write's id. */
   private volatile ToIntBiFunction<String, String> lineStatus = (path, id) -> 200;
 
+  /** Further members of each line's problem. */
+  private volatile String inProblem = "";
+
+  private final List<Long> batchLines = new CopyOnWriteArrayList<>();
   private HttpServer server;
 
   @BeforeEach
@@ -58,6 +62,7 @@ class WritesTest {
       paths.add(path);
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
       int status = batchStatus.applyAsInt(paths.size());
+      batchLines.add(body.lines().count());
       var out = new StringBuilder();
       for (String line : status == 200 ? body.lines().toList() : List.<String>of()) {
         String id = Json.orMissing(line).path("id").asText();
@@ -65,7 +70,10 @@ class WritesTest {
         if (own == 200) {
           stored.add(id);
         }
-        out.append(own == 200 ? "{\"position\":1}\n" : "{\"error\":{\"status\":" + own + "}}\n");
+        out.append(
+            own == 200
+                ? "{\"position\":1}\n"
+                : "{\"error\":{\"status\":" + own + inProblem + "}}\n");
       }
       exchange.sendResponseHeaders(status, 0);
       exchange.getResponseBody().write(out.toString().getBytes(UTF_8));
@@ -119,15 +127,53 @@ class WritesTest {
   }
 
   @Test
-  void aWriteInDoubtIsNotOvertaken() throws InterruptedException {
+  void aFullBatchThatIsRefusedSinglyHoldsUpNoOther() throws InterruptedException {
+    var isLost = new AtomicBoolean(true);
+    lineStatus = (path, id) -> id.isEmpty() && isLost.get() ? 503 : 200;
+    inProblem = ",\"singly\":true";
+    try (Nearwatch client = connect(Duration.ofSeconds(50))) {
+      List<CompletableFuture<Receipt>> refused = new ArrayList<>();
+      for (int i = 0; i < 5000; i++) {
+        refused.add(client.subscribe(Subscription.of(1, 2, 3, "bike")));
+      }
+      client.post(post("other")).join();
+      assertThat(refused).noneMatch(CompletableFuture::isDone);
+      isLost.set(false);
+    }
+    assertThat(stored).hasSize(5001);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {429, 503})
+  void aWriteThatIsNotRefusedSinglyIsNotOvertaken(int status) throws InterruptedException {
     var asked = new CompletableFuture<Void>();
-    lineStatus = (path, id) -> asked.complete(null) || paths.size() < 3 ? 503 : 200;
+    var queued = new CompletableFuture<Integer>();
+    batchStatus = request -> asked.complete(null) ? queued.join() : 200;
+    lineStatus = (path, id) -> paths.size() < 3 ? status : 200;
     try (Nearwatch client = connect()) {
       client.post(post("first"));
       asked.join();
       client.post(post("second"));
+      queued.complete(200);
     }
     assertThat(stored).containsExactly("first", "second");
+    assertThat(batchLines).containsExactly(1L, 2L, 2L);
+  }
+
+  @Test
+  void aLinkThatCannotCarryAFullBatchGetsSmallOnes() throws InterruptedException {
+    var queued = new CompletableFuture<Integer>();
+    batchStatus = request -> request == 1 ? queued.join() : request == 2 ? 408 : 200;
+    try (Nearwatch client = connect()) {
+      for (int i = 0; i < 200; i++) {
+        client.post(Post.of(1, 2, "bike ".repeat(2000)));
+      }
+      queued.complete(200);
+    }
+    assertThat(stored).hasSize(200);
+    assertThat(batchLines.get(1)).isGreaterThan(70);
+    assertThat(batchLines.get(2)).isEqualTo(4);
+    assertThat(batchLines.subList(3, batchLines.size())).anyMatch(lines -> lines > 4);
   }
 
   @Test

@@ -20,7 +20,7 @@ enum Endpoint {
       "GET /v1/subscriptions/{id}/events?min_position&lastEventId&progress_ms&token",
       Right.SUBSCRIBE,
       READ),
-  WATCH("POST /v1/watch?lastEventId&progress_ms", Right.SUBSCRIBE),
+  WATCH("POST /v1/watch?lastEventId&progress_ms&upload&piece&pieces", Right.SUBSCRIBE),
   READ_TOKEN("POST /v1/subscriptions/{id}/token?ttl_s", Right.SUBSCRIBE),
   CHANGES("GET /v1/changes?after&part&every_ms&lastEventId", Right.CHANGES),
   FEED("GET /v1/feed?after&limit", OPERATE),

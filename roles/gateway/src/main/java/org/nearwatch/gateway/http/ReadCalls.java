@@ -2,8 +2,10 @@ package org.nearwatch.gateway.http;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.Watching;
 import org.nearwatch.gateway.GatewayNode;
@@ -37,6 +39,7 @@ final class ReadCalls {
   private static final int ID_BYTES = 60;
 
   private final Shared shared;
+  private final WatchPieces pieces;
 
   // These belong to the node's loop.
   private final Results results = new Results();
@@ -44,6 +47,7 @@ final class ReadCalls {
 
   ReadCalls(Shared shared) {
     this.shared = shared;
+    pieces = new WatchPieces(shared.requestBytes());
   }
 
   void result(Exchange exchange, String id, Query query) {
@@ -68,34 +72,51 @@ final class ReadCalls {
     int progressMillis = progressMillis(query, WATCH_PROGRESS_MILLIS);
     long lastEventId = lastEventId(exchange, query);
     Seal seal = shared.node().seal();
-    exchange.readBody(
-        Limits.BODY_BYTES,
-        got -> Problem.invalid("the body of a watch", "at most 16 MiB", got),
-        Body.whole(
-            body -> {
-              Runnable parse =
-                  () -> {
-                    WatchRequest request = WatchRequest.parse(body.array(), body.size());
-                    long minPosition = Math.max(request.minPosition(), lastEventId);
-                    var events = new Events(request, seal);
-                    exchange.onEventLoop(
-                        () -> {
-                          exchange.charge((long) ID_BYTES * events.keys().size());
-                          start(
-                              exchange,
-                              caller,
-                              events,
-                              minPosition,
-                              request.knownAt(),
-                              progressMillis);
-                        });
-                  };
-              if (body.size() <= SHORT_WATCH_BYTES) {
-                parse.run();
-              } else {
-                exchange.onWorker(parse);
-              }
-            }));
+    WatchPieces.Piece piece = WatchPieces.Piece.of(query);
+    Consumer<WireWriter> begin =
+        body -> {
+          Runnable parse =
+              () -> {
+                WatchRequest request = WatchRequest.parse(body.array(), body.size());
+                long minPosition = Math.max(request.minPosition(), lastEventId);
+                var events = new Events(request, seal);
+                exchange.onEventLoop(
+                    () -> {
+                      exchange.charge((long) ID_BYTES * events.keys().size());
+                      start(
+                          exchange, caller, events, minPosition, request.knownAt(), progressMillis);
+                    });
+              };
+          if (body.size() <= SHORT_WATCH_BYTES) {
+            parse.run();
+          } else {
+            exchange.onWorker(parse);
+          }
+        };
+    if (piece == null) {
+      exchange.readBody(
+          Limits.BODY_BYTES,
+          got -> Problem.invalid("the body of a watch", "at most 16 MiB", got),
+          Body.whole(begin));
+    } else {
+      exchange.readBody(
+          WatchPieces.PIECE_BYTES,
+          got -> Problem.invalid("a piece", "at most 1 MiB", got),
+          Body.whole(bytes -> gather(exchange, piece, bytes, begin)));
+    }
+  }
+
+  private void gather(
+      Exchange exchange, WatchPieces.Piece piece, WireWriter bytes, Consumer<WireWriter> begin) {
+    switch (pieces.add(piece, bytes.toBytes(), exchange.channel().eventLoop())) {
+      case WatchPieces.Whole(WireWriter body) -> {
+        exchange.charge(body.size());
+        begin.accept(body);
+      }
+      case WatchPieces.Lacking(List<Integer> indexes) ->
+          exchange.answer(
+              202, Exchange.JSON, new JsonOut().raw("{\"lacks\":" + indexes + "}\n").toBytes());
+    }
   }
 
   void readToken(Exchange exchange, Caller caller, String id, Query query) {

@@ -162,7 +162,7 @@ final class WriteCalls {
         if (line instanceof Line.Good good) {
           render(good, each.next());
         } else if (line instanceof Line.Bad(Problem problem)) {
-          error(out, problem);
+          error(out, problem, false);
         }
       }
       if (waiting.isEmpty() || outcomes.getLast().status() == Outcome.Status.UNKNOWN) {
@@ -177,21 +177,21 @@ final class WriteCalls {
       if (problem == null) {
         Answers.receipt(out, Answers.id(line, outcome, seal), outcome);
       } else {
-        error(out, problem);
+        error(out, problem, Answers.isRefusedSingly(outcome));
       }
     }
 
     /** Answers, refusing whatever has not been sent to the log. */
     private void answer(List<Line> unsent, Problem why) {
       Stream.concat(unsent.stream(), waiting.stream())
-          .forEach(line -> error(out, line instanceof Line.Bad(Problem own) ? own : why));
+          .forEach(line -> error(out, line instanceof Line.Bad(Problem own) ? own : why, false));
       exchange.answer(200, Exchange.NDJSON, out.toBytes());
     }
   }
 
-  private void error(JsonOut out, Problem problem) {
+  private void error(JsonOut out, Problem problem, boolean singly) {
     shared.metrics().lineRefused(problem.status());
-    Answers.document(out.raw("{\"error\":"), problem).raw("}\n");
+    Answers.failedLine(out, problem, singly);
   }
 
   /** Crosses to the node's loop, and comes back to the connection's with the outcomes. */

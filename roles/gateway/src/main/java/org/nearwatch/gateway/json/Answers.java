@@ -44,11 +44,26 @@ public final class Answers {
     return out.raw(outcome.status() == Outcome.Status.DUPLICATE ? ",\"duplicate\":true}\n" : "}\n");
   }
 
+  /** Whether the write was refused for a reason that does not hold for the writes around it. */
+  public static boolean isRefusedSingly(Outcome outcome) {
+    return outcome.status() == Outcome.Status.REFUSED
+        || outcome.status() == Outcome.Status.UNSERVED;
+  }
+
+  /** A batch's answer to a line that failed. */
+  public static JsonOut failedLine(JsonOut out, Problem problem, boolean singly) {
+    return members(out.raw("{\"error\":"), problem).raw(singly ? ",\"singly\":true}}\n" : "}}\n");
+  }
+
   /** An RFC 9457 document. Its type is the default, so its title is the status's own phrase. */
   public static JsonOut document(JsonOut out, Problem problem) {
+    return members(out, problem).raw('}');
+  }
+
+  private static JsonOut members(JsonOut out, Problem problem) {
     out.raw("{\"type\":\"about:blank\",\"title\":");
     out.string(HttpResponseStatus.valueOf(problem.status()).reasonPhrase());
     out.raw(",\"status\":").number(problem.status());
-    return out.raw(",\"detail\":").string(problem.detail()).raw('}');
+    return out.raw(",\"detail\":").string(problem.detail());
   }
 }

@@ -13,7 +13,7 @@ public final class BatchParser {
   public static final int EXCESS_BYTES = 1 << 20;
 
   /** A line, with room for a byte-order mark and a carriage return. */
-  private static final int HELD_BYTES = Limits.WRITE_BYTES + 4;
+  private static final int HELD_BYTES = Limits.LINE_BYTES + 4;
 
   /** What a line costs besides its bytes: its objects, and its answer or its error. */
   private static final int LINE_BYTES = 300;

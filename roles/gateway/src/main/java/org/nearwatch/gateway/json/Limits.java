@@ -2,8 +2,11 @@ package org.nearwatch.gateway.json;
 
 /** The limits that the API promises. */
 public final class Limits {
-  /** One post, subscribe or line of a batch. */
+  /** One post or subscribe. In a batch, without its {@code op}, {@code id} and {@code key}. */
   public static final int WRITE_BYTES = 16 << 10;
+
+  /** A line of a batch, with room for those members. */
+  static final int LINE_BYTES = WRITE_BYTES + 256;
 
   /** A batch, or the body of a watch. */
   public static final int BODY_BYTES = 16 << 20;

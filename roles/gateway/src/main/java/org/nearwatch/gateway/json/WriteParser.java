@@ -65,7 +65,7 @@ public final class WriteParser {
    * @throws Problem if it breaks a rule
    */
   public Line.Good parse(@Nullable Op given, byte[] bytes, int from, int to) {
-    if (to - from > Limits.WRITE_BYTES) {
+    if (to - from > (given == null ? Limits.LINE_BYTES : Limits.WRITE_BYTES)) {
       throw tooLong(to - from + " bytes");
     }
     reset();
@@ -75,6 +75,9 @@ public final class WriteParser {
     Op kind = op;
     if (kind == null) {
       throw missing("op", "post, subscribe or unsubscribe");
+    }
+    if (to - from > Limits.WRITE_BYTES && to - from - addedBytes(kind) > Limits.WRITE_BYTES) {
+      throw tooLong(to - from - addedBytes(kind) + " bytes");
     }
     for (int i = 1; given == null && i < Op.LINE_FIELDS.size(); i++) {
       if ((seen & (1 << i)) != 0 && !kind.fields.contains(Op.LINE_FIELDS.get(i))) {
@@ -86,6 +89,12 @@ public final class WriteParser {
       case SUBSCRIBE -> subscribe();
       case UNSUBSCRIBE -> unsubscribe();
     };
+  }
+
+  /** What a client adds to a write to make it a line that is safe to retry. */
+  private int addedBytes(Op kind) {
+    String named = name.isEmpty() ? "" : ",\"" + kind.fields.getFirst() + "\":\"" + name + "\"";
+    return ByteBufUtil.utf8Bytes(",\"op\":\"" + kind + "\"" + named);
   }
 
   private void reset() {

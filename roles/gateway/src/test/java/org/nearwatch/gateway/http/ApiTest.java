@@ -51,6 +51,20 @@ class ApiTest {
   }
 
   @Test
+  void aWatchMayComeInPieces() throws IOException {
+    String id = client.subscribe("stool", 1);
+    String body = "{\"subscriptions\":[\"" + id + "\"]}";
+    String path = "/v1/watch?upload=u&pieces=2&piece=";
+    assertThat(client.post(path + 1, body.substring(30)).expect(202).json())
+        .hasToString("{\"lacks\":[0]}");
+    try (Client.Stream stream = client.stream("POST", path + 0, body.substring(0, 30))) {
+      assertThat(stream.next("result").get("id").asText()).isEqualTo(id);
+    }
+    client.post(path + 2, body).expect(400);
+    client.post("/v1/watch?upload=u", body).expect(400);
+  }
+
+  @Test
   void aCompressedBodyIsRefusedByItsHeader() {
     Client.Answer answer = client.post("/v1/batch", "x", "Content-Encoding", "gzip").expect(400);
     assertThat(answer.body()).contains("Content-Encoding", "gzip");

@@ -43,7 +43,7 @@ final class OpenApi {
       body.lines().forEach(line -> validate(schema, line));
     }
     JsonNode wanted = operation(endpoint).at("/requestBody/content/application~1json/schema");
-    if (status < 300 && wanted.isObject()) {
+    if (status < 300 && status != 202 && wanted.isObject()) {
       validate(wanted, request);
     }
   }

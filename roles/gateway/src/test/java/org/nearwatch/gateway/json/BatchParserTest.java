@@ -21,8 +21,8 @@ class BatchParserTest {
             "\n",
             "\uFEFF" + post("é", 100) + "\r",
             " \t\r",
-            post("longest", Limits.WRITE_BYTES) + "\r",
-            post("too long", Limits.WRITE_BYTES + 1),
+            sizedWithoutOpAndId("longest", Limits.WRITE_BYTES) + "\r",
+            sizedWithoutOpAndId("too long", Limits.WRITE_BYTES + 1),
             " ".repeat(40_000),
             " ".repeat(40_000) + "x",
             "{\"op\":",
@@ -37,6 +37,10 @@ class BatchParserTest {
     assertThat(parse(lines, 4096)).hasSize(Limits.BATCH_LINES);
     assertThatThrownBy(() -> parse(lines + "x", 4096))
         .isInstanceOfSatisfying(Problem.class, e -> assertThat(e.status()).isEqualTo(413));
+  }
+
+  private static String sizedWithoutOpAndId(String id, int chars) {
+    return post(id, chars + ("\"op\":\"post\",\"id\":\"" + id + "\",").length());
   }
 
   private static String post(String id, int chars) {

@@ -1,0 +1,64 @@
+package org.nearwatch.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Arrays;
+import java.util.UUID;
+
+/**
+ * A stream's request, in pieces if it is too long for a proxy. A balancer may send each piece to
+ * another gateway, so it goes on with what the gateway that is furthest along still lacks.
+ */
+final class Upload {
+  /** Under the 1 MiB that nginx lets through. */
+  private static final int PIECE_BYTES = 1_000_000;
+
+  /** A gateway takes no more. Such a body has too many ids, and is sent whole to hear that. */
+  private static final int MOST_PIECES = 8;
+
+  /** Then that gateway may have gone. It is enough for the widest watch and a dozen gateways. */
+  private static final int MOST_SENT = 50;
+
+  private EventReader.Request whole = new EventReader.Request("", "", new byte[0]);
+  private String name = "";
+  private int count;
+  private int sent;
+  private int fewestLacking;
+  private int next;
+
+  /** The same body keeps its name, so that the gateways' pieces of it still count. */
+  void begin(EventReader.Request request) {
+    if (!Arrays.equals(request.body(), whole.body())) {
+      name = UUID.randomUUID().toString();
+    }
+    whole = request;
+    count = (request.body().length + PIECE_BYTES - 1) / PIECE_BYTES;
+    sent = 0;
+    fewestLacking = count;
+    next = 0;
+  }
+
+  EventReader.Request next() {
+    if (++sent > MOST_SENT) {
+      throw new NearwatchException(0, "no gateway has got all pieces of the watch");
+    } else if (count <= 1 || count > MOST_PIECES) {
+      return whole;
+    }
+    int to = Math.min(whole.body().length, (next + 1) * PIECE_BYTES);
+    return new EventReader.Request(
+        whole.method(),
+        whole.path() + "?upload=" + name + "&piece=" + next + "&pieces=" + count,
+        Arrays.copyOfRange(whole.body(), next * PIECE_BYTES, to));
+  }
+
+  /** Takes the answer to a piece that did not complete the body. */
+  void heard(JsonNode answer) {
+    JsonNode lacks = answer.path("lacks");
+    int first = lacks.path(0).asInt(-1);
+    if (first < 0 || first >= count) {
+      throw new NearwatchException(502, "the answer to a piece of the watch was incomplete");
+    } else if (lacks.size() < fewestLacking) {
+      fewestLacking = lacks.size();
+      next = first;
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package org.nearwatch.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The widest watch, through a proxy that takes 1 MiB and goes round its gateways. */
+@Timeout(60)
+class UploadTest {
+  private final Map<String, Map<Integer, String>> gathered = new HashMap<>();
+  private final CompletableFuture<String> whole = new CompletableFuture<>();
+  private int requests;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 5})
+  void oneGatewayGetsAllOfIt(int gateways) throws Exception {
+    List<String> ids = IntStream.range(0, 100_000).mapToObj("%044d"::formatted).toList();
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", exchange -> answer(exchange, requests++ % gateways));
+    server.start();
+    try (Nearwatch client =
+            Nearwatch.at("http://127.0.0.1:" + server.getAddress().getPort()).connect();
+        Watch watch = client.watch(ids, result -> {})) {
+      watch.done().whenComplete((none, failure) -> whole.complete("failed: " + failure));
+      assertThat(whole.get().contains(String.join("\",\"", ids))).isTrue();
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private void answer(HttpExchange exchange, int gateway) throws IOException {
+    try (exchange) {
+      byte[] body = exchange.getRequestBody().readAllBytes();
+      if (body.length > 1 << 20) {
+        exchange.sendResponseHeaders(413, 0);
+        return;
+      }
+      String[] query = exchange.getRequestURI().getQuery().split("[&=]", -1);
+      Map<Integer, String> pieces =
+          gathered.computeIfAbsent(gateway + query[1], name -> new TreeMap<>());
+      pieces.put(Integer.parseInt(query[3]), new String(body, UTF_8));
+      List<Integer> lacks =
+          IntStream.range(0, Integer.parseInt(query[5]))
+              .filter(piece -> !pieces.containsKey(piece))
+              .boxed()
+              .toList();
+      if (lacks.isEmpty()) {
+        whole.complete(String.join("", pieces.values()));
+      }
+      exchange.sendResponseHeaders(lacks.isEmpty() ? 200 : 202, 0);
+      exchange.getResponseBody().write(("{\"lacks\":" + lacks + "}\n").getBytes(UTF_8));
+    }
+  }
+}

@@ -1,0 +1,47 @@
+import { jsonOrNothing, NearwatchError } from "./error.js";
+import { randomName } from "./random-name.js";
+
+/** Under the 1 MiB that nginx lets through. */
+const PIECE_BYTES = 1_000_000;
+
+/** A gateway takes no more. Such a body has too many ids, and is sent whole to hear that. */
+const MOST_PIECES = 8;
+
+/** Then that gateway may have gone. It is enough for the widest watch and a dozen gateways. */
+const MOST_SENT = 50;
+
+/**
+ * A watch's request, in pieces if it is too long for a proxy. A balancer may send each piece to another gateway,
+ * so it goes on with what the gateway that is furthest along still lacks.
+ */
+export class Upload {
+  #body = "";
+  #name = "";
+
+  /**
+   * Gives the answer that is the stream.
+   * @param {string} body
+   * @param {(query: string, body: BodyInit) => Promise<Response>} send
+   */
+  async send(body, send) {
+    const bytes = new TextEncoder().encode(body);
+    const count = Math.ceil(bytes.length / PIECE_BYTES);
+    if (count === 1 || count > MOST_PIECES) return send("", body);
+    // The same body keeps its name, so that the gateways' pieces of it still count.
+    if (body !== this.#body) this.#name = randomName();
+    this.#body = body;
+    let fewest = Array.from({ length: count }, (_, piece) => piece);
+    for (let sent = 0; sent < MOST_SENT; sent++) {
+      const [piece] = fewest;
+      const answer = await send(
+        `&upload=${this.#name}&piece=${piece}&pieces=${count}`,
+        bytes.slice(piece * PIECE_BYTES, (piece + 1) * PIECE_BYTES),
+      );
+      if (answer.status !== 202) return answer;
+      const lacks = jsonOrNothing(await answer.text())?.lacks;
+      if (!(lacks?.[0] < count)) throw new NearwatchError(502, "the answer to a piece of the watch was incomplete");
+      if (lacks.length < fewest.length) fewest = lacks;
+    }
+    throw new NearwatchError(0, "no gateway has got all pieces of the watch");
+  }
+}

@@ -1,0 +1,28 @@
+// The widest watch, through a proxy that goes round its gateways.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { answer, closing, end, scripted } from "./scripted.js";
+
+for (const count of [1, 2, 5]) {
+  test(`one of ${count} gateways gets all of a watch`, { timeout: 60_000 }, async (t) => {
+    const ids = Array.from({ length: 100_000 }, (_, i) => `${i}`.padStart(44, "A"));
+    const gathered = Array.from({ length: count }, () => []);
+    let whole;
+    const gather = (response, body) => {
+      const query = new URL(response.req.url, "http://proxy").searchParams;
+      const pieces = gathered[requests.length % count];
+      pieces[query.get("piece")] = body;
+      const lacks = [...Array(Number(query.get("pieces"))).keys()].filter((piece) => !pieces[piece]);
+      if (lacks.length > 0) return answer(202, { lacks })(response);
+      whole = pieces.join("");
+      closing(end(1, ids[0]))(response);
+    };
+    const { client, requests } = await scripted(t, [gather]);
+    const watch = client.watch(ids, { onEnd: () => watch.close(), onInterruption: assert.fail });
+    await watch.done;
+    assert.deepEqual(JSON.parse(whole).subscriptions, ids);
+    assert.ok(requests.every(({ body }) => body.length <= 1 << 20));
+    assert.equal(requests.length, 4 * count + 1);
+  });
+}

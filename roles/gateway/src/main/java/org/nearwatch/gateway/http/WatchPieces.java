@@ -1,0 +1,115 @@
+package org.nearwatch.gateway.http;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.gateway.Problem;
+import org.nearwatch.gateway.json.Limits;
+
+/**
+ * Puts together the bodies of watches that come in pieces, each short enough for a proxy. Behind a
+ * balancer, several gateways gather the same body, and the first that has all of it serves the
+ * watch. Safe on any thread.
+ */
+final class WatchPieces {
+  static final int PIECE_BYTES = 1 << 20;
+
+  /** The widest watch takes five, and the smallest gateway has room for ten. */
+  private static final int MOST_PIECES = 8;
+
+  /** Several times what a client waits for the answer to one piece. */
+  private static final int KEPT_SECONDS = 30;
+
+  /** Which body a request's bytes belong to, and where. */
+  record Piece(String upload, int index, int count) {
+    /** Null if the request has the whole body. */
+    static @Nullable Piece of(Query query) {
+      String upload = query.text("upload");
+      int count = (int) query.number("pieces", 1, MOST_PIECES, 0);
+      int index = (int) query.number("piece", 0, (count == 0 ? MOST_PIECES : count) - 1, -1);
+      if (upload == null && count == 0 && index < 0) {
+        return null;
+      } else if (upload == null || count == 0 || index < 0) {
+        throw Problem.invalid("upload, piece and pieces", "given together", "only some");
+      } else if (upload.isEmpty() || upload.length() > Limits.NAME_BYTES) {
+        throw Problem.invalid(
+            "upload", "1 to " + Limits.NAME_BYTES + " characters", Problem.quote(upload));
+      }
+      return new Piece(upload, index, count);
+    }
+  }
+
+  /** What a piece has led to. */
+  sealed interface State {}
+
+  record Whole(WireWriter body) implements State {}
+
+  record Lacking(List<Integer> indexes) implements State {}
+
+  private record Key(String upload, int count) {}
+
+  private static final class Upload {
+    final List<byte @Nullable []> pieces = new ArrayList<>();
+    @Nullable ScheduledFuture<?> expiry;
+  }
+
+  private final Budget requestBytes;
+  private final Map<Key, Upload> uploads = new HashMap<>();
+  private long reserved;
+
+  /** Unfinished bodies count against the budget, and leave half of it to other requests. */
+  WatchPieces(Budget requestBytes) {
+    this.requestBytes = requestBytes;
+  }
+
+  /** Throws a problem if there is no room for the body. */
+  synchronized State add(Piece piece, byte[] bytes, ScheduledExecutorService timer) {
+    var key = new Key(piece.upload(), piece.count());
+    Upload upload = uploads.containsKey(key) ? uploads.get(key) : begin(key);
+    List<byte @Nullable []> pieces = upload.pieces;
+    pieces.set(piece.index(), bytes);
+    if (upload.expiry != null) {
+      upload.expiry.cancel(false);
+    }
+    List<Integer> lacking =
+        IntStream.range(0, key.count()).filter(i -> pieces.get(i) == null).boxed().toList();
+    if (!lacking.isEmpty()) {
+      upload.expiry = timer.schedule(() -> drop(key), KEPT_SECONDS, TimeUnit.SECONDS);
+      return new Lacking(lacking);
+    }
+    drop(key);
+    var body = new WireWriter(key.count() * PIECE_BYTES);
+    pieces.stream().filter(Objects::nonNull).forEach(each -> body.raw(each, 0, each.length));
+    return new Whole(body);
+  }
+
+  /** It takes the room for all pieces, or a crowd of halves could leave room for no whole. */
+  private Upload begin(Key key) {
+    long bytes = (long) key.count() * PIECE_BYTES;
+    if (reserved + bytes > requestBytes.capacity() / 2 || !requestBytes.tryTake(bytes)) {
+      throw Problem.busy("this gateway holds its limit of watches that are coming in pieces");
+    }
+    reserved += bytes;
+    var upload = new Upload();
+    upload.pieces.addAll(Collections.nCopies(key.count(), null));
+    uploads.put(key, upload);
+    return upload;
+  }
+
+  private synchronized void drop(Key key) {
+    if (uploads.remove(key) != null) {
+      long bytes = (long) key.count() * PIECE_BYTES;
+      reserved -= bytes;
+      requestBytes.give(bytes);
+    }
+  }
+}
