@@ -3,7 +3,9 @@ package org.nearwatch.changes.matcher;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.protocol.Offer;
 import org.nearwatch.changes.protocol.Protocol;
@@ -36,8 +38,11 @@ public final class ChangeServer {
   /** A gateway's windows come to far fewer. */
   private static final int MAX_WAITING = 1 << 16;
 
-  /** Several pages' worth. A run that is longer has large posts, and is fetched instead. */
+  /** Several pages' worth. A run that is longer has large posts, and its page is cut short. */
   private static final int RUN_BYTES = 1 << 20;
+
+  /** A fetch has no limit in bytes, so its page ends with the result that brings it to so many. */
+  private static final int FETCHED_RECORDS = 16;
 
   /** Reads records from files in one go, giving way to all that someone watches. */
   public interface Archive {
@@ -157,23 +162,21 @@ public final class ChangeServer {
       refuse(link, asked);
       return;
     }
-    Draft draft = new Draft(question, found, post -> inMemory(question.group(), post));
+    LongFunction<byte @Nullable []> memory = post -> inMemory(question.group(), post);
+    Draft draft = new Draft(question, found, memory, Integer.MAX_VALUE);
     if (draft.missing().length == 0) {
-      send(link, asked, draft);
+      send(link, asked, draft, Reply.PAGE);
       return;
     }
     fetches++;
-    fileRecords += draft.missing().length;
     long readAtNanos = loop.nowNanos();
-    Consumer<byte[] @Nullable []> supplied =
-        records -> {
+    BiConsumer<Draft, byte[] @Nullable []> supplied =
+        (page, records) -> {
           fetches--;
           fileNanos += loop.nowNanos() - readAtNanos;
-          for (int i = 0; i < records.length; i++) {
-            cache.put(draft.missing()[i], records[i]);
-          }
-          draft.supply(records);
-          send(link, asked, draft);
+          remember(page.missing(), records);
+          page.supply(records);
+          send(link, asked, page, Reply.COLD_PAGE);
           wake();
         };
     archive.read(
@@ -182,12 +185,22 @@ public final class ChangeServer {
         RUN_BYTES,
         run -> {
           if (run.size() == draft.missing().length) {
-            supplied.accept(run.toArray(byte[][]::new));
+            supplied.accept(draft, run.toArray(byte[][]::new));
           } else {
+            remember(draft.missing(), run.toArray(byte[][]::new));
+            Draft shorter = new Draft(question, found, memory, FETCHED_RECORDS);
             // A fetch also tells damage from a record that is no longer needed.
-            bodies.fetch(question.group(), draft.missing(), supplied);
+            bodies.fetch(
+                question.group(), shorter.missing(), records -> supplied.accept(shorter, records));
           }
         });
+  }
+
+  private void remember(long[] positions, byte[] @Nullable [] records) {
+    fileRecords += records.length;
+    for (int i = 0; i < records.length; i++) {
+      cache.put(positions[i], records[i]);
+    }
   }
 
   private byte @Nullable [] inMemory(int group, long post) {
@@ -196,8 +209,7 @@ public final class ChangeServer {
   }
 
   /** A post that has left its result since may no longer be stored. */
-  private void send(Link link, Asked asked, Draft draft) {
-    Reply kind = draft.missing().length == 0 ? Reply.PAGE : Reply.COLD_PAGE;
+  private void send(Link link, Asked asked, Draft draft, Reply kind) {
     if (!draft.write(out.clear().u8(kind.ordinal()).varint(asked.id()))) {
       refuse(link, asked);
       return;

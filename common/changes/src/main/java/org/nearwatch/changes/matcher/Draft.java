@@ -2,7 +2,9 @@ package org.nearwatch.changes.matcher;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.protocol.Page;
@@ -17,34 +19,48 @@ final class Draft {
   /** Each new post's index in {@link #records}. */
   private final Long2IntOpenHashMap indexes;
 
-  private final byte[] @Nullable [] records;
+  private final List<byte @Nullable []> records = new ArrayList<>();
   private final long[] missing;
   private int changes;
   private int matches;
   private long eventBytes;
 
-  /** Takes the records that are in memory. */
-  Draft(Question question, Search.Found found, LongFunction<byte @Nullable []> memory) {
+  /**
+   * Takes the records that are in memory. It leaves out the results that come once those fill a
+   * page, or once {@code mostMissing} others are needed.
+   */
+  Draft(
+      Question question,
+      Search.Found all,
+      LongFunction<byte @Nullable []> memory,
+      int mostMissing) {
     this.question = question;
-    this.found = found;
-    indexes = new Long2IntOpenHashMap(2 * found.changes().size());
+    indexes = new Long2IntOpenHashMap(2 * all.changes().size());
     indexes.defaultReturnValue(-1);
-    LongArrayList posts = new LongArrayList();
-    for (Search.Change change : found.changes()) {
+    LongArrayList absent = new LongArrayList();
+    Search.Found taken = all;
+    long bytes = 0;
+    long lastHash = -1;
+    for (int i = 0; i < all.changes().size(); i++) {
+      Search.Change change = all.changes().get(i);
+      if ((bytes >= Page.EVENT_BYTES || absent.size() >= mostMissing) && change.hash() > lastHash) {
+        taken = new Search.Found(all.changes().subList(0, i), change.hash());
+        break;
+      }
+      lastHash = change.hash();
       for (long post : change.order()) {
-        if (post > question.after() && indexes.putIfAbsent(post, posts.size()) < 0) {
-          posts.add(post);
+        if (post > question.after() && indexes.putIfAbsent(post, records.size()) < 0) {
+          byte[] record = memory.apply(post);
+          records.add(record);
+          if (record == null) {
+            absent.add(post);
+          } else {
+            bytes += record.length;
+          }
         }
       }
     }
-    records = new byte[posts.size()][];
-    LongArrayList absent = new LongArrayList();
-    for (int i = 0; i < records.length; i++) {
-      records[i] = memory.apply(posts.getLong(i));
-      if (records[i] == null) {
-        absent.add(posts.getLong(i));
-      }
-    }
+    found = taken;
     missing = absent.toLongArray();
     Arrays.sort(missing);
   }
@@ -56,14 +72,14 @@ final class Draft {
 
   void supply(byte[] @Nullable [] fetched) {
     for (int i = 0; i < missing.length; i++) {
-      records[indexes.get(missing[i])] = fetched[i];
+      records.set(indexes.get(missing[i]), fetched[i]);
     }
   }
 
   /** Appends as many results as fit in a page. False if a record is not to be had. */
   boolean write(WireWriter out) {
     Page.Writer page = new Page.Writer(out, question);
-    int[] numbers = new int[records.length];
+    int[] numbers = new int[records.size()];
     long lastHash = -1;
     for (Search.Change change : found.changes()) {
       if (eventBytes >= Page.EVENT_BYTES && change.hash() > lastHash) {
@@ -86,7 +102,7 @@ final class Draft {
   }
 
   private boolean writeRecord(Page.Writer page, int index, int[] numbers) {
-    byte[] record = records[index];
+    byte[] record = records.get(index);
     if (record == null) {
       return false;
     }

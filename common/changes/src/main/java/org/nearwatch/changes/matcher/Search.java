@@ -42,7 +42,11 @@ final class Search {
   /** By tag: the posts that were in its result and have left since, nearest first. */
   private final Long2ObjectMap<LongArrayList> left = new Long2ObjectOpenHashMap<>();
 
+  /** By hash: those that have unsubscribed since. */
+  private final Long2ObjectMap<List<SubscriptionKey>> departed = new Long2ObjectOpenHashMap<>();
+
   private final long[] order = new long[Records.MAX_K];
+  private long departures;
   private long toHash;
   private int matches;
 
@@ -59,6 +63,7 @@ final class Search {
     Search search = new Search(question);
     List<History.Step> later = history.backTo(question.at());
     IntArrayList hashes;
+    search.departures = later.stream().mapToLong(step -> step.trail().departed().size()).sum();
     if (question.after() >= history.since()) {
       List<History.Step> steps = history.after(question.after());
       hashes = search.candidates(engine, steps.subList(later.size(), steps.size()));
@@ -66,8 +71,8 @@ final class Search {
       hashes = search.everyone(engine);
     }
     later.forEach(search::noteLeavers);
+    search.departed.keySet().forEach((long hash) -> hashes.add((int) hash));
     search.visit(engine, hashes, wanted);
-    later.forEach(search::visitDeparted);
     search.changes.sort(Comparator.comparingLong(Change::hash));
     return new Found(search.changes, search.toHash);
   }
@@ -100,7 +105,7 @@ final class Search {
 
   /** Sets the page's run of hashes, given how many candidates all hashes have. */
   private IntArrayList startWith(long count) {
-    long width = Part.HASHES * CANDIDATES / Math.max(1, count);
+    long width = Part.HASHES * CANDIDATES / Math.max(1, count + departures);
     toHash = Math.min(question.toHash(), question.fromHash() + width);
     return new IntArrayList();
   }
@@ -116,6 +121,12 @@ final class Search {
       long post = entries[i + 1];
       if (isInRange(entries[i]) && post != 0 && post <= question.at()) {
         left.computeIfAbsent(entries[i], _ -> new LongArrayList(2)).add(post);
+      }
+    }
+    for (SubscriptionKey key : step.trail().departed()) {
+      long tag = Trail.tag(key.position());
+      if (isInRange(tag)) {
+        departed.computeIfAbsent(Trail.hash(tag), _ -> new ArrayList<>(1)).add(key);
       }
     }
   }
@@ -137,6 +148,7 @@ final class Search {
         if (sorted[next] != last) {
           last = sorted[next];
           batch[count++] = (int) last;
+          departed.getOrDefault(last, List.of()).forEach(this::visitDeparted);
         }
       }
       engine.forEachWithHash(batch, count, this::visit);
@@ -155,12 +167,10 @@ final class Search {
     }
   }
 
-  private void visitDeparted(History.Step step) {
-    for (SubscriptionKey key : step.trail().departed()) {
-      int count = isInRange(Trail.tag(key.position())) ? restore(key.position(), 0) : 0;
-      if (countNew(count)) {
-        add(key, count);
-      }
+  private void visitDeparted(SubscriptionKey key) {
+    int count = restore(key.position(), 0);
+    if (countNew(count)) {
+      add(key, count);
     }
   }
 

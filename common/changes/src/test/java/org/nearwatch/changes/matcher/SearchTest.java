@@ -99,6 +99,42 @@ class SearchTest {
     assertThat(history.bytes()).isZero();
   }
 
+  @Test
+  void thoseThatHaveUnsubscribedSinceTakeManyPagesToo() {
+    long at = fortySteps().getLast();
+    step(0, live.size(), 0);
+
+    var question = new Question(1, 0, at, 0, Part.HASHES);
+    assertThat(Search.run(engine, history, question, 100).changes()).hasSizeBetween(5, 40);
+    Map<Long, List<Long>> found = new HashMap<>();
+    follow(Part.WHOLE, 0, at, found);
+    Map<Long, List<Long>> expected = new HashMap<>(past.get(at));
+    expected.values().removeIf(List::isEmpty);
+    assertThat(found).isEqualTo(expected);
+  }
+
+  /** The number of matches that a page is to have goes by the last page, whose posts were short. */
+  @Test
+  void aPageOfLongPostsGathersFewOfThem() {
+    long at = fortySteps().getLast();
+    var question = new Question(1, 0, at, 0, Part.HASHES);
+    Search.Found found = Search.run(engine, history, question, 1000);
+    List<Long> taken = new ArrayList<>();
+
+    var _ =
+        new Draft(
+            question,
+            found,
+            post -> {
+              taken.add(post);
+              return new byte[16_000];
+            },
+            Integer.MAX_VALUE);
+
+    assertThat(taken).hasSizeBetween(12, 32);
+    assertThat(new Draft(question, found, _ -> null, 16).missing()).hasSizeBetween(16, 35);
+  }
+
   /** Returns their ends. */
   private List<Long> fortySteps() {
     engine.keepTrail(new Trail.Room(Long.MAX_VALUE));
@@ -114,7 +150,7 @@ class SearchTest {
       var question = new Question(1, after, at, cursor, part.toHash());
       Search.Found some = Search.run(engine, history, question, 1 + random.nextInt(1000));
       var out = new WireWriter();
-      assertThat(new Draft(question, some, records::get).write(out)).isTrue();
+      assertThat(new Draft(question, some, records::get, 1).write(out)).isTrue();
       Page page = Page.read(question, false, new WireReader(out.toBytes()));
       page.forEach(
           (key, order, added) -> {
