@@ -2,10 +2,14 @@ package org.nearwatch.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.delivery.client.DeliveryClient;
+import org.nearwatch.testkit.SimNode;
 
 class OverloadTest {
   @Test
@@ -152,6 +156,43 @@ class OverloadTest {
     assertThat(rig.matchersFigure("delivery_bytes_total")).isBetween(8L << 20, 11L << 20);
     rig.world.node(Rig.GATEWAY.address()).setPaused(false);
     rig.awaitFresh(sink, 1500);
+  }
+
+  @Test
+  void manyGatewaysThatStopReadingShareOneBoundAndDelayNoOther() {
+    Rig rig = new Rig(2, 1);
+    rig.matchers.forEach(matcher -> matcher.node.kill());
+    rig.matchers.getFirst().maxRequests = 1000;
+    rig.matchers.getFirst().boot(0);
+    rig.world.runFor(3000);
+    List<SubscriptionKey> keys =
+        IntStream.range(0, 20).mapToObj(n -> rig.feed.subscribe(0, 0, "own" + n, 20)).toList();
+    CheckedSink bystander = rig.watch(rig.subscribeMany(1, 1, 1));
+    List<SimNode> gateways = new ArrayList<>();
+    List<CheckedSink> sinks = new ArrayList<>();
+    for (int i = 0; i < 6; i++) {
+      gateways.add(rig.world.node(new Address("other-" + i, 1)));
+      var client = new DeliveryClient(gateways.getLast().boot(), 0, Limits.DEFAULT);
+      client.follow(rig.feed.plan());
+      sinks.add(new CheckedSink(rig.world, rig.feed, keys, 0, true));
+      sinks.getLast().stream = client.watch(new Watching(keys, 0, 0, true, 50), sinks.getLast());
+      rig.awaitFresh(sinks.getLast(), 2000);
+    }
+    gateways.forEach(gateway -> gateway.setPaused(true));
+    rig.traffic =
+        () -> {
+          rig.postNearer(1);
+          for (int n = 0; n < 10; n++) {
+            int at = (int) rig.feed.position();
+            rig.feed.post(Rig.DEGREE - 100 * at, 0, "own" + at % 20, 16_000);
+          }
+        };
+    rig.world.runFor(3000);
+
+    assertThat(rig.matchers.getFirst().figure("delivery_bytes_total")).isLessThan(16L << 20);
+    rig.awaitFresh(bystander, 200);
+    gateways.forEach(gateway -> gateway.setPaused(false));
+    sinks.forEach(sink -> rig.awaitFresh(sink, 3000));
   }
 
   @Test

@@ -41,6 +41,7 @@ record NextStep(List<ClientRoute> routes, List<TickMessage> tickMessages) {
     int length = 0;
     int roundest = -1;
     long picks = 0;
+    long bytes = 0;
     Iterator<ClientRoute.Awaited> awaited = routes.getFirst().awaited.iterator();
     Ask ask = awaited.next().ask();
     List<ClientRoute> askers = ask.routes;
@@ -48,8 +49,11 @@ record NextStep(List<ClientRoute> routes, List<TickMessage> tickMessages) {
         tickMessage != null;
         tickMessage = ask.tickMessage) {
       picks += tickMessage.pickCount();
+      bytes += tickMessage.bytes();
       if (!tickMessages.isEmpty()
-          && (picks > maxPicks || !follows(tickMessages.getLast(), tickMessage))) {
+          && (picks > maxPicks
+              || bytes > Window.STEP_BYTES
+              || !follows(tickMessages.getLast(), tickMessage))) {
         break;
       }
       tickMessages.add(tickMessage);

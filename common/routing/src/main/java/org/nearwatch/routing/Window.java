@@ -23,8 +23,11 @@ final class Window {
   /** Fewer would not cover the time between an ask and its answer. */
   private static final int LEAST_TICKS = 8;
 
-  /** What all the tick messages may take, beside those that can be applied at once. */
+  /** What all the tick messages may take. Those that can be applied at once may add half. */
   private static final long MOST_BYTES = Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 8);
+
+  /** A step's bodies are all copied before the disk can hold the matcher back. */
+  static final long STEP_BYTES = MOST_BYTES / 4;
 
   private final Pool pool;
 
@@ -60,7 +63,13 @@ final class Window {
   }
 
   private boolean admit(Ask ask) {
-    boolean fits = admittedBytes + ask.bytes <= MOST_BYTES || ask.isNext();
+    long bytes = admittedBytes + ask.bytes;
+    // Each copy may stand at a tick of its own. One that can go on is enough to free room.
+    boolean fits =
+        bytes <= MOST_BYTES
+            || (ask.isNext()
+                && (bytes <= MOST_BYTES + MOST_BYTES / 2
+                    || admitted.stream().noneMatch(each -> each.isAwaited() && each.isNext())));
     if (fits) {
       admitted.add(ask);
       admittedBytes += ask.bytes;

@@ -56,6 +56,11 @@ public record HeapShares(long roomBytes, long unwrittenBytes, int requests) {
     return Math.min((long) (left / growth), MOST_GROUP_BYTES - largestBytes);
   }
 
+  /** A 128th of the heap, since some twenty files of bodies can be in memory at once. */
+  long fileBytes() {
+    return unwrittenBytes / 8;
+  }
+
   /** For the histories of changes: with 3 GiB, over 10 s at 200,000 insertions a second. */
   long historyBytes() {
     return unwrittenBytes / 4;

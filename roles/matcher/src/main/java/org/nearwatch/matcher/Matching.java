@@ -93,6 +93,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     this.room = room;
     maxUnwrittenBytes =
         Math.min(cluster.settings().get(Setting.UNWRITTEN_BYTES), room.heap().unwrittenBytes());
+    bodies.limitFilesTo(room.heap().fileBytes());
     routes = new RouteClient(env, cluster, this);
     mender = new Mender(env, cluster.logAddresses(), self, storage, copies, this::isHeld);
     revival = new Revival(env, cluster.logAddresses(), storage, copies, changed);

@@ -36,8 +36,7 @@ final class BoxTable {
   /**
    * Some sixty summaries of a large cluster, which give each term about ten boxes. It takes 55 MB.
    */
-  private static final int GATHERED_CHANGES =
-      Math.min(1 << 21, RouterHeap.OWN.mostGatheredChanges());
+  private static final int GATHERED_CHANGES = 1 << 21;
 
   /** A term's places in the map, which is 30% full just after it has doubled, and before that. */
   private static final int TERM_BYTES = 40;
@@ -158,8 +157,8 @@ final class BoxTable {
    * Says whether many summaries are coming. Then far more changes wait, so that an entry is fetched
    * once for a run of them.
    */
-  void gather(boolean on) {
-    queueLimit = on ? GATHERED_CHANGES : QUEUED_CHANGES;
+  void gather(boolean on, RouterHeap heap) {
+    queueLimit = on ? Math.min(GATHERED_CHANGES, heap.mostGatheredChanges()) : QUEUED_CHANGES;
     if (!on) {
       flush();
       queue.trim();

@@ -52,6 +52,7 @@ final class Dispatcher implements TickFetcher.Listener {
   private final TickFetcher fetcher;
   private final long maxKeptBytes;
   private final TickMessageWriter writer = new TickMessageWriter();
+  private final Backlog backlog = new Backlog(RouterHeap.OWN.unsentBytes());
   private final NavigableMap<Long, List<Ask>> waiting = new TreeMap<>();
   private final LongSet fetching = new LongOpenHashSet();
   private final NavigableMap<Long, Tick> fetched = new TreeMap<>();
@@ -139,7 +140,13 @@ final class Dispatcher implements TickFetcher.Listener {
     fetched.clear();
   }
 
-  void wake() {
+  /** Notes that a session's link has room again, or has closed. */
+  void cleared(Session session) {
+    backlog.cleared(session);
+    wake();
+  }
+
+  private void wake() {
     if (!awake) {
       awake = true;
       loop.schedule(0, this::work);
@@ -185,7 +192,7 @@ final class Dispatcher implements TickFetcher.Listener {
 
   private boolean isWanted(long tick) {
     return waiting.getOrDefault(tick, List.of()).stream()
-        .anyMatch(ask -> ask.session().isWritable());
+        .anyMatch(ask -> backlog.hasRoomFor(ask.session()));
   }
 
   private void fetch(long tick) {
@@ -261,7 +268,7 @@ final class Dispatcher implements TickFetcher.Listener {
     ticksWhole += fresh && routed.whole != null ? 1 : 0;
     for (Ask ask : List.copyOf(waiting.getOrDefault(routed.tick.number(), List.of()))) {
       Session session = ask.session();
-      if (!session.isWritable()) {
+      if (!backlog.hasRoomFor(session)) {
         continue;
       }
       if (Arrays.stream(ask.groups())
@@ -272,6 +279,7 @@ final class Dispatcher implements TickFetcher.Listener {
         session.toldAtMillis = loop.nowMillis();
         remove(ask);
         session.answer(ask, message);
+        backlog.sent(session, message.size());
       } else if (fresh || !coverage.covers(ask, routed.tick.endPosition())) {
         remove(ask);
         session.answer(ask, Session.reply(Reply.DECLINED).varint(ask.id()));

@@ -24,6 +24,11 @@ record RouterHeap(long bytes) {
     return (int) Long.highestOneBit(Math.min(Integer.MAX_VALUE, bytes / 16 / 32));
   }
 
+  /** Unsent messages lie outside the heap, where the JVM allows as much again. */
+  long unsentBytes() {
+    return Math.min(64 << 20, bytes / 4);
+  }
+
   long keptTickBytes(long tableBytes) {
     return Math.clamp((long) (HELD * (double) bytes) - tableBytes, 0, bytes / 4);
   }

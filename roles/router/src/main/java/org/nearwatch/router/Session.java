@@ -180,7 +180,7 @@ final class Session implements LinkHandler {
 
   @Override
   public void onWritable(Link drained) {
-    dispatcher.wake();
+    dispatcher.cleared(this);
   }
 
   void hangUp() {
@@ -194,6 +194,7 @@ final class Session implements LinkHandler {
     holders.values().forEach(this::close);
     asks.clear();
     holders.clear();
+    dispatcher.cleared(this);
     closed.run();
   }
 }

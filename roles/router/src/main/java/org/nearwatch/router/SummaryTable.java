@@ -75,7 +75,7 @@ public final class SummaryTable {
 
   /** Says whether many summaries are coming, which are cheaper to take in together. */
   public void gather(boolean on) {
-    table.gather(on);
+    table.gather(on, RouterHeap.OWN);
   }
 
   public Draft draft() {

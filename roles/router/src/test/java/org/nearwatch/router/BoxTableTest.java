@@ -136,7 +136,7 @@ class BoxTableTest {
     SplittableRandom random = new SplittableRandom(seed);
     int row = random.nextInt(TOP_ROW);
     Pair pair = new Pair();
-    pair.table.gather(true);
+    pair.table.gather(true, RouterHeap.OWN);
     IntStream.range(0, slots).forEach(_ -> pair.slots.add(pair.table.takeSlot()));
     // This slot keeps every term alive, since the test's own look at a new term makes the changes.
     int keeper = pair.table.takeSlot();

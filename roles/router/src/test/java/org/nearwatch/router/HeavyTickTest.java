@@ -2,6 +2,7 @@ package org.nearwatch.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -111,6 +112,66 @@ class HeavyTickTest {
     }
     matcher.awaitExact();
     assertThat(before - cluster.total(Room.LEFT)).isBetween(20_000 * 60L, 20_000 * 92L);
+  }
+
+  @Test
+  void aLargeTickWaitsInTheLinksOfOnlySomeMatchersThatDoNotRead() {
+    subscribe(1, List.of("sofa"));
+    List<Matcher> matchers = new ArrayList<>(List.of(settled(1)));
+    while (matchers.size() < 40) {
+      matchers.add(cluster.matcher(1));
+    }
+    cluster.awaitExact();
+    cluster.world.runFor(1000);
+    matchers.forEach(matcher -> cluster.node(matcher.spec).setPaused(true));
+
+    feed.post(coordinate(), coordinate(), "sofa", 4 << 20);
+    cluster.publish(feed.tick());
+    cluster.world.runFor(1000);
+
+    assertThat(cluster.total("route_bytes_total")).isBetween(32L << 20, 72L << 20);
+    matchers.forEach(matcher -> cluster.node(matcher.spec).setPaused(false));
+    cluster.awaitExact();
+  }
+
+  @Test
+  void aHeldMatcherWhoseCopiesStandApartKeepsOnlySomeOfTheirNextTicks() {
+    IntStream.rangeClosed(1, 4).forEach(group -> subscribe(group, List.of("w" + group)));
+    Matcher matcher = settled(4);
+    for (int group = 1; group <= 4; group++) {
+      cluster.world.runFor(1000);
+      matcher.client.close(group);
+      feed.post(coordinate(), coordinate(), "w" + group, 15 << 20);
+      for (int tick = 0; tick < 70; tick++) {
+        postCopies(1, List.of("other"));
+      }
+    }
+    matcher.held = true;
+    long before = cluster.total("route_bytes_total");
+    matcher.open(1, 2, 3, 4);
+    cluster.world.await(
+        "all are delivered", 60_000, () -> cluster.total("route_bytes_total") - before >= 60 << 20);
+    matcher.held = false;
+    matcher.awaitExact();
+    assertThat(cluster.total("route_bytes_total") - before)
+        .as("with one sent again")
+        .isGreaterThan(75 << 20);
+  }
+
+  @Test
+  void aStepOfLongPostsTakesOnlySomeMegabytes() {
+    subscribe(1, List.of("sofa"));
+    Matcher matcher = settled(1);
+    matcher.held = true;
+    for (int tick = 0; tick < 31; tick++) {
+      feed.post(coordinate(), coordinate(), "sofa", 1 << 20);
+      cluster.publish(feed.tick());
+    }
+    cluster.world.runFor(1000);
+    matcher.held = false;
+    matcher.awaitExact();
+
+    assertThat(matcher.mostTermsInABatch).isBetween(2, 8);
   }
 
   @Test

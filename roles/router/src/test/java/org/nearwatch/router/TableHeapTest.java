@@ -8,6 +8,7 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.record.Tick;
 
 /** What a table counts is held against what the collector finds. */
@@ -27,6 +28,21 @@ class TableHeapTest {
   @Test
   void wordsThatAboutTenGroupsHave() {
     check(40, 160_000, () -> words(1, 80_000, ""));
+  }
+
+  @Test
+  void changesThatAreGatheredTakeASixteenthOfTheHeap() {
+    var table = new BoxTable(_ -> {});
+    int slot = table.takeSlot();
+    long before = usedHeap();
+
+    table.gather(true, new RouterHeap(128 << 20));
+    for (int i = 0; i < 2_000_000; i++) {
+      table.put(slot, i % 100, Box.EVERYWHERE);
+    }
+
+    assertThat(usedHeap() - before).isLessThan(8 << 20);
+    assertThat(table.terms()).isEqualTo(100);
   }
 
   private String words(int count, int vocabulary, String gap) {

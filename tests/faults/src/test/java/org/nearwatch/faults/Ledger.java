@@ -157,9 +157,17 @@ final class Ledger {
   }
 
   private static double haversine(JsonNode a, JsonNode b) {
-    double latA = Math.toRadians(a.path("lat").asDouble());
-    double latB = Math.toRadians(b.path("lat").asDouble());
-    double across = Math.toRadians(a.path("lon").asDouble() - b.path("lon").asDouble());
+    return haversine(
+        a.path("lat").asDouble(),
+        a.path("lon").asDouble(),
+        b.path("lat").asDouble(),
+        b.path("lon").asDouble());
+  }
+
+  static double haversine(double fromLat, double fromLon, double toLat, double toLon) {
+    double latA = Math.toRadians(fromLat);
+    double latB = Math.toRadians(toLat);
+    double across = Math.toRadians(fromLon - toLon);
     return Math.pow(Math.sin((latA - latB) / 2), 2)
         + Math.cos(latA) * Math.cos(latB) * Math.pow(Math.sin(across / 2), 2);
   }

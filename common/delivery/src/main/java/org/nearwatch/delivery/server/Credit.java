@@ -26,15 +26,36 @@ final class Credit {
   /** What an event, and each match in it, takes on a stream besides the post itself. */
   private static final int RENDERED_BYTES = 128;
 
+  /** What all of a matcher's links await credit for. It lies outside the heap until it is sent. */
+  static final class Total {
+    private final long mostBytes;
+    private long bytes;
+
+    Total(long mostBytes) {
+      this.mostBytes = Math.max(OVERDRAFT_BYTES, mostBytes);
+    }
+  }
+
   /** The running totals when a mark was sent. */
   private record Mark(long sentMillis, long firstWork, long linkBytes) {}
 
+  private final Total total;
   private final ArrayDeque<Mark> marks = new ArrayDeque<>();
   private Mark repaid = new Mark(0, 0, 0);
   private int grantedBytes = Protocol.LEAST_CREDIT_BYTES;
   private long unmarkedWork;
   private long firstWork;
   private long linkBytes;
+
+  Credit(Total total) {
+    this.total = total;
+  }
+
+  /** The link has closed, and sends no more. */
+  void close() {
+    total.bytes -= linkBytes - repaid.linkBytes();
+    linkBytes = repaid.linkBytes();
+  }
 
   void grant(int bytes) {
     grantedBytes = Math.clamp(bytes, Protocol.LEAST_CREDIT_BYTES, OVERDRAFT_BYTES);
@@ -50,6 +71,7 @@ final class Credit {
   /** Counts a frame, and says whether it is to end with a mark. */
   boolean spendOnFrame(int bytes, long nowMillis) {
     linkBytes += bytes;
+    total.bytes += bytes;
     if (unmarkedWork + linkBytes - (marks.isEmpty() ? repaid : marks.getLast()).linkBytes()
         < MARK_BYTES) {
       return false;
@@ -63,6 +85,7 @@ final class Credit {
     if (marks.isEmpty()) {
       throw new MalformedException("credit came for no mark");
     }
+    total.bytes -= marks.getFirst().linkBytes() - repaid.linkBytes();
     repaid = marks.remove();
   }
 
@@ -70,8 +93,10 @@ final class Credit {
     return firstWork - repaid.firstWork() < grantedBytes && !isOverdrawn();
   }
 
+  /** Links that have stalled may use up the total, so each keeps a little credit of its own. */
   boolean isOverdrawn() {
-    return linkBytes - repaid.linkBytes() > OVERDRAFT_BYTES;
+    return linkBytes - repaid.linkBytes()
+        > (total.bytes > total.mostBytes ? Protocol.LEAST_CREDIT_BYTES : OVERDRAFT_BYTES);
   }
 
   /**

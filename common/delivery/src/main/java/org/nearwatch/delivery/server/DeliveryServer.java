@@ -29,7 +29,11 @@ public final class DeliveryServer {
   /** Often enough to keep heartbeats within half of their time while the feed rests. */
   private static final int PATROL_MILLIS = Protocol.HEARTBEAT_MILLIS / 2;
 
+  /** Requests may take a sixteenth of the heap, so this makes an eighth. */
+  private static final long UNPAID_BYTES_A_REQUEST = 256;
+
   final Places places;
+  final Credit.Total unpaid;
 
   private final Loop loop;
   private final Bodies bodies;
@@ -57,6 +61,7 @@ public final class DeliveryServer {
     this.loop = env.loop();
     this.bodies = bodies;
     places = new Places(maxRequests);
+    unpaid = new Credit.Total(UNPAID_BYTES_A_REQUEST * maxRequests);
     answers = new Slicer(loop, this::answerSome, this::flush);
     patrol = loop.every(PATROL_MILLIS, this::flush);
     env.network().serve(Protocol.SERVICE, link -> new GatewayTrunk(this, link));

@@ -3,6 +3,7 @@ package org.nearwatch.delivery.server;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectFunction;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -29,17 +30,22 @@ final class FrameWriter {
    */
   private static final int BODY_BYTES = 1 << 20;
 
+  private static final int FIRST_BYTES = 1024;
+
+  /** There is a writer for each thread of each gateway, so none keeps the room for large bodies. */
+  private static final int KEPT_BYTES = 4 * Protocol.FRAME_BYTES;
+
   private final Loop loop;
   private final Consumer<WireWriter> channel;
   private final Bodies bodies;
   private final Credit credit;
   private final ServerTally tally;
-  private final WireWriter out = new WireWriter(1024);
   private final WireWriter behind = new WireWriter();
   private final Long2IntOpenHashMap bodyNumbers = new Long2IntOpenHashMap();
   private final long[] order = new long[Records.MAX_K];
   private final byte[] @Nullable [] records = new byte[Records.MAX_K][];
   private final LongArrayList missing = new LongArrayList();
+  private WireWriter out = new WireWriter(FIRST_BYTES);
   private long cutPosition = -1;
   private long cutBefore;
   private int bodyBytes;
@@ -164,7 +170,8 @@ final class FrameWriter {
     channel.accept(out);
     tally.frames++;
     tally.bytes += out.size();
-    out.clear();
+    out = out.array().length > KEPT_BYTES ? new WireWriter(FIRST_BYTES) : out.clear();
+    Arrays.fill(records, null);
     bodyNumbers.clear();
     bodyBytes = 0;
     cutPosition = -1;

@@ -45,7 +45,7 @@ final class GatewayLink {
   private final Loop loop;
   private final Bodies bodies;
   private final ServerTally tally;
-  private final Credit credit = new Credit();
+  private final Credit credit;
   private final FrameWriter frame;
   private final Long2ObjectOpenHashMap<Request> requests = new Long2ObjectOpenHashMap<>();
   private final Map<ServedCopy, Changes> dirty = new LinkedHashMap<>();
@@ -73,6 +73,7 @@ final class GatewayLink {
     this.number = number;
     this.bodies = bodies;
     this.tally = tally;
+    credit = new Credit(server.unpaid);
     frame = new FrameWriter(loop, channel, bodies, credit, tally);
     frame.leapt(server.leaptTo());
   }
@@ -101,7 +102,8 @@ final class GatewayLink {
     }
   }
 
-  void forgetAll() {
+  void close() {
+    credit.close();
     List.copyOf(requests.values()).forEach(this::forget);
   }
 

@@ -46,7 +46,7 @@ final class GatewayTrunk implements LinkHandler {
 
   @Override
   public void onClosed(Link closed) {
-    channels.forEach(GatewayLink::forgetAll);
+    channels.forEach(GatewayLink::close);
     server.closed(this);
   }
 

@@ -69,7 +69,7 @@ final class GroupMeter {
     if (count == 0) {
       return;
     }
-    sample.offer(batch, picks);
+    sample.offer(batch, picks, engine.size());
     for (int i = 0; i < picks.changeCount(); i++) {
       countChange(batch.array(picks.change(i)), batch.offset(picks.change(i)));
     }

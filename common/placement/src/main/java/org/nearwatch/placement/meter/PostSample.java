@@ -1,6 +1,6 @@
 package org.nearwatch.placement.meter;
 
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.engine.Picks;
@@ -20,29 +20,39 @@ final class PostSample {
    */
   private static final int MAX_TERMS = 256;
 
+  /** A small group keeps fewer long posts, so that its sample stays small beside its engine. */
+  private static final int TERMS_A_SUBSCRIPTION = 2;
+
+  /** Eight for each post of a full sample. */
+  private static final int LEAST_TERMS = 4096;
+
   /** Short, so that a split is priced for the hotspot as it is now. */
   private static final double SPAN_SECONDS = 3;
 
   /** A sampled post. */
   record Post(int latE7, int lonE7, int[] terms) {}
 
-  private final List<Post> ring = new ArrayList<>();
-  private int next;
+  private final ArrayDeque<Post> posts = new ArrayDeque<>();
+  private int heldTerms;
   private int stride = 1;
   private int skipped;
 
-  /** Thins the sampling so that the ring spans a few seconds at this rate. */
+  /** Thins the sampling so that the sample spans a few seconds at this rate. */
   void expect(double postsASecond) {
     stride = (int) Math.clamp(postsASecond * SPAN_SECONDS / CAPACITY, 1, 1 << 20);
   }
 
   /** Takes every so many of the picked posts, and does not look at the others. */
-  void offer(RecordBatch batch, Picks picks) {
+  void offer(RecordBatch batch, Picks picks, int subscriptions) {
+    long mostTerms = Math.max(LEAST_TERMS, (long) TERMS_A_SUBSCRIPTION * subscriptions);
     int i = Math.max(0, stride - 1 - skipped);
     skipped += picks.postCount();
     for (; i < picks.postCount(); i += stride) {
       take(batch, picks.post(i), picks, picks.firstTerm(i), picks.firstTerm(i + 1));
       skipped = picks.postCount() - 1 - i;
+      while (posts.size() > CAPACITY || heldTerms > mostTerms) {
+        heldTerms -= posts.removeFirst().terms().length;
+      }
     }
   }
 
@@ -51,16 +61,11 @@ final class PostSample {
     for (int i = 0; i < terms.length; i++) {
       terms[i] = batch.term(picks.term(from + (int) ((long) i * (to - from) / terms.length)));
     }
-    Post sampled = new Post(batch.latE7(post), batch.lonE7(post), terms);
-    if (ring.size() < CAPACITY) {
-      ring.add(sampled);
-    } else {
-      ring.set(next, sampled);
-      next = (next + 1) % CAPACITY;
-    }
+    posts.add(new Post(batch.latE7(post), batch.lonE7(post), terms));
+    heldTerms += terms.length;
   }
 
   List<Post> posts() {
-    return ring;
+    return List.copyOf(posts);
   }
 }

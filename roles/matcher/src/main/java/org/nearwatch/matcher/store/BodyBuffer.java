@@ -71,6 +71,11 @@ public final class BodyBuffer implements BodySource {
     return data.size();
   }
 
+  /** With its spare room, and its lists. */
+  long heapBytes() {
+    return data.array().length + (long) (Long.BYTES + Integer.BYTES) * positions.elements().length;
+  }
+
   boolean has(long position) {
     return overlaps(position, position) && indexOf(position) >= 0;
   }

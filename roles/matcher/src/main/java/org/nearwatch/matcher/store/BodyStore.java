@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,8 +26,8 @@ import org.slf4j.LoggerFactory;
 public final class BodyStore {
   private static final Logger LOG = LoggerFactory.getLogger(BodyStore.class);
 
-  /** Written buffers stay, within these limits, since watchers mostly ask for new bodies. */
-  private static final int RECENT_BYTES = 3 * Segment.TARGET_BYTES;
+  /** Written buffers stay, up to so many files' heap, since watchers mostly ask for new bodies. */
+  private static final int RECENT_FILES = 4;
 
   /** A look-up goes through them one by one, so many small ones must not gather. */
   private static final int RECENT_BUFFERS = 32;
@@ -86,6 +87,9 @@ public final class BodyStore {
 
   /** A round of compaction that is under way may drop any body outside these spans. */
   private Claims spared = Claims.ALL;
+
+  /** A file is made in memory, as are those of a fetch or a compaction, so the heap bounds it. */
+  private int largestFileBytes = Segment.TARGET_BYTES;
 
   private int fileBytes = Segment.TARGET_BYTES;
 
@@ -167,7 +171,7 @@ public final class BodyStore {
     if (shedding) {
       open.put(position, data, from, length);
       shedThrough = Math.max(shedThrough, position);
-      if (open.bytes() >= Segment.TARGET_BYTES) {
+      if (open.bytes() >= largestFileBytes) {
         retireOpen();
       }
       return;
@@ -184,9 +188,16 @@ public final class BodyStore {
     return buffer.bytes() >= fileBytes;
   }
 
+  /** Makes new files no larger than this, whatever the disk. */
+  public void limitFilesTo(long bytes) {
+    largestFileBytes = Math.clamp(bytes, LEAST_FILE_BYTES, Segment.TARGET_BYTES);
+    fileBytes = Math.min(fileBytes, largestFileBytes);
+    freeUnitBytes = Math.min(freeUnitBytes, largestFileBytes);
+  }
+
   /** Sizes new files for a disk on which this matcher can have so many bytes. */
   public void fitFilesTo(long capacityBytes) {
-    fileBytes = Math.clamp(capacityBytes / DISK_PART, LEAST_FILE_BYTES, Segment.TARGET_BYTES);
+    fileBytes = Math.clamp(capacityBytes / DISK_PART, LEAST_FILE_BYTES, largestFileBytes);
     freeUnitBytes = fileBytes;
   }
 
@@ -327,10 +338,15 @@ public final class BodyStore {
   }
 
   private void forgetOldBuffers() {
-    long recentBytes = buffers.stream().mapToLong(BodyBuffer::bytes).sum() - unwrittenBytes;
-    while (recentBytes > RECENT_BYTES || buffers.size() > unwritten.size() + RECENT_BUFFERS) {
-      recentBytes -= buffers.removeFirst().bytes();
+    long recentBytes = heapBytes(buffers) - heapBytes(unwritten);
+    while (recentBytes > (long) RECENT_FILES * largestFileBytes
+        || buffers.size() > unwritten.size() + RECENT_BUFFERS) {
+      recentBytes -= buffers.removeFirst().heapBytes();
     }
+  }
+
+  private static long heapBytes(Collection<BodyBuffer> some) {
+    return some.stream().mapToLong(BodyBuffer::heapBytes).sum();
   }
 
   /** False once the buffer has been dropped. */
