@@ -1,5 +1,7 @@
 package org.nearwatch.matcher;
 
+import org.nearwatch.core.cluster.NodeStatus;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -44,6 +46,41 @@ class RebuildTest {
 
     cluster.assertExact();
     assertThat(rebuilt(cluster)).isZero();
+  }
+
+  @Test
+  void aRebuildLetsOtherWorkInAfterEachTick() {
+    BackEnd cluster = new BackEnd(10, BackEnd.PATIENT);
+    cluster.setLoaded(false);
+    int ticks = 500;
+    for (int i = 0; i < ticks; i++) {
+      cluster.history.post();
+      cluster.await("the post", cluster.history::isQuiet);
+    }
+    cluster.split(1, 2);
+ cluster.node("m2").kill();
+    cluster.wipe("m1");
+
+    int[] tasks = {0};
+    cluster.world.await(
+        "the rebuild",
+        60_000,
+        () -> {
+          NodeStatus status = cluster.status("m1");
+          tasks[0] += IntStream.of(status.comingGroups()).anyMatch(id -> id > 2) ? 1 : 0;
+          return status.figures().getOrDefault("copies_rebuilt_total", 0.0) > 0;
+        });
+    assertThat(tasks[0]).isGreaterThan(ticks);
+  }
+
+  @Test
+  void aGroupThatTheFeedHasRetiredIsNotLackingUnderAnOlderPlan() {
+    BackEnd cluster = new BackEnd(11, BackEnd.PATIENT);
+    cluster.cutFromLog("m1");
+    List<Integer> children = cluster.split(1, 2);
+    cluster.await("the split", () -> cluster.liveGroups("m1").containsAll(children));
+
+    assertThat(cluster.figure("m1", "copies_lacking")).isZero();
   }
 
   @Test

@@ -78,12 +78,11 @@ class TurmoilTest {
     findTwins(cluster.plan().lanes().getFirst(), twins);
     int choice = random.nextInt(3);
     if (choice == 0) {
-      cluster.split(group.id(), 2 + random.nextInt(2));
+      awaitWhole(List.of(group.id()));
+ cluster.split(group.id(), 2 + random.nextInt(2));
     } else if (choice == 1 && !twins.isEmpty()) {
       List<Integer> pair = any(twins).groups();
-      // The one thing that a planner must wait for: half of a merge is of no use by itself.
-      NODES.forEach(this::revive);
-      cluster.awaitCopies();
+      awaitWhole(pair);
       cluster.merge(pair.get(0), pair.get(1));
     } else {
       String target =
@@ -94,6 +93,17 @@ class TurmoilTest {
       cluster.change(
           new Step.AddCopy(group.id(), target, "test"),
           new Step.DropCopy(group.id(), any(group.matchers()), true));
+    }
+  }
+
+  /**
+   * The one thing that a planner must wait for. The halves of a merge find each other by the merged
+   * group's entry in the plan, so that must stay until they have.
+   */
+  private void awaitWhole(List<Integer> retiring) {
+    if (retiring.stream().anyMatch(id -> cluster.plan().groups().get(id).parents().size() == 2)) {
+      NODES.forEach(this::revive);
+      cluster.awaitCopies();
     }
   }
 
