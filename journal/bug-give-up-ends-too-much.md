@@ -28,6 +28,12 @@ displaced by a later, and so lost, one.
 checkpoint now says which leap its matcher knew of. Those of earlier releases do not, and are not used across a gap. A history that two log disks forgot with no leap, and that `--without` later
 leapt over, still cannot be told from a lost tail.
 
+**Left open.** If the lost history split or merged the group, its checkpoints are of groups that the plan never had, under ids that it gives out again, and a matcher keeps one checkpoint to an id. They would have to be kept apart, and
+several joined into one seed (`LeapTest.aGroupThatWasSplitInALostHistoryHasARemnant`, a known bug).
+
+**Found by reading the first version.** It looked for remnants only on the holders, and a matcher to which a lost move had taken the group deleted its checkpoint. A copy from a lost history could also sit on the new group's id, and
+the remnant was then dropped (`LeapTest.aRemnantIsKeptOnTheMatcherToWhichALostMoveTookIt`).
+
 **Wrong guess.** I had the plan reject a rescue that begins after the change. Gateways try a change at the plan's own position first, so every give-up was refused.
 
 **Test.** In `MissingHoldersTest`, `givingUpSparesASubscriptionThatIsStillInTheFeed`, `aSubscribeJustAfterItsGroupIsLostIsServedOnceThatIsGivenUp` and `anOldSubscriptionOutlivesAForcedRecoveryUnlessALostPostWasInItsResult`; four in

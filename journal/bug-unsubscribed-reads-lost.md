@@ -13,6 +13,7 @@ subscribe again only if it is still wanted. Knowing would take a record of every
 
 **Later.** A give-up now [spares](bug-give-up-ends-too-much.md) what the feed has, so an id that was made within the retained feed ends as `unsubscribed` (`ForcedLogTest.anIdThatWasUnsubscribedStaysSoWhenItsGroupIsGivenUp`).
 
-**What is left.** An older id still ends as `lost`. If its unsubscribe has been trimmed too, nothing can be done: a history in which it ended and one in which it did not leave the same feed and plan, and no matcher's state.
+**What is left.** An older id still ends as `lost`. If its unsubscribe has been trimmed too, nothing can be done: a history in which it ended and one in which it did not leave the same feed and plan, and no matcher's state. If the feed still has the
+unsubscribe, the new group could keep a list of such ids for good. That was not built (`MissingHoldersTest.anOldIdWhoseUnsubscribeIsInTheFeedStaysUnsubscribed`, a known bug).
 
 **Cost.** None.

@@ -270,12 +270,11 @@ public final class GatewayNode implements Node {
           chosen.clear();
           chosen.addAll(lostGroups.choose(plan, named));
           return IntStream.range(0, chosen.size())
-              .<Step>mapToObj(
+              .mapToObj(
                   i ->
-                      new Step.GiveUp(
-                          chosen.get(i),
-                          plan.nextGroupId() + i,
-                          lostGroups.rescue(plan, roster.roster(), chosen.get(i))))
+                      lostGroups.giveUp(
+                          plan, roster.roster(), chosen.get(i), plan.nextGroupId() + i))
+              .flatMap(List::stream)
               .toList();
         },
         position -> done.accept(chosen, position),

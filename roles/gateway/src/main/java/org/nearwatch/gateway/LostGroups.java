@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Remnant;
@@ -23,6 +24,7 @@ import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Rescue;
+import org.nearwatch.core.plan.Step;
 
 /**
  * Finds the groups that cannot serve a new subscription, and which of those are lost.
@@ -151,35 +153,62 @@ final class LostGroups {
     return groups;
   }
 
-  /** All that is left of a group that {@link #choose} has given. */
-  Rescue rescue(Plan plan, Roster roster, int group) {
+  /** The steps that give up a group that {@link #choose} has given, and rescue what is left. */
+  List<Step> giveUp(Plan plan, Roster roster, int id, int fresh) {
+    Group group = Objects.requireNonNull(plan.groups().get(id));
     long after =
         roster.oldestPosition().orElseThrow(() -> new Problem(503, "no log node is ready"));
-    List<NodeStatus> holders =
-        Objects.requireNonNull(plan.groups().get(group)).matchers().stream()
-            .map(roster::get)
-            .filter(Objects::nonNull)
-            .map(Roster.Sighting::status)
-            .toList();
-    List<List<Long>> lists =
-        holders.stream().map(NodeStatus::missingBodies).filter(list -> !list.isEmpty()).toList();
-    if (damaged.contains(group) && !lists.isEmpty()) {
-      SortedSet<Long> unreadable = new TreeSet<>(lists.getFirst()).headSet(after + 1);
-      lists.forEach(list -> unreadable.retainAll(Set.copyOf(list)));
-      if (unreadable.isEmpty()) {
-        throw new Problem(
-            409, "group " + group + " is not lost: another node has what each holder lacks");
+    List<Long> unreadable = damaged.contains(id) ? unreadable(roster, group, after) : List.of();
+    List<Step> steps = new ArrayList<>();
+    Remnant remnant = null;
+    if (unreadable.isEmpty()) {
+      Map.Entry<String, Remnant> best = earliestRemnant(plan, roster, group, after);
+      remnant = best == null ? null : best.getValue();
+      if (best != null && group.holder(best.getKey()) == null) {
+        steps.add(new Step.AddCopy(id, best.getKey(), "it has what is left of the group"));
       }
-      return new Rescue(after, null, List.copyOf(unreadable));
     }
-    Remnant remnant =
-        holders.stream()
-            .flatMap(holder -> holder.remnants().stream())
-            .filter(each -> each.group() == group)
-            .filter(each -> plan.losses().lastKept(each.position()) >= after)
-            .min(Comparator.comparingLong(Remnant::position))
-            .orElse(null);
-    return new Rescue(after, remnant);
+    steps.add(new Step.GiveUp(id, fresh, new Rescue(after, remnant, unreadable)));
+    return steps;
+  }
+
+  /** The bodies that no holder and no log node has; none if they are too many for any to list. */
+  private static List<Long> unreadable(Roster roster, Group group, long after) {
+    List<List<Long>> lists =
+        statuses(roster, group.matchers().stream())
+            .map(NodeStatus::missingBodies)
+            .filter(list -> !list.isEmpty())
+            .toList();
+    if (lists.isEmpty()) {
+      return List.of();
+    }
+    SortedSet<Long> common = new TreeSet<>(lists.getFirst()).headSet(after + 1);
+    lists.forEach(list -> common.retainAll(Set.copyOf(list)));
+    if (common.isEmpty()) {
+      throw new Problem(
+          409, "group " + group.id() + " is not lost: another node has what each holder lacks");
+    }
+    return List.copyOf(common);
+  }
+
+  /**
+   * With its matcher, which is a holder if it can be. The earliest has seen the least lost posts.
+   */
+  private static Map.@Nullable Entry<String, Remnant> earliestRemnant(
+      Plan plan, Roster roster, Group group, long after) {
+    Stream<String> matchers = plan.withRole(Role.MATCHER).stream().map(Member::name);
+    return statuses(roster, matchers)
+        .flatMap(each -> each.remnants().stream().map(left -> Map.entry(each.node().name(), left)))
+        .filter(each -> each.getValue().group() == group.id())
+        .filter(each -> plan.losses().lastKept(each.getValue().position()) >= after)
+        .min(
+            Comparator.<Map.Entry<String, Remnant>>comparingLong(each -> each.getValue().position())
+                .thenComparing(each -> group.holder(each.getKey()) == null))
+        .orElse(null);
+  }
+
+  private static Stream<NodeStatus> statuses(Roster roster, Stream<String> names) {
+    return names.map(roster::get).filter(Objects::nonNull).map(Roster.Sighting::status);
   }
 
   private String notLost(int group) {

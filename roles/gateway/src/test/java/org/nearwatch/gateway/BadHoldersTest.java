@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Remnant;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Roster;
@@ -15,6 +16,7 @@ import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
+import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.plan.Step;
 
 /** What a gateway makes of a group whose two holders have full or damaged disks. */
@@ -65,15 +67,36 @@ class BadHoldersTest {
   @Test
   void givingUpNamesOnlyTheBodiesThatNoHolderHasAndThatTheLogHasTrimmed() {
     LostGroups groups = new LostGroups();
-    NodeSpec log = new NodeSpec("log", Role.LOG, "log", new Address("log", 7000), 0);
-    hear(new NodeStatus.Builder(log).ready(true).figure("feed_oldest_position", 100));
+    hearOfTheLog();
     hear(status("m1").damagedGroups(new int[] {1}).missingBodies(List.of(5L, 101L)));
     hear(status("m2").damagedGroups(new int[] {1}).missingBodies(List.of(6L, 101L)));
     groups.reviewDamage(plan, roster);
-    assertThatThrownBy(() -> groups.rescue(plan, roster, 1)).hasMessageContaining("not lost");
+    assertThatThrownBy(() -> groups.giveUp(plan, roster, 1, 2)).hasMessageContaining("not lost");
 
     hear(status("m1").damagedGroups(new int[] {1}).missingBodies(List.of(5L, 6L, 101L)));
-    assertThat(groups.rescue(plan, roster, 1).unreadable()).containsExactly(6L);
+    assertThat(groups.giveUp(plan, roster, 1, 2))
+        .containsExactly(new Step.GiveUp(1, 2, new Rescue(100, null, List.of(6L))));
+  }
+
+  @Test
+  void theMatcherWithTheEarliestUsableRemnantBecomesAHolder() throws Plan.RejectedException {
+    Plan wider =
+        plan.apply(
+            new PlanChange(1, List.of(new Step.PutMember(new Member(node("m3"), false)))), 2);
+    hearOfTheLog();
+    hear(status("m1").remnants(List.of(new Remnant(1, 1, 99))));
+    hear(status("m2").remnants(List.of(new Remnant(1, 1, 300))));
+    hear(status("m3").remnants(List.of(new Remnant(1, 1, 200))));
+
+    List<Step> steps = new LostGroups().giveUp(wider, roster, 1, 2);
+    Plan after = wider.apply(new PlanChange(2, steps), 400);
+    assertThat(after.groups().get(2).matchers()).contains("m3");
+    assertThat(after.losses().rescues()).containsValue(new Rescue(100, new Remnant(1, 1, 200)));
+  }
+
+  private void hearOfTheLog() {
+    NodeSpec log = new NodeSpec("log", Role.LOG, "log", new Address("log", 7000), 0);
+    hear(new NodeStatus.Builder(log).ready(true).figure("feed_oldest_position", 100));
   }
 
   private void hear(NodeStatus.Builder builder) {

@@ -167,7 +167,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
     if (!hasPlan) {
       return;
     }
-    remnants.keep(plan);
+    remnants.keep(plan, this::drop);
     forebears.needless().forEach(this::drop);
     List<Group> spares = new ArrayList<>();
 
@@ -188,7 +188,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
         }
       }
 
-      if (copy.isBroken() && !copy.mayReturn() && known && !mine) {
+      if (copy.isBroken() && !copy.mayReturn() && known && !mine && !remnants.isRemnant(copy)) {
         copies.remove(copy);
       } else if (group != null && !mine) {
         spares.add(group);

@@ -1,9 +1,7 @@
 package org.nearwatch.matcher;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -45,13 +43,24 @@ final class Remnants {
     this.copies = copies;
   }
 
-  /** Gives each remnant that the plan names to its new group, before the old one is dropped. */
-  void keep(Plan latest) {
+  /**
+   * Gives each remnant that the plan names to its new group, before the old one is dropped.
+   *
+   * @param drop is given any copy that has the new group's id from a lost history
+   */
+  void keep(Plan latest, Consumer<Copy> drop) {
     plan = latest;
     for (int id : plan.losses().rescues().keySet()) {
       Group group = plan.groups().get(id);
       Checkpoint named = named(id);
-      if (group != null && group.holder(self) != null && named != null && copies.get(id) == null) {
+      if (group == null || group.holder(self) == null || named == null) {
+        continue;
+      }
+      Copy present = copies.get(id);
+      if (present != null && present.position < group.bornAt() && !present.basis.contains(named)) {
+        drop.accept(present);
+      }
+      if (copies.get(id) == null) {
         copies.put(Copy.ofRemnant(id, named));
       }
     }
@@ -77,23 +86,28 @@ final class Remnants {
             || (checkpoint.leaptTo() <= kept && !plan.losses().isLost(checkpoint.leaptTo())));
   }
 
-  void report(NodeStatus.Builder status) {
-    List<Remnant> found = new ArrayList<>();
-    for (Copy copy : copies.all()) {
-      Group group = plan.groups().get(copy.group);
-      if (group != null && !copy.isUsable() && copy.basis.size() == 1) {
-        Checkpoint checkpoint = copy.basis.getFirst();
-        boolean leaptOver =
-            copy.setback == Copy.Setback.OUTDATED
-                && plan.losses().isLost(checkpoint.position())
-                && group.bornAt() <= checkpoint.position();
-        if (((copy.isSavedHalf() || leaptOver) && isOfThisFeed(checkpoint))
-            || checkpoint.equals(named(copy.group))) {
-          found.add(new Remnant(copy.group, checkpoint.group(), checkpoint.position()));
-        }
-      }
+  /** Whether a copy that is out of service has a remnant of a group of the plan. */
+  boolean isRemnant(Copy copy) {
+    Group group = plan.groups().get(copy.group);
+    if (group == null || copy.isUsable() || copy.basis.size() != 1) {
+      return false;
     }
-    status.remnants(found);
+    Checkpoint checkpoint = copy.basis.getFirst();
+    boolean leaptOver =
+        copy.setback == Copy.Setback.OUTDATED
+            && plan.losses().isLost(checkpoint.position())
+            && group.bornAt() <= checkpoint.position();
+    return ((copy.isSavedHalf() || leaptOver) && isOfThisFeed(checkpoint))
+        || checkpoint.equals(named(copy.group));
+  }
+
+  void report(NodeStatus.Builder status) {
+    status.remnants(copies.all().stream().filter(this::isRemnant).map(Remnants::describe).toList());
+  }
+
+  private static Remnant describe(Copy copy) {
+    Checkpoint checkpoint = copy.basis.getFirst();
+    return new Remnant(copy.group, checkpoint.group(), checkpoint.position());
   }
 
   /** Reads the subscriptions that the group takes from its remnant, if that is here. */

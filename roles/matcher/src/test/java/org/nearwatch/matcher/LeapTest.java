@@ -6,11 +6,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.cluster.Remnant;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** Routers, matchers and a stream, when an operator forces the log on and positions leap. */
@@ -95,6 +98,55 @@ class LeapTest {
 
     assertThat(cluster.figure("m1", "copies_lacking")).isEqualTo(2);
     assertThat(cluster.status("m1").remnants()).hasSize(leapt ? 0 : 2);
+  }
+
+  /** The lost history has also used the id that the new group gets. */
+  @Test
+  void aRemnantIsKeptOnTheMatcherToWhichALostMoveTookIt() {
+    BackEnd cluster = loseAMoveAndASplit();
+    Remnant remnant = cluster.status("m3").remnants().getFirst();
+
+    cluster.change(new Step.AddCopy(1, "m3", "test"));
+    cluster.giveUp(1, new Rescue(cluster.oldestPosition(), remnant), _ -> true);
+    cluster.giveUp(2);
+    cluster.setLoaded(true);
+    cluster.assertExact();
+  }
+
+  @Test
+  @KnownBug("the children of a split that a forced recovery lost are no remnants of their parent")
+  void aGroupThatWasSplitInALostHistoryHasARemnant() {
+    BackEnd cluster = loseAMoveAndASplit();
+
+    assertThat(cluster.status("m1").remnants()).map(Remnant::group).contains(2);
+  }
+
+  private static BackEnd loseAMoveAndASplit() {
+    BackEnd cluster = new BackEnd(6, BackEnd.FORGETFUL.with(Setting.RETENTION_BYTES, 64 << 10));
+    cluster.awaitTrimmed(cluster.history.position());
+    cluster.setLoaded(false);
+    cluster.world.runFor(3000);
+    Plan survivor = cluster.plan();
+    long kept = cluster.entries();
+    List<SimDisk> disks = cluster.logDisks();
+    cluster.cutWatcher(true);
+    cluster.changeUnseen(
+        new Step.AddCopy(1, "m3", "test"),
+        new Step.AddCopy(2, "m3", "test"),
+        new Step.DropCopy(1, "m1", true),
+        new Step.DropCopy(1, "m2", true));
+    cluster.awaitCopies();
+    cluster.splitUnseen(2, 2);
+    cluster.awaitCopies();
+    List<String> others = List.of("r1", "r2", "m1", "m2", "m3");
+    others.forEach(name -> cluster.node(name).kill());
+
+    cluster.loseAfter(kept, survivor, disks);
+    cluster.leap();
+    others.forEach(cluster::start);
+    cluster.cutWatcher(false);
+    cluster.world.runFor(10_000);
+    return cluster;
   }
 
   @Test

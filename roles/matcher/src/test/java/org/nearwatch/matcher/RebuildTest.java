@@ -1,12 +1,12 @@
 package org.nearwatch.matcher;
 
-import org.nearwatch.core.cluster.NodeStatus;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
@@ -58,7 +58,7 @@ class RebuildTest {
       cluster.await("the post", cluster.history::isQuiet);
     }
     cluster.split(1, 2);
- cluster.node("m2").kill();
+    cluster.node("m2").kill();
     cluster.wipe("m1");
 
     int[] tasks = {0};

@@ -79,7 +79,7 @@ class TurmoilTest {
     int choice = random.nextInt(3);
     if (choice == 0) {
       awaitWhole(List.of(group.id()));
- cluster.split(group.id(), 2 + random.nextInt(2));
+      cluster.split(group.id(), 2 + random.nextInt(2));
     } else if (choice == 1 && !twins.isEmpty()) {
       List<Integer> pair = any(twins).groups();
       awaitWhole(pair);

@@ -88,6 +88,18 @@ class MissingHoldersTest {
   }
 
   @Test
+  @KnownBug("an old id ends as lost with its group, though the feed still has its unsubscribe")
+  void anOldIdWhoseUnsubscribeIsInTheFeedStaysUnsubscribed() {
+    beginWithATrimmedFeed();
+    log.append(List.of(new Write(Records.unsubscribe(first), null)));
+    wipeHolders();
+    world.runFor(20_000);
+    giveUp();
+
+    assertThat(read(first)).isInstanceOf(ReadOutcome.Gone.class);
+  }
+
+  @Test
   void aGroupWhoseHoldersAreDownIsRebuiltFromAWholeFeed() {
     begin(Settings.DEFAULTS);
     holders().forEach(name -> machine(name).kill());
