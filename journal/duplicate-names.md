@@ -53,6 +53,6 @@ up only on a report made after its first look, and otherwise asks again until th
 
 - A second process that starts while no log node can tell runs until one of them hears both.
 - A node that is silent for 2 s can lose its name. Nothing tells that from a move.
-- If the log nodes have forgotten the old process when its replacement starts, or forget the replacement while it
-  restarts, an old process that is still running wins when it is heard again.
+- If the log nodes have forgotten the old process when its replacement starts, an old process that is still running wins when it is heard again.
+  That they forget the replacement [no longer matters](bug-replaced-node-wins.md).
 - Two processes that give the same address, as after a change in DNS, are taken for one.

@@ -12,11 +12,10 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.log.SimLog;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimNode;
 import org.nearwatch.testkit.SimWorld;
 
-/** Log nodes keep who has a name only in memory. */
+/** Log nodes keep who has a name only in memory, so a replacement keeps its rank on its disk. */
 class ForgottenNameTest {
   private static final ClusterSpec SPEC = new ClusterSpec(SimLog.threeNodes(), Settings.DEFAULTS);
   private static final long SETTLE_MILLIS = 15_000;
@@ -24,7 +23,6 @@ class ForgottenNameTest {
   private final SimWorld world = new SimWorld(1);
 
   @Test
-  @KnownBug("once the log nodes have forgotten a replacement, the process that it replaced wins")
   void aReplacementKeepsItsNameThoughItRestartsTogetherWithTheLog() {
     restartLogs();
     SimNode old = new Claimant("a").settled();

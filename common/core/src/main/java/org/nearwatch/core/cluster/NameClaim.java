@@ -36,6 +36,7 @@ public final class NameClaim {
   private final Runnable granted;
   private final Consumer<TakenException> taken;
   private @Nullable NameRank rank;
+  private @Nullable NameRank stored;
   private boolean asking;
 
   /**
@@ -55,12 +56,21 @@ public final class NameClaim {
     this.self = self;
     this.granted = granted;
     this.taken = taken;
-    investigate(cluster.logAddresses());
+    RankFile.read(
+        env,
+        self,
+        found -> {
+          stored = found;
+          investigate(cluster.logAddresses());
+        });
   }
 
   /** Reports the node's presence from now on. The name must have been granted. */
   public void announce(Node node, LogAddresses logs) {
     NameRank own = Objects.requireNonNull(rank);
+    if (own.value() > (stored == null ? 0 : stored.value())) {
+      RankFile.write(env, self, own);
+    }
     PresenceReporter.start(
         env,
         cluster,
@@ -100,7 +110,8 @@ public final class NameClaim {
     }
     asking = false;
     if (rank == null) {
-      rank = rankAfter(findings);
+      NameRank heard = rankAfter(findings);
+      rank = stored != null && stored.value() > heard.value() ? stored : heard;
       granted.run();
     }
   }
