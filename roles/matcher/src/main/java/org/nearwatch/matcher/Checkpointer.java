@@ -46,7 +46,7 @@ final class Checkpointer {
   private final Storage storage;
   private final Copies copies;
   private final long periodMillis;
-  private final LongSupplier planVersion;
+  private final LongSupplier planPosition;
   private final Reclaimer reclaimer;
   private WireWriter buffer = new WireWriter();
   private final Bodies bodies;
@@ -72,7 +72,7 @@ final class Checkpointer {
       Storage storage,
       Copies copies,
       long periodMillis,
-      LongSupplier planVersion,
+      LongSupplier planPosition,
       Reclaimer reclaimer,
       Bodies bodies) {
     this.bodies = bodies;
@@ -80,7 +80,7 @@ final class Checkpointer {
     this.storage = storage;
     this.copies = copies;
     this.periodMillis = periodMillis;
-    this.planVersion = planVersion;
+    this.planPosition = planPosition;
     this.reclaimer = reclaimer;
     pacedAtMillis = loop.nowMillis();
     loop.every(Math.min(periodMillis, LONGEST_POLL_MILLIS), this::review);
@@ -125,7 +125,7 @@ final class Checkpointer {
         snapshot,
         copy.durablePosition,
         (positions, done) -> bodies.fetch(copy.group, positions, done),
-        planVersion.getAsLong(),
+        planPosition.getAsLong(),
         checkpoint -> onSaved(copy, checkpoint, stored),
         () -> {
           roundFailed = true;
@@ -151,7 +151,7 @@ final class Checkpointer {
     long stored = storage.bodies().storedBytes();
     storage.save(
         copy.snapshot(buffer),
-        planVersion.getAsLong(),
+        planPosition.getAsLong(),
         checkpoint -> onSaved(copy, checkpoint, stored),
         () -> resumeAfter(RETRY_MILLIS));
   }

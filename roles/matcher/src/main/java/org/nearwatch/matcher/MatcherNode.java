@@ -78,7 +78,7 @@ public final class MatcherNode implements Node {
           storage,
           copies,
           period,
-          () -> reconciler.plan().version(),
+          () -> reconciler.plan().position(),
           reclaimer,
           matching.mender());
       new Stranding(env, cluster.logAddresses(), self, copies, reconciler::plan);

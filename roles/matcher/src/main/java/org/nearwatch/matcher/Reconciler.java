@@ -97,15 +97,15 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
   }
 
   /**
-   * A plan older than one known before the restart comes from a log node that is behind, unless the
-   * feed has leapt since, and so may have lost the plan that was known.
+   * A plan older than one known before the restart comes from a log node that is behind, unless a
+   * leap has lost the plan that was known. A copy may have crossed that leap before the plan did.
    */
   private boolean isOutdated(Plan heard) {
     return storage.checkpoints().stream()
         .anyMatch(
             each ->
-                each.planVersion() > heard.version()
-                    && each.position() >= heard.losses().leaptTo());
+                each.planPosition() > heard.position()
+                    && !heard.losses().isLost(each.planPosition()));
   }
 
   boolean hasPlan() {

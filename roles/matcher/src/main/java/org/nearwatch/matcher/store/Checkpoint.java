@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param position the state is the result of the feed up to here
  * @param exactAt but may lack posts until it has followed the feed this far
  * @param point tells which history it is of; see {@link Snapshot}
- * @param planVersion the newest plan that the matcher knew when it wrote this
+ * @param planPosition that of the newest plan that the matcher knew when it wrote this
  * @param leaptTo where the last leap before its position landed, or 0; the greatest long if unknown
  * @param bodies the positions of the subscribes and posts that the state names
  */
@@ -18,7 +18,7 @@ public record Checkpoint(
     long position,
     long exactAt,
     FeedMark.@Nullable Point point,
-    long planVersion,
+    long planPosition,
     long leaptTo,
     PositionList bodies,
     long fileBytes) {
@@ -43,7 +43,7 @@ public record Checkpoint(
         position,
         exactAt,
         point,
-        planVersion,
+        planPosition,
         leaptTo,
         bodies.within(needed),
         fileBytes);

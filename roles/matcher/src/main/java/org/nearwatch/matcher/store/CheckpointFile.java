@@ -13,7 +13,7 @@ import org.nearwatch.core.wire.WireWriter;
  * if they meet damage.
  *
  * <pre>
- *   frame(format, group, position, plan version, positions of bodies, exact at, point, leap)
+ *   frame(format, group, position, plan position, positions of bodies, exact at, point, leap)
  *   frame(the engine's state)
  * </pre>
  *
@@ -25,11 +25,11 @@ final class CheckpointFile {
 
   private CheckpointFile() {}
 
-  static Checkpoint write(Disk disk, String name, Snapshot snapshot, long planVersion, long leaptTo)
+  static Checkpoint write(Disk disk, String name, Snapshot snapshot, long planPosition, long leaptTo)
       throws IOException {
     PositionList bodies = PositionList.of(snapshot.bodies());
     WireWriter head = FORMAT.write(new WireWriter());
-    bodies.write(head.varint(snapshot.group()).varint(snapshot.position()).varint(planVersion));
+    bodies.write(head.varint(snapshot.group()).varint(snapshot.position()).varint(planPosition));
     FeedMark.Point.writeIfKnown(snapshot.point(), head.varint(snapshot.exactAt()));
     head.varint(leaptTo);
     WireWriter image = new WireWriter(2 * Frames.HEADER_BYTES + head.size());
@@ -44,7 +44,7 @@ final class CheckpointFile {
         snapshot.position(),
         snapshot.exactAt(),
         snapshot.point(),
-        planVersion,
+        planPosition,
         leaptTo,
         bodies,
         bytes);
@@ -56,13 +56,13 @@ final class CheckpointFile {
       int version = FORMAT.expectSince(1, head);
       int group = head.varint();
       long position = head.varlong();
-      long planVersion = head.varlong();
+      long planPosition = head.varlong();
       PositionList bodies = PositionList.read(head);
       long exactAt = version == 1 ? 0 : head.varlong();
       FeedMark.Point point = version < 3 ? null : FeedMark.Point.readIfKnown(head);
       long leaptTo = version < 4 ? Long.MAX_VALUE : head.varlong();
       return new Checkpoint(
-          name, group, position, exactAt, point, planVersion, leaptTo, bodies, file.size());
+          name, group, position, exactAt, point, planPosition, leaptTo, bodies, file.size());
     }
   }
 

@@ -168,10 +168,10 @@ public final class Storage {
    * the later file for the better one.
    */
   public void save(
-      Snapshot snapshot, long planVersion, Consumer<Checkpoint> done, Runnable failed) {
+      Snapshot snapshot, long planPosition, Consumer<Checkpoint> done, Runnable failed) {
     String before = newestFile();
     bodies.whenSynced(
-        () -> saveAfter(before, snapshot, List.of(), planVersion, done, failed), failed);
+        () -> saveAfter(before, snapshot, List.of(), planPosition, done, failed), failed);
   }
 
   /**
@@ -182,12 +182,12 @@ public final class Storage {
       Snapshot snapshot,
       long after,
       Gathering.Source source,
-      long planVersion,
+      long planPosition,
       Consumer<Checkpoint> done,
       Runnable failed) {
     String before = newestFile();
     Consumer<List<Segment>> gathered =
-        files -> saveAfter(before, snapshot, files, planVersion, done, failed);
+        files -> saveAfter(before, snapshot, files, planPosition, done, failed);
     bodies.whenSynced(
         () -> new Gathering(env.loop(), bodies, source, gathered, failed).start(snapshot, after),
         failed);
@@ -201,7 +201,7 @@ public final class Storage {
       String before,
       Snapshot snapshot,
       List<Segment> itsBodies,
-      long planVersion,
+      long planPosition,
       Consumer<Checkpoint> done,
       Runnable failed) {
     feedMark.cover(snapshot.position(), checkpoints.values());
@@ -215,7 +215,7 @@ public final class Storage {
             bodies.discard(itsBodies);
             failed.run();
           } else {
-            install(snapshot, itsBodies, planVersion, done, failed);
+            install(snapshot, itsBodies, planPosition, done, failed);
           }
         });
   }
@@ -227,7 +227,7 @@ public final class Storage {
   public void install(
       Snapshot snapshot,
       List<Segment> itsBodies,
-      long planVersion,
+      long planPosition,
       Consumer<Checkpoint> done,
       Runnable failed) {
     record Written(Checkpoint checkpoint, long namedBytes) {}
@@ -243,7 +243,7 @@ public final class Storage {
         .chore(
             () -> {
               Checkpoint checkpoint =
-                  CheckpointFile.write(env.disk(), name, snapshot, planVersion, leaptTo);
+                  CheckpointFile.write(env.disk(), name, snapshot, planPosition, leaptTo);
               return new Written(checkpoint, Census.bytesOf(checkpoint.bodies(), files));
             },
             written -> {

@@ -198,8 +198,8 @@ public final class Fetcher {
     Import.Request request =
         want.byHalves
             ? new Import.Request(
-                listener.missingParent(group), group.bornAt() - 1, plan.version(), logs)
-            : new Import.Request(want.group, since, plan.version(), logs);
+                listener.missingParent(group), group.bornAt() - 1, plan.position(), logs)
+            : new Import.Request(want.group, since, plan.position(), logs);
     want.current =
         new Import(env, storage, source, request, outcome -> onOutcome(want, source, outcome));
     return true;

@@ -52,7 +52,7 @@ final class Import implements LinkHandler, FeedCheck.Listener {
   }
 
   /** The source may have slept while the log forgot writes, so {@code logs} must vouch for it. */
-  record Request(int group, long leastPosition, long planVersion, List<Address> logs) {}
+  record Request(int group, long leastPosition, long planPosition, List<Address> logs) {}
 
   private final Env env;
   private final Loop loop;
@@ -262,7 +262,7 @@ final class Import implements LinkHandler, FeedCheck.Listener {
             state.size(),
             positions.toLongArray()),
         takeFiles(),
-        request.planVersion(),
+        request.planPosition(),
         checkpoint -> {
           if (over) {
             storage.delete(checkpoint);

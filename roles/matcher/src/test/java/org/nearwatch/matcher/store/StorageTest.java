@@ -265,7 +265,7 @@ class StorageTest {
     restart();
 
     assertThat(storage.checkpoints())
-        .extracting(Checkpoint::position, Checkpoint::exactAt, Checkpoint::planVersion)
+        .extracting(Checkpoint::position, Checkpoint::exactAt, Checkpoint::planPosition)
         .containsExactly(tuple(50L, 0L, 7L), tuple(60L, 90L, 8L));
   }
 
