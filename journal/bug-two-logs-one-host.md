@@ -9,11 +9,22 @@
 **Fix.** It is a problem in `Health`, so the cluster is not healthy, `status --wait` fails and an alert fires. That also holds for three log nodes on one of several hosts. Log nodes that
 are on loopback with no label are exempt: no other machine can reach them, so the cluster is on one machine, whatever labels its matchers have.
 
-**What it does not do.** Such a cluster still acknowledges writes. To refuse them would stop a two-host cluster at its upgrade. To wait for the third node would stop writes whenever that
-one is down, and Ratis has no such quorum. The loss can be prevented only by the layout.
+**What that did not do.** Such a cluster still acknowledged writes. To refuse them would stop a two-host cluster at its upgrade. To wait for the third node would stop writes whenever that
+one is down, and Ratis has no such quorum.
 
 **Wrong guess.** "Most log nodes" also matched the gateway's test cluster, which has only one as a member. The rule now needs two that share a host.
 
 **Tests.** `ProblemsTest.aHostThatCanAcknowledgeAloneIsAProblem` and `unlabelledLogNodesOnLoopbackAreAClusterOnOneMachine`.
 
 **Cost.** A cluster on two hosts is never healthy.
+
+## The loss itself
+
+**Fix.** Ratis needs no other quorum. Every answer already waits in the `Escrow` for a second node's digest, and a node sends that only for entries that it has. Two nodes that share a host now wait for
+the third one's. A forced recovery without the third ends that, since it is then no member.
+
+**Test.** `SharedHostTest`.
+
+**What cannot be fixed.** With all three log nodes on one host, no other has a log to write to.
+
+**Cost.** In that layout, writes, default reads and results stop while the third log node is down, as in its restart. Other layouts are as before.

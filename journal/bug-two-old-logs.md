@@ -17,4 +17,7 @@ restarted gateway would have gone on writing. Leaping by itself was the second, 
 **What is left.** If no node that saw the writes is running and heard when the log returns, positions are given out again. Two subscriptions with the
 same position, pin, anchor and lane then have the same id.
 
+**A gateway that slept through it** compared only positions, and went on with its streams once the new feed had passed them. The plan's confirmations now carry the feed's checksum. At each new link a gateway asks the log about
+the last one, and stops if it differs (`ReturningWitnessTest`). That misses a loss of only the last 300 ms that the gateway saw.
+
 **Cost.** Four bytes in each read and watch between nodes, and one look through the roster for each tick. Not measured.

@@ -45,6 +45,33 @@ public final class FeedCheck {
             });
   }
 
+  /**
+   * Stops the node if the feed differs. Otherwise it runs {@code done}, if the log cannot tell too.
+   */
+  public static FeedCheck orStop(
+      Env env, List<Address> logs, long position, int checksum, Runnable done) {
+    Listener listener =
+        new Listener() {
+          @Override
+          public void onCompared(boolean same) {
+            if (!same) {
+              throw new IllegalStateException(
+                  ("the log has lost acknowledged writes: at position %d it has another feed than"
+                       + " this node has seen. Go on with --without, so that clients drop what they"
+                       + " saw. Then start this node again, on an empty folder if this repeats")
+                      .formatted(position));
+            }
+            done.run();
+          }
+
+          @Override
+          public void onGone(long oldestPosition) {
+            done.run();
+          }
+        };
+    return new FeedCheck(env, logs, position, checksum, listener);
+  }
+
   /** The listener hears no more. */
   public void close() {
     reader.close();

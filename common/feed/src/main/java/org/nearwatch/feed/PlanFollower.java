@@ -29,6 +29,7 @@ public final class PlanFollower {
 
   private static final PlanProtocol.Reply[] REPLIES = PlanProtocol.Reply.values();
 
+  private final Env env;
   private final Loop loop;
   private final @Nullable Runnable startOver;
   private final Consumer<Plan> listener;
@@ -40,6 +41,8 @@ public final class PlanFollower {
   private @Nullable ClusterKey cluster;
   private int checksum;
   private long confirmedAt;
+  private int confirmedChecksum;
+  private @Nullable FeedCheck check;
   private int turn;
   private long heardAtMillis;
   private long patienceMillis = SILENCE_MILLIS;
@@ -60,6 +63,7 @@ public final class PlanFollower {
   public PlanFollower(
       Env env, List<Address> logs, Consumer<Plan> listener, @Nullable Runnable startOver) {
     this.startOver = startOver;
+    this.env = env;
     this.loop = env.loop();
     this.listener = listener;
     this.logs = logs;
@@ -96,6 +100,9 @@ public final class PlanFollower {
 
   public void close() {
     watch.cancel();
+    if (check != null) {
+      check.close();
+    }
     link.close();
   }
 
@@ -154,7 +161,22 @@ public final class PlanFollower {
     requireSameCluster(in.bytes());
     long version = in.varlong();
     if (!startsOver(gaps) && version == plan.version() && isKnown() && agrees(in.i32())) {
-      confirmedAt = Math.max(confirmedAt, in.varlong());
+      long feedEnd = in.varlong();
+      int feedChecksum = in.i32();
+      if (feedEnd > confirmedAt) {
+        confirmedAt = feedEnd;
+        confirmedChecksum = feedChecksum;
+      }
+    }
+  }
+
+  /**
+   * A gateway's streams build on results, which carry no checksum. So at each new link it compares
+   * the last end of the feed that it was told of, since the log may have gone back meanwhile.
+   */
+  private void checkFeed() {
+    if (startOver != null && check == null && confirmedAt > 0) {
+      check = FeedCheck.orStop(env, logs, confirmedAt, confirmedChecksum, () -> check = null);
     }
   }
 
@@ -204,6 +226,7 @@ public final class PlanFollower {
     @Override
     public void onOpen(Link opened) {
       opened.send(new WireWriter().varint(plan.version() > 0 ? plan.version() + 1 : 0));
+      checkFeed();
     }
 
     @Override

@@ -14,7 +14,8 @@ import org.nearwatch.core.wire.WireWriter;
  *   WHOLE          the {@link ClusterKey}, the plan, its checksum
  *   CHANGE         the plan record's tick, the checksum of the plan that it extends
  *   SAME           there is nothing to send yet, and this node still hears a leader; the
- *                  cluster's key, the plan's version, its checksum, where the feed ends
+ *                  cluster's key, the plan's version, its checksum, where the feed ends,
+ *                  the feed's checksum there
  * </pre>
  *
  * <p>A plan's checksum is that of the feed after the record that made it.

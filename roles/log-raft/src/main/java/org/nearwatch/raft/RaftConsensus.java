@@ -160,6 +160,11 @@ final class RaftConsensus implements Consensus {
   }
 
   @Override
+  public boolean hasMember(String node) {
+    return running == null || running.ratis().hasMember(node);
+  }
+
+  @Override
   public boolean isBehind() {
     long applied = running == null ? -1 : running.appliedIndex();
     return members.answers().values().stream()

@@ -200,6 +200,12 @@ final class RatisRun {
     return division.getRaftConf().getPeer(member.raftId()) != null;
   }
 
+  /** Whether any peer of this node is a member, in either half of a change. */
+  boolean hasMember(String node) {
+    return division.getRaftConf().getAllPeers().stream()
+        .anyMatch(member -> Peer.of(member).name().equals(node));
+  }
+
   /** Whether this peer is the only member, in both halves of a change. */
   boolean isAlone() {
     var members = division.getRaftConf().getAllPeers();

@@ -73,6 +73,9 @@ public interface Consensus {
   /** Whether this node is the log's only member, as after an operator has forced the log on. */
   boolean isAlone();
 
+  /** False if an operator has forced the log on without this node, and it has not rejoined. */
+  boolean hasMember(String node);
+
   /** Whether another node is known to have applied a good deal more. */
   boolean isBehind();
 

@@ -15,6 +15,7 @@ import org.nearwatch.core.wire.WireWriter;
  *   WRITES_BUT_SUBSCRIBES  as WRITES, but a subscribe is only looked up by its key, never stored
  *   RULES     the {@link Rules} from here on; first, but not in version 1 or an old leap
  *   WRITES_OUTSIDE  some groups, then as WRITES, but a subscribe that falls into one is rejected
+ *   LEAP_PAST  as LEAP, with the highest position that a running node has seen
  * </pre>
  *
  * <p>The id lets the node that proposed an entry know it again. Before version 3, a fingerprint has
@@ -29,7 +30,8 @@ final class Entry {
     LEAP,
     WRITES_BUT_SUBSCRIBES,
     RULES,
-    WRITES_OUTSIDE
+    WRITES_OUTSIDE,
+    LEAP_PAST
   }
 
   private Entry() {}
@@ -40,8 +42,8 @@ final class Entry {
     return out;
   }
 
-  static byte[] leap(long wallMillis, Rules rules) {
-    return begin(0, wallMillis, rules, 1).u8(Item.LEAP.ordinal()).toBytes();
+  static byte[] leap(long wallMillis, Rules rules, long seen) {
+    return begin(0, wallMillis, rules, 1).u8(Item.LEAP_PAST.ordinal()).varint(seen).toBytes();
   }
 
   /** Whether the items that come next name rules by which leaps go by the clock. It takes none. */

@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
@@ -17,6 +19,8 @@ import org.slf4j.LoggerFactory;
  * Holds back all that an entry gives, ticks, plans and answers, until a second log node has made
  * the same of it. So a node that has forked misleads nobody, and no reader ever has to take
  * anything back. Such a node gives up its feed as soon as the other two agree against it.
+ *
+ * <p>Any two nodes commit an entry, even two on one host. Those wait here for the third.
  */
 final class Escrow {
   private static final Logger LOG = LoggerFactory.getLogger(Escrow.class);
@@ -50,17 +54,20 @@ final class Escrow {
 
   private final Keeper keeper;
   private final BooleanSupplier alone;
+  private final Supplier<@Nullable NodeSpec> farNode;
   private final Witnesses witnesses;
   private final ArrayDeque<Held> held = new ArrayDeque<>();
   private @Nullable Ledger ledger;
   private long heldBytes;
   private long position = -1;
   private long disputedMillis;
+  private long heldForFarMillis;
   private boolean mending;
   private long forks;
 
   /**
    * @param alone says whether this node is the log's only member
+   * @param farNode gives the log's only member on another host, if this node shares its own
    * @param appliedElsewhere hears how far another node has come
    */
   Escrow(
@@ -68,9 +75,11 @@ final class Escrow {
       List<Address> peers,
       Keeper keeper,
       BooleanSupplier alone,
+      Supplier<@Nullable NodeSpec> farNode,
       Consumer<LogPoint> appliedElsewhere) {
     this.keeper = keeper;
     this.alone = alone;
+    this.farNode = farNode;
     witnesses =
         new Witnesses(
             env,
@@ -111,6 +120,15 @@ final class Escrow {
     } else if (mending) {
       status.trouble(Trouble.Harm.AT_RISK, FORK);
     }
+    NodeSpec far = farNode.get();
+    if (far != null && heldForFarMillis >= COMPLAIN_AFTER_MILLIS) {
+      status.trouble(
+          Trouble.Harm.NO_WRITES,
+          "it acknowledges no write until "
+              + far.name()
+              + " has it, since that is the only log node on another host: start that one, or go on"
+              + " with --without");
+    }
     status.figure("feed_differs", mending || deadlocked ? 1 : 0);
     status.figure("feed_forks_total", forks);
   }
@@ -144,11 +162,14 @@ final class Escrow {
     if (held.isEmpty() && position < 0 && ledger.state().applied().index() >= 0) {
       add(ledger.state(), 0, () -> {});
     }
-    while (!held.isEmpty() && held.getFirst().index() <= witnesses.agreedIndex()) {
+    NodeSpec far = farNode.get();
+    long through = far == null ? witnesses.agreedIndex() : witnesses.agreedIndex(far.address());
+    while (!held.isEmpty() && held.getFirst().index() <= through) {
       Held next = held.removeFirst();
       heldBytes -= next.bytes();
       position = next.position();
       mending = false;
+      heldForFarMillis = 0;
       next.release().run();
     }
     if (witnesses.isOutvoted()) {
@@ -162,6 +183,8 @@ final class Escrow {
 
   private void watch() {
     settle();
+    boolean heldForFar = !held.isEmpty() && held.getFirst().index() <= witnesses.agreedIndex();
+    heldForFarMillis = heldForFar ? heldForFarMillis + WATCH_MILLIS : 0;
     disputedMillis = isDisputed() ? disputedMillis + WATCH_MILLIS : 0;
     if (disputedMillis % COMPLAIN_EVERY_MILLIS == COMPLAIN_AFTER_MILLIS) {
       LOG.error("this node is in dispute with {}: {}", witnesses.disputant(), DEADLOCK);

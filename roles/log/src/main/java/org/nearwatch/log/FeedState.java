@@ -113,7 +113,15 @@ final class FeedState {
 
   /** The bytes of the {@link ClusterKey}; empty until the first entry. */
   byte[] sealKey() {
-    return sealKey;
+    if (rules.leapByClock() || new ClusterKey(sealKey).restoredAt() > 0) {
+      return sealKey;
+    }
+    // Older rules left no mark of a restore but its leap.
+    return leaps.reversed().stream()
+        .filter(leap -> Leaps.isOldRestored(leap.to()))
+        .findFirst()
+        .map(leap -> new ClusterKey(sealKey).restoredAt(leap.to() + 1).bytes())
+        .orElse(sealKey);
   }
 
   /** How many retries were dropped since this object was made. */
@@ -183,6 +191,12 @@ final class FeedState {
             leap(Leaps.target(position, wallMillis), List.of(), effects);
           }
         }
+        case LEAP_PAST -> {
+          long seen = in.varlong();
+          if (!restored) {
+            leap(Leaps.targetPast(seen, position, wallMillis), List.of(), effects);
+          }
+        }
         case RULES -> adopt(Rules.read(in), effects);
       }
     }
@@ -205,6 +219,7 @@ final class FeedState {
         admission.liftAllowance();
       }
     }
+    sealKey = next.nameOldRestores() ? sealKey() : sealKey;
     keys.resize(next.retryWindow());
     rules = next;
     if (entersOldLeaps) {

@@ -18,6 +18,9 @@ final class Leaps {
   /** 99 days of the clock, and further than eight forced recoveries went under older rules. */
   private static final long STRIDE = 16 * OLD_STRIDE;
 
+  /** How far a history may have gone beyond what a node saw of it: a minute of the clock. */
+  private static final long UNSEEN_POSITIONS = 60_000 * POSITIONS_A_MILLI;
+
   private Leaps() {}
 
   /**
@@ -28,6 +31,17 @@ final class Leaps {
   static long target(long position, long nowMillis) {
     long clock = POSITIONS_A_MILLI * Math.max(0, nowMillis - EPOCH_MILLIS);
     return clock + STRIDE * (Math.max(0, position - clock) / STRIDE + 1);
+  }
+
+  /** The same, but a node that has seen further shows that the clock is set back. */
+  static long targetPast(long seen, long position, long nowMillis) {
+    long target = target(position, nowMillis);
+    return seen < target ? target : seen + UNSEEN_POSITIONS;
+  }
+
+  /** Whether a leap from before {@link Rules#leapByClock} was a restore's. */
+  static boolean isOldRestored(long target) {
+    return target % OLD_STRIDE != 0;
   }
 
   /** For an entry from before {@link Rules#leapByClock}. */

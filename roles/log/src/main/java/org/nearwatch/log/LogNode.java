@@ -34,6 +34,7 @@ public final class LogNode implements Node {
   private final Rules rules;
   private final PresenceBoard board;
   private final List<String> otherLogs;
+  private final List<NodeSpec> logsElsewhere;
   private final DiskSpace space;
   private final RaftRetention backlog;
   private final Trimming trimming;
@@ -68,11 +69,13 @@ public final class LogNode implements Node {
             .map(NodeSpec::name)
             .filter(name -> !name.equals(self.name()))
             .toList();
+    logsElsewhere =
+        spec.withRole(Role.LOG).stream().filter(log -> !log.host().equals(self.host())).toList();
     space = new DiskSpace(env, spec, self, board);
     backlog = new RaftRetention(spec.settings());
     trimming = new Trimming(board);
     keeper = new Keeper(env, spec.settings(), peers, new Housekeeping());
-    escrow = new Escrow(env, peers, keeper, this::isAlone, this::noteCommitted);
+    escrow = new Escrow(env, peers, keeper, this::isAlone, this::farNode, this::noteCommitted);
     stored = new StoredTicks(env.loop(), keeper, escrow);
     readers = new FeedServer(env, stored);
     plans = new PlanServer(env);
@@ -146,6 +149,12 @@ public final class LogNode implements Node {
 
   private boolean isAlone() {
     return consensus.isAlone();
+  }
+
+  private @Nullable NodeSpec farNode() {
+    return logsElsewhere.size() == 1 && consensus.hasMember(logsElsewhere.getFirst().name())
+        ? logsElsewhere.getFirst()
+        : null;
   }
 
   private void noteCommitted(LogPoint point) {
@@ -233,7 +242,7 @@ public final class LogNode implements Node {
         gatherer.applied(entryId, end.endPosition());
         appliedAtMillis = env.loop().nowMillis();
         if (isReady() && sealKey.length > 0) {
-          plans.confirm(plan, planChecksum, sealKey, end.endPosition());
+          plans.confirm(plan, planChecksum, sealKey, end);
         }
       };
     }
@@ -275,7 +284,8 @@ public final class LogNode implements Node {
 
     @Override
     public byte[] leapEntry() {
-      return Entry.leap(env.loop().wallMillis(), rules);
+      NodeStatus furthest = board.furthest();
+      return Entry.leap(env.loop().wallMillis(), rules, furthest == null ? 0 : furthest.position());
     }
 
     @Override

@@ -84,7 +84,7 @@ final class PlanServer {
    * Called after each entry while this node is caught up, and only then: a node that starts from an
    * old plan might throw away copies that it holds under the present one.
    */
-  void confirm(Plan plan, int checksum, byte[] sealKey, long feedEnd) {
+  void confirm(Plan plan, int checksum, byte[] sealKey, Tick feedEnd) {
     standAt(plan.version());
     long now = loop.nowMillis();
     wholesSentByMillis = Math.max(wholesSentByMillis, now - WHOLE_BURST_MILLIS);
@@ -103,7 +103,8 @@ final class PlanServer {
           .bytes(sealKey)
           .varint(version)
           .i32(checksum)
-          .varint(feedEnd);
+          .varint(feedEnd.endPosition())
+          .i32(feedEnd.checksumAfter());
       followers.forEach(follower -> follower.owedWord = true);
       due.addAll(followers);
       serveSoon();

@@ -18,11 +18,12 @@ import org.nearwatch.core.wire.WireWriter;
  *     leap says where that began; with 4 a request that has stored something stores no more; with 5
  *     each surge has an allowance of its own; with 6 there is no allowance, every leap goes by the
  *     clock and has its gap in the plan, a restore makes another cluster, and a lost id can be
- *     unsubscribed
+ *     unsubscribed; with 7 a cluster that rules before 6 restored keeps a name of its own, and a
+ *     forced leap names a position to pass
  * @param retryWindow for how many records a retry key is remembered
  */
 record Rules(int version, int retryWindow) {
-  static final int VERSION = 6;
+  static final int VERSION = 7;
 
   private static final Format KNOWN = new Format("feed-rules", VERSION);
 
@@ -58,6 +59,10 @@ record Rules(int version, int retryWindow) {
 
   boolean unsubscribeLostIds() {
     return version > 5;
+  }
+
+  boolean nameOldRestores() {
+    return version > 6;
   }
 
   void write(WireWriter out) {

@@ -60,6 +60,15 @@ final class Witnesses {
     return agreedIndex;
   }
 
+  /** The last entry after which this one of the other nodes had the same digest, or -1. */
+  long agreedIndex(Address peer) {
+    return others.stream()
+        .filter(each -> each.peer.equals(peer))
+        .mapToLong(each -> each.sameAt)
+        .max()
+        .orElse(-1);
+  }
+
   /** A node whose digest differs from this one's, after an entry at which none agrees with it. */
   @Nullable Address disputant() {
     return others.stream().filter(Witness::disputes).map(each -> each.peer).findAny().orElse(null);
@@ -83,6 +92,7 @@ final class Witnesses {
     own.clear();
     agreedIndex = -1;
     others.forEach(each -> each.differsAt = -1);
+    others.forEach(each -> each.sameAt = -1);
     tellAll();
   }
 
@@ -131,6 +141,7 @@ final class Witnesses {
     final Address peer;
     long agreed = -1;
     long differsAt = -1;
+    long sameAt = -1;
 
     /** By term too: a log that an operator has forced on may use an index a second time. */
     private final NavigableMap<LogPoint, Long> digests = new TreeMap<>();
@@ -155,6 +166,7 @@ final class Witnesses {
       }
       if (ours.equals(theirs)) {
         agreedIndex = Math.max(agreedIndex, point.index());
+        sameAt = Math.max(sameAt, point.index());
       } else if (!disputes()) {
         differsAt = point.index();
       }

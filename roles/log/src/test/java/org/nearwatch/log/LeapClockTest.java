@@ -15,7 +15,8 @@ class LeapClockTest {
   private static final long NOW_MILLIS = 1_900_000_000_000L;
 
   @Test
-  @KnownBug("a leap on a machine whose clock is set before an earlier leap lands below it")
+  @KnownBug(
+      "a leap on a machine whose clock is set back lands below one that no running node has seen")
   void aLeapLandsPastAnEarlierOneThoughTheClockWasSetBack() {
     long first = positionAfterLeap(NOW_MILLIS);
     assertThat(positionAfterLeap(NOW_MILLIS + 60_000)).isGreaterThan(first);
@@ -27,7 +28,7 @@ class LeapClockTest {
     FeedState state = new FeedState(RULES, 0);
     state.apply(
         new LogPoint(1, state.applied().index() + 1),
-        Entry.leap(wallMillis, RULES),
+        Entry.leap(wallMillis, RULES, 0),
         new FeedState.Effects() {
           @Override
           public WireWriter verdicts(long entryId, int request) {

@@ -80,6 +80,22 @@ class LeapsTest {
     assertThat(key(forced(first)).name()).isEqualTo(key(first).name());
   }
 
+  @Test
+  void clustersThatOlderRulesRestoredHaveNamesOfTheirOwnWhichTheUpgradeKeeps() {
+    Rules old = new Rules(4, RULES.retryWindow());
+    FeedState origin = founded(old);
+    FeedState first = restored(origin, old);
+    nowMillis += 1000;
+    List<FeedState> clusters = List.of(origin, first, restored(origin, old));
+    assertThat(clusters).extracting(each -> key(each).name()).doesNotHaveDuplicates();
+
+    for (FeedState cluster : clusters) {
+      FeedState later = forcedTheOldWay(cluster);
+      apply(later, Entry.begin(1, nowMillis, RULES, 0).toBytes());
+      assertThat(key(forced(later)).name()).isEqualTo(key(cluster).name());
+    }
+  }
+
   private static ClusterKey key(FeedState state) {
     return new ClusterKey(state.sealKey());
   }
@@ -97,7 +113,7 @@ class LeapsTest {
   }
 
   private FeedState forced(FeedState from) {
-    return apply(copy(from), Entry.leap(nowMillis, RULES));
+    return apply(copy(from), Entry.leap(nowMillis, RULES, 0));
   }
 
   private FeedState forcedTheOldWay(FeedState from) {

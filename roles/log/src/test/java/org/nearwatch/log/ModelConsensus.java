@@ -68,13 +68,47 @@ public final class ModelConsensus {
 
   /** Commits an entry as an operator's forced recovery does. */
   public void leap() {
-    commit(Entry.leap(world.nowMillis(), Rules.proposed(Settings.DEFAULTS)));
+    commit(Entry.leap(world.nowMillis(), Rules.proposed(Settings.DEFAULTS), 0));
+  }
+
+  /** The same, by the clock of the running node at this address, and what that has heard. */
+  public void leapAt(Address survivor) {
+    commit(members.get(survivor).replica.leapEntry());
   }
 
   /** Forgets committed entries, as the loss of two disks does. No node may be running. */
   public void loseFrom(long index) {
     log.subList((int) (index - firstIndex), log.size()).clear();
     uncommitted.clear();
+  }
+
+  /** The committed entries as of some moment. */
+  public static final class Image {
+    private final long firstIndex;
+    private final List<Committed> entries;
+
+    private Image(long firstIndex, List<Committed> entries) {
+      this.firstIndex = firstIndex;
+      this.entries = List.copyOf(entries);
+    }
+
+    /** Of a log whose nodes have been restored from a backup. */
+    public static Image restored() {
+      return new Image(Restoration.POINT.index() + 1, List.of());
+    }
+  }
+
+  public Image image() {
+    return new Image(firstIndex, log);
+  }
+
+  /** Goes on from an image, in later terms than all so far. No node may be running. */
+  public void goBackTo(Image image) {
+    firstIndex = image.firstIndex;
+    log.clear();
+    log.addAll(image.entries);
+    uncommitted.clear();
+    term = Math.max(term, Restoration.POINT.term()) + 1;
   }
 
   /** Has a node told that its disk is slow, or no longer so. It is not held back. */
@@ -257,6 +291,11 @@ public final class ModelConsensus {
     @Override
     public boolean isAlone() {
       return size == 1;
+    }
+
+    @Override
+    public boolean hasMember(String node) {
+      return true;
     }
 
     @Override

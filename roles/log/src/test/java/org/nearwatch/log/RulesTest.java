@@ -100,7 +100,7 @@ class RulesTest {
 
     assertThatThrownBy(() -> replay.apply(entry))
         .isInstanceOf(Format.UnknownVersionException.class)
-        .hasMessage("feed-rules version 7 is unknown: this release reads version 6");
+        .hasMessage("feed-rules version 8 is unknown: this release reads version 7");
   }
 
   private static byte[] naming(Rules rules) {

@@ -47,8 +47,11 @@ final class Revival {
 
   /** The copy's route has been refused, and it has stopped. */
   void onRefused(Copy copy) {
-    if (copy.lastStep != null) {
-      requireSameFeed(copy.lastStep);
+    // Under positions that were used again, the stored bodies are wrong for every copy. Only a
+    // start, with its HistoryCheck, sorts that out.
+    FeedMark.Point seen = copy.lastStep;
+    if (seen != null) {
+      var _ = FeedCheck.orStop(env, logs, seen.position(), seen.checksum(), () -> {});
     }
     // A checkpoint that becomes exact only in a history which is lost would be refused again.
     if (copy.basis.stream().allMatch(each -> each.exactAt() <= copy.position)) {
@@ -58,30 +61,6 @@ final class Revival {
     if (copy.position > copy.durablePosition) {
       attempt(copy);
     }
-  }
-
-  /**
-   * If the log has used positions again, the bodies that are stored under them are wrong for every
-   * copy. Only a start, with its {@link HistoryCheck}, sorts that out.
-   */
-  private void requireSameFeed(FeedMark.Point seen) {
-    FeedCheck.Listener listener =
-        new FeedCheck.Listener() {
-          @Override
-          public void onCompared(boolean same) {
-            if (!same) {
-              throw new IllegalStateException(
-                  ("the log has lost acknowledged writes: at position %d it has another feed than"
-                          + " this node has seen. Start this node again, and if that repeats, on an"
-                          + " empty folder")
-                      .formatted(seen.position()));
-            }
-          }
-
-          @Override
-          public void onGone(long oldestPosition) {}
-        };
-    var _ = new FeedCheck(env, logs, seen.position(), seen.checksum(), listener);
   }
 
   private void attempt(Copy copy) {

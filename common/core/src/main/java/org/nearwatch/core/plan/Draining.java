@@ -55,7 +55,7 @@ public final class Draining {
           .filter(other -> !canStandIn(roster, other))
           .forEach(other -> obstacles.add(other.name() + " must be ready, and not draining"));
       if (Hosts.of(others).size() == 1 && Hosts.of(plan.withRole(role)).size() > 1) {
-        obstacles.add("the other log nodes share a host, so new writes would be on that one alone");
+        obstacles.add("the other log nodes share a host, so they acknowledge no write without it");
       }
     } else if (others.stream().noneMatch(other -> canStandIn(roster, other))) {
       obstacles.add("another " + role.label() + " must be ready, and not draining");

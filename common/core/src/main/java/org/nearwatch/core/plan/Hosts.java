@@ -42,7 +42,7 @@ public final class Hosts {
   }
 
   /**
-   * The host that can acknowledge a write alone, in a cluster on several hosts. Log nodes that are
+   * The host that has most of the log nodes, in a cluster on several hosts. Log nodes that are
    * on loopback with no label show that there is one machine, whatever the other nodes' labels.
    */
   static Optional<String> withMostLogNodes(Plan plan) {

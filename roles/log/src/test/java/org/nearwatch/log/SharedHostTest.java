@@ -1,0 +1,68 @@
+package org.nearwatch.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nearwatch.log.Samples.posts;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.testkit.SimDisk;
+import org.nearwatch.testkit.SimWorld;
+
+/** Log nodes that share a host. */
+class SharedHostTest {
+  private final SimWorld world = new SimWorld(1);
+  private SimLog log;
+
+  @Test
+  void noWriteIsAcknowledgedThatOnlyOneOfTwoHostsHas() {
+    start("a", "a", "b");
+    NodeSpec far = log.specs().getLast();
+    world.node(far.address()).kill();
+
+    assertThat(takesAWrite()).isFalse();
+    assertThat(log.status(log.leaders().getFirst()).troubles().toString()).contains("log-3");
+
+    world.node(far.address()).replaceDisk(new SimDisk());
+    log.start(far);
+    log.awaitReady();
+    assertThat(takesAWrite()).isTrue();
+    assertThat(log.status(log.awaitReady()).troubles()).isEmpty();
+  }
+
+  @Test
+  void eitherOfTheTwoThatShareAHostMayBeDown() {
+    start("a", "a", "b");
+    world.node(log.addresses().getFirst()).kill();
+
+    assertThat(takesAWrite()).isTrue();
+  }
+
+  @Test
+  void onOneHostAnyTwoWillDo() {
+    start("a", "a", "a");
+    world.node(log.addresses().getLast()).kill();
+
+    assertThat(takesAWrite()).isTrue();
+  }
+
+  private boolean takesAWrite() {
+    return log.append(posts("at " + world.nowMillis(), 1)).getFirst().isInFeed();
+  }
+
+  private void start(String... hosts) {
+    List<NodeSpec> nodes = new ArrayList<>();
+    for (String host : hosts) {
+      String name = "log-" + (nodes.size() + 1);
+      nodes.add(new NodeSpec(name, Role.LOG, host, new Address(name, 7000), 0));
+    }
+    log = new SimLog(world, new ClusterSpec(nodes, Settings.DEFAULTS));
+    log.awaitReady();
+    assertThat(takesAWrite()).isTrue();
+  }
+}
