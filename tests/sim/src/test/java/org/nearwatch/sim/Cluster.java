@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.gateway.ChangeSink;
@@ -52,6 +53,7 @@ final class Cluster {
 
   private final Limits limits;
   private final Dice edits;
+  private final UnaryOperator<Settings> fixed;
   private final Map<NodeSpec, Node> nodes = new HashMap<>();
   private final Map<NodeSpec, List<Streamer>> streamers = new HashMap<>();
   private int streams;
@@ -59,13 +61,19 @@ final class Cluster {
   private final Map<Role, List<NodeSpec>> byRole = new EnumMap<>(Role.class);
 
   Cluster(SimWorld world, Dice dice) {
+    this(world, dice, UnaryOperator.identity());
+  }
+
+  /** {@code fixed} has the last word on all settings that are drawn. */
+  Cluster(SimWorld world, Dice dice, UnaryOperator<Settings> fixed) {
     this.world = world;
+    this.fixed = fixed;
     List<NodeSpec> specs = new ArrayList<>(SimLog.threeNodes());
     add(specs, Role.GATEWAY, 2);
     add(specs, Role.ROUTER, dice.of(1, 2, 2, 2, 3));
     add(specs, Role.MATCHER, dice.of(3, 3, 4, 5));
     add(specs, Role.PLANNER, 2);
-    Settings settings = restless(dice);
+    Settings settings = fixed.apply(restless(dice));
     limits =
         dice.oneIn(2)
             ? Limits.DEFAULT
@@ -128,7 +136,8 @@ final class Cluster {
   private Settings edited() {
     Settings common = spec.settings();
     long window = common.get(Setting.RETRY_WINDOW_POSITIONS) * edits.of(1, 2, 10);
-    return restless(edits)
+    return fixed
+        .apply(restless(edits))
         .with(Setting.RETRY_WINDOW_POSITIONS, window)
         .with(Setting.COPIES, common.get(Setting.COPIES));
   }
