@@ -1,6 +1,6 @@
 # After a forced recovery, a matcher could wait for ever for a plan that was lost
 
-**Found by** `HistoriesTest`, in seed 10 of its first run.
+**Found by** `RecoveriesTest`, in seed 10 of its first run.
 
 **How it showed.** All matchers stopped for a lost plan, as they should, and were started again. None loaded a checkpoint or said why, and no group had a live copy.
 
@@ -9,6 +9,6 @@ the matcher heard the new plan. So a checkpoint from past the leap named a versi
 
 **Fix.** A checkpoint names its plan by position. No two histories share one, and the gaps say whether it was lost.
 
-**Test.** `HistoriesTest`.
+**Test.** `RecoveriesTest`.
 
 **Cost.** None. The version in an older checkpoint is read as a position, which it never exceeds, so it guards less until that is replaced.

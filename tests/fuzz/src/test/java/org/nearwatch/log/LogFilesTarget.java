@@ -46,7 +46,7 @@ public final class LogFilesTarget implements Target {
     Disk disk = new SimDisk();
     Ledger ledger = Ledger.create(disk, SETTINGS, 0);
     apply(ledger, entry(1, Samples.firstPlan().toRecord()));
-    apply(ledger, Entry.leap(0, Rules.proposed(Settings.DEFAULTS)));
+    apply(ledger, Entry.leap(0, Rules.proposed(Settings.DEFAULTS), 0));
     write(ledger, 2);
     Checkpoint checkpoint = ledger.describe();
     WireWriter files = new WireWriter();
@@ -95,7 +95,7 @@ public final class LogFilesTarget implements Target {
     Ledger ledger = keeper.ledger();
     if (ledger != null) {
       write(ledger, 7);
-      Escrow escrow = new Escrow(env, List.of(), keeper, () -> true, _ -> {});
+      Escrow escrow = new Escrow(env, List.of(), keeper, () -> true, () -> null, _ -> {});
       escrow.hold(0, () -> {});
       StoredTicks stored = new StoredTicks(env.loop(), keeper, escrow);
       stored.read(stored.oldestPosition(), 1 << 10, _ -> {});

@@ -42,8 +42,8 @@ public final class Hosts {
   }
 
   /**
-   * The host that has most of the log nodes, in a cluster on several hosts. Log nodes that are
-   * on loopback with no label show that there is one machine, whatever the other nodes' labels.
+   * The host that has most of the log nodes, in a cluster on several hosts. Log nodes that are on
+   * loopback with no label show that there is one machine, whatever the other nodes' labels.
    */
   static Optional<String> withMostLogNodes(Plan plan) {
     List<Member> logs = plan.withRole(Role.LOG);

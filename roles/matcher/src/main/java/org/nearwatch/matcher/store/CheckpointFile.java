@@ -25,7 +25,8 @@ final class CheckpointFile {
 
   private CheckpointFile() {}
 
-  static Checkpoint write(Disk disk, String name, Snapshot snapshot, long planPosition, long leaptTo)
+  static Checkpoint write(
+      Disk disk, String name, Snapshot snapshot, long planPosition, long leaptTo)
       throws IOException {
     PositionList bodies = PositionList.of(snapshot.bodies());
     WireWriter head = FORMAT.write(new WireWriter());

@@ -10,7 +10,7 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 
 /** Restores and forced recoveries in any order, each from any earlier backup or disk. */
-class HistoriesTest {
+class RecoveriesTest {
   private static final int LEAPS = 5;
 
   private final List<Histories.Image> backups = new ArrayList<>();
@@ -23,11 +23,11 @@ class HistoriesTest {
   private Cluster cluster;
 
   static LongStream seeds() {
-    long first = Long.getLong("histories.first", 1);
-    return LongStream.range(first, first + Long.getLong("histories.seeds", 12));
+    long first = Long.getLong("recoveries.first", 1);
+    return LongStream.range(first, first + Long.getLong("recoveries.seeds", 12));
   }
 
-  @ParameterizedTest(name = "-Dhistories.first={0} -Dhistories.seeds=1")
+  @ParameterizedTest(name = "-Drecoveries.first={0} -Drecoveries.seeds=1")
   @MethodSource("seeds")
   void everyAnswerIsTrueOfTheHistoryThatItsPositionIsIn(long seed) throws IOException {
     run = new Histories(seed);
