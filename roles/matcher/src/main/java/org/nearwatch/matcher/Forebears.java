@@ -13,11 +13,15 @@ import org.nearwatch.core.plan.Plan;
  *
  * <p>Such a copy may go when each heir has a checkpoint here or, if it is given to others only, is
  * safe with one of them. Replaying to the end would drop the heirs on just those grounds.
+ *
+ * <p>A copy that cannot return is kept too, since it may have the last of some body. For that it is
+ * enough that each heir has been safe once, so a plan that keeps changing does not hold it.
  */
 final class Forebears {
   private final String self;
   private final Copies copies;
   private final Set<Integer> safeElsewhere = new HashSet<>();
+  private final Set<Integer> onceSafe = new HashSet<>();
   private Plan plan = Plan.EMPTY;
 
   Forebears(String self, Copies copies) {
@@ -29,6 +33,7 @@ final class Forebears {
   void follow(Plan latest) {
     plan = latest;
     safeElsewhere.clear();
+    onceSafe.retainAll(plan.groups().keySet());
   }
 
   void onSafeElsewhere(int group) {
@@ -44,14 +49,20 @@ final class Forebears {
   }
 
   List<Copy> needless() {
-    return all().stream()
+    List<Copy> all = all();
+    if (all.isEmpty()) {
+      onceSafe.clear();
+    } else {
+      plan.groups().values().stream().filter(this::isSafe).forEach(each -> onceSafe.add(each.id()));
+    }
+    return all.stream()
         .filter(copy -> plan.groups().values().stream().noneMatch(group -> isKeptFor(copy, group)))
         .toList();
   }
 
   private List<Copy> all() {
     return copies.all().stream()
-        .filter(copy -> copy.mayReturn())
+        .filter(Copy::isBroken)
         .filter(copy -> copy.group < plan.nextGroupId() && !plan.groups().containsKey(copy.group))
         .toList();
   }
@@ -60,10 +71,14 @@ final class Forebears {
     if (group.id() < copy.group || group.bornAt() < copy.position) {
       return false;
     }
+    return !isSafe(group) && (copy.mayReturn() || !onceSafe.contains(group.id()));
+  }
+
+  private boolean isSafe(Group group) {
     if (group.holder(self) == null) {
-      return !safeElsewhere.contains(group.id());
+      return safeElsewhere.contains(group.id());
     }
     Copy heir = copies.get(group.id());
-    return heir == null || !heir.isUsable() || !heir.hasOwnCheckpoint;
+    return heir != null && heir.isUsable() && heir.hasOwnCheckpoint;
   }
 }

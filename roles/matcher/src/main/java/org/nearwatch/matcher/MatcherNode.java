@@ -144,6 +144,7 @@ public final class MatcherNode implements Node {
               room.diskShares(live))
           .comingGroups(reconciler.comingGroups())
           .figure("copies_lacking", lacking.size())
+          .figure("copies_lending", reconciler.lending())
           .figure("copies_rebuilt_total", reconciler.rebuilder().rebuiltCount())
           .figure("copies_fetched_total", reconciler.fetcher().fetched());
     }

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
  *   usable    given to this matcher   it runs
  *   usable    retired, or too new     it runs, and the feed says what becomes of it
  *   usable    given to others only    it runs until one of them says that it has the group
+ *   broken    not given to this one   its files stay as long, or see Forebears, and lend their bodies
  *   nothing   given to this matcher   wait for an ancestor, else fetch, else rebuild from the feed
  * </pre>
  */
@@ -142,6 +143,15 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
     return Stream.concat(here, rebuilder.underWay().stream()).mapToInt(id -> id).toArray();
   }
 
+  /** How many copies are out of service and no longer its own, and may have what no holder has. */
+  long lending() {
+    return copies.all().stream()
+        .filter(copy -> copy.isBroken() && copy.group < plan.nextGroupId())
+        .map(copy -> plan.groups().get(copy.group))
+        .filter(group -> group == null || group.holder(self) == null)
+        .count();
+  }
+
   /** The bodies that copies and rebuilds need beyond those that checkpoints name. */
   Claims claims() {
     return new Claims(
@@ -188,7 +198,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
         }
       }
 
-      if (copy.isBroken() && !copy.mayReturn() && known && !mine && !remnants.isRemnant(copy)) {
+      if (copy.isBroken() && copy.basis.isEmpty() && known && !mine) {
         copies.remove(copy);
       } else if (group != null && !mine) {
         spares.add(group);

@@ -35,6 +35,7 @@ final class Remnants {
   private final Storage storage;
   private final Copies copies;
   private final Set<Integer> loading = new HashSet<>();
+  private final Set<String> damaged = new HashSet<>();
   private Plan plan = Plan.EMPTY;
 
   Remnants(String self, Storage storage, Copies copies) {
@@ -72,7 +73,7 @@ final class Remnants {
     return remnant == null
         ? null
         : storage.checkpoints().stream()
-            .filter(each -> each.group() == remnant.source())
+            .filter(each -> each.group() == remnant.source() && !damaged.contains(each.file()))
             .filter(each -> each.position() == remnant.position() && isOfThisFeed(each))
             .findFirst()
             .orElse(null);
@@ -87,7 +88,7 @@ final class Remnants {
   }
 
   /** Whether a copy that is out of service has a remnant of a group of the plan. */
-  boolean isRemnant(Copy copy) {
+  private boolean isRemnant(Copy copy) {
     Group group = plan.groups().get(copy.group);
     if (group == null || copy.isUsable() || copy.basis.size() != 1) {
       return false;
@@ -137,9 +138,7 @@ final class Remnants {
           loading.remove(group);
           if (failure.damaged()) {
             LOG.warn("group {} cannot be rescued here: {}", group, failure.words());
-            if (copies.contains(copy) && copy.isBroken()) {
-              copies.remove(copy);
-            }
+            damaged.add(checkpoint.file());
           } else {
             copy.setback = Copy.Setback.UNREADABLE;
           }

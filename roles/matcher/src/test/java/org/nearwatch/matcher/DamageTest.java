@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.plan.Step;
@@ -176,6 +178,38 @@ class DamageTest {
     disk("m1").failReads(null);
 
     cluster.assertExact();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"moved", "split", "head damaged"})
+  void anOutdatedCopyKeepsItsBodiesUntilTheHoldersHaveThem(String meanwhile) throws IOException {
+    restartAtRest();
+    cluster.node("m2").kill();
+    rot("m1", 0);
+    for (int group : List.of(1, 2)) {
+      cluster.change(new Step.DropCopy(group, "m2", false));
+      if (meanwhile.equals("split")) {
+        cluster.split(group, 2);
+      }
+    }
+    if (meanwhile.equals("head damaged")) {
+      cluster.files("m2", "checkpoint").forEach(file -> disk("m2").flipBit(file, 20, 0));
+    }
+    cluster.setLoaded(true);
+    cluster.world.runFor(10_000);
+    cluster.awaitTrimmed(cluster.history.position());
+    cluster.readAll("m1");
+
+    cluster.world.network().cut(BackEnd.address("m1"), BackEnd.address("m2"));
+    cluster.start("m2");
+    cluster.world.runFor(10_000);
+    cluster.restartOn("m2", disk("m2"));
+    cluster.world.runFor(10_000);
+    long lending = cluster.figure("m2", "copies_lending");
+    cluster.world.network().heal();
+    cluster.assertExact();
+    assertThat(lending).isEqualTo(2);
+    cluster.await("its bodies to go", () -> cluster.files("m2", "bodies").isEmpty());
   }
 
   @Test

@@ -41,6 +41,8 @@ public final class Draining {
     Roster.Sighting own = roster.get(name);
     if (held == 0 && own != null && own.up()) {
       int spares = own.status().liveGroups().length + own.status().comingGroups().length;
+      spares =
+          Math.max(spares, own.status().figures().getOrDefault("copies_lending", 0.0).intValue());
       if (spares > 0) {
         obstacles.add("it still has " + spares + " groups that no other matcher has whole");
       }

@@ -49,6 +49,10 @@ class DrainingTest {
     roster.sightings().put("a", new Roster.Sighting(status.build(), 0));
     assertThat(obstacles("a")).singleElement().asString().contains("no other matcher has whole");
 
+    status.liveGroups(new int[0]).figure("copies_lending", 1);
+    roster.sightings().put("a", new Roster.Sighting(status.build(), 0));
+    assertThat(obstacles("a")).hasSize(1);
+
     hear("a", false, 0);
     assertThat(obstacles("a")).isEmpty();
   }

@@ -23,7 +23,8 @@ public record Checkpoint(
     PositionList bodies,
     long fileBytes) {
   /**
-   * Stands in for a file whose head cannot be read, and which so may be of any group and position.
+   * Stands in for a file whose head is damaged or cannot be read, and which so may be of any group
+   * and position.
    *
    * @param number below 1, which no group's is
    */

@@ -87,11 +87,8 @@ public final class Storage {
         } else if (names.isDraft(name) || segmentNames.isDraft(name)) {
           useless.add(name);
         }
-      } catch (MalformedException e) {
-        LOG.warn("{} is damaged, and will be replaced from a copy: {}", name, e.getMessage());
-        useless.add(name);
-      } catch (IOException e) {
-        LOG.warn("{} cannot be read, and is tried again: {}", name, e.toString());
+      } catch (IOException | MalformedException e) {
+        LOG.warn("{} cannot be read, and is kept until it is replaced: {}", name, e.toString());
         Checkpoint unknown = Checkpoint.unknown(name, -newest.size());
         newest.put(unknown.group(), unknown);
       }

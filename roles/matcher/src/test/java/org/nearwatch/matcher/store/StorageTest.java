@@ -516,7 +516,8 @@ class StorageTest {
       node.disk().writeAtomically(name, file, file.length);
 
       storage = open();
-      refused += storage.checkpoints().isEmpty() || storage.bodies().count() == 0 ? 1 : 0;
+      refused +=
+          storage.checkpoints().getFirst().isUnknown() || storage.bodies().count() == 0 ? 1 : 0;
       compact(3);
     }
     assertThat(refused).isBetween(500, 1999);
@@ -583,7 +584,7 @@ class StorageTest {
     }
     List<String> states = new ArrayList<>();
     for (Checkpoint checkpoint : storage.checkpoints()) {
-      assertThat(checkpoint.position()).isEqualTo(3);
+      assertThat(checkpoint.position()).isEqualTo(checkpoint.isUnknown() ? 0 : 3);
       storage.load(checkpoint, WireReader::string, states::add, _ -> {});
     }
     world.runFor(10);
