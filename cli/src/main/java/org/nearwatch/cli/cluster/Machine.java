@@ -1,5 +1,7 @@
 package org.nearwatch.cli.cluster;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -8,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Nearwatch;
 import org.nearwatch.client.NearwatchException;
@@ -28,7 +31,7 @@ final class Machine {
 
   private Machine() {}
 
-  /** Starts a whole cluster on loopback, and returns its gateways' URLs once it is healthy. */
+  /** Starts a whole cluster on loopback, and returns its gateways' URLs once it serves. */
   static List<String> startLocal(Path dir, LocalLayout layout, @Nullable Path keys)
       throws IOException, InterruptedException {
     Path description = dir.resolve("description.json");
@@ -112,7 +115,9 @@ final class Machine {
     }
     try (Nearwatch client = settings.connect()) {
       long complainAt = System.nanoTime() + COMPLAIN_AFTER.toNanos();
-      for (String problem = problem(client); problem != null; problem = problem(client)) {
+      for (String problem = problem(client, processes);
+          problem != null;
+          problem = problem(client, processes)) {
         processes.requireAlive();
         if (System.nanoTime() - complainAt > 0) {
           System.err.println("still waiting: " + problem);
@@ -123,15 +128,29 @@ final class Machine {
     }
   }
 
-  private static @Nullable String problem(Nearwatch client) throws InterruptedException {
+  private static @Nullable String problem(Nearwatch client, NodeProcesses processes)
+      throws InterruptedException {
     try {
       JsonNode cluster = client.call("GET", "/v1/cluster");
-      return cluster.path("healthy").asBoolean()
+      return cluster.path("healthy").asBoolean() || lacksOnlyOthersNodes(cluster, processes)
           ? null
           : String.join(
               "; ", cluster.path("problems").valueStream().map(JsonNode::asText).toList());
     } catch (NearwatchException e) {
       return String.valueOf(e.getMessage());
     }
+  }
+
+  /** A node that joined by its own options is not this command's to start, or to wait for. */
+  private static boolean lacksOnlyOthersNodes(JsonNode cluster, NodeProcesses processes) {
+    Set<String> own =
+        processes.listings().stream().map(NodeProcesses.Listing::name).collect(toSet());
+    List<JsonNode> nodes = cluster.path("nodes").valueStream().toList();
+    List<JsonNode> unready =
+        nodes.stream().filter(node -> !node.path("ready").asBoolean()).toList();
+    return !unready.isEmpty()
+        && unready.stream()
+            .noneMatch(
+                node -> node.path("up").asBoolean() || own.contains(node.path("name").asText()));
   }
 }
