@@ -72,6 +72,7 @@ public final class FeedWriter {
   private final SequencedMap<Long, Request> unsent = new LinkedHashMap<>();
   private final Map<Long, Request> sent = new LinkedHashMap<>();
   private final StallDetector arrivals = new StallDetector();
+  private final Pauses pauses;
   private final long ownKeyCheck;
   private List<LongConsumer> barriers = new ArrayList<>();
   private @Nullable Link leader;
@@ -89,6 +90,7 @@ public final class FeedWriter {
   public FeedWriter(Env env, List<Address> logs) {
     loop = env.loop();
     nextBarrierAtMillis = loop.nowMillis();
+    pauses = new Pauses(loop.nowMillis());
     nextWrite = loop.random().nextLong();
     ownKeyCheck = Fingerprint.check(loop.random().nextInt(1 << 16), 0);
     for (Address log : logs) {
@@ -164,6 +166,18 @@ public final class FeedWriter {
         && loop.nowMillis() >= request.deadlineMillis - GIVE_UP_MILLIS + waitMillis;
   }
 
+  /**
+   * Whether a write that this process first saw so long ago may have waited through a long pause of
+   * it. Its caller may then have stored it by another way, so it must be refused.
+   */
+  public boolean mayBeAbandoned(long ageMillis) {
+    return pauses.mayHaveHeld(loop.nowMillis() - ageMillis, loop.nowMillis());
+  }
+
+  private boolean mayBeAbandoned(Request request) {
+    return !request.isBarrier() && pauses.mayHaveHeld(request.batch.begunMillis, loop.nowMillis());
+  }
+
   public long queuedBytes() {
     return queuedBytes;
   }
@@ -191,7 +205,7 @@ public final class FeedWriter {
   }
 
   private void begin(List<Write> writes, @Nullable String refusal, Consumer<Batch> done) {
-    Batch batch = new Batch(writes, refusal, closed, done);
+    Batch batch = new Batch(writes, refusal, closed, loop.nowMillis(), done);
     queuedBytes += batch.bytes;
     enqueueNext(batch);
   }
@@ -234,8 +248,11 @@ public final class FeedWriter {
   private void pump() {
     var waiting = unsent.values().iterator();
     while (leader != null && !leaderBusy && sentBytes < MAX_SENT_BYTES && waiting.hasNext()) {
-      send(waiting.next(), leader);
-      waiting.remove();
+      Request request = waiting.next();
+      if (!mayBeAbandoned(request)) {
+        send(request, leader);
+        waiting.remove();
+      }
     }
   }
 
@@ -274,11 +291,14 @@ public final class FeedWriter {
 
   private void sweep() {
     long now = loop.nowMillis();
+    pauses.beat(now);
     lines.forEach(line -> line.watch(now, lines));
     List<Request> all = new ArrayList<>(sent.values());
     all.addAll(unsent.values());
     for (Request request : all) {
-      if ((now >= request.deadlineMillis || isCrowdedOut(request, MOST_WAIT_MILLIS))
+      if ((now >= request.deadlineMillis
+              || isCrowdedOut(request, MOST_WAIT_MILLIS)
+              || mayBeAbandoned(request))
           && take(request.id) != null) {
         fail(request.batch, Status.UNKNOWN);
       }
@@ -440,12 +460,19 @@ public final class FeedWriter {
     final List<Write> writes;
     final @Nullable String refusal;
     final Closed closed;
+    final long begunMillis;
     final List<Outcome> outcomes;
     final Consumer<Batch> done;
     final long bytes;
     long end;
 
-    Batch(List<Write> writes, @Nullable String refusal, Closed closed, Consumer<Batch> done) {
+    Batch(
+        List<Write> writes,
+        @Nullable String refusal,
+        Closed closed,
+        long begunMillis,
+        Consumer<Batch> done) {
+      this.begunMillis = begunMillis;
       this.refusal = refusal;
       this.closed = closed;
       this.writes = writes;

@@ -11,10 +11,14 @@ import static org.nearwatch.log.Samples.subscribe;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Loop;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
@@ -29,7 +33,9 @@ class ResendTest {
   private final SimLog log =
       new SimLog(world, Settings.DEFAULTS.with(Setting.RETRY_WINDOW_POSITIONS, WINDOW));
   private final NodeSpec leader = log.awaitReady();
-  private final FeedWriter writer = new FeedWriter(world.node(CLIENT).boot(), log.addresses());
+  private final Env env = world.node(CLIENT).boot();
+  private final Loop loop = env.loop();
+  private final FeedWriter writer = new FeedWriter(env, log.addresses());
 
   @Test
   void trapAWriteThatWasTurnedAwayIsNotStoredAfterThoseThatFollowedIt() {
@@ -62,6 +68,29 @@ class ResendTest {
 
     assertThat(log.append(List.of(post("p0"), post("new"))))
         .containsExactly(new Outcome(DUPLICATE, 1, null), stored(attempts + 1));
+  }
+
+  /** The caller gave up, and stored the write elsewhere, while its first try lay in the writer. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriterThatWakesFromALongPauseStoresNothingThatWaitedForIt(boolean readAfterWaking) {
+    world.await("a leader", 1000, writer::hasLeader);
+    List<Outcome> outcomes = new ArrayList<>();
+    Runnable firstTry = () -> writer.append(List.of(post("a")), outcomes::addAll);
+    loop.schedule(1, () -> loop.schedule(readAfterWaking ? 300 : 0, firstTry));
+    world.node(CLIENT).setPaused(true);
+    world.runFor(10_000);
+    assertThat(log.append(List.of(post("a")))).containsExactly(stored(1));
+    log.append(posts("p", WINDOW + 1));
+
+    world.node(CLIENT).setPaused(false);
+    world.await("the outcome", 5000, () -> !outcomes.isEmpty());
+    world.runFor(2000);
+
+    assertThat(outcomes).containsExactly(new Outcome(UNKNOWN, 0, null));
+    writer.append(List.of(post("b")), outcomes::addAll);
+    world.await("the next", 5000, () -> outcomes.size() == 2);
+    assertThat(outcomes.getLast()).isEqualTo(stored(WINDOW + 3));
   }
 
   private List<Outcome> resend(List<Write> writes, Runnable meanwhile) {

@@ -52,6 +52,7 @@ final class Exchange {
 
   private final Connection connection;
   private final Shared shared;
+  private final long askedNanos = System.nanoTime();
   private @Nullable Endpoint endpoint;
   private @Nullable Body body;
   private Function<String, Problem> tooLong = Problem::invalid;
@@ -70,6 +71,11 @@ final class Exchange {
 
   Channel channel() {
     return connection.channel();
+  }
+
+  /** The time since its head was read. Safe on any thread. */
+  long ageMillis() {
+    return (System.nanoTime() - askedNanos) / 1_000_000;
   }
 
   Outlet outlet() {

@@ -114,7 +114,8 @@ final class OperatorCalls {
                 .map(id -> (int) Query.parse("a group", id, 1, Integer.MAX_VALUE))
                 .distinct()
                 .toList();
-    exchange.onNode(
+    order(
+        exchange,
         () ->
             node.giveUp(
                 named,
@@ -141,7 +142,8 @@ final class OperatorCalls {
   }
 
   private void change(Exchange exchange, Function<Plan, Step> edit) {
-    exchange.onNode(
+    order(
+        exchange,
         () ->
             node.changePlan(
                 edit.andThen(List::of),
@@ -150,6 +152,18 @@ final class OperatorCalls {
                   exchange.answer(200, Exchange.JSON, out.toBytes());
                 },
                 exchange::fail));
+  }
+
+  /** An order has no key, so one that its caller has given up could undo a later one. */
+  private void order(Exchange exchange, Runnable carryOut) {
+    exchange.onNode(
+        () -> {
+          Problem old = node.refusalOfOld(exchange.ageMillis());
+          if (old != null) {
+            throw old;
+          }
+          carryOut.run();
+        });
   }
 
   private static Member member(Plan plan, String name) {

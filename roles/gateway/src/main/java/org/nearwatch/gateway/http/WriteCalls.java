@@ -209,7 +209,8 @@ final class WriteCalls {
                 shared.metrics().acknowledged(outcomes, receivedNanos);
                 exchange.onEventLoop(() -> then.accept(outcomes));
               };
-          Problem busy = shared.node().write(writes, done);
+          Problem old = shared.node().refusalOfOld(exchange.ageMillis());
+          Problem busy = old != null ? old : shared.node().write(writes, done);
           if (busy != null) {
             exchange.onEventLoop(() -> full.accept(busy));
           }
