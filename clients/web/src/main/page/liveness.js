@@ -98,7 +98,7 @@ export class Liveness {
 
   #settle() {
     for (const { atMs } of this.#ahead.filter(({ position }) => position <= this.#position)) {
-      this.#currentAtMs = Math.max(this.#currentAtMs, atMs);
+      this.#currentAtMs = atMs;
       this.#proven = true;
     }
     this.#ahead = this.#ahead.filter(({ position }) => position > this.#position);
@@ -106,7 +106,8 @@ export class Liveness {
   }
 
   #show() {
-    const isStale = Boolean(this.#id && (this.#broken || Date.now() - this.#currentAtMs > LIVE_MS));
+    // The wall clock, since it also runs while the machine sleeps. One that was set back proves nothing.
+    const isStale = Boolean(this.#id && (this.#broken || Math.abs(Date.now() - this.#currentAtMs) > LIVE_MS));
     byId("matches").classList.toggle("stale", isStale);
     if (isStale) {
       const cause = this.#broken?.cause || this.clusterProblem || this.#readFailure || "the cluster is behind";

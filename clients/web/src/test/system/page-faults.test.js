@@ -44,6 +44,18 @@ test("the page under faults", async (t) => {
       assert.equal(await page.inputValue("#pin"), "0.0000001, 0");
     });
 
+    await first.test("says that it is held up though the clock has been set back", async () => {
+      await watch("0.5, 0.5");
+      await page.evaluate(() => {
+        const now = Date.now;
+        Date.now = () => now() - 3_600_000;
+      });
+      await page.route(/\/v1\/subscriptions\/[^/]+$/, (route) => route.abort());
+      await shows("#link", "held up");
+      await page.unrouteAll({ behavior: "wait" });
+      await shows("#link", "live");
+    });
+
     await first.test("keeps a subscription that Stop could not end", async () => {
       const id = await watch("1, 1");
       await refuseUnsubscribes();
