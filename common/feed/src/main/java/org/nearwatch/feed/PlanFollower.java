@@ -2,8 +2,10 @@ package org.nearwatch.feed;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
@@ -11,6 +13,7 @@ import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.io.Redial;
 import org.nearwatch.core.plan.Losses;
+import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.record.Tick;
@@ -43,6 +46,8 @@ public final class PlanFollower {
   private long confirmedAt;
   private int confirmedChecksum;
   private @Nullable FeedCheck check;
+  private BooleanSupplier cutOff = () -> false;
+  private boolean relayed;
   private int turn;
   private long heardAtMillis;
   private long patienceMillis = SILENCE_MILLIS;
@@ -71,6 +76,11 @@ public final class PlanFollower {
     heardAtMillis = loop.nowMillis();
     link = new Redial(env, this::next, PlanProtocol.SERVICE, new Updates());
     watch = loop.every(SILENCE_MILLIS / 4, this::watch);
+  }
+
+  /** While this holds, every other try goes through a matcher's {@link PlanRelay}. */
+  public void relayWhile(BooleanSupplier reachesNoLog) {
+    cutOff = reachesNoLog;
   }
 
   /** Whether a log node has answered yet. */
@@ -107,8 +117,13 @@ public final class PlanFollower {
   }
 
   private Address next() {
-    turn = (turn + 1) % logs.size();
     heardAtMillis = loop.nowMillis();
+    List<Member> matchers = plan.withRole(Role.MATCHER);
+    relayed = !relayed && !matchers.isEmpty() && cutOff.getAsBoolean();
+    if (relayed) {
+      return matchers.get(loop.random().nextInt(matchers.size())).node().address();
+    }
+    turn = (turn + 1) % logs.size();
     return logs.get(turn);
   }
 
@@ -116,6 +131,8 @@ public final class PlanFollower {
     if (loop.nowMillis() - heardAtMillis >= patienceMillis) {
       // A crowd of followers can make a whole plan slow to arrive, and redialling would add to it.
       patienceMillis = Math.min(patienceMillis + SILENCE_MILLIS / 2, LONGEST_PATIENCE_MILLIS);
+      link.redial();
+    } else if (relayed && !cutOff.getAsBoolean()) {
       link.redial();
     }
   }
@@ -163,7 +180,8 @@ public final class PlanFollower {
     if (!startsOver(gaps) && version == plan.version() && isKnown() && agrees(in.i32())) {
       long feedEnd = in.varlong();
       int feedChecksum = in.i32();
-      if (feedEnd > confirmedAt) {
+      // The end of the feed is taken only from a log node that it can be checked against.
+      if (feedEnd > confirmedAt && !relayed) {
         confirmedAt = feedEnd;
         confirmedChecksum = feedChecksum;
       }
@@ -209,7 +227,8 @@ public final class PlanFollower {
     String how =
         "plan %d has checksum %08x there, and %08x here"
             .formatted(plan.version(), theirs, checksum);
-    if (dissent.outvotes(logs.get(turn), logs.size(), how)) {
+    // A relay does not say which log node it is joined to, so it has no vote.
+    if (!relayed && dissent.outvotes(logs.get(turn), logs.size(), how)) {
       throw new IllegalStateException(dissent.verdict(how));
     }
     link.redial();

@@ -107,6 +107,7 @@ public final class GatewayNode implements Node {
     delivery = newDelivery.get();
     plans = new PlanFollower(env, cluster.logAddresses(), this::follow, this::startOver);
     roster = new RosterClient(env, cluster);
+    plans.relayWhile(roster::isCutOff);
     pages = new FeedPages(env, cluster.logAddresses(), writer);
     defaultReads = new WaitingReads(loop);
     freshness = new Freshness(loop, this::proofBarrier, this::served);

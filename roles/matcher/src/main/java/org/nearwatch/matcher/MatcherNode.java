@@ -14,6 +14,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.feed.PlanFollower;
+import org.nearwatch.feed.PlanRelay;
 import org.nearwatch.matcher.store.FeedMark;
 import org.nearwatch.matcher.store.Storage;
 import org.nearwatch.matcher.transfer.TransferServer;
@@ -85,6 +86,7 @@ public final class MatcherNode implements Node {
       new TransferServer(
           env, storage.bodies(), new Peers(self, copies, matching.mender(), reconciler));
       plans = new PlanFollower(env, cluster.logAddresses(), this::onPlan);
+      PlanRelay.serve(env, logs);
     }
 
     /** No checkpoint is loaded before the reconciler has a plan. */

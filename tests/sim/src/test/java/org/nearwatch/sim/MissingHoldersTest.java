@@ -134,7 +134,6 @@ class MissingHoldersTest {
   }
 
   @Test
-  @KnownBug("a gateway that reaches no log node cannot read a group that has since been split")
   void aGatewayCutFromTheLogReadsAtAPositionAfterASplit() {
     begin(Settings.DEFAULTS);
     machine("planner").kill();

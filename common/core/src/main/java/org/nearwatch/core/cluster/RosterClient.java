@@ -62,6 +62,13 @@ public final class RosterClient {
     return 2 * boards.stream().filter(Board::answeredLately).count() > boards.size();
   }
 
+  /** Whether no log node has answered for as long as makes a node count as down. */
+  public boolean isCutOff() {
+    return boards.stream()
+        .allMatch(
+            board -> loop.nowMillis() - board.latest.askedAtMillis() > Roster.DOWN_AFTER_MILLIS);
+  }
+
   private Roster merge(Function<Board, Answer> which) {
     Roster merged = Roster.empty();
     for (Board board : boards) {
