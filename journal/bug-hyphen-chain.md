@@ -23,8 +23,7 @@ The words as typed are unchanged, so stored keywords find all that they found.
 
 **Tests.** `SpellingsTest`, and `WriteParserTest.aPostWhoseSpellingsDoNotFitIsRefusedAndNotCut`.
 
-**Left.** Mixes are added only while they fit, which ends at about 4 KB of dense hyphens (a `@KnownBug` in `SpellingsTest`). An exact
-cure needs matchers that compare across joints. A retry of a post that an earlier release stored with cut spellings can now get 400.
+**Left at first.** Mixes were added only while they fit 64 KiB, and a post that 8cd0e2e had stored with cut spellings got 400; see [bug-spellings-cut](bug-spellings-cut.md).
 
 **Cost.** A chain of two hyphens adds three stretches where it added one, and a long chain up to fifteen. Hyphens that stand
 alone add nothing. A subscription may have 80 terms, not 10. The costliest post tried, 16 KB of "a-b-c-", takes 5.7 ms to spell, up from 0.6 ms.

@@ -17,7 +17,7 @@ import org.nearwatch.core.wire.Format;
  * </pre>
  */
 public final class ReadProtocol {
-  public static final Format SERVICE = new Format("feed-read", 2);
+  public static final Format SERVICE = new Format("feed-read", 3);
 
   /** The same, with each tick's {@code outline} in its place. */
   public static final Format OUTLINES = new Format("feed-outline", 1);

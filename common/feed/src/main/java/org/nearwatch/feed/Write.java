@@ -11,7 +11,7 @@ import org.nearwatch.core.wire.Bytes;
  */
 public final class Write {
   /** The longest post, subscribe or unsubscribe. */
-  public static final int MAX_RECORD_BYTES = 256 << 10;
+  public static final int MAX_RECORD_BYTES = 512 << 10;
 
   private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Bytes::sha256);
 

@@ -21,7 +21,7 @@ import org.nearwatch.core.wire.Format;
  * <p>A request with no writes is a barrier. Anchor and lane follow a subscribe that is in the feed.
  */
 public final class WriteProtocol {
-  public static final Format SERVICE = new Format("feed-write", 4);
+  public static final Format SERVICE = new Format("feed-write", 5);
 
   /** Often enough that a writer gives up a dead link well before its writes time out. */
   public static final long ALIVE_MILLIS = 250;

@@ -7,7 +7,7 @@ import org.nearwatch.core.wire.Format;
  * kind. A matcher's message is any number of requests, and a router's is one reply.
  */
 public final class RouteProtocol {
-  public static final Format SERVICE = new Format("routes", 6);
+  public static final Format SERVICE = new Format("routes", 7);
 
   /** The most ticks that a matcher asks for ahead of a copy. It covers a router's worst turn. */
   public static final int WINDOW_TICKS = 64;

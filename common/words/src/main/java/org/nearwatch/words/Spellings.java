@@ -28,7 +28,7 @@ public final class Spellings {
 
   /**
    * Each bit says whether a joint is closed, and the bits repeat along the post. There is one more
-   * than a keyword covers, for the open joints on its two sides. Those that close pairs come first.
+   * than a keyword covers, for the open joints on its two sides.
    */
   private static final int[] MIXES = {5, 10, 1, 2, 4, 8, 3, 6, 12, 9, 7, 14, 13, 11};
 
@@ -51,8 +51,7 @@ public final class Spellings {
   /**
    * The words to store for a post, or null if they are the words as typed.
    *
-   * @param mostBytes stretches with only some of their joints closed are added while they fit this.
-   *     The others are always there, so the caller must check the length.
+   * @param mostBytes it stops once it is past this, so the caller must refuse a longer result
    */
   public byte @Nullable [] ofPost(Words post, int mostBytes) {
     byte[] words = post.buffer();
@@ -61,7 +60,6 @@ public final class Spellings {
     if (telltale == length && post.joints() == 0) {
       return null;
     }
-    included = new HashSet<>();
     out.length = 0;
     out.add(words, 0, length);
     while (telltale < length) {
@@ -75,6 +73,7 @@ public final class Spellings {
     addClosedUp(post, _ -> true);
     addPairs(post);
     addMixes(post, mostBytes);
+    included = new HashSet<>();
     return out.length == length ? null : out.toBytes();
   }
 
@@ -87,15 +86,10 @@ public final class Spellings {
   }
 
   private void addMixes(Words post, int mostBytes) {
-    int fitting = out.length;
     addInnerModels(post.buffer(), post.length());
     for (int i = 0; i < MIXES.length && post.joints() > 1 && out.length <= mostBytes; i++) {
-      fitting = out.length;
       int mix = MIXES[i];
       addClosedUp(post, joint -> (mix >> (joint % (MIXED_JOINTS + 1)) & 1) != 0);
-    }
-    if (out.length > mostBytes) {
-      out.length = fitting;
     }
   }
 
@@ -110,7 +104,7 @@ public final class Spellings {
     writeStretch(source.bytes);
   }
 
-  /** In a chain such as "e-bike-akku", each pair is a word, even where the mixes do not fit. */
+  /** In a chain such as "e-bike-akku", each pair is a word. */
   private void addPairs(Words post) {
     byte[] words = post.buffer();
     for (int i = 0; i < post.joints(); i++) {

@@ -3,6 +3,7 @@ package org.nearwatch.words;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -13,6 +14,9 @@ import net.jqwik.api.constraints.IntRange;
 import org.nearwatch.words.released.ReleasedWords;
 
 class SpellingsPropertiesTest {
+  /** Where "55r16" is also read as "55 r16". */
+  private static final Pattern INNER_MODEL = Pattern.compile("(?<=\\d)(?=[a-wyz]\\d++(?!,))");
+
   /** So a subscription stored by the release finds all that it found, and a retry is known. */
   @Property(tries = 20_000)
   void aPostStillStartsWithTheWordsThatTheReleaseGaveIt(
@@ -49,16 +53,9 @@ class SpellingsPropertiesTest {
       int to = Math.min(words.size(), from + Spellings.CONTEXT_WORDS + 1);
       assertThat(Stored.mentions(post, String.join(" ", words.subList(from, to)))).isTrue();
     }
+    String parted = PlainSpelling.of(INNER_MODEL.matcher(Words.of(typed)).replaceAll(" "));
     assertThat(post.lines().skip(1))
-        .allMatch(
-            stretch -> Stored.mentions(plain, stretch) || hasInnerModel(typed, plain, stretch));
-  }
-
-  /** The stretch of a word like "55r16" differs from the plain spelling only in its gaps. */
-  private static boolean hasInnerModel(String typed, String plain, String stretch) {
-    return typed.matches("(?s).*\\d[a-wyz]\\d.*")
-        && stretch.matches(".*(^| )[a-wyz] ?\\d.*")
-        && plain.replaceAll("[ ,]", "").contains(stretch.replaceAll("[ ,]", ""));
+        .allMatch(stretch -> Stored.mentions(plain, stretch) || Stored.mentions(parted, stretch));
   }
 
   @Property(tries = 5_000)

@@ -182,7 +182,10 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   /** Stores the records that engines may name, once they have applied the batch. */
   void storeBodies(RecordBatch batch) {
     for (int i = 0; i < batch.size(); i++) {
-      if (batch.isKept(i)) {
+      if (batch.isKept(i) && Records.isLong(batch.array(i), batch.offset(i))) {
+        byte[] post = Records.shortened(batch.array(i), batch.offset(i), batch.length(i));
+        bodies.put(batch.position(i), post, 0, post.length);
+      } else if (batch.isKept(i)) {
         bodies.put(batch.position(i), batch.array(i), batch.offset(i), batch.length(i));
       }
     }

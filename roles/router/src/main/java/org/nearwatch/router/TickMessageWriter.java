@@ -97,7 +97,10 @@ public final class TickMessageWriter {
     }
   }
 
-  /** A post's words are left out, but for the terms that passed, unless its body needs them. */
+  /**
+   * A post's words are left out, but for the terms that passed, unless its body needs them or it is
+   * long.
+   */
   private void writePost(RoutedTick routed, int record, int first, int end) {
     byte[] data = routed.tick.data();
     int at = routed.offset(record);
@@ -108,7 +111,10 @@ public final class TickMessageWriter {
     for (int i = first; i < end; i++) {
       needed += routed.termTo(chosen[i]) - routed.termFrom(chosen[i]);
     }
-    boolean whole = needed >= body - words || Records.bodyUsesWords(data, at, length);
+    boolean whole =
+        needed >= body - words
+            || Records.bodyUsesWords(data, at, length)
+            || Records.isLong(data, at);
     if (whole) {
       out.bytes(data, at, length);
     } else {

@@ -45,6 +45,14 @@ class HeavyTickTest {
   }
 
   @Test
+  void aLongPostIsMatchedByItsLastWords() {
+    subscribe(1, List.of("damen ebike"));
+    Matcher matcher = settled(1);
+    postCopies(2, List.of("part ".repeat(80_000) + "damen", "ebike"));
+    matcher.awaitExact();
+  }
+
+  @Test
   void wordyPostsReachHundredsOfNewGroups() {
     List<String> words = IntStream.range(0, 60).mapToObj(i -> "w" + i).toList();
     for (int group = 1; group <= 400; group++) {

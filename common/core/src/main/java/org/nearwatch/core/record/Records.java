@@ -1,5 +1,6 @@
 package org.nearwatch.core.record;
 
+import java.util.Arrays;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.MalformedException;
@@ -11,6 +12,7 @@ import org.nearwatch.core.wire.WireWriter;
  * <pre>
  *                0     1    5    9       13    15     19
  *   post         kind  lat  lon  wordsLength:2  words  body
+ *   long post    kind  lat  lon  0xffff  line feed  wordsLength:4  words  body
  *   subscribe    kind  lat  lon  anchor  lane  group  k:1  wordsLength:2  words  body
  *   unsubscribe  kind  lat  lon  anchor  lane  group  subscription's position:8
  *   plan         kind  a PlanChange
@@ -34,6 +36,9 @@ public final class Records {
 
   public static final int MAX_WORDS_BYTES = 0xffff;
 
+  /** A post whose other spellings take it past {@link #MAX_WORDS_BYTES} is <em>long</em>. */
+  public static final int MAX_LONG_WORDS_BYTES = 448 << 10;
+
   /** Set in the first byte of a body whose text is made from the first field of the words. */
   public static final int BODY_USES_WORDS = 4;
 
@@ -45,14 +50,38 @@ public final class Records {
   private static final int K = 19;
   private static final int TARGET = 19;
   private static final int POST_WORDS = 11;
+  private static final int LONG_POST_WORDS = 16;
   private static final int SUBSCRIBE_WORDS = 22;
   private static final int UNSUBSCRIBE_LENGTH = 27;
 
   private Records() {}
 
   public static byte[] post(int latE7, int lonE7, byte[] words, byte[] body) {
-    WireWriter out = new WireWriter(POST_WORDS + words.length + body.length);
-    return finish(out.u8(POST).i32(latE7).i32(lonE7), words, body);
+    boolean isLong = words.length > MAX_WORDS_BYTES && words.length <= MAX_LONG_WORDS_BYTES;
+    var out = new WireWriter((isLong ? LONG_POST_WORDS : POST_WORDS) + words.length + body.length);
+    out.u8(POST).i32(latE7).i32(lonE7);
+    if (!isLong) {
+      return finish(out, words, body);
+    }
+    out.u16(MAX_WORDS_BYTES).u8(Terms.FIELD_GAP).i32(words.length);
+    return out.raw(words, 0, words.length).raw(body, 0, body.length).array();
+  }
+
+  /** No words begin with a line feed, so this is never true of a post with just 0xffff bytes. */
+  public static boolean isLong(byte[] data, int at) {
+    return data[at] == POST
+        && Bytes.getU16(data, at + POST_WORDS - 2) == MAX_WORDS_BYTES
+        && data[at + POST_WORDS] == Terms.FIELD_GAP;
+  }
+
+  /** A long post with only the first field of its words, which is all that its body may use. */
+  public static byte[] shortened(byte[] data, int at, int length) {
+    int from = wordsFrom(data, at);
+    return post(
+        latE7(data, at),
+        lonE7(data, at),
+        Arrays.copyOfRange(data, from, Terms.fieldEnd(data, from, from + MAX_WORDS_BYTES)),
+        Arrays.copyOfRange(data, wordsTo(data, at), at + length));
   }
 
   public static byte[] subscribe(int latE7, int lonE7, int k, byte[] keywords, byte[] body) {
@@ -119,13 +148,14 @@ public final class Records {
   }
 
   public static int wordsFrom(byte[] data, int at) {
-    return at + (data[at] == POST ? POST_WORDS : SUBSCRIBE_WORDS);
+    return at
+        + (data[at] != POST ? SUBSCRIBE_WORDS : isLong(data, at) ? LONG_POST_WORDS : POST_WORDS);
   }
 
   /** The end of the words. The body runs from here to the end of the record. */
   public static int wordsTo(byte[] data, int at) {
     int from = wordsFrom(data, at);
-    return from + Bytes.getU16(data, from - 2);
+    return from + (isLong(data, at) ? Bytes.getInt(data, from - 4) : Bytes.getU16(data, from - 2));
   }
 
   /** Whether a gateway needs the record's words to show its body. */
@@ -138,7 +168,7 @@ public final class Records {
   public static void check(byte[] data, int at, int length) {
     boolean sound =
         switch (length == 0 ? 0 : data[at]) {
-          case POST -> length >= POST_WORDS && wordsTo(data, at) <= at + length;
+          case POST -> length >= POST_WORDS && postHasItsWords(data, at, length);
           case SUBSCRIBE ->
               length >= SUBSCRIBE_WORDS
                   && wordsTo(data, at) <= at + length
@@ -151,6 +181,17 @@ public final class Records {
     if (!sound || !Sphere.isPlace(latE7(data, at), lonE7(data, at))) {
       throw new MalformedException("a record of " + length + " bytes breaks its layout");
     }
+  }
+
+  private static boolean postHasItsWords(byte[] data, int at, int length) {
+    if (Bytes.getU16(data, at + POST_WORDS - 2) > length - POST_WORDS) {
+      return false;
+    } else if (!isLong(data, at)) {
+      return true;
+    }
+    int words = Bytes.getInt(data, at + LONG_POST_WORDS - 4);
+    return words > MAX_WORDS_BYTES
+        && words <= Math.min(MAX_LONG_WORDS_BYTES, length - LONG_POST_WORDS);
   }
 
   /** Throws {@link MalformedException} unless the bytes are a record of the given kind. */

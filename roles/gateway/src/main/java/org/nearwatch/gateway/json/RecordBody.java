@@ -88,7 +88,8 @@ final class RecordBody {
   static byte[] shorten(byte[] record, WireWriter scratch) {
     var body = new RecordBody(record, 0, record.length);
     Piece text = body.text;
-    if (text.isEmpty()) {
+    // A matcher keeps only the first field of a long post's words, and a patch may read past that.
+    if (text.isEmpty() || Records.isLong(record, 0)) {
       return record;
     }
     TextPatch.write(text, body.words, scratch.clear());

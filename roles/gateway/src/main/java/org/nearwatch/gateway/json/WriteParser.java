@@ -184,12 +184,12 @@ public final class WriteParser {
       name = Base64.getUrlEncoder().encodeToString(bytes);
     }
     byte[] folded = finishWords();
-    byte[] respelled = spellings.ofPost(words, Records.MAX_WORDS_BYTES);
-    if (respelled != null && respelled.length > Records.MAX_WORDS_BYTES) {
+    byte[] respelled = spellings.ofPost(words, Records.MAX_LONG_WORDS_BYTES);
+    if (respelled != null && respelled.length > Records.MAX_LONG_WORDS_BYTES) {
       throw Problem.invalid(
           "text and keywords",
-          "at most " + Records.MAX_WORDS_BYTES + " bytes together with their other spellings",
-          respelled.length + " bytes");
+          "at most " + Records.MAX_LONG_WORDS_BYTES + " bytes together with their other spellings",
+          respelled.length + " bytes or more");
     }
     return good(Op.POST, folded, respelled);
   }

@@ -2,6 +2,7 @@ package org.nearwatch.gateway.json;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -166,8 +168,35 @@ class WriteParserTest {
 
   @Test
   void aPostWhoseSpellingsDoNotFitIsRefusedAndNotCut() {
-    String post = "{\"lat\":0,\"lon\":0,\"text\":\"" + "ﷺ".repeat(1985) + " zebra7\"}";
-    assertThatThrownBy(() -> record(Op.POST, post)).hasMessageContaining("their other spellings");
+    String text =
+        IntStream.range(0, 1400).mapToObj(n -> "ﷻ" + letters(n) + "-ﷲ-").collect(joining());
+    assertThatThrownBy(() -> record(Op.POST, withText(text)))
+        .hasMessageContaining("their other spellings");
+  }
+
+  @Test
+  void theLongestListOfPartsKeepsAllItsSpellingsAndItsText() {
+    String parts =
+        IntStream.range(0, 1000)
+            .mapToObj(n -> letters(n) + "-Q-" + letters(3 * n) + n + "b, ")
+            .collect(joining());
+    for (String text : List.of(parts + "Damen-E-Bike", "ﷺ".repeat(1985) + " zebra7")) {
+      byte[] record = record(Op.POST, withText(text));
+      Records.check(record, 0, record.length);
+      assertThat(words(record)).containsAnyOf(" damen ebike\n", " zebra 7");
+      assertThat(shown(record)).contains(text);
+      byte[] kept = Records.shortened(record, 0, record.length);
+      assertThat(kept).hasSizeLessThan(80 << 10);
+      assertThat(shown(kept)).isEqualTo(shown(record));
+    }
+  }
+
+  private static String letters(int n) {
+    return "" + (char) ('a' + n % 26) + (char) ('a' + n / 26 % 26) + (char) ('a' + n / 676);
+  }
+
+  private static String withText(String text) {
+    return "{\"lat\":0,\"lon\":0,\"text\":\"" + text + "\"}";
   }
 
   @Test
