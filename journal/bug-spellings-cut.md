@@ -23,7 +23,8 @@ so old records read as they did. A matcher stores such a post without its other 
 | Compare across joints in routers and matchers | Terms are spans of the record, in every message and in the hottest loops |
 
 **Tests.** `SpellingsTest.aKeywordMayCloseSomeHyphensOfAPostThatIsFullOfThem`, `WriteParserTest.theLongestListOfPartsKeepsAllItsSpellingsAndItsText`, `RecordsTest` and
-`HeavyTickTest.aLongPostIsMatchedByItsLastWords`. The tests of the cut and of the refusal now hold the new limit.
+`HeavyTickTest.aLongPostIsMatchedByItsLastWords`. The tests of the cut and of the refusal now hold the new limit. A property of
+`SpellingsPropertiesTest` had let a stretch have its gaps anywhere once a post had a word like "55r16"; it now allows just the one before the letter.
 
 **Left.** Some thousand distinct, hyphenated Arabic ligatures still pass the limit, and are refused, also as a retry of what 8cd0e2e stored.
 

@@ -16,6 +16,10 @@ Making the marks separators would have been shorter, but a stored keyword with o
 **Test.** `EarlierTextsTest` loads a fresh ICU for each case. It sends every character of the first two planes between two splits of
 five scripts, and compares the marks' splits with the frozen release's.
 
+**Across the upgrade.** A release knew a retry by its words, so what a gateway in the bad state had stored got 409 from the mended one. A write that the state could
+have changed is now also split in that way, and after a conflict it is sent once more with that hash and the right words. Sending both hashes at once would have changed the
+log's entries for one retry window's sake. `EarlierTextsTest` holds that split against the frozen release on 20,000 texts, and `SecondAsksTest` against hashes from 8cd0e2e.
+
 **Left.** A keyword that starts with `ー`, and was stored by a gateway in the bad state, keeps its wrong words until it is subscribed again.
 
-**Cost.** One more pass over text outside ASCII, not measured.
+**Cost.** One more pass over text outside ASCII, and a write in which `ー` begins Japanese is parsed twice. Neither was measured.

@@ -20,6 +20,7 @@ public final class Write {
   private final long key;
   private final long check;
   private final long digest;
+  private @Nullable Write secondAsk;
 
   /**
    * @param record a post, subscribe or unsubscribe made by {@link Records}; it is not copied
@@ -63,6 +64,26 @@ public final class Write {
     key = 0;
     check = 0;
     digest = 0;
+  }
+
+  private Write(Write write, long otherCheck) {
+    record = write.record;
+    keyed = write.keyed;
+    key = write.key;
+    check = otherCheck;
+    digest = write.digest;
+  }
+
+  /** This write, which an earlier release may also have stored with the other's plain record. */
+  public Write orKnownAs(Write other) {
+    var both = new Write(this, check);
+    both.secondAsk = other.check == check ? null : new Write(this, other.check);
+    return both;
+  }
+
+  /** What to send after a conflict before believing it, if anything. */
+  public @Nullable Write secondAsk() {
+    return secondAsk;
   }
 
   public byte[] record() {

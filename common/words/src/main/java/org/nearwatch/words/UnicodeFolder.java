@@ -50,16 +50,29 @@ final class UnicodeFolder {
    */
   private static final Pattern REPEAT_MARK = Pattern.compile("[\\u3031-\\u3035]");
 
+  /** What ICU then leaves to Unicode's rules: those marks, and "ー" at the start of Japanese. */
+  private static final Pattern GIVEN_UP =
+      Pattern.compile(REPEAT_MARK + "|(?<![\\p{IsHan}\\p{IsHiragana}\\p{IsKatakana}ー])ー++");
+
   /** Unicode's rules put no boundary between two of these. Only a dictionary does. */
   private static final UnicodeSet KANA_OR_KANJI =
       set("[[:Han:][:Hiragana:][:Word_Break=Katakana:]]");
 
   static {
     // ICU would also give up on "ー" if it met one before it had loaded the Japanese dictionary.
-    var _ = new UnicodeFolder().fold("自転車");
+    var _ = new UnicodeFolder(false).fold("自転車");
   }
 
   private final BreakIterator boundaries = BreakIterator.getWordInstance(ULocale.ROOT);
+  private final Pattern hidden;
+
+  /** Some text may have been split otherwise, had ICU given up. Its user resets this. */
+  boolean dependedOnIcuState;
+
+  /** With {@code hasGivenUp}, it splits as ICU does once it has given up on "ー". */
+  UnicodeFolder(boolean hasGivenUp) {
+    hidden = hasGivenUp ? GIVEN_UP : REPEAT_MARK;
+  }
 
   String fold(String text) {
     String folded = CASE_AND_WIDTH.normalize(withoutSymbols(text));
@@ -155,7 +168,8 @@ final class UnicodeFolder {
 
   private String withSpacesAtBoundaries(String text) {
     var out = new StringBuilder(text.length() + 16);
-    String shown = REPEAT_MARK.matcher(text).replaceAll(" ");
+    String shown = hidden.matcher(text).replaceAll(marks -> " ".repeat(marks.group().length()));
+    dependedOnIcuState |= shown.contains("ー") && GIVEN_UP.matcher(text).find();
     boundaries.setText(shown);
     int start = boundaries.first();
     for (int end = boundaries.next(); end != BreakIterator.DONE; end = boundaries.next()) {

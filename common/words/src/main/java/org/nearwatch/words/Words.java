@@ -47,8 +47,26 @@ public final class Words {
     return words.toString();
   }
 
+  /**
+   * Splits as a gateway of an earlier release did after some texts, when a "ー" that begins Japanese
+   * stayed on the next word. It serves only to know a retry of what such a gateway stored.
+   */
+  public static Words asEarlierReleasesMight() {
+    var words = new Words();
+    words.unicode = new UnicodeFolder(true);
+    return words;
+  }
+
+  /** Whether {@link #asEarlierReleasesMight} could give other words for the fields added here. */
+  public boolean mightHaveDiffered() {
+    return unicode != null && unicode.dependedOnIcuState;
+  }
+
   /** Forgets all fields. */
   public void clear() {
+    if (unicode != null) {
+      unicode.dependedOnIcuState = false;
+    }
     length = 0;
     jointCount = 0;
   }
@@ -115,7 +133,7 @@ public final class Words {
   /** Folds to {@code folded[size]} onward, and returns the new size. */
   private int foldThroughIcu(String text, int size) {
     if (unicode == null) {
-      unicode = new UnicodeFolder();
+      unicode = new UnicodeFolder(false);
     }
     byte[] bytes = unicode.fold(text).getBytes(UTF_8);
     reserveFolded(size + bytes.length);

@@ -1,5 +1,6 @@
 package org.nearwatch.words;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.ibm.icu.text.BreakIterator;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.words.released.ReleasedWords;
@@ -49,6 +51,24 @@ class EarlierTextsTest {
           String text = left + "〱" + right;
           assertThat(now.split(Words.class, text)).isEqualTo(then.split(ReleasedWords.class, text));
         }
+      }
+    }
+  }
+
+  @Test
+  void theWordsOfAReleaseWhoseIcuHadGivenUpCanBeHadAgain() throws Exception {
+    String[] pieces =
+        "ー|ー|ｰ|〱|自転車|美品|です|いろ|バイク|テーブル|ﾊﾞ|々|ヽ|ゝ|・|bike|7| |、|자전거|มือ".split("\\|", -1);
+    var random = new Random(1);
+    try (var then = new FreshIcu()) {
+      then.split(ReleasedWords.class, "いろ〱");
+      for (int i = 0; i < 20_000; i++) {
+        String text = random.ints(6, 0, pieces.length).mapToObj(n -> pieces[n]).collect(joining());
+        var now = new Words();
+        now.addField(text);
+        Words known = now.mightHaveDiffered() ? Words.asEarlierReleasesMight() : new Words();
+        known.addField(text);
+        assertThat(known.toString()).as(text).isEqualTo(then.split(ReleasedWords.class, text));
       }
     }
   }

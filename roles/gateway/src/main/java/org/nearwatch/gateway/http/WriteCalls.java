@@ -7,9 +7,11 @@ import io.netty.util.concurrent.FastThreadLocal;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.nearwatch.feed.Outcome;
@@ -32,6 +34,8 @@ final class WriteCalls {
   private record Desk(WriteParser parser, byte[] piece) {}
 
   private static final String IN_DOUBT = "an earlier line is in doubt, so this one was not stored";
+
+  private static final Outcome UNASKED = new Outcome(Outcome.Status.UNKNOWN, 0, null);
 
   private final Shared shared;
   private final FastThreadLocal<Desk> desks;
@@ -194,8 +198,16 @@ final class WriteCalls {
     Answers.failedLine(out, problem, singly);
   }
 
-  /** Crosses to the node's loop, and comes back to the connection's with the outcomes. */
   private void append(
+      Exchange exchange, List<Write> writes, Consumer<List<Outcome>> then, Consumer<Problem> full) {
+    BiConsumer<List<Write>, Consumer<List<Outcome>>> again =
+        (asks, done) ->
+            send(exchange, asks, done, _ -> done.accept(Collections.nCopies(asks.size(), UNASKED)));
+    send(exchange, writes, outcomes -> SecondAsks.settle(writes, outcomes, again, then), full);
+  }
+
+  /** Crosses to the node's loop, and comes back to the connection's with the outcomes. */
+  private void send(
       Exchange exchange, List<Write> writes, Consumer<List<Outcome>> then, Consumer<Problem> full) {
     if (writes.isEmpty()) {
       then.accept(List.of());

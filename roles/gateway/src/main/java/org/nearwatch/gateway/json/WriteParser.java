@@ -29,14 +29,15 @@ public final class WriteParser {
   private final RandomGenerator random;
   private final Supplier<Seal> seal;
   private final ObjectReader.FieldHandler handler = this::field;
-  private final Words words = new Words();
-  private final Words keywordWords = new Words();
+  private final Words words;
+  private final Words keywordWords;
   private final Spellings spellings = new Spellings();
   private final JsonOut escapedName = new JsonOut();
   private final JsonOut text = new JsonOut();
   private final JsonOut keywords = new JsonOut();
   private final JsonOut data = new JsonOut();
   private final WireWriter body = new WireWriter();
+  private @Nullable WriteParser earlier;
   private @Nullable Op op;
   private String name = "";
   private double lat;
@@ -49,8 +50,14 @@ public final class WriteParser {
 
   /** Takes what makes the ids of posts that have none, and what opens a subscription's. */
   public WriteParser(RandomGenerator random, Supplier<Seal> seal) {
+    this(random, seal, Words::new);
+  }
+
+  private WriteParser(RandomGenerator random, Supplier<Seal> seal, Supplier<Words> splitter) {
     this.random = random;
     this.seal = seal;
+    words = splitter.get();
+    keywordWords = splitter.get();
   }
 
   /** The problem with a write of more than {@link Limits#WRITE_BYTES}. */
@@ -65,6 +72,18 @@ public final class WriteParser {
    * @throws Problem if it breaks a rule
    */
   public Line.Good parse(@Nullable Op given, byte[] bytes, int from, int to) {
+    Line.Good line = read(given, bytes, from, to);
+    if (!words.mightHaveDiffered() && !keywordWords.mightHaveDiffered()) {
+      return line;
+    }
+    if (earlier == null) {
+      earlier = new WriteParser(random, seal, Words::asEarlierReleasesMight);
+    }
+    Write other = earlier.read(given, bytes, from, to).write();
+    return new Line.Good(line.op(), line.name(), line.write().orKnownAs(other));
+  }
+
+  private Line.Good read(@Nullable Op given, byte[] bytes, int from, int to) {
     if (to - from > (given == null ? Limits.LINE_BYTES : Limits.WRITE_BYTES)) {
       throw tooLong(to - from + " bytes");
     }
