@@ -292,7 +292,9 @@ final class Sources {
 
   void complete(Session from, long id, long stamp) {
     Source source = find(from, id);
-    if (source != null && source.draft != null) {
+    if (source != null && table.isLost(stamp)) {
+      relieve(byGroup.get(source.holder.group));
+    } else if (source != null && source.draft != null) {
       requireRising(source, stamp);
       table.install(source.holder.group, stamp, source.draft);
       source.draft = null;
@@ -304,7 +306,7 @@ final class Sources {
 
   void narrow(Session from, long id, long stamp, int terms, Boxes boxes) {
     Source source = find(from, id);
-    if (source != null && source.draft == null && isInTable(source)) {
+    if (source != null && source.draft == null && isInTable(source) && !table.isLost(stamp)) {
       requireRising(source, stamp);
       table.narrow(source.holder.group, stamp, boxes);
       source.stamp = stamp;

@@ -8,9 +8,12 @@ import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
+import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Phrases;
@@ -35,6 +38,7 @@ public final class SummaryTable {
   private final Phrases phrases = new Phrases();
   private final BoxTable table = new BoxTable(phrases::remove);
   private final Int2ObjectLinkedOpenHashMap<Summary> byGroup = new Int2ObjectLinkedOpenHashMap<>();
+  private final Set<Losses.Gap> gaps = new LinkedHashSet<>();
   private final TickRouter router;
 
   public SummaryTable() {
@@ -110,6 +114,11 @@ public final class SummaryTable {
     }
   }
 
+  /** Whether a leap that it has read passed over this position. Boxes from there are too narrow. */
+  boolean isLost(long stamp) {
+    return !gaps.isEmpty() && gaps.stream().anyMatch(gap -> gap.covers(stamp));
+  }
+
   /** The position at which the group's boxes were true; 0 if it has none. */
   public long stamp(int group) {
     Summary summary = byGroup.get(group);
@@ -142,7 +151,8 @@ public final class SummaryTable {
   public void read(long previous, Tick tick) {
     long start = tick.startPosition();
     if (previous < start) {
-      forget(group -> previous < stamp(group) && stamp(group) < start);
+      gaps.add(new Losses.Gap(previous, start));
+      forget(group -> isLost(stamp(group)));
     }
     if (!tick.isPlan()) {
       tick.forEach(
