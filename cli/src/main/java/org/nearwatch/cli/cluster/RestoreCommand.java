@@ -6,7 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -59,17 +62,22 @@ public final class RestoreCommand implements Callable<Integer> {
               .formatted(Instant.ofEpochMilli(manifest.takenAtMillis())));
     }
     List<String> names = chosen(manifest);
-    for (String name : names) {
-      requireEmpty(dir.resolve(name));
-    }
     FeedBackup.Origin origin = origin();
+    boolean again = names.stream().anyMatch(name -> Files.exists(dir.resolve(name).resolve(DRAFT)));
+    List<String> left = new ArrayList<>();
     for (String name : names) {
+      if (!again || !isUntouched(dir.resolve(name), name, manifest, origin)) {
+        requireEmpty(dir.resolve(name));
+        left.add(name);
+      }
+    }
+    for (String name : left) {
       Durably.createDirectories(dir.resolve(name).resolve(DRAFT));
     }
-    for (String name : names) {
+    for (String name : left) {
       fill(dir.resolve(name).resolve(DRAFT), name, manifest, origin);
     }
-    for (String name : names) {
+    for (String name : left) {
       finish(dir.resolve(name), name);
     }
     System.out.printf(
@@ -84,8 +92,7 @@ public final class RestoreCommand implements Callable<Integer> {
   static void requireFinished(Path folder) throws IOException {
     if (Files.exists(folder.resolve(DRAFT))) {
       throw new IOException(
-          "the restore into %s did not finish; delete all the folders that it made, and run `nearwatch restore` again"
-              .formatted(folder));
+          "the restore into %s did not finish; run `nearwatch restore` again".formatted(folder));
     }
   }
 
@@ -122,6 +129,32 @@ public final class RestoreCommand implements Callable<Integer> {
     return all.stream().filter(here::contains).toList();
   }
 
+  /** Whether a run that was cut short has finished this folder, and no node has changed it. */
+  private static boolean isUntouched(
+      Path folder, String node, BackupManifest manifest, FeedBackup.Origin origin)
+      throws IOException {
+    Path files = folder.resolve(BackupManifest.FILES);
+    List<String> copied = Objects.requireNonNull(manifest.nodes().get(node));
+    Map<String, byte[]> marks = copied.contains(Seed.FILE) ? Map.of() : marks(origin);
+    String[] present = files.toFile().list();
+    if (present == null || present.length != copied.size() + marks.size()) {
+      return false;
+    }
+    for (String name : present) {
+      Path file = files.resolve(name);
+      boolean same =
+          copied.contains(name)
+              ? Objects.equals(
+                  manifest.checksums().get(name),
+                  BackupManifest.copy(file, OutputStream.nullOutputStream()))
+              : Arrays.equals(marks.get(name), Files.readAllBytes(file));
+      if (!same) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private static void requireEmpty(Path folder) throws IOException {
     if (Files.exists(folder)) {
       try (Stream<Path> present = Files.list(folder)) {
@@ -154,9 +187,13 @@ public final class RestoreCommand implements Callable<Integer> {
     Durably.sync(draft);
   }
 
+  private static Map<String, byte[]> marks(FeedBackup.Origin origin) {
+    return ClusterMark.ofBackup(
+        origin.cluster(), new FeedMark.Point(origin.end(), origin.checksum()));
+  }
+
   private static void markMatcher(Path draft, FeedBackup.Origin origin) throws IOException {
-    var end = new FeedMark.Point(origin.end(), origin.checksum());
-    for (var mark : ClusterMark.ofBackup(origin.cluster(), end).entrySet()) {
+    for (var mark : marks(origin).entrySet()) {
       Durably.sync(Files.write(draft.resolve(mark.getKey()), mark.getValue()));
     }
   }

@@ -67,7 +67,12 @@ class StoredClusterIT {
     Path dir = Programs.freshFolder("stored-backup-" + release);
     run("tar", "-xzf", "src/test/fixtures/backup-" + release + ".tar.gz", "-C", dir);
     Ledger ledger = Ledger.read(dir.resolve(LEDGER));
-    run(Programs.nearwatch(List.of("restore", dir.resolve(BACKUP).toString(), "--dir=" + dir)));
+    List<String> restore = List.of("restore", dir.resolve(BACKUP).toString(), "--dir=" + dir);
+    run(Programs.nearwatch(restore));
+    // As if that had been cut short before its last folder.
+    Files.move(dir.resolve("matcher-2/files"), dir.resolve("matcher-2/restoring"));
+    Files.delete(dir.resolve("matcher-2/owner-matcher-2"));
+    run(Programs.nearwatch(restore));
     assertThat(dir.resolve("matcher-1/files").toFile().list()).contains("cluster", "feed-mark");
     try (var cluster = open(dir, RETENTION, 1000)) {
       cluster.awaitHealthy();
