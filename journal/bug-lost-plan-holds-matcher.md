@@ -9,6 +9,6 @@ the matcher heard the new plan. So a checkpoint from past the leap named a versi
 
 **Fix.** A checkpoint names its plan by position. No two histories share one, and the gaps say whether it was lost.
 
-**Test.** `RecoveriesTest`.
+**Test.** `LostPlanTest`.
 
 **Cost.** None. The version in an older checkpoint is read as a position, which it never exceeds, so it guards less until that is replaced.

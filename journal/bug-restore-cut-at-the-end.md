@@ -1,6 +1,6 @@
 # A restore that was cut short at its end could not be run again
 
-**Found by** a model testing the operator's tools.
+**Found by** a model reading the code.
 
 **How it showed.** Some folders were finished and some were not. A second run refused the finished ones as not empty, so the operator had to delete folders by hand.
 

@@ -21,3 +21,14 @@ same position, pin, anchor and lane then have the same id.
 the last one, and stops if it differs (`ReturningWitnessTest`). That misses a loss of only the last 300 ms that the gateway saw.
 
 **Cost.** Four bytes in each read and watch between nodes, and one look through the roster for each tick. Not measured.
+
+## With every witness down
+
+Old images of two disks, or of all, are in every byte what a plain stop leaves. So no node can find the lost writes, and the only way to keep their positions apart is to leap after every start of the whole log.
+
+**Tried.** A leader that had followed no other since its start put a leap before its first write. `ForcedLogTest.noPositionIsUsedAgainThoughAllWhoSawItAreDown` then passed. But a write also came before the report of a running
+witness (`aLogThatHasForgotten…` and `aWriterTakesNoPosition…` failed). The log then gave up acknowledged writes without a word, where it now refuses and the operator can put the right disks back. A wait for reports has no safe length.
+Every plain restart would also end all streams, add a gap to the plan for good, and make the cluster depend on its clock. It was not kept.
+
+**What a returning witness does.** A matcher, running or from its folder, and a gateway compare checksums, and stop or serve nothing. A router's reader and a planner's plan did so before. A client has only positions, so one that resumes
+can keep a lost post until the operator leaps, which the message and the manual ask for. Ids of one position, pin, anchor and lane are still the same id.

@@ -71,9 +71,23 @@ final class RealLog implements Closeable {
   private int batches;
 
   RealLog(Path root, long retentionBytes, long tickMillis, Keys keys) throws IOException {
+    this(root, LogHost.spec(freePorts(), retentionBytes, tickMillis), keys);
+  }
+
+  /** The nodes have these host labels, unless they are spawned. */
+  static RealLog onHosts(Path root, String... hosts) throws IOException {
+    ClusterSpec plain = LogHost.spec(freePorts(), 1 << 30, Setting.TICK_MILLIS.defaultValue());
+    List<NodeSpec> nodes = new ArrayList<>();
+    for (NodeSpec node : plain.nodes()) {
+      nodes.add(new NodeSpec(node.name(), node.role(), hosts[nodes.size()], node.address(), 0));
+    }
+    return new RealLog(root, new ClusterSpec(nodes, plain.settings()), null);
+  }
+
+  private RealLog(Path root, ClusterSpec spec, Keys keys) throws IOException {
     this.root = root;
     this.keys = keys;
-    spec = LogHost.spec(freePorts(), retentionBytes, tickMillis);
+    this.spec = spec;
     client = new NodeRuntime(root.resolve("client"), keys, failures::add);
     writer = client.start(env -> new FeedWriter(env, spec.logAddresses()));
     client.start(env -> env.loop().every(PROBE_MILLIS, this::probe));

@@ -9,7 +9,7 @@ import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.testkit.KnownBug;
 
-/** The log is forced on twice from the same old state. */
+/** The log is forced on twice from the same old state, and no node that saw the first leap runs. */
 class LeapClockTest {
   private static final Rules RULES = Rules.proposed(Settings.DEFAULTS);
   private static final long NOW_MILLIS = 1_900_000_000_000L;

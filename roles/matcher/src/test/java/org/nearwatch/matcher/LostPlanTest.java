@@ -1,0 +1,39 @@
+package org.nearwatch.matcher;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Step;
+
+/** A matcher's copies cross a leap while it still has a plan that the leap has lost. */
+class LostPlanTest {
+  private final BackEnd cluster =
+      new BackEnd(1, BackEnd.PATIENT.with(Setting.CHECKPOINT_MILLIS, 500));
+
+  @Test
+  void theirCheckpointsDoNotKeepItFromTakingThePlanThatSurvived() {
+    cluster.setLoaded(false);
+    cluster.await("the writes", cluster.history::isQuiet);
+    Plan survivor = cluster.plan();
+    long kept = cluster.entries();
+    List<String> routers = List.of("r1", "r2");
+    routers.forEach(name -> cluster.node(name).kill());
+    for (int i = 0; i < 4; i++) {
+      cluster.changeUnseen(new Step.SetPaused(i % 2 == 0));
+    }
+    cluster.world.runFor(1000);
+    List.of("m2", "m3").forEach(name -> cluster.node(name).kill());
+    cluster.cutFromLog("m1");
+    cluster.loseAfter(kept, survivor);
+    long leaptTo = cluster.leap();
+    routers.forEach(cluster::start);
+    cluster.await("checkpoints", () -> cluster.status("m1").durablePosition() >= leaptTo);
+
+    cluster.node("m1").kill();
+    cluster.world.network().heal();
+    cluster.start("m1");
+
+    cluster.assertExact();
+  }
+}
