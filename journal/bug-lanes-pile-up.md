@@ -6,11 +6,13 @@
 
 **Cause.** A surge is dealt to every lane alike. A repair or a move for load puts a lane beside another. Once the lane is empty it has no load, and the planner never moves an empty group.
 
-**Fix.** `LaneSpread` moves an empty, unsplit lane to a matcher that has at least two lanes fewer, one at a time and only in a round with no other step. Each move lowers the sum of the squares of the counts, so it ends.
+**Fix.** `LaneSpread` moves an unsplit lane to a matcher that has at least two lanes fewer, if that leaves the matcher within its share. It moves one at a time, and only in a round with no other step. Each move lowers the sum of the squares of the counts, so it ends.
+
+**Wrong guess.** I first moved only empty lanes. But a few subscriptions stay in the lanes after any surge, so that would have helped only a cluster that never had one.
 
 **Not done.** Keeping `Balance` from moving a lane beside another. While lanes have load, their load should decide, and a change there needs runs at full size. So a surge that follows others within seconds, or while
 the planner is paused, can still find the lanes where that load put them.
 
-**Test.** `RepairTest.aMatcherThatReturnsGetsItsShareOfTheLanesAgain`, which failed first.
+**Test.** `RepairTest.aMatcherThatReturnsGetsItsShareOfTheLanesAgain`, which failed first. `theLanesAreEvenWhileThePlannerIsPaused`, a known bug, shows what is left.
 
-**Cost.** A move of an empty group for each lane that was displaced. It counts in `moves`.
+**Cost.** A move for each lane that was displaced. It counts in `moves`.

@@ -7,8 +7,8 @@ import java.util.Map;
 import org.nearwatch.core.plan.Branch;
 
 /**
- * Parts empty lanes that repairs and moves have brought together. They have no load, so {@link
- * Balance} leaves them where they are, but the next surge is dealt to every lane alike.
+ * Parts lanes that repairs and moves have brought together. Between surges they have little load,
+ * so {@link Balance} leaves them where they are, but the next surge is dealt to every lane alike.
  */
 final class LaneSpread {
   private LaneSpread() {}
@@ -28,7 +28,7 @@ final class LaneSpread {
             .sorted(Comparator.comparingInt(matcher -> held.getOrDefault(matcher, 0)))
             .toList();
     for (PlannedGroup lane : lanes) {
-      if (lane.size() > 0 || !lane.estimate.isKnown()) {
+      if (!lane.estimate.isKnown()) {
         continue;
       }
       for (PlannedMatcher from : lane.matchers) {
@@ -36,13 +36,24 @@ final class LaneSpread {
           if (held.getOrDefault(to, 0) + 1 >= held.getOrDefault(from, 0)) {
             break;
           }
-          if (lane.mayMove(from, to) && Score.isRoomy(layout, to, lane)) {
+          if (lane.mayMove(from, to)
+              && Score.isRoomy(layout, to, lane)
+              && isLight(layout, lane, to)) {
             layout.move(lane, from, to, "a surge would find too many lanes on " + from.name);
             return;
           }
         }
       }
     }
+  }
+
+  /**
+   * A lane that would overload its new matcher is left to {@link Balance}, or both would move it.
+   */
+  private static boolean isLight(Layout layout, PlannedGroup lane, PlannedMatcher to) {
+    return lane.size() == 0
+        || (Score.work(layout, to, lane.load) <= Troubles.SETTLED
+            && !layout.moves.hasLeft(lane, to));
   }
 
   /** The parts of a lane that has been split share its newcomers, and are merged once empty. */

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.testkit.KnownBug;
 
 class RepairTest {
   private static void assertIndependent(Rig rig) {
@@ -53,9 +54,13 @@ class RepairTest {
     }
   }
 
-  @Test
-  void aMatcherThatReturnsGetsItsShareOfTheLanesAgain() {
+  @ParameterizedTest(name = "with {0} blocks left from a surge")
+  @ValueSource(ints = {0, 3})
+  void aMatcherThatReturnsGetsItsShareOfTheLanesAgain(int left) {
     Rig rig = Rig.settled(6);
+    for (int lane = 1; lane <= left; lane++) {
+      rig.deal(lane, lane);
+    }
     for (String matcher : List.of("m0", "m1", "m2")) {
       rig.down.add(matcher);
       rig.run(60);
@@ -63,11 +68,28 @@ class RepairTest {
       rig.run(120);
     }
 
+    assertOneLaneEach(rig);
+    assertIndependent(rig);
+    assertThat(rig.isAtRest()).isTrue();
+  }
+
+  @Test
+  @KnownBug("lanes that have come together stay so until the planner has had a quiet round")
+  void theLanesAreEvenWhileThePlannerIsPaused() {
+    Rig rig = Rig.settled(6);
+    rig.down.add("m0");
+    rig.run(60);
+    rig.change(new Step.SetPaused(true));
+    rig.down.clear();
+    rig.run(120);
+
+    assertOneLaneEach(rig);
+  }
+
+  private static void assertOneLaneEach(Rig rig) {
     assertThat(rig.plan.lanes().stream().skip(1).flatMap(lane -> lane.groups().stream()))
         .flatMap(group -> rig.plan.groups().get(group).matchers())
         .containsExactlyInAnyOrderElementsOf(rig.matchers());
-    assertIndependent(rig);
-    assertThat(rig.isAtRest()).isTrue();
   }
 
   @Test
