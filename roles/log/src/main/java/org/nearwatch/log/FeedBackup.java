@@ -92,7 +92,7 @@ public final class FeedBackup {
               }
               env.loop()
                   .offload(
-                      () -> checkNewBytes(copied),
+                      () -> checkNewBytes(copied.checkpoint()),
                       checked -> {
                         failures = 0;
                         keep(checked);

@@ -38,6 +38,9 @@ final class FeedFetch {
    */
   record Wish(long leastIndex, long leastInDispute, boolean evenFromLeader) {}
 
+  /** A checkpoint whose files are here, unchecked, and what its source lacks of them. */
+  record Fetched(Checkpoint checkpoint, List<Hole> holes) {}
+
   private record Lack(String name, long from, long to) {}
 
   private final Env env;
@@ -45,14 +48,14 @@ final class FeedFetch {
   private final Wish wish;
   private final UnaryOperator<Checkpoint> wanted;
   private final Room room;
-  private final Consumer<@Nullable Checkpoint> done;
+  private final Consumer<@Nullable Fetched> done;
   private final ArrayDeque<Lack> lacks = new ArrayDeque<>();
-  private @Nullable Checkpoint checkpoint;
+  private @Nullable Fetched fetched;
   private long roundBytes;
 
   /**
    * @param wanted may leave files out of each checkpoint that the source describes
-   * @param done gets the checkpoint whose files are now here, unchecked, or null on failure
+   * @param done gets null on failure
    */
   FeedFetch(
       Env env,
@@ -60,7 +63,7 @@ final class FeedFetch {
       Wish wish,
       UnaryOperator<Checkpoint> wanted,
       Room room,
-      Consumer<@Nullable Checkpoint> done) {
+      Consumer<@Nullable Fetched> done) {
     this.env = env;
     this.source = source;
     this.wish = wish;
@@ -77,7 +80,11 @@ final class FeedFetch {
         request.varint(wish.leastInDispute() + 1).bool(wish.evenFromLeader()),
         in -> {
           Checkpoint described = wanted.apply(Checkpoint.decode(in.bytes()));
-          checkpoint = described;
+          List<Hole> holes = new ArrayList<>();
+          while (in.hasMore()) {
+            holes.add(Hole.read(in));
+          }
+          fetched = new Fetched(described, holes);
           offload(() -> findLacks(described), lacks::addAll);
         },
         () -> end(null));
@@ -105,7 +112,7 @@ final class FeedFetch {
     if (piece.remaining() != lack.to() - lack.from()) {
       throw new MalformedException("a piece of " + lack.name() + " has the wrong length");
     }
-    Checkpoint described = Objects.requireNonNull(checkpoint);
+    Checkpoint described = Objects.requireNonNull(fetched).checkpoint();
     boolean endsFile = lacks.isEmpty() || !lacks.getFirst().name().equals(lack.name());
     long lacking = bytesOf(lacks);
     offload(
@@ -143,12 +150,12 @@ final class FeedFetch {
     } else if (roundBytes > LONG_ROUND_BYTES) {
       describe();
     } else {
-      end(checkpoint);
+      end(fetched);
     }
   }
 
-  private void end(@Nullable Checkpoint fetched) {
+  private void end(@Nullable Fetched result) {
     source.close();
-    done.accept(fetched);
+    done.accept(result);
   }
 }

@@ -16,7 +16,8 @@ import org.nearwatch.log.FrameSearch.Wanted;
  *
  * <pre>
  *   DESCRIBE  least index, the same for a node in dispute plus 1,
- *             whether a leader should answer                gets a checkpoint of this moment
+ *             whether a leader should answer                gets a checkpoint of this moment,
+ *                                                           and its holes
  *   READ      name, offset, length                          gets those bytes of a segment
  *   FRAMES    name, offset, limit, where they start         gets those sound frames, if any
  *   SPARES    the same                                      gets a position, and those of a spare
@@ -106,7 +107,9 @@ final class FetchServer {
       return;
     }
     Checkpoint checkpoint = disputed ? open.lastSynced().checkpoint() : open.describe();
-    link.send(new WireWriter().bytes(checkpoint.encode()));
+    WireWriter answer = new WireWriter().bytes(checkpoint.encode());
+    open.ticks().holes().forEach(hole -> hole.write(answer));
+    link.send(answer);
   }
 
   /** How much of a segment may be read. */

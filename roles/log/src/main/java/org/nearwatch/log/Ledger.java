@@ -7,6 +7,7 @@ import java.io.SyncFailedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Setting;
@@ -103,9 +104,24 @@ final class Ledger {
   static Ledger open(
       Disk disk, Settings settings, long salt, Checkpoint checkpoint, List<Checkpoint.Listed> known)
       throws IOException {
+    return open(disk, settings, salt, checkpoint, known, _ -> false);
+  }
+
+  /**
+   * The same, but it steps over some damage to ticks. The state does not rest on them, as it does
+   * on the retry keys.
+   */
+  static Ledger open(
+      Disk disk,
+      Settings settings,
+      long salt,
+      Checkpoint checkpoint,
+      List<Checkpoint.Listed> known,
+      Predicate<Hole> borne)
+      throws IOException {
     Ledger ledger = new Ledger(disk, settings, salt);
     try {
-      ledger.load(checkpoint, salt, known);
+      ledger.load(checkpoint, salt, known, borne);
       byte[] encoded = checkpoint.encode();
       // A node must open its own feed on a full disk, since only then can it trim it.
       boolean kept = Checkpoint.isOwn(disk, encoded);
@@ -123,7 +139,8 @@ final class Ledger {
     }
   }
 
-  private void load(Checkpoint checkpoint, long salt, List<Checkpoint.Listed> known)
+  private void load(
+      Checkpoint checkpoint, long salt, List<Checkpoint.Listed> known, Predicate<Hole> borne)
       throws IOException {
     state = checkpoint.readState(settings, salt);
     OldWindow oldWindow = new OldWindow();
@@ -139,7 +156,8 @@ final class Ledger {
       Series series = keys.owns(listed.name()) ? keys : ticks;
       Segment.Frames frames =
           damage != null ? (_, _, _) -> {} : series.equals(keys) ? keyFrames : this::checkTick;
-      if (!series.load(listed, frames)) {
+      if (!series.load(listed, frames)
+          && !(series.equals(ticks) && loadAround(checkpoint, listed, frames, borne))) {
         damaged.add(listed);
         damage =
             Segment.DamagedException.describe(listed.name(), series.segments().getLast().length());
@@ -162,6 +180,28 @@ final class Ledger {
     disk.syncNames();
     framedPosition = state.position();
     synced = new Synced(state.applied(), state.position(), state.ordinal(), checkpoint);
+  }
+
+  /** Goes on with the newest segment of ticks, and says whether it came to the listed length. */
+  private boolean loadAround(
+      Checkpoint checkpoint, Checkpoint.Listed listed, Segment.Frames frames, Predicate<Hole> borne)
+      throws IOException {
+    long through =
+        checkpoint.filesOf(Checkpoint.TICKS).stream()
+            .mapToLong(Checkpoint.Listed::start)
+            .filter(start -> start > listed.start())
+            .reduce(state.position(), Math::min);
+    Segment segment = ticks.segments().getLast();
+    while (segment.length() < listed.length()) {
+      Hole hole = segment.findHole(listed, through);
+      if (hole == null || !borne.test(hole)) {
+        return false;
+      }
+      segment.stepOver(hole);
+      loadedChecksum = null;
+      segment.load(listed.length(), frames);
+    }
+    return true;
   }
 
   /**
@@ -284,6 +324,7 @@ final class Ledger {
                 keys.segments().stream().filter(each -> each.end() > synced.ordinal()))
             .toList();
     Checkpoint checkpoint = describe();
+    boolean whole = ticks.holes().isEmpty();
     Synced next = new Synced(state.applied(), state.position(), state.ordinal(), checkpoint);
     return () -> {
       byte[] encoded = checkpoint.encode();
@@ -300,7 +341,7 @@ final class Ledger {
       disk.syncNames();
       disk.writeAtomically(Checkpoint.FILE, encoded, encoded.length);
       deleteTrimmed(checkpoint);
-      if (caughtUp) {
+      if (caughtUp && whole) {
         Spares.dropAll(disk);
       } else {
         Spares.dropReplaced(disk, checkpoint);

@@ -41,6 +41,7 @@ public final class LogNode implements Node {
   private final Keeper keeper;
   private final Escrow escrow;
   private final StoredTicks stored;
+  private final HoleWatch holes;
   private final FeedServer readers;
   private final PlanServer plans;
   private final Consensus consensus;
@@ -77,6 +78,7 @@ public final class LogNode implements Node {
     keeper = new Keeper(env, spec.settings(), peers, new Housekeeping());
     escrow = new Escrow(env, peers, keeper, this::isAlone, this::farNode, this::noteCommitted);
     stored = new StoredTicks(env.loop(), keeper, escrow);
+    holes = new HoleWatch(env, peers, keeper);
     readers = new FeedServer(env, stored);
     plans = new PlanServer(env);
     consensus = factory.start(new State());
@@ -140,6 +142,7 @@ public final class LogNode implements Node {
     status.figure("feed_plan_sent_bytes_total", plans.bytesSent());
     status.figure("roster_sent_bytes_total", board.bytesSent());
     keeper.report(status);
+    holes.report(status);
     escrow.report(status);
     shortfall.report(status);
     shedding.report(status);

@@ -124,12 +124,13 @@ final class Mender {
               Spares.dropReplaced(env.disk(), described);
               Leftovers.makeRoom(env.disk(), described, lacking + reserve);
             },
-            checkpoint -> {
-              refusalsInARow = checkpoint == null && link.wasReached() ? refusalsInARow + 1 : 0;
-              if (checkpoint == null) {
+            fetched -> {
+              refusalsInARow = fetched == null && link.wasReached() ? refusalsInARow + 1 : 0;
+              if (fetched == null) {
                 outcome.done.accept(null);
               } else {
-                new Salvage(env, settings, sources, checkpoint, outcome).openCopy(trusted);
+                new Salvage(env, settings, sources, fetched.checkpoint(), outcome)
+                    .openCopy(trusted, fetched.holes());
               }
             });
   }

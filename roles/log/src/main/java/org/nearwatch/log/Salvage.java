@@ -3,7 +3,9 @@ package org.nearwatch.log;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
@@ -19,6 +21,8 @@ final class Salvage {
 
     void failed(IOException cause);
   }
+
+  private static final Predicate<Hole> NO_HOLE = _ -> false;
 
   private final Env env;
   private final Settings settings;
@@ -37,7 +41,7 @@ final class Salvage {
 
   /** For the disk's own checkpoint, of which no sound frame is replaced. */
   void openOwn() {
-    open(List.of(), flaw -> mend(flaw, listener::failed));
+    open(List.of(), NO_HOLE, flaw -> mend(flaw, _ -> true, listener::failed));
   }
 
   /**
@@ -45,54 +49,76 @@ final class Salvage {
    * feed. So if mending the damage is not enough, that peer's frames replace this node's.
    *
    * @param known as in {@link Ledger#open}
+   * @param holes that peer's. Any other might hide the place where two feeds meet.
    */
-  void openCopy(List<Listed> known) {
-    open(known, flaw -> mend(flaw, _ -> replaceAll(flaw.files())));
+  void openCopy(List<Listed> known, List<Hole> holes) {
+    open(known, NO_HOLE, flaw -> mend(flaw, holes::contains, _ -> replaceAll(flaw.files())));
   }
 
-  private void mend(Ledger.FlawedException flaw, Consumer<IOException> otherwise) {
+  private void mend(
+      Ledger.FlawedException flaw, Predicate<Hole> borne, Consumer<IOException> otherwise) {
     listener.flawed(flaw);
     if (flaw.files().isEmpty()) {
       otherwise.accept(flaw);
     } else {
-      patch(flaw.files(), /* ownFirst= */ true, otherwise);
+      mendEach(flaw.files(), null, borne, otherwise);
     }
+  }
+
+  /** A file that cannot be mended is left as it is, and keeps no other from being mended. */
+  private void mendEach(
+      List<Listed> files,
+      @Nullable IOException failure,
+      Predicate<Hole> borne,
+      Consumer<IOException> otherwise) {
+    if (files.isEmpty()) {
+      open(List.of(), borne, flaw -> otherwise.accept(failure == null ? flaw : failure));
+      return;
+    }
+    patch(
+        files.subList(0, 1),
+        /* ownFirst= */ true,
+        failed ->
+            mendEach(
+                files.subList(1, files.size()),
+                failed == null ? failure : failed,
+                borne,
+                otherwise));
   }
 
   /** The damaged files go first, so that a frame which nobody has ends the attempt early. */
   private void replaceAll(List<Listed> damaged) {
     List<Listed> all =
         Stream.concat(damaged.stream(), checkpoint.files().reversed().stream()).distinct().toList();
-    patch(all, /* ownFirst= */ false, listener::failed);
+    patch(
+        all,
+        /* ownFirst= */ false,
+        failure -> {
+          if (failure == null) {
+            open(List.of(), NO_HOLE, listener::failed);
+          } else {
+            listener.failed(failure);
+          }
+        });
   }
 
-  private void patch(List<Listed> files, boolean ownFirst, Consumer<IOException> otherwise) {
+  private void patch(List<Listed> files, boolean ownFirst, Consumer<@Nullable IOException> done) {
     FeedState state;
     try {
       state = checkpoint.readState(settings, 0);
     } catch (MalformedException e) {
-      otherwise.accept(new IOException(Checkpoint.FILE + " is damaged: " + e.getMessage(), e));
+      done.accept(new IOException(Checkpoint.FILE + " is damaged: " + e.getMessage(), e));
       return;
     }
-    var _ =
-        new Patchwork(
-            env,
-            new FrameSources(env, peers, state, ownFirst),
-            files,
-            failure -> {
-              if (failure == null) {
-                open(List.of(), otherwise::accept);
-              } else {
-                otherwise.accept(failure);
-              }
-            });
+    var _ = new Patchwork(env, new FrameSources(env, peers, state, ownFirst), files, done);
   }
 
-  private void open(List<Listed> known, Consumer<Ledger.FlawedException> flawed) {
+  private void open(
+      List<Listed> known, Predicate<Hole> borne, Consumer<Ledger.FlawedException> flawed) {
     long salt = env.loop().random().nextLong();
     env.loop()
         .offload(
-            () -> Ledger.open(env.disk(), settings, salt, checkpoint, known),
+            () -> Ledger.open(env.disk(), settings, salt, checkpoint, known, borne),
             listener::opened,
             cause -> {
               if (cause instanceof Ledger.FlawedException flaw) {

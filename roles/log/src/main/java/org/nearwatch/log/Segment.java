@@ -3,7 +3,9 @@ package org.nearwatch.log;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.SyncFailedException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -84,6 +86,7 @@ final class Segment {
   private final AtomicLong unwrittenBytes = new AtomicLong();
   private final LongArrayList markedStarts = new LongArrayList();
   private final LongArrayList markedOffsets = new LongArrayList();
+  private final List<Hole> holes = new ArrayList<>();
   private long length;
   private long end;
   private @Nullable DiskFile file;
@@ -237,6 +240,38 @@ final class Segment {
   }
 
   /**
+   * The damage at which {@link #load} has stopped, up to the next sound frame. Null if the file is
+   * too short, since frames could then not be appended in their places.
+   *
+   * @param through where the listed bytes end
+   */
+  @Nullable Hole findHole(Checkpoint.Listed listed, long through) throws IOException {
+    long after = length == 0 ? listed.start() : end;
+    if (file().size() < listed.length() || after >= through) {
+      return null;
+    }
+    long next = FrameSearch.offsetOf(disk, name, length + 1, at -> at > after && at < through);
+    return next < 0 || next >= listed.length()
+        ? new Hole(name, length, listed.length(), after, through)
+        : new Hole(name, length, next, after, startAt(read(next, HEADER_BYTES), 0));
+  }
+
+  /** Lets {@link #load} go on after it. */
+  void stepOver(Hole hole) {
+    note(hole.start(), hole.end(), Math.toIntExact(hole.to() - hole.from()));
+    holes.add(hole);
+  }
+
+  List<Hole> holes() {
+    return holes;
+  }
+
+  /** The hole that has the frame which follows this position, if one does. */
+  @Nullable Hole holeAfter(long after) {
+    return holes.stream().filter(hole -> hole.follows(after)).findAny().orElse(null);
+  }
+
+  /**
    * About a megabyte of the frames that begin at an offset of a file, and end by {@code limit}.
    * They stop short at any damage, and are none if the file is missing. No ledger need be open.
    */
@@ -322,7 +357,10 @@ final class Segment {
     }
   }
 
-  /** Frames from one that starts at or before {@code after}, for about {@code maxBytes} past it. */
+  /**
+   * Frames from one that starts at or before {@code after}, for about {@code maxBytes} past it.
+   * They end before any hole, and none may follow {@code after} itself.
+   */
   Range rangeAfter(long after, int maxBytes) {
     int count = markedStarts.size();
     int found = Arrays.binarySearch(markedStarts.elements(), 0, count, after);
@@ -331,11 +369,17 @@ final class Segment {
     do {
       mark++;
     } while (mark < count && markedOffsets.getLong(mark) - from < maxBytes);
-    return new Range(this, from, mark < count ? markedOffsets.getLong(mark) : length);
+    long to = mark < count ? markedOffsets.getLong(mark) : length;
+    return new Range(
+        this,
+        from,
+        holes.stream().mapToLong(Hole::from).filter(at -> at > from).reduce(to, Math::min));
   }
 
   private void note(long start, long through, int frameBytes) {
-    if (length == 0 || length - markedOffsets.topLong() >= MARK_EVERY_BYTES) {
+    if (length == 0
+        || length - markedOffsets.topLong() >= MARK_EVERY_BYTES
+        || (!holes.isEmpty() && holes.getLast().to() == length)) {
       markedStarts.add(start);
       markedOffsets.add(length);
     }

@@ -58,6 +58,10 @@ final class Series {
     return false;
   }
 
+  List<Hole> holes() {
+    return segments.stream().flatMap(segment -> segment.holes().stream()).toList();
+  }
+
   long unwrittenBytes() {
     return segments.stream().mapToLong(Segment::unwrittenBytes).sum();
   }

@@ -77,6 +77,10 @@ final class StoredTicks implements TickSource {
           });
       return;
     }
+    if (segment.holeAfter(after) != null) {
+      done.accept(List.of());
+      return;
+    }
     long through = position();
     Segment.Range range = segment.rangeAfter(after, maxBytes);
     loop.offload(
@@ -134,6 +138,11 @@ final class StoredTicks implements TickSource {
       return;
     }
     Segment segment = series.segmentAfter(scrubbed[turn]);
+    Hole hole = segment.holeAfter(scrubbed[turn]);
+    if (hole != null) {
+      scrubbed[turn] = hole.end();
+      return;
+    }
     scrubbing = true;
     if (!segment.isChecked()) {
       scrubbed[turn] = segment.end();

@@ -77,6 +77,51 @@ class RotTest {
     }
 
     machine(leader).disk().flipBit(TICKS, 50, 3);
+    awaitNoTrouble();
+    assertWhole(TICKS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 7})
+  void aTickThatNobodyHasKeepsOnlyItsOwnReadersWaiting(int batch) throws IOException {
+    fill(TICKS);
+    int offset = sound.length * batch / 8 + sound.length / 16;
+    log.specs().forEach(node -> machine(node).disk().flipBit(TICKS, offset, 3));
+    awaitDamageSeenBy(log.specs());
+    log.awaitReady();
+    end = log.append(posts("after", 1)).getFirst().position();
+    NodeSpec replaced = followers.getFirst();
+    machine(replaced).cutPower();
+    machine(replaced).replaceDisk(new SimDisk());
+    log.start(replaced);
+    log.awaitReady();
+
+    for (NodeSpec node : log.specs()) {
+      Tail before = new Tail(client, List.of(node.address()), 0);
+      Tail after = new Tail(client, List.of(node.address()), 1000L * (batch + 1));
+      double damages = log.figure(node, "feed_damaged_files_total");
+      world.runFor(25_000);
+      assertThat(before.records).hasSize(1000 * batch);
+      assertThat(after.records).hasSize(8001 - 1000 * (batch + 1));
+      assertThat(log.figure(node, "feed_damaged_files_total")).isEqualTo(damages);
+      assertThat(log.status(node).troubles()).singleElement().asString().contains(TICKS);
+    }
+    machine(replaced).disk().flipBit(TICKS, offset, 3);
+    awaitNoTrouble();
+    assertWhole(TICKS);
+  }
+
+  @Test
+  void aNodeThatIsAloneWithItsDamageIsMendedWhenTheOthersReturn() throws IOException {
+    fill(TICKS);
+    log.specs().forEach(node -> machine(node).cutPower());
+    machine(leader).disk().spoilSector(TICKS, sound.length / 2 + 5000);
+    log.start(leader);
+    world.runFor(10_000);
+    assertThat(log.figure(leader, "feed_bytes")).isEqualTo(sound.length);
+    followers.forEach(log::start);
+
+    awaitNoTrouble();
     assertWhole(TICKS);
   }
 
@@ -256,6 +301,13 @@ class RotTest {
         "the damage to be seen",
         10_000,
         () -> nodes.stream().allMatch(node -> log.figure(node, "feed_damaged_files_total") > 0));
+  }
+
+  private void awaitNoTrouble() {
+    world.await(
+        "all to be mended",
+        30_000,
+        () -> log.specs().stream().allMatch(node -> log.status(node).troubles().isEmpty()));
   }
 
   private void assertWhole(String name) throws IOException {

@@ -49,20 +49,31 @@ class SharedDamageTest {
   }
 
   @Test
-  @KnownBug("the log stays down while one old frame is damaged on all of its disks")
-  void aFrameThatNobodyHasStopsNoWrite() {
+  void aTickThatNobodyHasStopsNoWrite() {
+    rotOnAll(Checkpoint.TICKS);
+
+    assertThat(log.append(posts("b", 1))).allMatch(Outcome::isInFeed);
+  }
+
+  @Test
+  @KnownBug("the log stays down while one frame of retry keys is damaged on all of its disks")
+  void retryKeysThatNobodyHasStopNoWrite() {
+    rotOnAll(Checkpoint.KEYS);
+
+    assertThat(log.append(posts("b", 1))).allMatch(Outcome::isInFeed);
+  }
+
+  private void rotOnAll(String series) {
     for (int batch = 0; batch < 8; batch++) {
       log.append(posts(batch + " ", 1000));
     }
     world.runFor(135_000);
     log.specs().forEach(node -> machine(node).cutPower());
     for (NodeSpec node : log.specs()) {
-      machine(node).disk().flipBit(Checkpoint.TICKS + "0".repeat(16), 50, 3);
+      machine(node).disk().flipBit(series + "0".repeat(16), 50, 3);
       log.start(node);
     }
     world.runFor(30_000);
-
-    assertThat(log.append(posts("b", 1))).allMatch(Outcome::isInFeed);
   }
 
   private void fork(NodeSpec node) {

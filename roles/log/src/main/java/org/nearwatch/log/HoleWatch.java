@@ -1,0 +1,98 @@
+package org.nearwatch.log;
+
+import java.util.List;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Trouble;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.log.FrameSearch.Wanted;
+
+/**
+ * Reports the ledger's {@link Hole}s, and keeps asking for their frames. To mend a file closes the
+ * ledger, so that is begun only once all that the file lacks can be had.
+ */
+final class HoleWatch {
+  /** Each try has every node search a segment. */
+  private static final long EVERY_MILLIS = 10_000;
+
+  private final Env env;
+  private final List<Address> peers;
+  private final Keeper keeper;
+  private int turn;
+  private boolean asking;
+
+  HoleWatch(Env env, List<Address> peers, Keeper keeper) {
+    this.env = env;
+    this.peers = peers;
+    this.keeper = keeper;
+    env.loop().every(EVERY_MILLIS, this::tryNextFile);
+  }
+
+  void report(NodeStatus.Builder status) {
+    Ledger ledger = keeper.ledger();
+    List<Hole> holes = ledger == null ? List.of() : ledger.ticks().holes();
+    if (!holes.isEmpty()) {
+      Hole first = holes.getFirst();
+      status.trouble(
+          Trouble.Harm.AT_RISK,
+          ("%s is damaged at byte %d, and no other log node has given that part. Writes go on, but"
+                  + " whoever needs positions %d to %d waits")
+              .formatted(first.name(), first.from(), first.start() + 1, first.end()));
+    }
+  }
+
+  private void tryNextFile() {
+    Ledger ledger = keeper.ledger();
+    if (ledger == null || asking) {
+      return;
+    }
+    List<Segment> damaged =
+        ledger.ticks().segments().stream().filter(each -> !each.holes().isEmpty()).toList();
+    if (!damaged.isEmpty()) {
+      asking = true;
+      new Trial(ledger, damaged.get(Math.floorMod(turn++, damaged.size()))).askFor(0);
+    }
+  }
+
+  private final class Trial {
+    private final Ledger ledger;
+    private final Segment segment;
+    private final FrameSources sources;
+
+    Trial(Ledger ledger, Segment segment) {
+      this.ledger = ledger;
+      this.segment = segment;
+      sources = new FrameSources(env, peers, ledger.state(), /* ownFirst= */ true);
+    }
+
+    void askFor(int hole) {
+      List<Hole> holes = segment.holes();
+      if (hole < holes.size()) {
+        askFor(hole, holes.get(hole).wanted());
+        return;
+      }
+      end();
+      keeper.readFailed(
+          ledger, segment, new Segment.DamagedException(segment.name(), holes.getFirst().from()));
+    }
+
+    private void askFor(int hole, Wanted wanted) {
+      sources.ask(
+          wanted,
+          frames -> {
+            if (frames.length == 0) {
+              end();
+            } else if (wanted.offset() + frames.length < wanted.limit()) {
+              askFor(hole, wanted.past(frames));
+            } else {
+              askFor(hole + 1);
+            }
+          });
+    }
+
+    private void end() {
+      sources.close();
+      asking = false;
+    }
+  }
+}
