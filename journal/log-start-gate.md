@@ -54,3 +54,16 @@ The gaps are under a second with little to spare. From Ratis's source, a followe
 150 to 300 ms after the last word; the rest is presumably the new leader's cold code sharing its core with the compiler.
 The slow returns have a full retention on disk. Sampling one showed no single cause: about 8 s to check all files and rebuild
 the retry keys, then catching up under load, with 6 s of compiling on the same core.
+
+## A restart beside a dead node cannot be let through
+
+A is down, B restarts, and C has run throughout. In one history B's disk is the true one. In another, A and B acknowledged a write while C was cut off, and B came back on an image from just before that, which is
+one rolled-back disk and within the promise. B's disk and all that C has heard are the same in both. To go on in the first history is to lose the write in the second, though A still has it.
+`ForgetfulDiskTest.trapAnOldDiskAndALaggardElectNobody` is the second, and `SurvivorsTest.aRestartBesideADeadNodeStopsNoWrites` the first, which is expected to fail.
+
+Two ways round it cover only a part, and were thought through but not built.
+
+| Option | Why it lost |
+|---|---|
+| Drop a node from the members once it has been dead for a while | B then needs only C. But if B's disk is lost next, a returning A is no member, and the log needs `--without` where it now heals |
+| A node that is stopped on purpose leaves its last standing with the others | It does nothing for a crash or a power cut, and an operator can simply not stop a second node |

@@ -60,3 +60,11 @@ would need another logging library.
 From the source I concluded that a leader goes on counting a replaced sender's old acknowledgements, and so stalls when the other
 follower dies. The test that I wrote for it passed on the first release too. The cache in question is never used, since it compares
 the number of followers with the number of members. The test was removed.
+
+## What is left of it
+
+Each cause that is known now ends at its source. A vote that cannot be stored ends the run at once, in `Syncs`, and `StuckRatisTest.candidatesWhoseVotesTheDiskRefusedStandAgain` shows that
+with a node down, where the watchdog would not act. `Sender` has the other two. The watchdog is for causes that are not known, and a shorter patience was tried and did harm, as above. A stall costs time and never a write.
+
+One node in [the large runs](large-runs.md) had not caught up 34 s after a partition. The race in the sender, which strikes while a node catches up and makes it begin again, was mended only after that run, and would explain it.
+That cannot be shown now, and it has not been seen since.

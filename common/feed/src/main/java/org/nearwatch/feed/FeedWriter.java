@@ -73,6 +73,7 @@ public final class FeedWriter {
   private final Map<Long, Request> sent = new LinkedHashMap<>();
   private final StallDetector arrivals = new StallDetector();
   private final Pauses pauses;
+  private final Doubts doubts = new Doubts();
   private final long ownKeyCheck;
   private List<LongConsumer> barriers = new ArrayList<>();
   private @Nullable Link leader;
@@ -329,7 +330,7 @@ public final class FeedWriter {
     }
     take(id);
     arrivals.answered();
-    if (request.isContradictedBy(end, outcomes)) {
+    if (doubts.isContradicted(request.seen, end, outcomes)) {
       fail(batch, Status.UNKNOWN);
       return;
     }
@@ -502,13 +503,6 @@ public final class FeedWriter {
       this.to = to;
       this.message = message;
       this.deadlineMillis = deadlineMillis;
-    }
-
-    /** Whether the answer is from a log that has lost writes, and has not yet heard so. */
-    boolean isContradictedBy(long end, List<Outcome> outcomes) {
-      return end < seen
-          || outcomes.stream()
-              .anyMatch(each -> each.status() == Status.STORED && each.position() <= seen);
     }
 
     boolean isBarrier() {

@@ -26,6 +26,10 @@ import org.nearwatch.runtime.NodeRuntime;
 class ForkedNodeTest {
   private static final Duration STALL = Duration.ofMillis(150);
   private static final long RESET_EVERY_MILLIS = 300;
+
+  /** Enough for an audit. */
+  private static final int EARLY_ENTRIES = 10;
+
   private static final String CHECKPOINT = "files/feed.checkpoint";
   private static final List<Write> EARLY = List.of(Samples.post("early"));
 
@@ -89,20 +93,18 @@ class ForkedNodeTest {
   @Test
   void aThirdWhoseFilesAreDamagedTakesTheEntriesAgainAndDecides() throws Exception {
     try (RealLog log = new RealLog(root)) {
-      startWithNodeOneForgetful(log);
+      startWithEarlyWrites(log);
       log.await("a checkpoint", () -> Forks.listsKeys(log.folder(2).resolve(CHECKPOINT)));
       log.host(2).mishaps.blockCopies(log.spec.logAddresses());
-      Path ticks = log.folder(2).resolve("files/ticks-" + "0".repeat(16));
-      Files.write(ticks, new byte[8], StandardOpenOption.WRITE);
-      var _ = log.onClient(env -> new Tail(env, List.of(log.spec.logAddresses().get(2)), 0));
+      Path keys = log.folder(2).resolve("files/keys-" + "0".repeat(16));
+      Files.write(keys, new byte[8], StandardOpenOption.WRITE);
       log.await("the damage", () -> log.figure(2, "feed_damaged_files_total") > 0);
       awaitDispute(log);
 
-      // The keys were forgotten in node 1's checkpoint itself, so a copy of that would fork too.
-      log.host(2).mishaps.blockCopies(List.of(log.spec.logAddresses().get(1)));
+      log.host(2).mishaps.blockCopies(List.of());
       log.await("the verdict", () -> log.figure(1, "feed_forks_total") > 0);
       log.awaitReady(0, 1, 2);
-      assertThat(log.write(1)).isEqualTo(2);
+      assertThat(log.write(1)).isEqualTo(2 + EARLY_ENTRIES);
       log.assertNothingLost(0, 0, 1, 2);
     }
   }
@@ -110,7 +112,7 @@ class ForkedNodeTest {
   @Test
   void withNoThirdNodeToDecideAnOperatorChoosesOneFeed() throws Exception {
     try (RealLog log = new RealLog(root)) {
-      startWithNodeOneForgetful(log);
+      startWithEarlyWrites(log);
       log.stop(2);
       log.write(20);
       awaitDispute(log);
@@ -126,8 +128,8 @@ class ForkedNodeTest {
     }
   }
 
-  /** Retries a post that node 0 remembers and node 1 does not. */
-  private static void awaitDispute(RealLog log) {
+  private static void awaitDispute(RealLog log) throws ReflectiveOperationException {
+    new Innards(log.host(1)).fork();
     log.await(
         "the dispute",
         () -> {
@@ -166,12 +168,13 @@ class ForkedNodeTest {
     return storm;
   }
 
-  private static void startWithNodeOneForgetful(RealLog log) throws Exception {
+  private static void startWithEarlyWrites(RealLog log) throws Exception {
     log.start(0, 1, 2);
     log.awaitReady(0, 1, 2);
     log.await("a write", () -> log.tryWrite(EARLY).getFirst().isInFeed());
-    forgetRetryKeys(log, 1);
-    log.start(1);
+    for (int entry = 0; entry < EARLY_ENTRIES; entry++) {
+      log.write(1);
+    }
     log.awaitReady(0, 1, 2);
   }
 }

@@ -20,6 +20,7 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.Uninterruptibles;
 import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
 import org.apache.ratis.util.Timestamp;
+import org.nearwatch.core.io.Loop;
 import org.nearwatch.log.LogPoint;
 
 /** Reaches into a running Ratis server, for faults that cannot be caused from outside at will. */
@@ -177,6 +178,23 @@ final class Innards {
     Object pace = follow(host, "node node gatherer pace");
     field(pace, "usualRate").set(pace, 1e100);
     field(pace, "usualWindows").set(pace, field(pace, "USUAL_WINDOWS").get(null));
+  }
+
+  /** Has the node differ from the others from its next entry on. */
+  void fork() throws ReflectiveOperationException {
+    Object state = follow(host, "node node keeper ledger state");
+    Field trail = field(state, "trail");
+    Loop loop = (Loop) follow(host, "node consensus loop");
+    CompletableFuture.runAsync(
+            () -> {
+              try {
+                trail.setLong(state, ~trail.getLong(state));
+              } catch (IllegalAccessException e) {
+                throw Reach.changed(e);
+              }
+            },
+            loop)
+        .join();
   }
 
   /** Makes the next sync of the Raft log fail, by closing the file under it. */

@@ -12,6 +12,7 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.wire.Format;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +25,8 @@ import org.slf4j.LoggerFactory;
  */
 final class Escrow {
   private static final Logger LOG = LoggerFactory.getLogger(Escrow.class);
+
+  private static final Format SERVICE = new Format("feed-digests", 1);
 
   /** As often as the other nodes repeat their digests. */
   private static final long WATCH_MILLIS = 100;
@@ -56,6 +59,7 @@ final class Escrow {
   private final BooleanSupplier alone;
   private final Supplier<@Nullable NodeSpec> farNode;
   private final Witnesses witnesses;
+  private final Audit audit;
   private final ArrayDeque<Held> held = new ArrayDeque<>();
   private @Nullable Ledger ledger;
   private long heldBytes;
@@ -80,9 +84,11 @@ final class Escrow {
     this.keeper = keeper;
     this.alone = alone;
     this.farNode = farNode;
+    audit = new Audit(env, peers);
     witnesses =
         new Witnesses(
             env,
+            SERVICE,
             peers,
             point -> {
               appliedElsewhere.accept(point);
@@ -101,9 +107,22 @@ final class Escrow {
     return witnesses.disputant() != null;
   }
 
-  /** Whether a second node has vouched for the keeper's ledger as it was after this entry. */
+  /** Whether another node has a different state, though perhaps the same feed so far. */
+  boolean isInDoubt() {
+    return audit.isDisputed();
+  }
+
+  /** Whether another node may soon vouch for this one, or dispute it. */
+  boolean expectsWitness() {
+    return witnesses.isAnyAtWork();
+  }
+
+  /** Whether a second node has vouched for the keeper's whole state as it was after this entry. */
   boolean vouchesFor(LogPoint point) {
-    return position() >= 0 && point.index() >= 0 && point.index() <= witnesses.agreedIndex();
+    return Objects.equals(ledger, keeper.ledger())
+        && point.index() >= 0
+        && point.index() <= witnesses.agreedIndex()
+        && audit.vouchesFor(point);
   }
 
   /** Takes what is to be done once the entry that was just applied has been vouched for. */
@@ -141,6 +160,7 @@ final class Escrow {
       heldBytes -= held.removeFirst().bytes();
     }
     witnesses.testify(state.applied(), state.digest(), alone.getAsBoolean());
+    audit.note(state, alone.getAsBoolean());
   }
 
   /** A state from the disk or from another node must be vouched for like any other. */
@@ -151,6 +171,7 @@ final class Escrow {
       heldBytes = 0;
       position = -1;
       witnesses.withdraw();
+      audit.withdraw();
     }
   }
 
@@ -172,7 +193,7 @@ final class Escrow {
       heldForFarMillis = 0;
       next.release().run();
     }
-    if (witnesses.isOutvoted()) {
+    if (witnesses.isOutvoted() || audit.isOutvoted()) {
       LOG.error("this node has forked, by entry {}: {}", ledger.state().applied().index(), FORK);
       forks++;
       mending = true;

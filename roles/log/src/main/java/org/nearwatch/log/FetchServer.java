@@ -2,6 +2,8 @@ package org.nearwatch.log;
 
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.Loop;
@@ -25,15 +27,24 @@ import org.nearwatch.log.FrameSearch.Wanted;
  *
  * <p>A node whose own feed is damaged has no state to give, but still answers {@code FRAMES}.
  *
- * <p>A node that copied one side of a dispute would seem to settle it. So a node in dispute gives
- * only its last checkpoint, and only if that is from before the two parted. The third then applies
- * the entries itself.
+ * <p>A copy agrees with its source, and the two would outvote the third. So a state is given only
+ * once the third has vouched for it, unless the third is not at work. A node in dispute gives only
+ * its last checkpoint, and only if that is from before the two parted. The third then applies the
+ * entries itself.
  */
 final class FetchServer {
   static final Format SERVICE = new Format("feed-copy", 3);
 
   /** As much as a link queues before its sender must pause. */
   static final int PIECE_BYTES = 1 << 20;
+
+  /** Time for two audits of an idle log, and for a node that has just died to fall silent. */
+  private static final long WITNESS_MILLIS = 1500;
+
+  private static final long POLL_MILLIS = 10;
+
+  /** Longer than an asker takes to try the other source and come back. */
+  private static final long COMPLAIN_MILLIS = 10_000;
 
   enum Request {
     DESCRIBE,
@@ -46,6 +57,7 @@ final class FetchServer {
   private final Keeper keeper;
   private final Escrow escrow;
   private final BooleanSupplier leading;
+  private long complainUntilMillis = Long.MIN_VALUE;
 
   FetchServer(Env env, Keeper keeper, Escrow escrow, BooleanSupplier leading) {
     this.env = env;
@@ -53,6 +65,15 @@ final class FetchServer {
     this.escrow = escrow;
     this.leading = leading;
     env.network().serve(SERVICE, _ -> this::answer);
+  }
+
+  void report(NodeStatus.Builder status) {
+    if (escrow.isInDoubt() && env.loop().nowMillis() < complainUntilMillis) {
+      status.trouble(
+          Trouble.Harm.AT_RISK,
+          "its state differs from another log node's, so neither may be copied: stop the one that"
+              + " you trust less, until the third has fetched the other's feed");
+    }
   }
 
   private void answer(Link link, WireReader in) {
@@ -109,7 +130,23 @@ final class FetchServer {
     Checkpoint checkpoint = disputed ? open.lastSynced().checkpoint() : open.describe();
     WireWriter answer = new WireWriter().bytes(checkpoint.encode());
     open.ticks().holes().forEach(hole -> hole.write(answer));
-    link.send(answer);
+    sendOnceVouched(link, open, point, answer, env.loop().nowMillis() + WITNESS_MILLIS);
+  }
+
+  private void sendOnceVouched(
+      Link link, Ledger open, LogPoint point, WireWriter answer, long deadlineMillis) {
+    long now = env.loop().nowMillis();
+    if (!open.equals(keeper.ledger())) {
+      link.close();
+    } else if (escrow.vouchesFor(point) || (!escrow.expectsWitness() && !escrow.isDisputed())) {
+      link.send(answer);
+    } else if (now < deadlineMillis) {
+      env.loop()
+          .schedule(POLL_MILLIS, () -> sendOnceVouched(link, open, point, answer, deadlineMillis));
+    } else {
+      complainUntilMillis = now + COMPLAIN_MILLIS;
+      link.close();
+    }
   }
 
   /** How much of a segment may be read. */

@@ -42,6 +42,7 @@ public final class LogNode implements Node {
   private final Escrow escrow;
   private final StoredTicks stored;
   private final HoleWatch holes;
+  private final FetchServer copies;
   private final FeedServer readers;
   private final PlanServer plans;
   private final Consensus consensus;
@@ -87,7 +88,7 @@ public final class LogNode implements Node {
     gatherer =
         new EntryBatcher(
             env, consensus, spec.settings(), this::needsSealKey, space::isShort, shortfall);
-    var _ = new FetchServer(env, keeper, escrow, () -> consensus.leadingTerm() > 0);
+    copies = new FetchServer(env, keeper, escrow, () -> consensus.leadingTerm() > 0);
     DetourServer.start(env.network(), peers);
     appliedAtMillis = env.loop().nowMillis() - QUIET_MILLIS;
     shedding = new Shedding(env.loop(), spec, self, board, consensus, readers);
@@ -143,6 +144,7 @@ public final class LogNode implements Node {
     status.figure("roster_sent_bytes_total", board.bytesSent());
     keeper.report(status);
     holes.report(status);
+    copies.report(status);
     escrow.report(status);
     shortfall.report(status);
     shedding.report(status);

@@ -66,6 +66,11 @@ final class RetryKeys {
   private long first;
   private long last;
 
+  /** The sum of the hashes of the rows from {@link #summedFrom} on. */
+  private long sum;
+
+  private long summedFrom;
+
   /** The salt keeps users from choosing keys that share a bucket. It changes no answer. */
   RetryKeys(int window, long salt) {
     this.window = window;
@@ -81,6 +86,7 @@ final class RetryKeys {
     forgetBefore(oldest());
     byte[] @Nullable [] before = chunks;
     window = changed;
+    forgetInSum();
     chunks = new byte[2 * Integer.highestOneBit(chunksInUse())][];
     for (long chunk = oldest() / CHUNK_ROWS; chunk <= last / CHUNK_ROWS; chunk++) {
       chunks[slot(chunk)] = before[(int) chunk & (before.length - 1)];
@@ -187,6 +193,7 @@ final class RetryKeys {
   void add(long ordinal, long key, long check, int anchor, int lane, int digest) {
     if (last == 0) {
       first = ordinal;
+      summedFrom = ordinal;
     } else if (ordinal != last + 1) {
       throw new IllegalStateException("retry key " + ordinal + " follows " + last);
     }
@@ -204,6 +211,25 @@ final class RetryKeys {
     Bytes.setU16(rows, at + LANE, lane);
     Bytes.setInt(rows, at + DIGEST, digest);
     link(ordinal, key, rows, at);
+    sum += hash(rows, at);
+    forgetInSum();
+  }
+
+  /** Equal on two nodes that remember the same rows. */
+  long digest() {
+    forgetInSum();
+    return sum;
+  }
+
+  private void forgetInSum() {
+    for (long kept = Math.min(oldest(), last + 1); last > 0 && summedFrom < kept; summedFrom++) {
+      sum -= hash(chunk(summedFrom), offset(summedFrom));
+    }
+  }
+
+  private static long hash(byte[] rows, int at) {
+    long rest = Bytes.getLong(rows, at + ANCHOR) + 31L * Bytes.getInt(rows, at + DIGEST);
+    return Terms.mix(Bytes.getLong(rows, at) + 31 * (Bytes.getLong(rows, at + CHECK) + 31 * rest));
   }
 
   /** A feed's very first chunk grows by steps. A later one is one that has been passed, or new. */

@@ -22,8 +22,6 @@ final class Salvage {
     void failed(IOException cause);
   }
 
-  private static final Predicate<Hole> NO_HOLE = _ -> false;
-
   private final Env env;
   private final Settings settings;
   private final List<Address> peers;
@@ -41,7 +39,7 @@ final class Salvage {
 
   /** For the disk's own checkpoint, of which no sound frame is replaced. */
   void openOwn() {
-    open(List.of(), NO_HOLE, flaw -> mend(flaw, _ -> true, listener::failed));
+    open(List.of(), _ -> false, flaw -> mend(flaw, _ -> true, listener::failed));
   }
 
   /**
@@ -52,7 +50,7 @@ final class Salvage {
    * @param holes that peer's. Any other might hide the place where two feeds meet.
    */
   void openCopy(List<Listed> known, List<Hole> holes) {
-    open(known, NO_HOLE, flaw -> mend(flaw, holes::contains, _ -> replaceAll(flaw.files())));
+    open(known, _ -> false, flaw -> mend(flaw, holes::contains, _ -> replaceAll(flaw.files())));
   }
 
   private void mend(
@@ -95,7 +93,7 @@ final class Salvage {
         /* ownFirst= */ false,
         failure -> {
           if (failure == null) {
-            open(List.of(), NO_HOLE, listener::failed);
+            open(List.of(), _ -> false, listener::failed);
           } else {
             listener.failed(failure);
           }

@@ -19,8 +19,8 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
- * Compares a log node's {@link FeedState#digest} with those of the other log nodes, entry by entry.
- * A digest covers all entries so far, so agreement at one vouches for all before it.
+ * Compares a log node's digests with those of the other log nodes, entry by entry. A digest covers
+ * all entries so far, so agreement at one vouches for all before it.
  *
  * <pre>
  *   to whoever dials, after each entry and ten times a second:
@@ -28,7 +28,6 @@ import org.nearwatch.core.wire.WireWriter;
  * </pre>
  */
 final class Witnesses {
-  static final Format SERVICE = new Format("feed-digests", 1);
 
   /** Keeps the link heard while no entry comes, as in an election. */
   private static final long REPEAT_MILLIS = 100;
@@ -39,6 +38,9 @@ final class Witnesses {
   /** Ten seconds of a busy log. A node that is further behind has no readers anyway. */
   private static final int KEPT_DIGESTS = 1024;
 
+  /** Longer than an election at a start. A node that stands still for this long is stuck. */
+  private static final long STILL_MILLIS = 3000;
+
   private final Loop loop;
   private final Consumer<LogPoint> heard;
   private final List<Witness> others = new ArrayList<>();
@@ -47,11 +49,11 @@ final class Witnesses {
   private long agreedIndex = -1;
 
   /** {@code heard} runs after each word from another node, with the last entry that it applied. */
-  Witnesses(Env env, List<Address> peers, Consumer<LogPoint> heard) {
+  Witnesses(Env env, Format service, List<Address> peers, Consumer<LogPoint> heard) {
     loop = env.loop();
     this.heard = heard;
-    peers.forEach(peer -> others.add(new Witness(env, peer)));
-    env.network().serve(SERVICE, _ -> new Listener());
+    peers.forEach(peer -> others.add(new Witness(env, service, peer)));
+    env.network().serve(service, _ -> new Listener());
     loop.every(REPEAT_MILLIS, this::repeat);
   }
 
@@ -72,6 +74,11 @@ final class Witnesses {
   /** A node whose digest differs from this one's, after an entry at which none agrees with it. */
   @Nullable Address disputant() {
     return others.stream().filter(Witness::disputes).map(each -> each.peer).findAny().orElse(null);
+  }
+
+  /** Whether another node has a state and is applying entries, so that its word can be awaited. */
+  boolean isAnyAtWork() {
+    return others.stream().anyMatch(Witness::isAtWork);
   }
 
   /** Whether the third node has sided with a disputant. */
@@ -148,10 +155,18 @@ final class Witnesses {
 
     private final Redial link;
     private long heardAtMillis = loop.nowMillis();
+    private long spokeAtMillis;
+    private long movedAtMillis;
 
-    Witness(Env env, Address peer) {
+    Witness(Env env, Format service, Address peer) {
       this.peer = peer;
-      link = new Redial(env, () -> peer, SERVICE, this);
+      link = new Redial(env, () -> peer, service, this);
+    }
+
+    boolean isAtWork() {
+      return !digests.isEmpty()
+          && loop.nowMillis() - spokeAtMillis < SILENCE_MILLIS
+          && loop.nowMillis() - movedAtMillis < STILL_MILLIS;
     }
 
     boolean disputes() {
@@ -195,6 +210,8 @@ final class Witnesses {
         forget();
         return;
       }
+      spokeAtMillis = heardAtMillis;
+      movedAtMillis = digests.containsKey(point) ? movedAtMillis : heardAtMillis;
       keep(digests, point, digest);
       compare(point);
       heard.accept(point);

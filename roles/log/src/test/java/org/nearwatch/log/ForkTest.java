@@ -74,6 +74,7 @@ class ForkTest {
     NodeSpec third = followers.getLast();
     log.append(posts("a", 3));
     world.runFor(1500);
+    Forks.awaitCheckpointsPastTheAudit(world, log, List.of(victim));
     machine(third).kill();
     machine(victim).kill();
     Forks.forgetRetryKeys(machine(victim).disk());

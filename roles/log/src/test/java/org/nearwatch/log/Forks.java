@@ -4,9 +4,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.testkit.SimWorld;
 
 /** Damage that no file's checksum shows. */
 public final class Forks {
@@ -33,6 +36,25 @@ public final class Forks {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * Waits until these nodes' checkpoints are past the last audit. Otherwise a node that is
+   * restarted with another state comes to that audit again, and is outvoted by what was agreed
+   * there.
+   */
+  static void awaitCheckpointsPastTheAudit(SimWorld world, SimLog log, List<NodeSpec> nodes) {
+    world.await(
+        "checkpoints",
+        60_000,
+        () -> {
+          long last = log.consensus().nextIndex() - 1;
+          long audited = last - last % Audit.EVERY_ENTRIES;
+          return nodes.stream()
+              .allMatch(
+                  node ->
+                      LogNode.checkpointed(world.node(node.address()).disk()).index() > audited);
+        });
   }
 
   /**

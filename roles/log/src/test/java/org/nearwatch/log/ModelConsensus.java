@@ -126,6 +126,10 @@ public final class ModelConsensus {
     heldBack.add(address);
   }
 
+  void letGo(Address address) {
+    heldBack.remove(address);
+  }
+
   /** Has a node give up its state when it next starts, as after a forced recovery. */
   void rejoin(Address address) {
     rejoining.add(address);

@@ -8,8 +8,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.testkit.KnownBug;
+import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimNode;
 import org.nearwatch.testkit.SimWorld;
 
@@ -25,11 +27,87 @@ class SharedDamageTest {
   @KnownBug("two log nodes with the same fork outvote the sound one")
   void twoNodesWithOneForkDoNotStoreARetryAgain() {
     log.append(posts("a", 3));
-    world.runFor(1500);
-    followers.forEach(this::fork);
+    world.runFor(135_000);
+    Forks.awaitCheckpointsPastTheAudit(world, log, followers);
+    followers.forEach(node -> machine(node).kill());
+    followers.forEach(node -> Forks.forgetRetryKeys(machine(node).disk()));
+    followers.forEach(log::start);
+    log.awaitReady();
 
     log.append(List.of(post("a0")));
     world.runFor(10_000);
+
+    assertThat(log.append(List.of(post("a0"))).getFirst().position()).isOne();
+  }
+
+  @Test
+  void aForkIsMendedBeforeItShowsSoThatASecondFindsNoAlly() {
+    log.append(posts("a", 3));
+    world.runFor(1500);
+    for (NodeSpec node : followers) {
+      fork(node);
+      world.runFor(2000);
+    }
+
+    assertThat(log.append(List.of(post("a0"))).getFirst().position()).isOne();
+  }
+
+  @Test
+  void aForkThatHasNotShownIsNotCopiedToAnEmptyNode() {
+    log.append(posts("a", 3));
+    world.runFor(135_000);
+    NodeSpec emptied = followers.getLast();
+    machine(emptied).kill();
+    machine(emptied).replaceDisk(new SimDisk());
+    fork(followers.getFirst());
+    log.start(emptied);
+    world.runFor(10_000);
+
+    assertThat(log.figure(emptied, "feed_copies_total")).isZero();
+    assertThat(log.status(leader).troubles()).singleElement().asString().contains("trust less");
+    assertThat(log.append(posts("b", 1))).allMatch(Outcome::isInFeed);
+
+    machine(followers.getFirst()).kill();
+    world.await("a copy", 10_000, () -> log.figure(emptied, "feed_copies_total") > 0);
+    log.start(followers.getFirst());
+    log.awaitReady();
+    assertThat(log.append(List.of(post("a0"))).getFirst().position()).isOne();
+  }
+
+  @Test
+  void aForkIsNotCopiedBeforeASlowerNodeHasHadItsSay() {
+    log.append(posts("a", 3));
+    world.runFor(135_000);
+    NodeSpec emptied = followers.getLast();
+    machine(emptied).kill();
+    machine(emptied).replaceDisk(new SimDisk());
+
+    log.consensus().holdBack(leader.address());
+    log.consensus().hideNextWrites(followers.getFirst().address());
+    WireWriter entry = Entry.begin(1, world.nowMillis(), Rules.proposed(Settings.DEFAULTS), 64);
+    entry.u8(Entry.Item.WRITES.ordinal()).varint(1).i64(7).i64(0).i64(0);
+    log.consensus().commit(entry.bytes(Samples.postRecord("b")).toBytes());
+    world.runFor(200);
+    log.start(emptied);
+    world.runFor(700);
+    log.consensus().letGo(leader.address());
+    world.runFor(10_000);
+
+    log.awaitReady();
+    assertThat(log.figure(leader, "feed_forks_total")).isZero();
+    assertThat(log.append(posts("c", 1)).getFirst().position()).isEqualTo(5);
+  }
+
+  @Test
+  void aNodeThatReturnsChangedIsOutvotedByWhatItHadAgreedThoughTheThirdIsDown() {
+    NodeSpec victim = followers.getFirst();
+    log.append(posts("a", 3));
+    world.runFor(3000);
+    machine(followers.getLast()).kill();
+    machine(victim).kill();
+    Forks.forgetRetryKeys(machine(victim).disk());
+    log.start(victim);
+    world.runFor(3000);
 
     assertThat(log.append(List.of(post("a0"))).getFirst().position()).isOne();
   }
@@ -39,8 +117,8 @@ class SharedDamageTest {
   void aDisputeIsSettledWhileTheThirdNodeIsDown() {
     log.append(posts("a", 3));
     world.runFor(1500);
-    fork(followers.getFirst());
     machine(followers.getLast()).kill();
+    fork(followers.getFirst());
 
     log.append(List.of(post("a0")));
     world.runFor(30_000);
@@ -63,6 +141,20 @@ class SharedDamageTest {
     assertThat(log.append(posts("b", 1))).allMatch(Outcome::isInFeed);
   }
 
+  @Test
+  void aRetryIsNoDuplicateAtAPositionThatWasGivenOutTwice() {
+    long lostFrom = log.consensus().nextIndex();
+    log.append(posts("a", 3));
+    log.specs().forEach(node -> machine(node).cutPower());
+    log.consensus().loseFrom(lostFrom);
+    log.specs().forEach(log::start);
+    log.awaitReady();
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(log.append(posts("b", 5))).noneMatch(Outcome::isInFeed);
+    }
+  }
+
   private void rotOnAll(String series) {
     for (int batch = 0; batch < 8; batch++) {
       log.append(posts(batch + " ", 1000));
@@ -77,10 +169,11 @@ class SharedDamageTest {
   }
 
   private void fork(NodeSpec node) {
+    Forks.awaitCheckpointsPastTheAudit(world, log, List.of(node));
     machine(node).kill();
     Forks.forgetRetryKeys(machine(node).disk());
     log.start(node);
-    log.awaitReady();
+    world.await("the node", 5000, () -> log.node(node).isReady());
   }
 
   private SimNode machine(NodeSpec node) {

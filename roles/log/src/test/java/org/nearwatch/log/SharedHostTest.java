@@ -36,6 +36,18 @@ class SharedHostTest {
   }
 
   @Test
+  void theTwoThatShareAHostFillTheThirdAfterAStartOfAll() {
+    start("a", "a", "b");
+    world.runFor(135_000);
+    log.addresses().forEach(address -> world.node(address).cutPower());
+    world.node(log.addresses().getLast()).replaceDisk(new SimDisk());
+    log.specs().forEach(log::start);
+
+    log.awaitReady();
+    assertThat(takesAWrite()).isTrue();
+  }
+
+  @Test
   void eitherOfTheTwoThatShareAHostMayBeDown() {
     start("a", "a", "b");
     world.node(log.addresses().getFirst()).kill();

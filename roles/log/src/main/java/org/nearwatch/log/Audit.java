@@ -1,0 +1,59 @@
+package org.nearwatch.log;
+
+import java.util.List;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.wire.Bytes;
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * Compares the log nodes' whole states every few entries, and so finds a fork that has not changed
+ * any tick or answer yet. A copy is no second witness, so such a fork must be found before it is
+ * copied. A difference holds no write back: feeds from 0.1.0 may all three differ in their oldest
+ * retry key, with no harm done.
+ */
+final class Audit {
+  private static final Format SERVICE = new Format("feed-audits", 1);
+
+  /** Under a second when idle. Encoding a state for every entry would cost too much. */
+  static final int EVERY_ENTRIES = 8;
+
+  private final Witnesses witnesses;
+  private final WireWriter scratch = new WireWriter();
+
+  Audit(Env env, List<Address> peers) {
+    witnesses = new Witnesses(env, SERVICE, peers, _ -> {});
+  }
+
+  /** Call it after each entry. */
+  void note(FeedState state, boolean alone) {
+    // An older release's checkpoint may lack what a replay of its entries would give.
+    if (state.applied().index() % EVERY_ENTRIES == 0 && state.rules().version() == Rules.VERSION) {
+      state.write(scratch.clear());
+      long digest = state.keys().digest() + Bytes.checksum(scratch.array(), 0, scratch.size());
+      witnesses.testify(state.applied(), digest, alone);
+    }
+  }
+
+  /** This node's state is gone. */
+  void withdraw() {
+    witnesses.withdraw();
+  }
+
+  /**
+   * Whether a second node had the same state shortly before this entry, or since. An audit is left
+   * out if the consensus uses its index for an entry of its own.
+   */
+  boolean vouchesFor(LogPoint point) {
+    return witnesses.agreedIndex() >= Math.max(0, point.index() - 2 * EVERY_ENTRIES);
+  }
+
+  boolean isDisputed() {
+    return witnesses.disputant() != null;
+  }
+
+  boolean isOutvoted() {
+    return witnesses.isOutvoted();
+  }
+}
