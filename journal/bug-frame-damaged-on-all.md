@@ -12,6 +12,8 @@ takes only the holes that its source has named, since a hole breaks the chain of
 | Write a filler frame | It destroys bytes that a passing error only hid, and others would copy it as sound |
 | Count the feed as trimmed through the hole | Matchers would give up checkpoints and groups, for an error that may pass |
 
+A node's `feed_oldest_position` lies past its holes, so that a group which needs one counts as lost, and can be given up.
+
 **Tests.** `SharedDamageTest.aTickThatNobodyHasStopsNoWrite`. In `RotTest`, `aTickThatNobodyHasKeepsOnlyItsOwnReadersWaiting` and `aNodeThatIsAloneWithItsDamageIsMendedWhenTheOthersReturn`.
 `aFrameThatNobodyHasCostsNoOtherAndIsReported` now waits for the mending, where it used to wait for the log to come up.
 

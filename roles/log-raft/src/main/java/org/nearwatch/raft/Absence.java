@@ -13,8 +13,10 @@ final class Absence {
   /** A leader's log ended here after this node's last promise. */
   private LogPoint needed = LogPoint.NONE;
 
-  private boolean excused;
+  private boolean readFailed;
+  private boolean othersHaveLogs;
   private boolean replaceable;
+  private boolean wasReplaceable;
 
   Absence(String name) {
     this.name = name;
@@ -28,8 +30,12 @@ final class Absence {
       needed = leader.end();
     }
     replaceable = leader != null && otherMembersHaveTheLog(leader.members(), answers);
-    excused |=
-        replaceable || (fromAll && answers.stream().noneMatch(each -> each.standing().isBlank()));
+    wasReplaceable |= replaceable;
+    othersHaveLogs = fromAll && answers.stream().noneMatch(each -> each.standing().isBlank());
+  }
+
+  void noteFailedRead() {
+    readFailed = true;
   }
 
   private boolean otherMembersHaveTheLog(List<Peer> members, List<Answer> answers) {
@@ -42,13 +48,21 @@ final class Absence {
     return 2 * others.size() > members.size() && whole.containsAll(others);
   }
 
-  /** Whether it may answer at the gate as an empty disk would, so that the others can start. */
-  boolean isExcused() {
-    return excused;
+  /**
+   * Whether it may answer at the gate as an empty disk would, so that the others can start. Unless
+   * they are known to have all that it has, it thereby counts as the one disk that may forget. A
+   * disk that is slow or away as a whole has forgotten nothing, and must be waited for.
+   */
+  boolean isExcused(boolean takesWrites) {
+    return wasReplaceable ? readFailed || !takesWrites : othersHaveLogs && isDamaged(takesWrites);
   }
 
   /** Whether it may give up what it cannot read: the log goes on, and has all, without it. */
-  boolean isReplaceable() {
-    return replaceable;
+  boolean mayGiveUp(boolean takesWrites) {
+    return replaceable && isDamaged(takesWrites);
+  }
+
+  private boolean isDamaged(boolean takesWrites) {
+    return readFailed && takesWrites;
   }
 }

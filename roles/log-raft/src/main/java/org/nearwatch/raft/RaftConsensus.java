@@ -223,8 +223,7 @@ final class RaftConsensus implements Consensus {
       absence = new Absence(self.name());
       members.forget();
     }
-    // While writes fail too, it is the whole disk that is away, and it may come back as it was.
-    boolean mayGiveUp = refused && probe.isSound() && absence.isReplaceable();
+    boolean mayGiveUp = absence.mayGiveUp(probe.isSound());
     offLoop(
         () -> new Inspected(store.inspect(mayGiveUp), store.hasOrder(!ordered.isEmpty())),
         inspected -> {
@@ -545,6 +544,9 @@ final class RaftConsensus implements Consensus {
   }
 
   private void retryLater() {
+    if (absence != null) {
+      absence.noteFailedRead();
+    }
     members.forget();
     // The wait is spent at the gate if it can be, where this node answers.
     loop.schedule(refused ? RETRY_MILLIS : 0, this::inspect);
@@ -559,7 +561,7 @@ final class RaftConsensus implements Consensus {
       if (asker != null && whereabouts.note(asker, question.from()) && running != null) {
         running.ratis().reconnect(asker);
       }
-      if (absence != null && absence.isExcused() && (refused || probe.isFailing())) {
+      if (absence != null && absence.isExcused(probe.isSound())) {
         reply.accept(Answer.resting(Standing.EMPTY, floor, ClusterId.UNKNOWN, false));
       } else if (atGate != null) {
         reply.accept(Answer.resting(atGate, floor, store.cluster(), !without.isEmpty()));

@@ -21,9 +21,7 @@ import java.util.Properties;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
@@ -206,8 +204,7 @@ final class RatisFiles {
    * Cuts the log back to its longest sound beginning, and drops it if it then does not lead up to
    * {@code released}. What is left is a log that this peer could have had earlier.
    *
-   * @param unreadableIsDamaged otherwise a failed read of the members is thrown. Ratis's reader
-   *     takes one of a segment for damage, so call {@link #soundRuns} first.
+   * @param unreadableIsDamaged otherwise a failed read is thrown
    */
   Log mend(LogPoint released, boolean unreadableIsDamaged) throws IOException {
     Scan scan = new Scan(released, readMembers(unreadableIsDamaged));
@@ -215,7 +212,7 @@ final class RatisFiles {
     boolean sound = true;
     for (LogSegmentPath segment : segments()) {
       if (sound) {
-        sound = scan.read(segment);
+        sound = scan.read(segment, unreadableIsDamaged);
       } else {
         Files.delete(segment.getPath());
       }
@@ -307,15 +304,7 @@ final class RatisFiles {
   }
 
   private static List<LogEntryProto> readSound(LogSegmentPath segment) throws IOException {
-    List<LogEntryProto> entries = new ArrayList<>();
-    LogSegment.readSegmentFile(
-        segment.getPath().toFile(),
-        segment.getStartEnd(),
-        RatisSettings.MAX_ENTRY,
-        CorruptionPolicy.WARN_AND_RETURN,
-        null,
-        entries::add);
-    return entries;
+    return SoundRuns.firstEntries(segment.getPath(), firstIndex(segment));
   }
 
   private static LogPoint pointOf(LogEntryProto entry) {
@@ -411,14 +400,21 @@ final class RatisFiles {
     }
 
     /** Keeps what is sound of a segment, and says whether the log may go on after it. */
-    boolean read(LogSegmentPath segment) throws IOException {
+    boolean read(LogSegmentPath segment, boolean unreadableIsDamaged) throws IOException {
       Path path = segment.getPath();
       long first = firstIndex(segment);
       boolean follows = end.index() < 0 ? first <= released.index() + 1 : first == end.index() + 1;
-      List<LogEntryProto> entries;
+      List<LogEntryProto> entries = List.of();
+      try {
+        entries = follows ? readSound(segment) : entries;
+      } catch (IOException e) {
+        if (!unreadableIsDamaged) {
+          throw e;
+        }
+      }
       // A file that cannot be opened is a fault of the machine, and must not pass for damage.
       try (FileChannel file = FileChannel.open(path, WRITE)) {
-        entries = follows ? readSound(segment) : List.of();
+
         file.truncate(SegmentedRaftLogFormat.getHeaderLength() + take(entries));
         file.force(true);
       }

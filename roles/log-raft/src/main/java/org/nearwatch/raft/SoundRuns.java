@@ -1,5 +1,6 @@
 package org.nearwatch.raft;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -7,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +62,27 @@ final class SoundRuns {
       }
     }
     return runs;
+  }
+
+  /**
+   * The entries with which a file begins, up to any damage. A read that fails is thrown, where
+   * Ratis's reader would take it for the end.
+   */
+  static List<LogEntryProto> firstEntries(Path file, long firstIndex) throws IOException {
+    byte[] data = Files.readAllBytes(file);
+    byte[] header = header();
+    List<LogEntryProto> entries = new ArrayList<>();
+    boolean headed = Arrays.equals(header, Arrays.copyOf(data, header.length));
+    for (int at = header.length; headed && at < data.length; ) {
+      Stored stored = entryAt(data, at);
+      if (stored == null || stored.point().index() != firstIndex + entries.size()) {
+        break;
+      }
+      entries.add(
+          LogEntryProto.parseDelimitedFrom(new ByteArrayInputStream(data, at, stored.end() - at)));
+      at = stored.end();
+    }
+    return entries;
   }
 
   /** The bytes of a file that begins with the run. */

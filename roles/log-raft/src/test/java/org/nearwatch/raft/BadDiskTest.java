@@ -96,6 +96,7 @@ class BadDiskTest {
   void aNodeWhoseFolderIsGoneKeepsNoOtherFromStarting() throws Exception {
     Files.move(log.folder(bad), root.resolve("lost"));
     awaitOthersGoingOn();
+    log.ask(bad, answer -> answer.standing().isBlank());
     log.stop(sound[0]);
     log.start(sound[0]);
 
@@ -113,7 +114,9 @@ class BadDiskTest {
       LogPoint unsynced = innards.end();
       log.await("the node to say so", () -> log.figure(hung, "disk_failing") == 1);
 
-      assertThat(log.ask(hung).standing().end()).isLessThan(unsynced).isNotEqualTo(LogPoint.NONE);
+      assertThat(log.ask(hung, _ -> true).standing().end())
+          .isLessThan(unsynced)
+          .isNotEqualTo(LogPoint.NONE);
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nearwatch.log.LogPoint;
 
 class RatisFilesTest {
   @TempDir Path root;
@@ -33,6 +34,14 @@ class RatisFilesTest {
 
     assertThat(files.lastBeyond(200, Instant.EPOCH)).isEqualTo(9);
     assertThat(begun).exists();
+  }
+
+  @Test
+  void trapASegmentThatCannotBeReadDoesNotPassForOneThatEnds() throws IOException {
+    Files.createDirectory(current.resolve("log_30-39"));
+
+    assertThatThrownBy(() -> files.entriesAfter(LogPoint.NONE, LogPoint.NONE))
+        .isInstanceOf(IOException.class);
   }
 
   @Test

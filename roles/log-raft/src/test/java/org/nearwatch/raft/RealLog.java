@@ -25,6 +25,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -252,8 +253,8 @@ final class RealLog implements Closeable {
     return status != null && status.leader();
   }
 
-  /** What a node answers to one that is starting. */
-  Answer ask(int node) {
+  /** Waits for such an answer from a node, as one that is starting would. Once for each log. */
+  Answer ask(int node, Predicate<Answer> wanted) {
     CompletableFuture<Answer> first = new CompletableFuture<>();
     NodeSpec asked = spec.nodes().get(node);
     Members.Listener listener =
@@ -263,7 +264,9 @@ final class RealLog implements Closeable {
 
           @Override
           public void answered(Answer answer, Answer before, long silenceMillis) {
-            first.complete(answer);
+            if (wanted.test(answer)) {
+              first.complete(answer);
+            }
           }
         };
     var question = new Members.Question(Standing.EMPTY, LogPoint.NONE, false, asked.address());

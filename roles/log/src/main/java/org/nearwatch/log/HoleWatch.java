@@ -28,9 +28,18 @@ final class HoleWatch {
     env.loop().every(EVERY_MILLIS, this::tryNextFile);
   }
 
-  void report(NodeStatus.Builder status) {
+  /** Where the last hole ends, or 0. No group can be rebuilt from before that. */
+  long end() {
+    return holes().stream().mapToLong(Hole::end).max().orElse(0);
+  }
+
+  private List<Hole> holes() {
     Ledger ledger = keeper.ledger();
-    List<Hole> holes = ledger == null ? List.of() : ledger.ticks().holes();
+    return ledger == null ? List.of() : ledger.ticks().holes();
+  }
+
+  void report(NodeStatus.Builder status) {
+    List<Hole> holes = holes();
     if (!holes.isEmpty()) {
       Hole first = holes.getFirst();
       status.trouble(

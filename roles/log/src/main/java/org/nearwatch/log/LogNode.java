@@ -126,7 +126,8 @@ public final class LogNode implements Node {
   public void report(NodeStatus.Builder status) {
     Ledger ledger = keeper.ledger();
     status.ready(isReady()).leader(isLeader()).position(position());
-    status.figure(Trimming.OLDEST_FIGURE, oldestPosition());
+    status.figure(Trimming.TRIMMED_FIGURE, oldestPosition());
+    status.figure("feed_oldest_position", Math.max(oldestPosition(), holes.end()));
     status.figure("feed_bytes", ledger == null ? 0 : ledger.ticks().bytes());
     status.figure("feed_entries_total", entries);
     status.figure("feed_records_total", records);

@@ -24,8 +24,8 @@ final class Trimming {
    * again. So the feed is kept for it only while there is room.
    */
 
-  /** A log node's figure of the position after which it has the feed. */
-  static final String OLDEST_FIGURE = "feed_oldest_position";
+  /** A log node's figure of the position through which it has trimmed the feed. */
+  static final String TRIMMED_FIGURE = "feed_trimmed_position";
 
   private final PresenceBoard board;
   private int lostGroups;
@@ -89,7 +89,7 @@ final class Trimming {
     return logs.stream()
         .map(board::current)
         .filter(Objects::nonNull)
-        .mapToLong(status -> status.figures().getOrDefault(OLDEST_FIGURE, 0.0).longValue())
+        .mapToLong(status -> status.figures().getOrDefault(TRIMMED_FIGURE, 0.0).longValue())
         .min()
         .orElse(0);
   }

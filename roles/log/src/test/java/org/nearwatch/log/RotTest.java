@@ -101,6 +101,7 @@ class RotTest {
       Tail after = new Tail(client, List.of(node.address()), 1000L * (batch + 1));
       double damages = log.figure(node, "feed_damaged_files_total");
       world.runFor(25_000);
+      assertThat(log.figure(node, "feed_oldest_position")).isEqualTo(1000 * (batch + 1));
       assertThat(before.records).hasSize(1000 * batch);
       assertThat(after.records).hasSize(8001 - 1000 * (batch + 1));
       assertThat(log.figure(node, "feed_damaged_files_total")).isEqualTo(damages);

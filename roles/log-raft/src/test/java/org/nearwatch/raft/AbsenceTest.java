@@ -1,0 +1,56 @@
+package org.nearwatch.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.log.LogPoint;
+
+class AbsenceTest {
+  private static final ClusterId CLUSTER = new ClusterId(5);
+
+  private final List<Peer> peers =
+      LogHost.spec(7000, 0, 10).nodes().stream().map(Peer::founder).toList();
+  private final Absence absence = new Absence("log-0");
+
+  /** One of them may be an old image, and the other behind. */
+  @Test
+  void twoAtTheGateDoNotExcuseADiskThatIsSlowOrAway() {
+    absence.hear(List.of(resting(1), resting(2)), true);
+    assertThat(absence.isExcused(false)).as("slow").isFalse();
+    assertThat(absence.isExcused(true)).as("still being read").isFalse();
+
+    absence.noteFailedRead();
+    assertThat(absence.isExcused(false)).as("away").isFalse();
+    assertThat(absence.isExcused(true)).as("damaged").isTrue();
+    assertThat(absence.mayGiveUp(true)).isFalse();
+  }
+
+  @Test
+  void aDiskIsDoneWithoutOnceBothOthersHaveWhatTheLeaderHad() {
+    absence.noteFailedRead();
+    absence.hear(List.of(running(1, 50, true), running(2, 49, false)), true);
+    assertThat(absence.isExcused(false)).isFalse();
+    assertThat(absence.mayGiveUp(true)).isFalse();
+
+    absence.hear(List.of(running(1, 60, true), running(2, 50, false)), true);
+    assertThat(absence.mayGiveUp(true)).isTrue();
+    assertThat(absence.mayGiveUp(false)).isFalse();
+
+    absence.hear(List.of(resting(2)), false);
+    assertThat(absence.isExcused(false)).isTrue();
+    assertThat(absence.mayGiveUp(true)).isFalse();
+  }
+
+  private Answer resting(int node) {
+    return Answer.resting(standing(node, 10), LogPoint.NONE, CLUSTER, false);
+  }
+
+  private Answer running(int node, long end, boolean leads) {
+    return new Answer(standing(node, end), LogPoint.NONE, leads, -1, end, 1, true, CLUSTER, false);
+  }
+
+  private Standing standing(int node, long end) {
+    return new Standing(peers.get(node), 1, new LogPoint(1, end), peers);
+  }
+}
