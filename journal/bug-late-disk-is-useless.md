@@ -18,4 +18,5 @@ its rounds of reports, are gone. So is the further minute that placing a lost gr
 **Test.** `SalvageTest.aDiskThatTurnsUpLateBringsItsGroupBack`, `aDeadMatcherBesideASoundOneHoldsTheFeedOnlyWhileThereIsRoom` and `theLastHolderToDieHoldsTheFeedHoweverTightTheDisks`, and
 `KeepingTest.aLostGroupHoldsTheFeedUntilItIsGivenUpHoweverTightTheDisk`. The tests that asked for the trimming after a minute asked for the bug, and now ask for it after the give-up.
 
-**Cost.** A lost group that nobody attends to fills the log's disks, and all writes are then refused. That was already so while its holders were down. `problems` says so from the start.
+**Cost.** A lost group that nobody attends to fills the log's disks, and all writes are then refused. That was already so while its holders were down. `problems` says so from the start, and a give-up or a returning disk still
+frees the log (`MissingHoldersTest.logDisksThatALostGroupHasFilledAreFreedOnceItIsBackOrGivenUp`).

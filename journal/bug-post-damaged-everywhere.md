@@ -7,10 +7,15 @@
 **What cannot be mended.** The result has a post whose bytes are on no disk, so it cannot be served. A `progress` would say that it had been, and a backup without the post would hide the loss. Nor can the cluster end the
 subscription by itself: a disk that fails its reads for an hour looks the same, and then brings the post back.
 
-**Fix.** The remedy now costs only those subscriptions. Matchers report the bodies that they find nowhere. `give-up` lists those that all holders lack in its step, and each copy becomes a new group without the
+**Fix.** The remedy now costs only those subscriptions. Matchers report the bodies that they find nowhere. `give-up` lists them in its step, and each copy becomes a new group without the
 subscriptions that name one. Their streams get an `end` and go on, and backups work again.
 
 **Test.** `DamageTest.givingUpADamagedGroupEndsOnlyTheSubscriptionThatNamesTheBody` and `BadHoldersTest`. The simulation's operator now reads the disks itself before it believes that a body is nowhere.
 
-**Cost.** A status lists at most 4,096 bodies. If every holder lacks more, the group's old subscriptions are given up as before, and `problems` says so beforehand. An old subscription that goes on, and is then unsubscribed,
+**What the first version got wrong,** all found by a model testing it. It took a body for lost half a second after it was missed, if every matcher was up. So an order given while the matcher that had the post was starting ended
+sound subscriptions. It took an empty list for "too many to list", and then ended all old ones, though the list is also empty just after the posts have come back. And it waited for the second holder to notice the damage by chance.
+Now a holder lists bodies only while every other matcher's last answer was a full one, and a matcher that may not lend yet gives none. One holder's list is then enough, and no list means no give-up
+(`DamageTest.aBodyIsReportedAsMissingOnlyWhileEveryOtherMatcherHasSaidThatItLacksIt`).
+
+**Cost.** A status lists at most 4,096 bodies. More take another order. An old subscription that goes on, and is then unsubscribed,
 reads as lost, except on a stream that was watching it.

@@ -276,7 +276,7 @@ public final class GatewayNode implements Node {
     changer.change(
         plan -> {
           reviewGroups();
-          lostGroups.reviewDamage(plan, roster.roster());
+
           chosen.clear();
           chosen.addAll(lostGroups.choose(plan, named));
           return IntStream.range(0, chosen.size())

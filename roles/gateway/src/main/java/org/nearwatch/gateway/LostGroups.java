@@ -5,15 +5,11 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -48,32 +44,6 @@ final class LostGroups {
   private SortedMap<Integer, Long> hopelessSinceMillis = new TreeMap<>();
   private final List<Integer> unserved = new ArrayList<>();
   private List<Integer> lost = List.of();
-
-  /** They serve most subscriptions, but no node has all their bodies. */
-  private Set<Integer> damaged = Set.of();
-
-  /** Finds the groups of which every holder says that it lacks bodies, while all nodes are up. */
-  void reviewDamage(Plan plan, Roster roster) {
-    Set<Integer> found = new HashSet<>();
-    for (Group group : plan.groups().values()) {
-      if (group.matchers().stream().allMatch(name -> lacksBodies(roster, name, group.id()))) {
-        found.add(group.id());
-      }
-    }
-    boolean heard =
-        found.isEmpty()
-            || plan.members().values().stream()
-                .filter(
-                    each -> each.node().role() == Role.MATCHER || each.node().role() == Role.LOG)
-                .allMatch(each -> roster.isUp(each.name()));
-    damaged = heard ? found : Set.of();
-  }
-
-  private static boolean lacksBodies(Roster roster, String matcher, int group) {
-    Roster.Sighting sighting = roster.get(matcher);
-    return sighting != null
-        && Arrays.stream(sighting.status().damagedGroups()).anyMatch(each -> each == group);
-  }
 
   /** Every group is known to have a live copy. */
   void clear() {
@@ -130,7 +100,7 @@ final class LostGroups {
   /**
    * The groups to give up: those named, or all that are lost if none is named.
    *
-   * @throws Problem unless every one of them is lost, or lacks bodies on all its holders
+   * @throws Problem if there is none, or the plan lacks one
    */
   List<Integer> choose(Plan plan, List<Integer> named) {
     List<Integer> groups =
@@ -146,19 +116,20 @@ final class LostGroups {
       if (!plan.groups().containsKey(group)) {
         throw new Problem(404, "the plan has no group " + group);
       }
-      if (!lost.contains(group) && !damaged.contains(group)) {
-        throw new Problem(409, notLost(group));
-      }
     }
     return groups;
   }
 
-  /** The steps that give up a group that {@link #choose} has given, and rescue what is left. */
+  /**
+   * The steps that give up a group that {@link #choose} has given, and rescue what is left.
+   *
+   * @throws Problem unless it is lost, or lacks bodies that are
+   */
   List<Step> giveUp(Plan plan, Roster roster, int id, int fresh) {
     Group group = Objects.requireNonNull(plan.groups().get(id));
     long after =
         roster.oldestPosition().orElseThrow(() -> new Problem(503, "no log node is ready"));
-    List<Long> unreadable = damaged.contains(id) ? unreadable(roster, group, after) : List.of();
+    List<Long> unreadable = lost.contains(id) ? List.of() : unreadable(plan, roster, group, after);
     List<Step> steps = new ArrayList<>();
     Remnant remnant = null;
     if (unreadable.isEmpty()) {
@@ -172,23 +143,31 @@ final class LostGroups {
     return steps;
   }
 
-  /** The bodies that no holder and no log node has; none if they are too many for any to list. */
-  private static List<Long> unreadable(Roster roster, Group group, long after) {
-    List<List<Long>> lists =
+  /**
+   * Bodies of a live group that its holders have found on no matcher, and that the log has trimmed.
+   *
+   * @throws Problem if there are none
+   */
+  private List<Long> unreadable(Plan plan, Roster roster, Group group, long after) {
+    List<NodeStatus> damaged =
         statuses(roster, group.matchers().stream())
-            .map(NodeStatus::missingBodies)
-            .filter(list -> !list.isEmpty())
+            .filter(each -> Arrays.stream(each.damagedGroups()).anyMatch(id -> id == group.id()))
             .toList();
-    if (lists.isEmpty()) {
-      return List.of();
+    if (damaged.isEmpty()) {
+      throw new Problem(409, notLost(group.id()));
     }
-    SortedSet<Long> common = new TreeSet<>(lists.getFirst()).headSet(after + 1);
-    lists.forEach(list -> common.retainAll(Set.copyOf(list)));
-    if (common.isEmpty()) {
-      throw new Problem(
-          409, "group " + group.id() + " is not lost: another node has what each holder lacks");
+    String unheard = new Survey(plan, roster, Map.of()).unheard;
+    List<Long> bodies =
+        damaged.stream()
+            .flatMap(holder -> holder.missingBodies().stream())
+            .filter(position -> position <= after)
+            .distinct()
+            .toList();
+    if (unheard != null || bodies.isEmpty()) {
+      String why = unheard != null ? unheard : "its holders are still asking the other nodes";
+      throw new Problem(409, "the posts that group " + group.id() + " lacks are not lost: " + why);
     }
-    return List.copyOf(common);
+    return bodies;
   }
 
   /**

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -51,31 +53,28 @@ class BadHoldersTest {
   }
 
   @Test
-  void aGroupIsGivenUpForItsBodiesOnlyByNumberAndIfAllHoldersLackSome() {
+  void aLiveGroupIsGivenUpOnlyByNumberAndOnlyForBodiesThatNoNodeHas() {
     LostGroups groups = new LostGroups();
-    hear(status("m1").damagedGroups(new int[] {1}));
-    hear(status("m2"));
-    groups.reviewDamage(plan, roster);
-    assertThatThrownBy(() -> groups.choose(plan, List.of(1))).hasMessageContaining("not lost");
-
-    hear(status("m2").damagedGroups(new int[] {1}));
-    groups.reviewDamage(plan, roster);
-    assertThat(groups.choose(plan, List.of(1))).containsExactly(1);
-    assertThatThrownBy(() -> groups.choose(plan, List.of())).hasMessageContaining("no group");
-  }
-
-  @Test
-  void givingUpNamesOnlyTheBodiesThatNoHolderHasAndThatTheLogHasTrimmed() {
-    LostGroups groups = new LostGroups();
+    ThrowingCallable order = () -> groups.giveUp(plan, roster, 1, 2);
     hearOfTheLog();
-    hear(status("m1").damagedGroups(new int[] {1}).missingBodies(List.of(5L, 101L)));
-    hear(status("m2").damagedGroups(new int[] {1}).missingBodies(List.of(6L, 101L)));
-    groups.reviewDamage(plan, roster);
-    assertThatThrownBy(() -> groups.giveUp(plan, roster, 1, 2)).hasMessageContaining("not lost");
+    hear(status("m1").ready(true));
+    hear(status("m2").ready(true));
+    assertThatThrownBy(order).hasMessageContaining("it has a live copy");
 
-    hear(status("m1").damagedGroups(new int[] {1}).missingBodies(List.of(5L, 6L, 101L)));
+    NodeStatus.Builder damaged = status("m1").ready(true).damagedGroups(new int[] {1});
+    hear(damaged);
+    assertThatThrownBy(order).hasMessageContaining("still asking");
+    hear(damaged.missingBodies(List.of(101L)));
+    assertThatThrownBy(order).as("the log has it").hasMessageContaining("still asking");
+
+    hear(damaged.missingBodies(List.of(6L, 101L)));
+    hear(status("m2"));
+    assertThatThrownBy(order).hasMessageContaining("m2 is not ready");
+
+    hear(status("m2").ready(true));
     assertThat(groups.giveUp(plan, roster, 1, 2))
         .containsExactly(new Step.GiveUp(1, 2, new Rescue(100, null, List.of(6L))));
+    assertThatThrownBy(() -> groups.choose(plan, List.of())).hasMessageContaining("no group");
   }
 
   @Test
@@ -84,11 +83,14 @@ class BadHoldersTest {
         plan.apply(
             new PlanChange(1, List.of(new Step.PutMember(new Member(node("m3"), false)))), 2);
     hearOfTheLog();
-    hear(status("m1").remnants(List.of(new Remnant(1, 1, 99))));
-    hear(status("m2").remnants(List.of(new Remnant(1, 1, 300))));
-    hear(status("m3").remnants(List.of(new Remnant(1, 1, 200))));
+    hear(empty("m1").remnants(List.of(new Remnant(1, 1, 99))));
+    hear(empty("m2").remnants(List.of(new Remnant(1, 1, 300))));
+    hear(empty("m3").remnants(List.of(new Remnant(1, 1, 200))));
 
-    List<Step> steps = new LostGroups().giveUp(wider, roster, 1, 2);
+    LostGroups groups = new LostGroups();
+    groups.review(wider, roster, Map.of(), 0);
+    groups.review(wider, roster, Map.of(), 60_000);
+    List<Step> steps = groups.giveUp(wider, roster, 1, 2);
     Plan after = wider.apply(new PlanChange(2, steps), 400);
     assertThat(after.groups().get(2).matchers()).contains("m3");
     assertThat(after.losses().rescues()).containsValue(new Rescue(100, new Remnant(1, 1, 200)));
@@ -102,6 +104,10 @@ class BadHoldersTest {
   private void hear(NodeStatus.Builder builder) {
     NodeStatus status = builder.build();
     roster.sightings().put(status.node().name(), new Roster.Sighting(status, 0));
+  }
+
+  private static NodeStatus.Builder empty(String name) {
+    return new NodeStatus.Builder(node(name)).ready(true);
   }
 
   private static NodeStatus.Builder status(String name) {

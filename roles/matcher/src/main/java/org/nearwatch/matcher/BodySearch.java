@@ -78,6 +78,11 @@ final class BodySearch {
     feed.start();
   }
 
+  /** Whether each other matcher, when last asked, said that it has none that is still missing. */
+  boolean isRefusedByAll() {
+    return peers.values().stream().allMatch(peer -> peer.answeredFor == store.missing().noted());
+  }
+
   long mended() {
     return mended;
   }
@@ -119,6 +124,12 @@ final class BodySearch {
     private boolean running;
     private boolean again;
     private long passed;
+    private long notedAtStart;
+    private boolean skipped;
+    private boolean complete;
+
+    /** How many had been noted when the last round began, or -1 if that was cut short. */
+    long answeredFor = -1;
 
     Sweep(Consumer<Sweep> run) {
       this.run = run;
@@ -129,6 +140,9 @@ final class BodySearch {
       if (!running) {
         running = true;
         passed = 0;
+        notedAtStart = store.missing().noted();
+        skipped = false;
+        complete = false;
         run.accept(this);
       }
     }
@@ -148,6 +162,8 @@ final class BodySearch {
     @Override
     public long[] next() {
       long[] positions = peek(Loan.BODIES);
+      skipped |= held.getAsBoolean();
+      complete = positions.length == 0 && !skipped;
       passed = positions.length == 0 ? passed : positions[positions.length - 1];
       return positions;
     }
@@ -166,6 +182,7 @@ final class BodySearch {
     @Override
     public void onEnd() {
       running = false;
+      answeredFor = complete ? notedAtStart : -1;
       if (again) {
         start();
       }

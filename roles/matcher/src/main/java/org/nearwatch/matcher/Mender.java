@@ -307,19 +307,17 @@ final class Mender implements Bodies {
         suspects().stream().mapToInt(copy -> copy.group).filter(confirmed::contains).toArray();
     status.figure("bodies_mended_total", search.mended()).damagedGroups(damaged);
     if (damaged.length > 0) {
-      boolean listed = missing.size() <= MOST_LISTED;
-      if (listed) {
+      if (search.isRefusedByAll()) {
         status.missingBodies(
             Arrays.stream(missing.after(0, MOST_LISTED)).filter(this::isNowhere).boxed().toList());
       }
       status.trouble(
           Trouble.Harm.NO_READS,
           ("groups %s name posts or subscribes that it cannot read, and has found on no other node"
-                  + " so far. Only the subscriptions that name them get 503. Mend the disk or bring"
-                  + " back a matcher; failing that, give up these groups by number, which ends %s")
-              .formatted(
-                  Arrays.toString(damaged),
-                  listed ? "only those" : "all their old subscriptions, as so much is missing"));
+               + " so far. Only the subscriptions that name them get 503. Mend the disk or bring"
+               + " back a matcher; failing that, give up these groups by number, which ends only"
+               + " those")
+              .formatted(Arrays.toString(damaged)));
     }
   }
 }

@@ -134,7 +134,7 @@ class DamageTest {
     rot("m2", 0);
     SimDisk before = disk("m2").copy();
     HOLDERS.forEach(cluster::readAll);
-    cluster.await("the damage", () -> cluster.status("m1").damagedGroups().length > 0);
+    cluster.await("the damage", () -> !cluster.status("m1").missingBodies().isEmpty());
     List<Long> missing = cluster.status("m1").missingBodies();
     assertThat(missing).containsExactly(victim.position());
     cluster.node("m2").kill();
@@ -147,6 +147,27 @@ class DamageTest {
     cluster.restartOn("m2", before);
     cluster.assertExact();
     cluster.await("m2 to be well", () -> cluster.status("m2").troubles().isEmpty());
+  }
+
+  @Test
+  void aBodyIsReportedAsMissingOnlyWhileEveryOtherMatcherHasSaidThatItLacksIt() throws IOException {
+    restartAtRest();
+    SubscriptionKey victim = rot("m1", 0);
+    rot("m2", 0);
+    cluster.node("m3").kill();
+    cluster.readAll("m1");
+    cluster.world.runFor(5000);
+    assertThat(cluster.status("m1").damagedGroups()).isNotEmpty();
+    assertThat(cluster.status("m1").missingBodies()).as("one is down").isEmpty();
+
+    cluster.cutFromLog("m3");
+    cluster.start("m3");
+    cluster.world.runFor(5000);
+    assertThat(cluster.status("m1").missingBodies()).as("one may not lend yet").isEmpty();
+
+    cluster.world.network().heal();
+    cluster.await("the list", () -> !cluster.status("m1").missingBodies().isEmpty());
+    assertThat(cluster.status("m1").missingBodies()).containsExactly(victim.position());
   }
 
   @Test

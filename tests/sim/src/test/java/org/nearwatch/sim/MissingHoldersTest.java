@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.fail;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -97,6 +99,53 @@ class MissingHoldersTest {
     giveUp();
 
     assertThat(read(first)).isInstanceOf(ReadOutcome.Gone.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logDisksThatALostGroupHasFilledAreFreedOnceItIsBackOrGivenUp(boolean diskTurnsUp) {
+    beginWithATrimmedFeed();
+    String holder = holders().getFirst();
+    machine(holder).kill();
+    SimDisk late = machine(holder).disk();
+    wipeHolders();
+    long reserve = cluster.settings().get(Setting.DISK_RESERVE_BYTES);
+    for (Address each : log.addresses()) {
+      SimDisk disk = world.node(each).disk();
+      disk.setCapacityBytes(disk.usedBytes() + reserve + (200 << 10));
+    }
+    for (int i = 0; !problems().contains("no two log nodes that are up have more"); i++) {
+      assertThat(i).as("batches until the disks are full").isLessThan(500);
+      gateway.write(Samples.posts("filling " + i, 100), _ -> {});
+      world.runFor(500);
+    }
+    world.runFor(10_000);
+    assertThat(takesPosts()).isFalse();
+    assertThat(gateway.view().problems().getFirst()).contains("are lost", "the log trims nothing");
+
+    if (diskTurnsUp) {
+      machine(holder).kill();
+      machine(holder).replaceDisk(late);
+      others.stream().filter(node -> node.name().equals(holder)).forEach(this::start);
+    } else {
+      giveUp();
+    }
+    world.runFor(30_000);
+    assertThat(takesPosts()).isTrue();
+    assertThat(read(first))
+        .isInstanceOf(diskTurnsUp ? ReadOutcome.Found.class : ReadOutcome.Lost.class);
+  }
+
+  private String problems() {
+    return gateway.view().problems().toString();
+  }
+
+  private boolean takesPosts() {
+    List<Outcome> outcomes = new ArrayList<>();
+    Problem refusal =
+        gateway.write(Samples.posts("probe" + world.nowMillis(), 1), outcomes::addAll);
+    world.runFor(5000);
+    return refusal == null && outcomes.getFirst().isInFeed();
   }
 
   @Test

@@ -20,7 +20,8 @@ import org.nearwatch.core.wire.WireWriter;
  * @param liveDiskBytes the same for its disk
  * @param comingGroups the groups of which a matcher has state that is not live, but may become so
  * @param damagedGroups those of its live groups that name a body which it can get from nowhere
- * @param missingBodies all that it can get from nowhere, or none if they are too many to list
+ * @param missingBodies the first of those that it lacks, once every other matcher has said that it
+ *     lacks them too
  * @param remnants what a matcher has of groups that it cannot bring back whole
  * @param troubles what it knows to be wrong with itself; any makes the cluster unhealthy
  * @param figures numbers for operators; the names of running totals end in {@code _total}

@@ -97,7 +97,8 @@ public final class TransferServer {
       if (source.isVouchedFor()) {
         bodies.fetch(positions, records -> lend(link, records));
       } else {
-        lend(link, new byte[positions.length][]);
+        // An answer would say that it has none of them.
+        link.close();
       }
     }
 
