@@ -1,0 +1,31 @@
+# Checks that had been loosened, and failures that had no cause
+
+A model listed every test whose demands had been lowered, and every failure that the journal left unexplained. Another, which had not made those changes, read each again.
+
+## Loosened checks
+
+| check | verdict |
+|---|---|
+| `LateFeedTest` judges results, not `progress` | The promise is about results, so that is right. The late `progress` is a bug of its own, and now has an expected-to-fail test in `ServedTest` |
+| `TrapsTest` allows `progress` 1.9 s where it allowed 1.4 | The same bug. The tighter bound came from making every result wait for a late group, which is worse for the promise |
+| The takeover tests allow more first results on their way | They bound memory, and the bounds are now the credit and the limit of memory, which `StalledReadersTest` and `UnreadTest` hold the gateway to |
+| A narrow stream is served with half a crowd waiting, not 87% | A real loss, and part of the [open bug](bug-stalled-readers-delay-new-stream.md) |
+| Half of the simulation's refused subscribers go away | Right. Its writers are few, and those that retried into a lost group became the only ones. The other half still retry, and no check changed |
+| `LimitsIT` allows 503, and `StoredClusterIT` retries it | Right, since a 503 says "unknown" and a slow machine may give one. Both go on to demand that the write is stored, or the answer is the same |
+| `RollingRestartIT` drains log nodes; `BadDiskIT` takes "lacks entries"; `CutFromLeaderTest` pauses the planner | As [found before](fault-findings.md): the first also restarts an undrained leader, and the second names the same damage. The third avoids a known issue, which has its own test |
+| `ThrottleTest` allows a lag of 3.5 s, and 15 s for posts | It follows a choice in the product: refusing everybody's posts for a few late groups was worse. `healthy` is false meanwhile, and the README lists the lateness |
+| The bench's gate does not judge waits | Its waits run from a scheduled send and include the bench's own, so they cannot show the promise broken. The checker's `--healthy` does that, and the manual now says so |
+| The engine's properties have other workloads and fewer tries | The workloads changed to make a rare path common, and no assertion changed. With ten times the tries, 11,200 worlds in all, every property held |
+
+## Unexplained failures
+
+Most were seen on many machines, and all with code that has since changed. None was rerun, so none is settled. None was a wrong result or a lost write.
+
+| seen | what is known now |
+|---|---|
+| A few hundred refusals in healthy runs of long listings | Not traced. A gateway refuses for room and for lag without any fault, and the answer's `detail` says which |
+| A matcher's machine vanished at 240,000 posts a second | Not traced. Several ways for a matcher to run out of memory have been fixed since |
+| Writes stood for a second with no change of leader | Not traced. It is within the 2 s |
+| The checker's "service is uninterrupted" failed, and streams waited long, before the present delivery | That delivery is gone. The recorded runs of the present one did not show it |
+| A log node was behind 34 s after a partition | A race in Ratis's sender was mended later, and it has not been seen since |
+| Both builds failed the gate on a starved host | Which checks failed was not recorded |
