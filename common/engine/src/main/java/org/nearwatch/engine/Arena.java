@@ -37,6 +37,7 @@ final class Arena extends Blocks {
   private int next = NONE;
   private int bytesLeft;
   private long pageBytes;
+  private int droppedPages;
 
   byte[] page(int address) {
     return pages[address >>> 16];
@@ -112,6 +113,13 @@ final class Arena extends Blocks {
     pages[block >>> 16] = UNUSED;
     vacantPages.push(block >>> 16);
     return true;
+  }
+
+  /** For a last pass in the order of addresses: lets go of the pages that it has left behind. */
+  void dropPagesBefore(int address) {
+    for (; droppedPages < address >>> 16; droppedPages++) {
+      pages[droppedPages] = UNUSED;
+    }
   }
 
   @Override

@@ -348,14 +348,35 @@ public final class Engine {
    * @param partOf gives the index of a subscription's engine
    */
   public List<Engine> partition(int parts, ToIntFunction<SubscriptionKey> partOf) {
+    return partition(parts, partOf, /* keep= */ true);
+  }
+
+  /**
+   * The same, but this engine gives up its memory as the new ones take theirs, and is left empty.
+   * So a group can be split in little more heap than it holds.
+   */
+  public List<Engine> dissolve(int parts, ToIntFunction<SubscriptionKey> partOf) {
+    return partition(parts, partOf, /* keep= */ false);
+  }
+
+  private List<Engine> partition(int parts, ToIntFunction<SubscriptionKey> partOf, boolean keep) {
     IntArrayList partOfEach = new IntArrayList(size());
-    forEachSubscription(view -> partOfEach.add(partOf.applyAsInt(view.key())));
+    store.subscriptions.forEachInMemory(
+        record ->
+            partOfEach.add(partOf.applyAsInt(Subscriptions.key(page(record), Arena.at(record)))));
     int[] sizes = new int[parts];
     partOfEach.forEach((int part) -> sizes[part]++);
     Dictionary dictionary = Dictionary.of(store.index);
     List<Loader> loaders = Arrays.stream(sizes).mapToObj(n -> new Loader(dictionary, n)).toList();
     IntIterator next = partOfEach.iterator();
-    store.subscriptions.forEach(record -> loaders.get(next.nextInt()).copy(store, record, 0));
+    store.subscriptions.forEachInMemory(
+        record -> {
+          loaders.get(next.nextInt()).copy(store, record, 0);
+          if (!keep) {
+            store.subscriptions.arena.dropPagesBefore(record);
+          }
+        });
+    store = keep ? store : new Store(tuning.scan());
     return loaders.stream()
         .map(loader -> new Engine(tuning, loader.finish(tuning.scan()), lastPosition))
         .toList();

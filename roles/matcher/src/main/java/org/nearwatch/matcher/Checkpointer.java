@@ -117,10 +117,14 @@ final class Checkpointer {
       return;
     }
     gatheredGroup = copy.group;
+    if (copy.tooLargeToSave) {
+      roundFailed = true;
+      return;
+    }
     saving = true;
     gathering = true;
     long stored = storage.bodies().storedBytes();
-    Snapshot snapshot = copy.snapshot(buffer);
+    Snapshot snapshot = snapshot(copy);
     storage.saveShed(
         snapshot,
         copy.durablePosition,
@@ -134,6 +138,13 @@ final class Checkpointer {
           reclaimer.compactSoon();
           resumeAfter(RETRY_MILLIS);
         });
+  }
+
+  /** A buffer that grew step by step would hold up to two and a half times the snapshot. */
+  private Snapshot snapshot(Copy copy) {
+    int bytes = Math.toIntExact(copy.engine().bytes());
+    buffer = buffer.array().length < bytes ? new WireWriter(bytes) : buffer;
+    return copy.snapshot(buffer);
   }
 
   private void onSaved(Copy copy, Checkpoint checkpoint, long storedBytes) {
@@ -150,7 +161,7 @@ final class Checkpointer {
     saving = true;
     long stored = storage.bodies().storedBytes();
     storage.save(
-        copy.snapshot(buffer),
+        snapshot(copy),
         planPosition.getAsLong(),
         checkpoint -> onSaved(copy, checkpoint, stored),
         () -> resumeAfter(RETRY_MILLIS));
@@ -171,6 +182,7 @@ final class Checkpointer {
     List<Copy> running =
         copies.all().stream()
             .filter(copy -> copy.isRunning() && (copy.isExact() || storage.isFailing()))
+            .filter(copy -> !copy.tooLargeToSave)
             .toList();
     if (copies.all().stream().noneMatch(Copy::isRunning)) {
       storage.forgetRefusedCheckpoint();
@@ -181,13 +193,13 @@ final class Checkpointer {
       }
     }
     for (Copy copy : copies.all()) {
-      if (copy.isStranded() && !copy.isSavedHalf()) {
+      if (copy.isStranded() && !copy.isSavedHalf() && !copy.tooLargeToSave) {
         return copy;
       }
     }
     if (reclaimer.isBehind()) {
       return copies.aheadOfBasis().stream()
-          .filter(copy -> copy.engine != null)
+          .filter(copy -> copy.engine != null && !copy.tooLargeToSave)
           .min(Comparator.comparingLong(copy -> copy.storedAtBasis))
           .orElse(null);
     }

@@ -121,6 +121,9 @@ final class Copy {
   /** If it was unloaded for want of heap, how much it needed then. */
   long unloadedBytes;
 
+  /** A snapshot of it would not fit in the heap. */
+  boolean tooLargeToSave;
+
   private Copy(int group, State state, long position, List<Checkpoint> basis, long durable) {
     this.group = group;
     this.state = state;

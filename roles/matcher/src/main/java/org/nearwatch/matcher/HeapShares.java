@@ -8,8 +8,9 @@ import org.nearwatch.delivery.server.DeliveryServer;
  * @param roomBytes what its copies and their watches may take
  * @param unwrittenBytes the most bodies that it holds for a slow disk, whatever the setting
  * @param requests the most reads and watches that it takes
+ * @param groupWorkBytes what is kept beside the room for checkpoints, splits and fetches
  */
-public record HeapShares(long roomBytes, long unwrittenBytes, int requests) {
+public record HeapShares(long roomBytes, long unwrittenBytes, int requests, long groupWorkBytes) {
   /** A request, and its entries in two hash tables. */
   static final int REQUEST_BYTES = 128;
 
@@ -39,6 +40,10 @@ public record HeapShares(long roomBytes, long unwrittenBytes, int requests) {
   /** Copies may outgrow their room by this much, which comes out of what is kept free. */
   private static final double OVERDRAWN = 1.1;
 
+  public HeapShares(long roomBytes, long unwrittenBytes, int requests) {
+    this(roomBytes, unwrittenBytes, requests, GROUP_WORK_BYTES);
+  }
+
   /** Past this, copies are unloaded. */
   long mostBytes() {
     return (long) (OVERDRAWN * (double) roomBytes);
@@ -51,9 +56,18 @@ public record HeapShares(long roomBytes, long unwrittenBytes, int requests) {
    */
   long groupLeftBytes(long needBytes, long largestBytes) {
     long work = WORK_A_GROUP_BYTE * largestBytes;
-    double left = (double) (roomBytes - needBytes + GROUP_WORK_BYTES - work);
+    double left = (double) (roomBytes - needBytes + groupWorkBytes - work);
     double growth = 1 + (double) work / (double) Math.max(1, needBytes);
     return Math.min((long) (left / growth), MOST_GROUP_BYTES - largestBytes);
+  }
+
+  /**
+   * Whether a snapshot of a copy fits, with its list of bodies and a sorted one. It always does for
+   * a group that grew within {@link #groupLeftBytes}, but the heap may have been larger then.
+   */
+  boolean fitsSnapshot(long needBytes, Copy.Weight copy) {
+    long work = copy.bytes() + 2 * Long.BYTES * copy.places();
+    return needBytes + work <= mostBytes() + groupWorkBytes && copy.bytes() < Integer.MAX_VALUE;
   }
 
   /** A 128th of the heap, since some twenty files of bodies can be in memory at once. */

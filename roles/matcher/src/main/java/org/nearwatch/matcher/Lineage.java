@@ -55,7 +55,7 @@ final class Lineage {
         copies.put(heirs.getLast());
       }
     }
-    form(heirs, () -> engine.partition(children.size(), key -> children.indexOf(into.locate(key))));
+    form(heirs, () -> engine.dissolve(children.size(), key -> children.indexOf(into.locate(key))));
   }
 
   private void prune(Copy parent, Engine engine, Step.GiveUp loss) {

@@ -23,7 +23,7 @@ record Peers(String self, Copies copies, Mender mender, Reconciler reconciler)
     Copy whole = copies.get(group);
     Copy copy =
         whole != null && whole.isRunning() && whole.offered ? whole : copies.halfFrom(group);
-    return copy != null && copy.position >= leastPosition
+    return copy != null && copy.position >= leastPosition && !copy.tooLargeToSave
         ? copy.snapshot(new WireWriter(Math.toIntExact(copy.engine().bytes())))
         : null;
   }

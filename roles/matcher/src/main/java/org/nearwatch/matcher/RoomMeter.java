@@ -100,6 +100,12 @@ final class RoomMeter {
     return heap.mostBytes() - need().heap();
   }
 
+  /** Notes of which copies no snapshot may be taken. They run on, and can still be split. */
+  void markTooLarge() {
+    long need = need().heap();
+    copies.all().forEach(copy -> copy.tooLargeToSave = !heap.fitsSnapshot(need, copy.weight()));
+  }
+
   /** What unloading a copy would free. */
   static long heapBytes(Copy.Weight weight) {
     return weight.bytes() + PLACE_HEAP_BYTES * weight.places();

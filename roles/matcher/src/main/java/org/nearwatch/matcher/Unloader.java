@@ -1,6 +1,7 @@
 package org.nearwatch.matcher;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.Consumer;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
@@ -63,10 +64,11 @@ final class Unloader {
                       .thenComparingLong(each -> -each.weight().bytes()))
               .orElse(null);
       if (copy == null) {
-        return;
+        break;
       }
       unload(copy);
     }
+    room.markTooLarge();
   }
 
   private boolean isSpare(Copy copy) {
@@ -91,6 +93,16 @@ final class Unloader {
   void report(NodeStatus.Builder status) {
     status.figure("copies_unloaded_total", unloaded);
     status.figure("copies_unloaded_live_total", unloadedLive);
+    room.markTooLarge();
+    List<Integer> unsaved =
+        copies.all().stream().filter(copy -> copy.tooLargeToSave).map(copy -> copy.group).toList();
+    if (!unsaved.isEmpty()) {
+      status.trouble(
+          Trouble.Harm.AT_RISK,
+          "its heap is too small to checkpoint or hand over group "
+              + unsaved.getFirst()
+              + ": let the planner split it, or give the matcher more heap");
+    }
     if (copies.all().stream()
         .anyMatch(copy -> copy.state == Copy.State.STORED && !isSpare(copy) && !fits(copy))) {
       status.trouble(

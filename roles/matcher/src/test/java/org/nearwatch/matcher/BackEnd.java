@@ -169,6 +169,11 @@ final class BackEnd {
     heap = new HeapShares(bytes, heap.unwrittenBytes(), heap.requests());
   }
 
+  /** The same, with nothing kept beside the room for work on groups. */
+  void setWholeHeap(long bytes) {
+    heap = new HeapShares(bytes, heap.unwrittenBytes(), heap.requests(), 0);
+  }
+
   void restartOn(String name, SimDisk disk) {
     node(name).kill();
     node(name).replaceDisk(disk);

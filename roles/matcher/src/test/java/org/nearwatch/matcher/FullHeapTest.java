@@ -2,9 +2,12 @@ package org.nearwatch.matcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.Room;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.plan.Step;
 
 /** A matcher that returns to more than its heap can hold. */
@@ -39,6 +42,31 @@ class FullHeapTest {
     cluster.liveGroups("m1").forEach(id -> cluster.change(new Step.DropCopy(id, "m1", false)));
     cluster.assertExact();
     assertThat(cluster.figure("m1", "copies_fetched_total")).isZero();
+    assertThat(cluster.status("m1").troubles()).isEmpty();
+  }
+
+  @Test
+  void aGroupThatIsTooLargeToCheckpointIsServedAndSplit() {
+    BackEnd cluster = new BackEnd(1, Settings.DEFAULTS.with(Setting.CHECKPOINT_MILLIS, 500));
+    for (int i = 0; i < 3000; i++) {
+      cluster.history.hoard(8);
+    }
+    cluster.world.runFor(3000);
+    cluster.node("m1").kill();
+    cluster.setWholeHeap(cluster.figure("m2", NEED) * 5 / 4);
+    cluster.start("m1");
+    cluster.assertExact();
+    long durable = cluster.status("m1").durablePosition();
+    cluster.world.runFor(3000);
+
+    assertThat(cluster.status("m1").durablePosition()).isEqualTo(durable);
+    assertThat(cluster.status("m1").troubles().toString()).contains("too small to checkpoint");
+
+    cluster.split(cluster.split(1, 4).getLast(), 4);
+    cluster.split(cluster.split(2, 4).getLast(), 4);
+    cluster.assertExact();
+    cluster.world.runFor(3000);
+    assertThat(cluster.status("m1").durablePosition()).isGreaterThan(durable);
     assertThat(cluster.status("m1").troubles()).isEmpty();
   }
 }
