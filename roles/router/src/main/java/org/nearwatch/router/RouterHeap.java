@@ -11,6 +11,9 @@ record RouterHeap(long bytes) {
   /** The table and the kept ticks together. */
   private static final double HELD = 0.6;
 
+  /** The program itself, and the largest ticks in hand. It binds only below 80 MiB. */
+  private static final long WORKING_BYTES = 32 << 20;
+
   /** So many picks, at two bytes each, leave a message room for the largest tick. */
   private static final int PICKS_IN_A_MESSAGE = 8 << 20;
 
@@ -30,11 +33,15 @@ record RouterHeap(long bytes) {
   }
 
   long keptTickBytes(long tableBytes) {
-    return Math.clamp((long) (HELD * (double) bytes) - tableBytes, 0, bytes / 4);
+    return Math.clamp(atMost(HELD) - tableBytes, 0, bytes / 4);
   }
 
   /** What the table may still grow by; negative if it has outgrown its share. */
   long leftBeside(long tableBytes) {
-    return bytes / 2 - tableBytes;
+    return atMost(0.5) - tableBytes;
+  }
+
+  private long atMost(double share) {
+    return Math.min((long) (share * (double) bytes), Math.max(bytes / 8, bytes - WORKING_BYTES));
   }
 }
