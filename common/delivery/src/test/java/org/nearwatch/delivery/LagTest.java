@@ -59,6 +59,27 @@ class LagTest {
   }
 
   @Test
+  void aGroupWhoseStepsTakeSecondsIsOverloaded() {
+    Rig rig = busyRig(2, 1);
+    for (int step = 1; step <= 8; step++) {
+      rig.matchers.forEach(matcher -> matcher.stalled = true);
+      rig.world.runFor(4000);
+      if (step > 4) {
+        assertThat(rig.client.slowestGroup().ageMillis()).isGreaterThan(2500L * (step - 1));
+        assertThat(rig.client.slowestGroup().perSecond()).isBetween(10L, 25L);
+      }
+      for (TestMatcher matcher : rig.matchers) {
+        matcher.lagTicks = 3 * TICKS_A_SECOND * step;
+        matcher.stalled = false;
+      }
+      rig.world.runFor(10);
+    }
+    rig.matchers.forEach(matcher -> matcher.stalled = true);
+    rig.world.runFor(10_000);
+    assertThat(rig.client.slowestGroup()).as("once it has stopped").isEqualTo(CopyLag.NONE);
+  }
+
+  @Test
   void aReadIsAnsweredByWhicheverCopyIsAhead() {
     Rig rig = busyRig(2, 1);
     SubscriptionKey key = rig.subscribe(1, 1);

@@ -24,6 +24,9 @@ final class Valve {
   /** What is added to that with no lag at all. */
   private static final double EXTRA_GAIN = 0.25;
 
+  /** The most of a lagging copy's speed that a gateway with no share may take. */
+  private static final double LEAST_SHARE = 0.02;
+
   /** The memory of the rates from which the share is worked out. */
   private static final double SHARE_SECONDS = 1;
 
@@ -75,6 +78,8 @@ final class Valve {
       perSecond += leastGain * recentWrites / SHARE_SECONDS;
     } else {
       double gain = Math.clamp(targetSeconds / lag.backlogSeconds(), leastGain, MOST_GAIN);
+      // Dear writes can be matched so slowly that the least rate alone would outrun the copy.
+      perSecond = Math.min(perSecond, 1 + LEAST_SHARE * (double) lag.perSecond());
       perSecond += gain * share * (double) lag.perSecond();
     }
     double saved = perSecond * SAVED_SECONDS;

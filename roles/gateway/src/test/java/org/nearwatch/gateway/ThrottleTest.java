@@ -113,6 +113,17 @@ class ThrottleTest {
   }
 
   @Test
+  void postsThatAreMatchedByHundredsASecondAreSlowedToThat() {
+    Model model = new Model(2, 200);
+    model.run(300, 0, 800);
+    model.worstMillis = 0;
+    long before = model.applied.getLast();
+    model.run(100, 0, 800);
+    assertThat(model.worstMillis).isLessThan(15_000);
+    assertThat(model.applied.getLast() - before).isGreaterThan(100 * 150);
+  }
+
+  @Test
   void aGroupThatIsSomeSecondsBehindAfterAHotspotJumpRefusesNothing() {
     Model model = new Model(8, 100_000);
     model.run(10, 2500, 60_000);

@@ -5,16 +5,25 @@ import org.nearwatch.delivery.CopyLag;
 /**
  * Times one copy's progress, to tell load from a fault. A copy with too much to do moves, but
  * slowly. One that is frozen or has lost its router does not move at all, and is timed afresh once
- * it does, so the standstill never counts against its speed.
+ * it does, so the standstill never counts against its speed. But one that stands still again and
+ * again, and never catches up between, is just taking long steps.
  */
 final class CopySpeed {
   /** Many ticks, since a copy moves in steps and a shorter sample would jump. */
   private static final int SAMPLE_MILLIS = 1000;
 
-  /** An overloaded matcher's longest step is shorter than this. */
+  /** An overloaded matcher's steps are mostly shorter than this. */
   private static final int STANDSTILL_MILLIS = 2500;
 
+  /** So many standstills running are no fault. */
+  private static final int LONG_STEPS = 2;
+
   private long position = -1;
+
+  /** Its standstills since it last was near the end of the feed. */
+  private int longSteps;
+
+  private long lastStepMillis;
   private long movedMillis;
   private long sampledPosition;
   private long sampledMillis;
@@ -25,8 +34,12 @@ final class CopySpeed {
 
   void review(long reported, FeedClock clock) {
     long now = clock.nowMillis();
-    boolean stood = position < 0 || now - movedMillis > STANDSTILL_MILLIS;
-    if (stood) {
+    long stoodMillis = now - movedMillis;
+    if (position >= 0 && reported != position) {
+      countStep(stoodMillis, clock.ageMillis(reported));
+    }
+    long patience = longSteps < LONG_STEPS ? STANDSTILL_MILLIS : 2 * lastStepMillis;
+    if (position < 0 || stoodMillis > patience) {
       timed = false;
       perSecond = 0;
       sampledPosition = reported;
@@ -44,6 +57,15 @@ final class CopySpeed {
       perSecond = (reported - sampledPosition) * 1000 / (now - sampledMillis);
       sampledPosition = reported;
       sampledMillis = now;
+    }
+  }
+
+  private void countStep(long stoodMillis, long newAgeMillis) {
+    if (newAgeMillis < STANDSTILL_MILLIS) {
+      longSteps = 0;
+    } else if (stoodMillis > STANDSTILL_MILLIS) {
+      longSteps++;
+      lastStepMillis = stoodMillis;
     }
   }
 
