@@ -17,4 +17,7 @@ size all pass. With builds and fault tests on those cores too, the router manage
 
 **Cost.** A stream of long posts can get 429 while the cluster catches up after a stall.
 
-**Left.** A batch passes whole, and 16 MiB of such posts are some seconds of work. Posts under 1 KiB, and posts that are dear for some matchers only, meet just the old throttle.
+**One batch.** At first a batch passed whole, and 16 MiB of such posts are some seconds of work. Refusing its later lines would have lowered the limit on batches. It now goes to the log in pieces of 512 KiB of words,
+each once the window has room, and other writes get in between. It waits at most 5 s in all, since clients leave a gateway that is silent for 10 s. The test is `LongPostsTest.oneBatchOfDearPostsDelaysNobody`, and the cost is that such a batch is answered later.
+
+**Left.** Posts under 1 KiB, and posts that are dear for some matchers only, meet just the [throttle](bug-slow-steps-never-throttled.md), which lets results get 10 s late first. What such a post costs depends on the results that it meets, which no gateway knows.

@@ -83,7 +83,7 @@ public final class FeedWriter {
   private long nextBarrierAtMillis;
   private long nextId;
   private long nextWrite;
-  private Closed closed = new Closed(List.of(), "");
+  private Closed closed = new Closed(List.of(), Status.UNSERVED, "");
   private long queuedBytes;
   private long sentBytes;
   private long position;
@@ -125,11 +125,27 @@ public final class FeedWriter {
   }
 
   /**
+   * The same, but only a new subscribe that falls into one of these groups is {@link
+   * Status#REFUSED}. While any group is {@link #closeGroups closed}, all are, since the log's
+   * answer could not tell the two apart.
+   */
+  public void appendOutside(
+      List<Write> writes, List<Integer> full, String reason, Consumer<List<Outcome>> done) {
+    begin(
+        new Batch(
+            List.copyOf(writes),
+            closed.groups().isEmpty() ? null : reason,
+            new Closed(full, Status.REFUSED, reason),
+            loop.nowMillis(),
+            batch -> done.accept(batch.outcomes)));
+  }
+
+  /**
    * From now on, a new subscribe that falls into one of these groups is {@link Status#UNSERVED},
    * for the reason given. Only the log can tell which do, since it picks their anchors and lanes.
    */
   public void closeGroups(List<Integer> groups, String reason) {
-    closed = new Closed(List.copyOf(groups), reason);
+    closed = new Closed(List.copyOf(groups), Status.UNSERVED, reason);
   }
 
   /** Appends a plan record: {@code STORED}, {@code REJECTED} or {@code UNKNOWN}. */
@@ -206,7 +222,10 @@ public final class FeedWriter {
   }
 
   private void begin(List<Write> writes, @Nullable String refusal, Consumer<Batch> done) {
-    Batch batch = new Batch(writes, refusal, closed, loop.nowMillis(), done);
+    begin(new Batch(writes, refusal, closed, loop.nowMillis(), done));
+  }
+
+  private void begin(Batch batch) {
     queuedBytes += batch.bytes;
     enqueueNext(batch);
   }
@@ -375,7 +394,7 @@ public final class FeedWriter {
       return new Outcome(status, 0, null, batch.refusal);
     }
     if (status == Status.REJECTED && isSubscribe(write) && !batch.closed.groups().isEmpty()) {
-      return new Outcome(Status.UNSERVED, 0, null, batch.closed.reason());
+      return new Outcome(batch.closed.status(), 0, null, batch.closed.reason());
     }
     if (!verdict.isInFeed() || !isSubscribe(write)) {
       return new Outcome(status, at, null);
@@ -455,7 +474,7 @@ public final class FeedWriter {
     }
   }
 
-  private record Closed(List<Integer> groups, String reason) {}
+  private record Closed(List<Integer> groups, Status status, String reason) {}
 
   private static final class Batch {
     final List<Write> writes;

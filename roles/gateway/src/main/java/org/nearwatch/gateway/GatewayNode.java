@@ -77,7 +77,7 @@ public final class GatewayNode implements Node {
   private final WaitingReads defaultReads;
   private final Freshness freshness;
   private final Throttle throttle;
-  private final LongPosts longPosts = new LongPosts();
+  private final LongPosts longPosts;
   private final RoomGate room = new RoomGate();
   private final FullDisks fullDisks = new FullDisks();
   private final LostGroups lostGroups = new LostGroups();
@@ -113,6 +113,7 @@ public final class GatewayNode implements Node {
     freshness = new Freshness(loop, this::proofBarrier, this::served);
     changer = new PlanChanger(loop, plans, writer);
     singles = new WriteCoalescer(loop, writer::append);
+    longPosts = new LongPosts(writer::position, writer::mayBeAbandoned);
     throttle = new Throttle(loop.nowMillis());
     loop.every(THROTTLE_MILLIS, this::reviewLag);
     loop.every(THROTTLE_MILLIS, this::vouchForPlan);
@@ -168,19 +169,21 @@ public final class GatewayNode implements Node {
     }
     int subscribes = count(writes, Records.SUBSCRIBE);
     RoomGate.Price price = RoomGate.Price.of(writes);
-    String noRoom = room.whyRefuse(price);
+    RoomGate.Refusal noRoom = room.refusal(price);
+    boolean admits = noRoom == null || noRoom.groups() != null;
     if (noRoom != null
+        && !admits
         && subscribes == writes.size()
         && writes.stream().noneMatch(Write::isKeyed)) {
-      return Problem.busy(noRoom);
+      return Problem.busy(noRoom.reason());
     }
-    long longBytes = LongPosts.excessBytes(writes);
-    Problem refusal = longPosts.refusal(longBytes);
-    refusal = refusal == null ? throttle.admit(noRoom == null ? subscribes : 0, posts) : refusal;
+    Problem refusal = longPosts.refusal(LongPosts.excessBytes(writes));
+    refusal = refusal == null ? throttle.admit(admits ? subscribes : 0, posts) : refusal;
     if (refusal == null) {
-      Consumer<List<Outcome>> counted = longPosts.charge(longBytes, writer::position, done);
-      send(
-          writes, noRoom, noRoom == null ? room.charge(price, writer::position, counted) : counted);
+      longPosts.send(
+          writes,
+          (piece, answered) -> send(piece, noRoom, answered),
+          admits ? room.charge(price, writer::position, done) : done);
     }
     return refusal;
   }
@@ -197,12 +200,15 @@ public final class GatewayNode implements Node {
     return logIsBehind ? new Refusals(logRefusal, logRefusal, 0) : throttle.refusals();
   }
 
-  /** Given a reason, it stores no subscribe, but the log still answers retries of stored ones. */
-  private void send(List<Write> writes, @Nullable String refusal, Consumer<List<Outcome>> done) {
-    if (refusal == null && writes.size() == 1) {
+  /** The log still answers the retries of stored subscribes that a refusal holds for. */
+  private void send(
+      List<Write> writes, RoomGate.@Nullable Refusal refusal, Consumer<List<Outcome>> done) {
+    if (refusal != null && refusal.groups() != null) {
+      writer.appendOutside(writes, refusal.groups(), refusal.reason(), done);
+    } else if (refusal == null && writes.size() == 1) {
       singles.add(writes.getFirst(), done);
     } else {
-      writer.appendAdmitted(writes, refusal, done);
+      writer.appendAdmitted(writes, refusal == null ? null : refusal.reason(), done);
     }
   }
 

@@ -1,11 +1,16 @@
 package org.nearwatch.gateway;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.Outcome.Status;
 import org.nearwatch.feed.Write;
 
 /**
@@ -15,6 +20,9 @@ import org.nearwatch.feed.Write;
  * <p>So this bounds the words that have been taken and not yet matched. Once the oldest have waited
  * a little, they may be only what is matched in a moment. A stall is no overload: while matching
  * stands still, long posts may go on coming as fast as they were matched before.
+ *
+ * <p>One batch may be many times that bound. It goes to the log in pieces, each once there is room,
+ * so that other people's writes get in between.
  */
 final class LongPosts {
   /** Words up to here are free. A router takes at most a third of a millisecond for them. */
@@ -34,11 +42,38 @@ final class LongPosts {
 
   private static final double SMOOTHING = 0.2;
 
+  /** About one request to the log. */
+  private static final int PIECE_BYTES = 512 << 10;
+
+  /** After this a batch waits no more. Clients take a gateway for dead at twice this. */
+  private static final int MOST_WAIT_MILLIS = 5000;
+
+  /** Sends writes to the log. */
+  interface Log {
+    void append(List<Write> writes, Consumer<List<Outcome>> done);
+  }
+
+  private record Batch(
+      List<Write> writes,
+      Log log,
+      Consumer<List<Outcome>> done,
+      List<Outcome> outcomes,
+      long beganAtMillis) {
+    int left() {
+      return writes.size() - outcomes.size();
+    }
+  }
+
   /** Some of {@link #unmatched} that the log has answered, and a position at or after it. */
   private record Answered(long position, long atMillis, long bytes) {}
 
   private final ArrayDeque<Answered> answered = new ArrayDeque<>();
 
+  /** Those whose last piece has been answered, and that have more. */
+  private final ArrayDeque<Batch> waiting = new ArrayDeque<>();
+
+  private final LongSupplier feedEnd;
+  private final LongPredicate mayBeAbandoned;
   private long unmatched;
   private double perSecond;
 
@@ -50,16 +85,24 @@ final class LongPosts {
   private long reviewedAtMillis;
   private long ageMillis;
 
+  /** {@code mayBeAbandoned} says of a batch of some age whether its caller may have given it up. */
+  LongPosts(LongSupplier feedEnd, LongPredicate mayBeAbandoned) {
+    this.mayBeAbandoned = mayBeAbandoned;
+    this.feedEnd = feedEnd;
+  }
+
   static long excessBytes(List<Write> writes) {
     long bytes = 0;
     for (Write write : writes) {
-      byte[] record = write.record();
-      if (Records.kind(record, 0) == Records.POST) {
-        bytes +=
-            Math.max(0, Records.wordsTo(record, 0) - Records.wordsFrom(record, 0) - FREE_BYTES);
-      }
+      bytes += excessBytes(write.record());
     }
     return bytes;
+  }
+
+  private static int excessBytes(byte[] record) {
+    return Records.kind(record, 0) == Records.POST
+        ? Math.max(0, Records.wordsTo(record, 0) - Records.wordsFrom(record, 0) - FREE_BYTES)
+        : 0;
   }
 
   /** To be called a few times a second, with the highest position that any copy has reached. */
@@ -77,6 +120,7 @@ final class LongPosts {
     }
     ageMillis = answered.isEmpty() ? 0 : nowMillis - answered.getFirst().atMillis();
     reviewedAtMillis = nowMillis;
+    resume();
   }
 
   private long release(long position) {
@@ -91,9 +135,7 @@ final class LongPosts {
 
   /** Why writes with so many excess bytes may not be stored, or null. Any amount passes or none. */
   @Nullable Problem refusal(long bytes) {
-    if (bytes == 0
-        || ageMillis < FROM_AGE_MILLIS
-        || (double) unmatched < LEAST_WINDOW_BYTES + WINDOW_SECONDS * perSecond + stalledBytes) {
+    if (bytes == 0 || ageMillis < FROM_AGE_MILLIS || hasRoom()) {
       return null;
     }
     return Problem.busy(
@@ -101,15 +143,60 @@ final class LongPosts {
             .formatted(ageMillis));
   }
 
-  /** Counts writes that are about to be sent, and gives the callback to send them with. */
-  <T> Consumer<T> charge(long bytes, LongSupplier feedEnd, Consumer<T> done) {
-    if (bytes == 0) {
-      return done;
+  private boolean hasRoom() {
+    return (double) unmatched < LEAST_WINDOW_BYTES + WINDOW_SECONDS * perSecond + stalledBytes;
+  }
+
+  /** Sends writes that have not been refused, in their order, and gives an outcome for each. */
+  void send(List<Write> writes, Log log, Consumer<List<Outcome>> done) {
+    if (excessBytes(writes) == 0) {
+      log.append(writes, done);
+    } else {
+      sendPiece(new Batch(writes, log, done, new ArrayList<>(), reviewedAtMillis));
     }
+  }
+
+  private void resume() {
+    for (int left = waiting.size(); left > 0; left--) {
+      Batch batch = waiting.removeFirst();
+      long waitedMillis = reviewedAtMillis - batch.beganAtMillis();
+      if (mayBeAbandoned.test(waitedMillis)) {
+        end(batch, new Outcome(Status.UNKNOWN, 0, null));
+      } else if (hasRoom() || waitedMillis >= MOST_WAIT_MILLIS) {
+        sendPiece(batch);
+      } else {
+        waiting.add(batch);
+      }
+    }
+  }
+
+  private void sendPiece(Batch batch) {
+    int from = batch.outcomes().size();
+    int to = from;
+    for (int bytes = 0; to < batch.writes().size() && bytes < PIECE_BYTES; ) {
+      bytes += excessBytes(batch.writes().get(to++).record());
+    }
+    List<Write> piece = batch.writes().subList(from, to);
+    long bytes = excessBytes(piece);
     unmatched += bytes;
-    return outcomes -> {
-      answered.add(new Answered(feedEnd.getAsLong(), reviewedAtMillis, bytes));
-      done.accept(outcomes);
-    };
+    batch.log().append(piece, outcomes -> onAnswered(batch, bytes, outcomes));
+  }
+
+  private void onAnswered(Batch batch, long bytes, List<Outcome> outcomes) {
+    answered.add(new Answered(feedEnd.getAsLong(), reviewedAtMillis, bytes));
+    batch.outcomes().addAll(outcomes);
+    Outcome last = outcomes.getLast();
+    // The rest must not overtake a write that may yet be stored, or that is to be sent again.
+    if (batch.left() == 0 || last.status() == Status.UNKNOWN || last.status() == Status.DISK_FULL) {
+      end(batch, last);
+    } else {
+      waiting.add(batch);
+      resume();
+    }
+  }
+
+  private static void end(Batch batch, Outcome ofTheRest) {
+    batch.outcomes().addAll(Collections.nCopies(batch.left(), ofTheRest));
+    batch.done().accept(batch.outcomes());
   }
 }

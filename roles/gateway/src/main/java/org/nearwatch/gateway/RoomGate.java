@@ -1,6 +1,9 @@
 package org.nearwatch.gateway;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -8,12 +11,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Trouble;
+import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.Records;
@@ -31,6 +37,16 @@ import org.nearwatch.gateway.RoomSurvey.Limit;
 final class RoomGate {
   /** A refused batch shows that the cluster is full. Its sender tries again within this time. */
   private static final long REFUSAL_MILLIS = 5000;
+
+  /** The log may have split a full matcher's groups since this gateway's plan: into so many. */
+  private static final int UNHEARD_GROUPS = 256;
+
+  /**
+   * Why subscribes may not be stored.
+   *
+   * @param groups those that it holds for; null if it holds for all
+   */
+  record Refusal(String reason, @Nullable List<Integer> groups) {}
 
   /** Bytes of one copy of some subscriptions, and in a router, erring high. */
   record Price(long heap, long disk, long router) {
@@ -88,6 +104,11 @@ final class RoomGate {
   /** Empty until a survey includes all that this gateway may have admitted before it restarted. */
   private List<Limit> limits = List.of();
 
+  /** Those of single matchers, for each kind of room, the tightest first. */
+  private List<List<Limit>> matcherLimits = List.of();
+
+  private Plan plan = Plan.EMPTY;
+
   /** The last word of a router that was ready. It stands while none is. */
   private RoomSurvey.@Nullable Routers routers;
 
@@ -112,6 +133,7 @@ final class RoomGate {
   void review(Plan plan, Roster roster, List<Integer> closed, long feedEnd, long nowMillis) {
     firstFeedEnd = firstFeedEnd == 0 ? feedEnd : firstFeedEnd;
     this.nowMillis = nowMillis;
+    this.plan = plan;
     gateways = Math.max(1, plan.withRole(Role.GATEWAY).size());
     if (nowMillis - refusedAtMillis > REFUSAL_MILLIS) {
       refused = Price.NOTHING;
@@ -132,7 +154,10 @@ final class RoomGate {
     }
     RoomSurvey survey = RoomSurvey.of(plan, roster, sizes, diskSizes);
     used = survey.used();
-    limits = new ArrayList<>(List.of(tightest(survey, Room.HEAP), tightest(survey, Room.DISK)));
+    limits =
+        new ArrayList<>(survey.limits().stream().filter(each -> each.matcher() == null).toList());
+    limits.sort(Comparator.comparing(Limit::room));
+    matcherLimits = Stream.of(Room.values()).map(room -> tightestFirst(survey, room)).toList();
     if (routers != null) {
       limits.add(routers.limit());
     }
@@ -156,26 +181,54 @@ final class RoomGate {
     return !isInformed() && canHear;
   }
 
-  /** Why these subscribes may not be stored, or null if they may. */
-  @Nullable String whyRefuse(Price price) {
+  /** Null if these subscribes may be stored, whatever their groups. */
+  @Nullable Refusal refusal(Price price) {
     if (price.isNothing()) {
       return null;
     }
     if (!isInformed()) {
-      return "this gateway has yet to hear from the matchers and routers how much room they have;"
-          + " nothing was stored";
+      return new Refusal(
+          "this gateway has yet to hear from the matchers and routers how much room they have;"
+              + " nothing was stored",
+          null);
     }
-    Limit limit = exceededBy(charged.plus(price));
-    if (limit == null) {
+    List<Limit> exceeded = exceededBy(charged.plus(price));
+    if (exceeded.isEmpty()) {
       return null;
     }
-    if (exceededBy(price) == null) {
-      return "subscribes are coming too fast for the %s that the %ss have left; nothing was stored"
-          .formatted(limit.room().label(), limit.role().label());
+    List<Integer> groups = groupsBoundBy(exceeded);
+    if (groups != null && groups.isEmpty()) {
+      return null;
+    }
+    if (groups != null) {
+      IntStream.range(0, UNHEARD_GROUPS).forEach(i -> groups.add(plan.nextGroupId() + i));
+    }
+    List<Limit> full = exceededBy(price);
+    if (full.isEmpty()) {
+      Limit limit = exceeded.getFirst();
+      return new Refusal(
+          "subscribes are coming too fast for the %s that the %ss have left; nothing was stored"
+              .formatted(limit.room().label(), limit.role().label()),
+          groups);
     }
     refused = price;
     refusedAtMillis = nowMillis;
-    return words(limit) + "; nothing was stored";
+    return new Refusal(words(full.getFirst()) + "; nothing was stored", groups);
+  }
+
+  /** Null stands for all. */
+  private @Nullable List<Integer> groupsBoundBy(List<Limit> some) {
+    if (some.getFirst().matcher() == null) {
+      return null;
+    }
+    Set<String> matchers = some.stream().map(Limit::matcher).collect(toSet());
+    List<Integer> groups = new ArrayList<>();
+    for (Group group : plan.groups().values()) {
+      if (!Collections.disjoint(matchers, group.matchers())) {
+        groups.add(group.id());
+      }
+    }
+    return groups.size() == plan.groups().size() ? null : groups;
   }
 
   /** Counts subscribes that are about to be sent, and gives the callback to send them with. */
@@ -192,27 +245,41 @@ final class RoomGate {
 
   void report(NodeStatus.Builder status) {
     status.figure("room_used", used);
-    Limit limit = exceededBy(refused);
-    if (limit != null) {
+    List<Limit> full = exceededBy(refused);
+    if (!full.isEmpty()) {
+      Limit limit = full.getFirst();
+      String which = groupsBoundBy(full) == null ? "Subscribes" : "Subscribes to its groups";
       status.trouble(
-          Trouble.Harm.NO_SUBSCRIBES, words(limit) + ". Subscribes are refused: " + limit.remedy());
+          Trouble.Harm.NO_SUBSCRIBES,
+          words(limit) + ". " + which + " are refused: " + limit.remedy());
     }
   }
 
-  private @Nullable Limit exceededBy(Price price) {
+  /** A limit that bounds all groups, or else those of single matchers. */
+  private List<Limit> exceededBy(Price price) {
     for (Limit limit : limits) {
-      if ((double) price.against(limit) > limit.leftBytes() / gateways) {
-        return limit;
+      if (exceeds(price, limit)) {
+        return List.of(limit);
       }
     }
-    return null;
+    List<Limit> exceeded = new ArrayList<>();
+    for (List<Limit> sorted : matcherLimits) {
+      for (int i = 0; i < sorted.size() && exceeds(price, sorted.get(i)); i++) {
+        exceeded.add(sorted.get(i));
+      }
+    }
+    return exceeded;
   }
 
-  private static Limit tightest(RoomSurvey survey, Room room) {
+  private boolean exceeds(Price price, Limit limit) {
+    return (double) price.against(limit) > limit.leftBytes() / gateways;
+  }
+
+  private static List<Limit> tightestFirst(RoomSurvey survey, Room room) {
     return survey.limits().stream()
-        .filter(limit -> limit.room() == room)
-        .min(Comparator.comparingDouble(Limit::leftBytes))
-        .orElseThrow();
+        .filter(limit -> limit.matcher() != null && limit.room() == room)
+        .sorted(Comparator.comparingDouble(Limit::leftBytes))
+        .toList();
   }
 
   private static String words(Limit limit) {

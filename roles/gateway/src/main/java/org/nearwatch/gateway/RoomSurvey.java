@@ -30,11 +30,21 @@ record RoomSurvey(double used, List<Limit> limits) {
   /** Groups are whole, so the survivors of a loss cannot be filled to the brim. */
   private static final double PACKED = 0.95;
 
-  /** One bound on new subscriptions, and what to tell those who meet it. */
-  record Limit(Role role, Room room, double leftBytes, String cause, String remedy) {
-    static Limit ofMatchers(Room room, double leftBytes, String cause) {
+  /**
+   * One bound on new subscriptions, and what to tell those who meet it.
+   *
+   * @param matcher the one whose groups it bounds, or null if it bounds all
+   */
+  record Limit(
+      Role role,
+      @Nullable String matcher,
+      Room room,
+      double leftBytes,
+      String cause,
+      String remedy) {
+    static Limit ofMatchers(@Nullable String matcher, Room room, double leftBytes, String cause) {
       String remedy = "add matchers, or give them more " + room.label();
-      return new Limit(Role.MATCHER, room, leftBytes, cause, remedy);
+      return new Limit(Role.MATCHER, matcher, room, leftBytes, cause, remedy);
     }
   }
 
@@ -53,6 +63,7 @@ record RoomSurvey(double used, List<Limit> limits) {
       return new Routers(
           new Limit(
               Role.ROUTER,
+              null,
               Room.HEAP,
               figure(fullest, Room.LEFT),
               "the heap of " + fullest.node().name() + " is full",
@@ -97,7 +108,7 @@ record RoomSurvey(double used, List<Limit> limits) {
       used = Math.max(used, need / Math.max(1, admitted));
       String cause =
           "the matchers' " + room.label() + "s are full, but for the room to lose a machine";
-      limits.addFirst(Limit.ofMatchers(room, admitted - need, cause));
+      limits.addFirst(Limit.ofMatchers(null, room, admitted - need, cause));
     }
     return new RoomSurvey(used, limits);
   }
@@ -116,12 +127,13 @@ record RoomSurvey(double used, List<Limit> limits) {
       Map<String, Double> said = lastSaid(roster, name);
       String cause = "the heap of " + name + " is full";
       if (roster.isUp(name) && said.containsKey(Room.LEFT)) {
-        limits.add(Limit.ofMatchers(Room.HEAP, said.get(Room.LEFT), cause));
+        limits.add(Limit.ofMatchers(name, Room.HEAP, said.get(Room.LEFT), cause));
       }
       if (roster.isUp(name) && said.containsKey(Room.GROUP_LEFT)) {
         limits.add(
             new Limit(
                 Role.MATCHER,
+                name,
                 Room.HEAP,
                 said.get(Room.GROUP_LEFT),
                 "the heap of " + name + " is full, but for the room to split its largest group",
@@ -129,7 +141,7 @@ record RoomSurvey(double used, List<Limit> limits) {
       }
       if (held.containsKey(name)) {
         double room = said.getOrDefault(Room.HEAP.roomFigure(), meanRoom);
-        limits.add(Limit.ofMatchers(Room.HEAP, room - held.get(name), cause));
+        limits.add(Limit.ofMatchers(name, Room.HEAP, room - held.get(name), cause));
       }
     }
     return limits;
@@ -152,7 +164,7 @@ record RoomSurvey(double used, List<Limit> limits) {
       if (said.getOrDefault("disk_failing", 0.0) == 0 && room >= mean / 2) {
         double now = roster.isUp(name) ? said.getOrDefault(Room.DISK.needFigure(), 0.0) : 0;
         double left = room - Math.max(now, held.getOrDefault(name, 0.0));
-        limits.add(Limit.ofMatchers(Room.DISK, left, "the disk of " + name + " is full"));
+        limits.add(Limit.ofMatchers(name, Room.DISK, left, "the disk of " + name + " is full"));
       }
     }
     return limits;

@@ -3,27 +3,34 @@ package org.nearwatch.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.Outcome.Status;
 import org.nearwatch.feed.Write;
-import org.nearwatch.testkit.KnownBug;
 
 /** Long posts go through a queue of a given speed, in steps of 10 ms. */
 class LongPostsTest {
-  private static final long LONG = excess(16_000);
+  private static final Write LONG = post(16_000);
 
-  private final LongPosts pace = new LongPosts();
   private final ArrayDeque<Long> takenAtMillis = new ArrayDeque<>();
   private long nowMillis;
   private long end;
   private long taken;
   private long refused;
   private long worstMillis;
+  private boolean paused;
+  private final LongPosts pace = new LongPosts(() -> end, _ -> paused);
+  private final List<Runnable> answers = new ArrayList<>();
+  private final List<Outcome> outcomes = new ArrayList<>();
+  private Status status = Status.STORED;
 
-  private static long excess(int wordBytes) {
-    byte[] record = Records.post(0, 0, new byte[wordBytes], new byte[0]);
-    return LongPosts.excessBytes(List.of(new Write(record, null)));
+  private static Write post(int wordBytes) {
+    return new Write(Records.post(0, 0, new byte[wordBytes], new byte[0]), null);
   }
 
   @Test
@@ -32,7 +39,9 @@ class LongPostsTest {
     run(20, 6, 2);
     assertThat(worstMillis).isLessThan(2000);
     assertThat(taken).isGreaterThan(20 * 180);
-    assertThat(pace.refusal(excess(1000))).as("for a short post").isNull();
+    assertThat(pace.refusal(LongPosts.excessBytes(List.of(post(1000)))))
+        .as("for a short post")
+        .isNull();
   }
 
   @Test
@@ -52,22 +61,50 @@ class LongPostsTest {
   }
 
   @Test
-  @KnownBug("a batch passes whole, however much work it is")
   void oneBatchOfDearPostsDelaysNobody() {
     run(1, 0, 2);
-    for (int i = 0; i < 1000; i++) {
-      offer();
-    }
+    offer(1000);
     run(10, 0, 2);
     assertThat(worstMillis).isLessThan(2000);
+    assertThat(outcomes).hasSize(1000).extracting(Outcome::position).isSorted();
+  }
+
+  @Test
+  void aBatchIsAnsweredInTimeThoughNothingIsMatched() {
+    offer(1000);
+    run(6, 0, 0);
+    assertThat(outcomes).hasSize(1000).allMatch(Outcome::isInFeed);
+  }
+
+  @Test
+  void nothingOfABatchIsSentAfterAPieceThatMayYetBeStored() {
+    status = Status.UNKNOWN;
+    offer(1000);
+    run(1, 0, 2);
+    assertThat(taken).isLessThan(50);
+    assertThat(outcomes).hasSize(1000).allMatch(each -> each.status() == Status.UNKNOWN);
+  }
+
+  @Test
+  void theRestOfABatchThatWaitedThroughAPauseIsNotSent() {
+    offer(1000);
+    run(1, 0, 2);
+    long before = taken;
+    paused = true;
+    run(6, 0, 2);
+    assertThat(taken).isEqualTo(before);
+    assertThat(outcomes).hasSize(1000).last().extracting(Outcome::status).isEqualTo(Status.UNKNOWN);
   }
 
   private void run(int seconds, int offeredAStep, int matchedAStep) {
     for (int step = 0; step < 100 * seconds; step++) {
       nowMillis += 10;
       for (int i = 0; i < offeredAStep; i++) {
-        offer();
+        offer(1);
       }
+      List<Runnable> due = List.copyOf(answers);
+      answers.clear();
+      due.forEach(Runnable::run);
       for (int i = 0; i < matchedAStep && !takenAtMillis.isEmpty(); i++) {
         worstMillis = Math.max(worstMillis, nowMillis - takenAtMillis.removeFirst());
       }
@@ -77,14 +114,22 @@ class LongPostsTest {
     }
   }
 
-  private void offer() {
-    if (pace.refusal(LONG) != null) {
+  private void offer(int posts) {
+    List<Write> writes = Collections.nCopies(posts, LONG);
+    if (pace.refusal(LongPosts.excessBytes(writes)) == null) {
+      pace.send(writes, this::append, outcomes::addAll);
+    } else {
       refused++;
-      return;
     }
-    taken++;
-    end++;
-    takenAtMillis.add(nowMillis);
-    pace.charge(LONG, () -> end, _ -> {}).accept("answered");
+  }
+
+  private void append(List<Write> writes, Consumer<List<Outcome>> done) {
+    List<Outcome> stored = new ArrayList<>();
+    for (int i = 0; i < writes.size(); i++) {
+      taken++;
+      takenAtMillis.add(nowMillis);
+      stored.add(new Outcome(status, ++end, null));
+    }
+    answers.add(() -> done.accept(stored));
   }
 }

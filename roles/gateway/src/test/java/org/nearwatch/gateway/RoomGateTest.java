@@ -47,18 +47,18 @@ class RoomGateTest {
   void theRoomToLoseAHostWithAllItsMatchersIsKept() {
     cluster(6, i -> "host-" + i / 2, 1);
     report(100, 63 * MB, 100 * MB, 0, AMPLE);
-    assertThat(gate.whyRefuse(ONE)).isNull();
+    assertThat(whyRefuse(ONE)).isNull();
 
     report(100, 64 * MB, 100 * MB, 0, AMPLE);
-    assertThat(gate.whyRefuse(ONE)).contains("heaps are full");
-    assertThat(gate.whyRefuse(Price.NOTHING)).isNull();
+    assertThat(whyRefuse(ONE)).contains("heaps are full");
+    assertThat(whyRefuse(Price.NOTHING)).isNull();
     assertThat(status().troubles())
         .extracting(Trouble::harm)
         .containsExactly(Trouble.Harm.NO_SUBSCRIBES);
     assertThat(status().figures().get("room_used")).isGreaterThan(1);
 
     report(100, 50 * MB, 100 * MB, 0, AMPLE);
-    assertThat(gate.whyRefuse(ONE)).isNull();
+    assertThat(whyRefuse(ONE)).isNull();
     assertThat(status().troubles()).isEmpty();
   }
 
@@ -66,10 +66,10 @@ class RoomGateTest {
   void aLoneHostKeepsTheRoomToLoseAMatcherAndDisksCountToo() {
     cluster(6, _ -> "host", 1);
     report(100, MB, AMPLE, 79 * MB, 100 * MB);
-    assertThat(gate.whyRefuse(ONE)).isNull();
+    assertThat(whyRefuse(ONE)).isNull();
 
     report(100, MB, AMPLE, 80 * MB, 100 * MB);
-    assertThat(gate.whyRefuse(ONE)).contains("disks are full");
+    assertThat(whyRefuse(ONE)).contains("disks are full");
   }
 
   @Test
@@ -77,10 +77,10 @@ class RoomGateTest {
     cluster(6, i -> "host-" + i, 1);
     report(100, 79 * MB, 100 * MB, 0, AMPLE);
     silence(0);
-    assertThat(gate.whyRefuse(ONE)).isNull();
+    assertThat(whyRefuse(ONE)).isNull();
 
     silence(2);
-    assertThat(gate.whyRefuse(ONE)).contains("heaps are full");
+    assertThat(whyRefuse(ONE)).contains("heaps are full");
   }
 
   @Test
@@ -88,7 +88,7 @@ class RoomGateTest {
     cluster(6, i -> "host-" + i, 1);
     hearRouter(100, -1, /* ready= */ true);
     report(100, MB, 100 * MB, 0, AMPLE);
-    assertThat(gate.whyRefuse(ONE)).contains("the heap of router-1 is full");
+    assertThat(whyRefuse(ONE)).contains("the heap of router-1 is full");
     assertThat(status().troubles().toString())
         .contains("give every router more heap")
         .doesNotContain("matchers");
@@ -101,10 +101,10 @@ class RoomGateTest {
     report(100, MB, 100 * MB, 0, AMPLE);
     roster.sightings().remove(ROUTER.name());
     review();
-    assertThat(gate.whyRefuse(ONE)).contains("the heap of router-1 is full");
+    assertThat(whyRefuse(ONE)).contains("the heap of router-1 is full");
     hearRouter(100, AMPLE, /* ready= */ false);
     review();
-    assertThat(gate.whyRefuse(ONE)).contains("the heap of router-1 is full");
+    assertThat(whyRefuse(ONE)).contains("the heap of router-1 is full");
   }
 
   @Test
@@ -116,15 +116,15 @@ class RoomGateTest {
     Price price =
         Price.of(List.of(new Write(Records.subscribe(0, 0, 1, phrase, new byte[0]), null)));
     int taken = 0;
-    for (; taken < 100_000 && gate.whyRefuse(price) == null; taken++) {
+    for (; taken < 100_000 && whyRefuse(price) == null; taken++) {
       gate.charge(price, () -> 200, _ -> {}).accept("answered");
     }
     assertThat(taken).isBetween(10_000, 14_000);
     review();
-    assertThat(gate.whyRefuse(price)).contains("too fast for the heap that the routers have left");
+    assertThat(whyRefuse(price)).contains("too fast for the heap that the routers have left");
     hearRouter(200, MB, /* ready= */ true);
     review();
-    assertThat(gate.whyRefuse(price)).isNull();
+    assertThat(whyRefuse(price)).isNull();
   }
 
   @Test
@@ -133,7 +133,7 @@ class RoomGateTest {
     report(100, MB, AMPLE, 0, AMPLE);
     hear(holding(0, MB, AMPLE).figure(Room.GROUP_LEFT, -1), 0);
     review();
-    assertThat(gate.whyRefuse(ONE)).contains("matcher-0", "largest group");
+    assertThat(whyRefuse(ONE)).contains("matcher-0", "largest group");
     assertThat(status().troubles().toString()).contains("planner");
   }
 
@@ -149,6 +149,40 @@ class RoomGateTest {
     assertThat(gate.isStarting()).isFalse();
   }
 
+  @Test
+  void aFullMatcherStopsOnlySubscribesToItsGroupsAndToThoseThatMayBeTheirHeirs() {
+    cluster(6, i -> "host-" + i, 1);
+    report(100, MB, AMPLE, 0, AMPLE);
+    hear(holding(2, MB, AMPLE).figure(Room.LEFT, -1), 0);
+    review();
+
+    RoomGate.Refusal refusal = gate.refusal(ONE);
+    assertThat(refusal.reason()).contains("the heap of matcher-2 is full");
+    assertThat(refusal.groups()).contains(2, plan.nextGroupId()).doesNotContain(1, 3);
+    assertThat(status().troubles().toString()).contains("Subscribes to its groups are refused");
+
+    List.of(0, 4).forEach(i -> hear(holding(i, MB, AMPLE).figure(Room.LEFT, -1), 0));
+    review();
+    assertThat(gate.refusal(ONE).groups()).as("for all").isNull();
+  }
+
+  @Test
+  void aMatcherThatIsNearlyFullIsSentOnlyWhatFitsAndSlowsNoOther() {
+    cluster(6, i -> "host-" + i, 1);
+    report(100, MB, AMPLE, 0, AMPLE);
+    hear(holding(2, MB, AMPLE).figure(Room.LEFT, THOUSAND.heap()), 0);
+    review();
+    assertThat(gate.refusal(THOUSAND)).isNull();
+    gate.charge(THOUSAND, () -> 200, _ -> {}).accept("answered");
+
+    assertThat(gate.refusal(ONE).groups()).contains(2).doesNotContain(1, 3);
+  }
+
+  private String whyRefuse(Price price) {
+    RoomGate.Refusal refusal = gate.refusal(price);
+    return refusal == null ? null : refusal.reason();
+  }
+
   private void hearRouter(long position, long leftBytes, boolean ready) {
     NodeStatus.Builder status = new NodeStatus.Builder(ROUTER).ready(ready).position(position);
     hear(status.figure(Room.LEFT, leftBytes), 0);
@@ -159,26 +193,26 @@ class RoomGateTest {
     cluster(2, i -> "host-" + i, 4);
     report(100, 55 * MB, 100 * MB, 0, AMPLE);
     long spent = 0;
-    for (; gate.whyRefuse(THOUSAND) == null; spent += THOUSAND.heap()) {
+    for (; whyRefuse(THOUSAND) == null; spent += THOUSAND.heap()) {
       gate.charge(THOUSAND, () -> 200, _ -> {}).accept("answered");
     }
     assertThat(spent).isBetween(9 * MB, 10 * MB);
     assertThat(status().troubles()).isEmpty();
 
     report(199, 55 * MB, 100 * MB, 0, AMPLE);
-    assertThat(gate.whyRefuse(THOUSAND)).contains("too fast for the heap");
+    assertThat(whyRefuse(THOUSAND)).contains("too fast for the heap");
     report(200, 65 * MB, 100 * MB, 0, AMPLE);
-    assertThat(gate.whyRefuse(THOUSAND)).isNull();
+    assertThat(whyRefuse(THOUSAND)).isNull();
   }
 
   @Test
   void aNewGatewayWaitsForFiguresThatIncludeAllEarlierSubscribes() {
     cluster(2, i -> "host-" + i, 1);
     report(99, 0, AMPLE, 0, AMPLE);
-    assertThat(gate.whyRefuse(ONE)).contains("yet to hear");
+    assertThat(whyRefuse(ONE)).contains("yet to hear");
 
     report(100, 0, AMPLE, 0, AMPLE);
-    assertThat(gate.whyRefuse(ONE)).isNull();
+    assertThat(whyRefuse(ONE)).isNull();
   }
 
   @Test
@@ -187,7 +221,7 @@ class RoomGateTest {
     report(100, 96 * MB, 100 * MB, 0, AMPLE);
     restart(0, 100 * MB, 0);
 
-    assertThat(gate.whyRefuse(ONE)).contains("heaps are full");
+    assertThat(whyRefuse(ONE)).contains("heaps are full");
   }
 
   @Test
@@ -195,10 +229,10 @@ class RoomGateTest {
     cluster(6, i -> "host-" + i, 1);
     report(100, 40 * MB, 100 * MB, 0, AMPLE);
     restart(0, 41 * MB, Roster.DOWN_AFTER_MILLIS);
-    assertThat(gate.whyRefuse(ONE)).isNull();
+    assertThat(whyRefuse(ONE)).isNull();
 
     restart(0, 40 * MB, Roster.DOWN_AFTER_MILLIS);
-    assertThat(gate.whyRefuse(ONE)).contains("the heap of matcher-0 is full");
+    assertThat(whyRefuse(ONE)).contains("the heap of matcher-0 is full");
   }
 
   /** All groups take the same heap, and the cluster as a whole has room. */
@@ -210,11 +244,11 @@ class RoomGateTest {
     hear(holding(1, 99 * MB, 200 * MB), 0);
     hear(holding(0, MB, 100 * MB), ageMillis);
     review();
-    assertThat(gate.whyRefuse(ONE)).isNull();
+    assertThat(whyRefuse(ONE)).isNull();
 
     hear(holding(1, 100 * MB, 200 * MB), 0);
     review();
-    assertThat(gate.whyRefuse(ONE)).contains("the disk of matcher-0 is full");
+    assertThat(whyRefuse(ONE)).contains("the disk of matcher-0 is full");
   }
 
   @Test
@@ -223,15 +257,15 @@ class RoomGateTest {
     report(100, 40 * MB, 100 * MB, 0, AMPLE);
     restart(0, 100 * MB, 0);
     restart(1, 100 * MB, 0);
-    while (gate.whyRefuse(THOUSAND) == null) {
+    while (whyRefuse(THOUSAND) == null) {
       gate.charge(THOUSAND, () -> 100, _ -> {}).accept("answered");
     }
     review();
-    assertThat(gate.whyRefuse(THOUSAND)).contains("too fast");
+    assertThat(whyRefuse(THOUSAND)).contains("too fast");
 
     closed.add(1);
     review();
-    assertThat(gate.whyRefuse(THOUSAND)).isNull();
+    assertThat(whyRefuse(THOUSAND)).isNull();
   }
 
   private void cluster(int count, IntFunction<String> host, int gateways) {

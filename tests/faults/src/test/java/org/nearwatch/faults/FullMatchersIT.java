@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.faults.Programs.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.faults.record.Json;
@@ -15,7 +16,10 @@ import org.nearwatch.faults.record.Json;
 class FullMatchersIT {
   private static final int BATCH = 2000;
 
-  private final List<String> ids = new ArrayList<>();
+  /** A batch that is sent again may have been stored in part. */
+  private final SequencedSet<String> ids = new LinkedHashSet<>();
+
+  private int offered;
 
   @Test
   void fullMatchersRefuseSubscribesSurviveALossAndARestartAndTakeMoreOnceThereIsRoom()
@@ -45,7 +49,9 @@ class FullMatchersIT {
       for (int from = 0; from + BATCH < full * 3 / 4; from += BATCH) {
         batch(
             cluster,
-            ids.subList(from, from + BATCH).stream()
+            ids.stream()
+                .skip(from)
+                .limit(BATCH)
                 .map("{\"op\": \"unsubscribe\", \"id\": \"%s\"}"::formatted)
                 .collect(joining("\n")));
       }
@@ -69,12 +75,18 @@ class FullMatchersIT {
   /** Sends batches until one is refused, or ten are stored. Gives the refusal, or nothing. */
   private String offerMore(Cluster cluster) throws Exception {
     for (int left = 10; left > 0; left--) {
-      for (JsonNode line : batch(cluster, subscribes(ids.size()))) {
+      String refusal = "";
+      for (JsonNode line : batch(cluster, subscribes(offered))) {
         if (line.has("error")) {
-          return line.toString();
+          refusal = line.toString();
+        } else {
+          ids.add(line.required("id").asText());
         }
-        ids.add(line.required("id").asText());
       }
+      if (!refusal.isEmpty()) {
+        return refusal;
+      }
+      offered += BATCH;
     }
     return "";
   }

@@ -158,7 +158,6 @@ class MissingHoldersTest {
   }
 
   @Test
-  @KnownBug("one full matcher stops subscribes to the groups that it does not hold too")
   void aFullMatcherStopsNoSubscribeToAGroupOfOthers() {
     begin(Settings.DEFAULTS);
     machine("planner").kill();
@@ -179,7 +178,18 @@ class MissingHoldersTest {
     others.stream().filter(node -> node.name().equals(other)).forEach(this::start);
     world.runFor(10_000);
 
-    assertThat(gateway.write(SUBSCRIBE, _ -> {})).isNull();
+    List<Outcome> outcomes = new ArrayList<>();
+    assertThat(gateway.write(SUBSCRIBE, outcomes::addAll)).isNull();
+    world.runFor(1000);
+    assertThat(read(outcomes.getFirst().key())).isInstanceOf(ReadOutcome.Found.class);
+
+    Step copy = new Step.AddCopy(plan().locate(first).id(), other, "test");
+    assertThat(log.propose(new PlanChange(plan().version(), List.of(copy))).isInFeed()).isTrue();
+    world.runFor(2000);
+    assertThat(gateway.write(SUBSCRIBE, outcomes::addAll)).isNull();
+    world.runFor(1000);
+    assertThat(outcomes.getLast().status()).isEqualTo(Outcome.Status.REFUSED);
+    assertThat(outcomes.getLast().reason()).contains("the heap of " + other + " is full");
   }
 
   @Test
