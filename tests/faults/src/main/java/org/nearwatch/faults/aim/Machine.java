@@ -21,7 +21,7 @@ import org.nearwatch.faults.record.Json;
 /** The nodes that one {@code nearwatch up} started. No other process is ever signalled. */
 public final class Machine {
   /** What stands between a checkpoint's frame header and its group: the format and version. */
-  private static final byte[] CHECKPOINT = "\024nearwatch-checkpoint\003".getBytes(US_ASCII);
+  private static final byte[] CHECKPOINT = "\024nearwatch-checkpoint\004".getBytes(US_ASCII);
 
   private static final int FRAME_HEADER_BYTES = 8;
 
@@ -91,7 +91,7 @@ public final class Machine {
     try (InputStream in = Files.newInputStream(checkpoint)) {
       in.skipNBytes(FRAME_HEADER_BYTES);
       if (!Arrays.equals(in.readNBytes(CHECKPOINT.length), CHECKPOINT)) {
-        throw new IllegalStateException(checkpoint + " is no checkpoint of version 3");
+        throw new IllegalStateException(checkpoint + " is no checkpoint of version 4");
       }
       int group = 0;
       int shift = 0;
