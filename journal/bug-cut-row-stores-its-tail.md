@@ -16,6 +16,9 @@ lines with a location is rejected.
 **Tests.** `RowsTest.noPartOfARowThatIsCutOrEnclosesOthersIsRead`, with `shortRowsAndQuotedLineBreaksAreRead` for the other side. They replace a test that a short row
 does not wait on a slow pipe, which asked for the bug.
 
+**What failed.** The first rule ended a cut row once its cells added up, which let a tail through, and it took any two short rows that add up for one, which rejected a whole
+table of `text,lat,lon` under five headings. A model testing the fix found both. The sum now ends nothing, and a line that ends in its location is never cut.
+
 **Left.** Three inputs are also good tables, which are far commoner, and are read as those: a break in the first or the last column, which leaves a whole row beside a
 heading; and, with the location first, a text whose last line is a number and is followed by another. A quote with text after it still ends the import, with its line and the cure.
 

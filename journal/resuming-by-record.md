@@ -12,10 +12,12 @@ decides: a row that is not in the record is sent only when all that are have bee
 | One place for all rows | A round trip for each row, since a try on the next seat may store |
 | Refuse only the new rows that stand where a missing one stood | A file sorted by location moves the row that is edited |
 | Keep the acknowledgements too, and do not send those rows again | It would outlast the retry window, but skip rows in silence after a restore or on another cluster |
-| Record the rows that have an id | Their ids say what they are, and such files would need a writable folder |
 | Keep the record under the home folder | Service accounts often have none. `/var/tmp` outlasts a reboot |
 
 None of these was built.
+
+**What failed.** At first, rows with an id were left out of the record. A model testing it showed that they were then new at every resume, so that those past the 100,000
+that may be held were never sent, and that they were stored again once their column was dropped. They are now recorded by their id (`FileImportTest.rowsThatGainOrLoseTheirIdsAreNotStoredAgain`).
 
 **Cost.** A run is resumed only where its record is, and a file without ids needs a writable folder. After one stored row is edited or deleted, all new rows are
 refused, where only those at its place were. A run resumed after the retry window still stores its rows again.

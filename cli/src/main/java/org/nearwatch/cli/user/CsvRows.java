@@ -124,20 +124,22 @@ final class CsvRows implements Rows {
 
     /** Whether this line may be more of the waiting row, after a line break outside quotes. */
     private boolean mayGoOnIn(Line line) {
-      int joined = joinedCells + line.cells().size() - 1;
-      if (waiting.isEmpty()
-          || line.cells().size() >= width()
-          || joinedCells >= width()
-          || waiting.size() == MOST_LINES_OF_A_ROW) {
+      int cells = line.cells().size();
+      boolean isPlaced = degreesIn(line) == 2;
+      if (waiting.isEmpty() || cells >= width() || waiting.size() == MOST_LINES_OF_A_ROW) {
+        return false;
+      } else if (isPlaced && layout.placeColumns().contains(0)) {
+        // The rest of a text is hardly a number of degrees.
         return false;
       } else if (degreesIn(waiting.getLast()) < 2) {
         // A text that has line breaks may have delimiters too, so the sum proves nothing.
         return true;
-      } else if (degreesIn(line) < 2) {
-        return joined <= width();
+      } else if (layout.placeColumns().contains(waiting.getLast().cells().size() - 1)) {
+        // Nor does a number of degrees go on in another line.
+        return false;
       }
-      // Each could be a short row. The rest of a text is hardly a number of degrees.
-      return joined == width() && !layout.placeColumns().contains(0);
+      int joined = joinedCells + cells - 1;
+      return isPlaced ? joined == width() : joined <= width();
     }
 
     /** Many programs write tabs and never quote, so two stray quotes can make one cell of rows. */

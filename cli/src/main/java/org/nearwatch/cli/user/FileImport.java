@@ -112,7 +112,7 @@ final class FileImport implements Rows.Sink {
     } else {
       refuse(rows, row, "too many new rows stand above those that the run has sent; resume again");
     }
-    while (!held.isEmpty() && names.hasFoundAll()) {
+    while (!held.isEmpty() && names.mayBeNew(held.element().row())) {
       Held each = held.remove();
       outcomes.add(each.number(), each.row(), names.send(each.row()).orElseThrow());
     }
@@ -123,7 +123,11 @@ final class FileImport implements Rows.Sink {
       return;
     }
     for (Held each : held) {
-      refuse(each.number(), each.row(), "not stored, since it may be an edit of a stored row");
+      if (names.mayBeNew(each.row())) {
+        outcomes.add(each.number(), each.row(), names.send(each.row()).orElseThrow());
+      } else {
+        refuse(each.number(), each.row(), "not stored, since it may be an edit of a stored row");
+      }
     }
     outcomes.await();
     err.println(

@@ -22,13 +22,14 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.Receipt;
+import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Problem;
 
 /**
  * Sends rows, and names those that have no id or key.
  *
- * <p>Such a row goes into the {@link RunRecord} before it is sent, and is named after its index
- * there. On resuming, a row that is in the record gets the name that it had. Any other row could be
+ * <p>Each row goes into the {@link RunRecord} before it is sent, and its index there gives the
+ * name. On resuming, a row that is in the record gets the name that it had. Any other row could be
  * a stored one that was edited, so it is sent only once the whole record has been found in the
  * file. See journal/resuming-by-record.md.
  */
@@ -61,10 +62,15 @@ final class RowNames implements Closeable {
   private final Long2IntOpenHashMap first = new Long2IntOpenHashMap();
 
   private int[] next = new int[0];
+
+  /** How many of the missing rows had no id. Their contents are the odd ones. */
+  private int missingUnnamed;
+
+  private boolean isUnwritable;
   private volatile @Nullable RunRecord record;
   private volatile boolean isTooLong;
 
-  /** {@code onRecorded} is called before the first row that needs the run's name is sent. */
+  /** {@code onRecorded} is called before the first recorded row is sent. */
   RowNames(
       Destination destination,
       WriteKind kind,
@@ -91,6 +97,7 @@ final class RowNames implements Closeable {
       next = new int[record.rows()];
       for (int index = next.length - 1; index >= 0; index--) {
         next[index] = first.put(record.contents.getLong(index), index);
+        missingUnnamed += (int) (record.contents.getLong(index) & 1);
       }
       missing.set(0, next.length);
     }
@@ -102,36 +109,49 @@ final class RowNames implements Closeable {
     return new UUID(high, random.getLeastSignificantBits());
   }
 
-  /** Empty if the row is not in the record, and must wait until {@link #hasFoundAll}. */
+  /** Empty if the row is not in the record, and must wait until it {@link #mayBeNew}. */
   Optional<CompletableFuture<Receipt>> send(Rows.Row row) throws IOException {
-    ObjectNode fields = row.fields();
-    if (fields.has(kind.retryField())) {
-      return hasFoundAll() ? Optional.of(inTurn(fields, NONE)) : Optional.empty();
-    } else if (destination instanceof Destination.DryRun) {
-      return Optional.of(inTurn(named(fields, run), NONE));
+    boolean hasName = hasName(row);
+    ObjectNode fields = hasName ? row.fields() : named(row.fields(), run);
+    if (destination instanceof Destination.DryRun) {
+      return Optional.of(inTurn(fields, NONE));
     }
     long content;
     try {
-      content = contentOf(row);
+      Write write = checks.check(kind, fields).write();
+      content = hasName ? write.key() & ~1 : contentOf(write, row) | 1;
     } catch (Problem problem) {
       // A bad row stays out of the record, so it may be mended or deleted.
       return Optional.of(CompletableFuture.failedFuture(problem));
     }
     int index = first.get(content);
-    if (index != NONE) {
+    if (index == NONE && !mayBeNew(row)) {
+      return Optional.empty();
+    } else if (index == NONE) {
+      index = hasName ? addIfPossible(content, row.line()) : add(content, row.line());
+    } else if (hasName) {
+      // Of the rows with one id only the first was stored, so the others may be mended.
+      for (int same = index; same != NONE && missing.get(same); same = next[same]) {
+        missing.clear(same);
+      }
+    } else {
       first.put(content, next[index]);
       missing.clear(index);
-    } else if (hasFoundAll()) {
-      index = add(content, row.line());
-    } else {
-      return Optional.empty();
+      missingUnnamed--;
     }
-    UUID name = index == NONE ? UUID.randomUUID() : hash(run + " row " + index);
-    return Optional.of(inTurn(named(fields, name), index));
+    if (!hasName) {
+      fields = named(fields, index == NONE ? UUID.randomUUID() : hash(run + " row " + index));
+    }
+    return Optional.of(inTurn(fields, index));
   }
 
-  boolean hasFoundAll() {
-    return missing.isEmpty();
+  /** Whether it cannot be an edit of a missing row. Two rows with different ids are never one. */
+  boolean mayBeNew(Rows.Row row) {
+    return hasName(row) ? missingUnnamed == 0 : missing.isEmpty();
+  }
+
+  private boolean hasName(Rows.Row row) {
+    return row.fields().has(kind.retryField());
   }
 
   /** Says which rows have not been found, by the lines on which they stood. */
@@ -168,6 +188,19 @@ final class RowNames implements Closeable {
     }
   }
 
+  /** A file whose rows all have ids is safe to repeat without a record. */
+  private int addIfPossible(long content, long line) throws IOException {
+    try {
+      return record == null && (resumes || isUnwritable) ? NONE : add(content, line);
+    } catch (IOException e) {
+      if (record != null) {
+        throw e;
+      }
+      isUnwritable = true;
+      return NONE;
+    }
+  }
+
   private int add(long content, long line) throws IOException {
     if (record == null && resumes) {
       throw new IOException(
@@ -192,8 +225,8 @@ final class RowNames implements Closeable {
    * What the log compares in a retry, and a subscription's other columns. Those are not sent, but
    * may be all that tells one user's row from another's.
    */
-  private long contentOf(Rows.Row row) {
-    long sent = checks.check(kind, named(row.fields(), run)).write().digest();
+  private static long contentOf(Write write, Rows.Row row) {
+    long sent = write.digest();
     List<String> others = row.others().valueStream().map(JsonNode::toString).sorted().toList();
     return others.isEmpty() ? sent : sent ^ hash(others.toString()).getMostSignificantBits();
   }

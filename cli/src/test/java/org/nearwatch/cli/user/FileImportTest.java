@@ -150,10 +150,31 @@ class FileImportTest {
 
     run = RowNames.newRun();
     assertThat(post(with, UTF_8)).isZero();
-    assertThat(err.toString()).contains("has its own id").doesNotContain("--resume " + run);
     assertThat(post(with, UTF_8)).isZero();
-    assertThatThrownBy(() -> post(without, UTF_8)).hasMessageContaining("line 2 has no id");
+    assertThat(post(without, UTF_8)).isOne();
     assertThat(positions).hasSize(2);
+
+    run = RowNames.newRun();
+    assertThat(post("id,lat,lon,text\np2,1,2,b\n,1,2,c\n", UTF_8)).isZero();
+    assertThat(post("lat,lon,text\n1,2,b\n1,2,c\n", UTF_8)).isOne();
+    assertThat(positions).hasSize(4);
+  }
+
+  @Test
+  void rowsWithIdsMayBeMendedAndDeletedBesideRowsWithout() throws Exception {
+    String head = "id,lat,lon,text\n";
+    assertThat(post(head + "p1,1,2,a\np1,1,2,b\np3,99,2,c\n,1,2,d\n", UTF_8)).isOne();
+    assertThat(post(head + "p1,1,2,a\np2,1,2,b\n,1,2,c\n,1,2,d\n", UTF_8)).isZero();
+    assertThat(post(head + "p5,1,2,e\n,1,2,c\n,1,2,d\n", UTF_8)).isZero();
+    assertThat(stored()).containsExactlyInAnyOrder("1a", "1b", "1c", "1d", "1e");
+  }
+
+  @Test
+  void onlyRowsWithoutIdsNeedAWritableFolder() throws Exception {
+    Files.createDirectory(RunRecord.fileOf(folder, run));
+    assertThatThrownBy(() -> post("id,lat,lon,text\np1,1,2,a\n,1,2,b\n", UTF_8))
+        .hasMessageContaining("name another folder with --runs");
+    assertThat(stored()).containsExactly("1a");
   }
 
   @Test

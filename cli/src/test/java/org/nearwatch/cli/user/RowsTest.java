@@ -235,6 +235,8 @@ class RowsTest {
         "id,text,lat,lon,price\n2,Desk\nsolid pine,52.5,13.4,80\n9,Vase,5,6,7\n",
         "id,text,lat,lon,price\n2,Desk\nbig, old\n\npine,52.5,13.4,80\n9,Vase,5,6,7\n",
         "id,lat,lon,text,sqm,rooms,city\n3,52.5,13.4,Flat\nsunny,80,2,Berlin\n9,5,6,Vase\n",
+        "id,text,lat,lon,price\n9,Vase,5,6\n2,Desk\nsolid pine,52.5,13.4,80\n",
+        "id,text,lat,lon,price\n2,Desk, pine, oiled\nwide, low\nold,52.5,13.4,80\n9,Vase,5,6,7\n",
         "lat,lon,text,price\n52.5,13.4,Sofa\nred,80\n5,6,Vase\n",
         "lat\tlon\ttext\n1\t2\t\"Old bike\n1\t2\tSofa\n1\t2\tScreen 27\"\n5\t6\tVase\n",
         "text\tlat\tlon\n\"Old bike\t1\t2\nScreen 27\"\t3\t4\nVase\t5\t6\n",
@@ -252,6 +254,7 @@ class RowsTest {
   @ValueSource(
       strings = {
         "lat,lon,text,price,note\n1,2,a\n3,4,b\n",
+        "text,lat,lon,price,url\na,1,2\nb,3,4\n",
         "id,lat,lon,text,price\nx,1,2,a\ny,3,4,b\n",
         "text,lat,lon\na,1,2\nFurniture\nb,3,4\n",
         "lat,lon,text\n1,2,\"Sizes\n38,40,42\"\n3,4,b\n",
