@@ -12,7 +12,8 @@ sends what the gateway that is furthest along still lacks.
 | Compression | Ids are encrypted, so 100,000 cannot come down to 10 bytes each |
 | Several streams behind one listener | They need never have a `progress` at the same position, so no position is exact for all results |
 
-**What failed.** At first an equally short list replaced the best one. With two gateways in turn, each was then sent what the other lacked, for ever.
+**What failed.** At first an equally short list replaced the best one. With two gateways in turn, each was then sent what the other lacked, for ever. Then a model testing the fix had eight such watches lock each other out: each held room on one gateway, and began
+again at another's 429. A 429 now ends no upload that is under way, and a body that rests gives up its room.
 
 **Tests.** `nginx.test.js`, "the widest watch gets through"; `UploadTest` and `upload.test.js` for balancers; `WatchPiecesTest` for the room.
 

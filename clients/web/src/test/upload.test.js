@@ -1,15 +1,16 @@
-// The widest watch, through a proxy that goes round its gateways.
+// The widest watch, through a proxy that goes round its gateways. Of several, the last is full.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { answer, closing, end, scripted } from "./scripted.js";
 
-for (const count of [1, 2, 5]) {
+for (const count of [1, 2, 3, 5]) {
   test(`one of ${count} gateways gets all of a watch`, { timeout: 60_000 }, async (t) => {
     const ids = Array.from({ length: 100_000 }, (_, i) => `${i}`.padStart(44, "A"));
     const gathered = Array.from({ length: count }, () => []);
     let whole;
     const gather = (response, body) => {
+      if (count > 1 && requests.length % count === 0) return answer(429)(response);
       const query = new URL(response.req.url, "http://proxy").searchParams;
       const pieces = gathered[requests.length % count];
       pieces[query.get("piece")] = body;

@@ -85,3 +85,19 @@ test("a listener may wait for the end of its own watch", LIMIT, async (t) => {
   const watch = client.watch("s", { onResult });
   await assert.doesNotReject(watch.done);
 });
+
+test("turns that are held up take two connections at most, and make way", { timeout: 60_000 }, async (t) => {
+  const { client, requests } = await scripted(t, [hanging(":\n\n")], { streams: 0, silenceMs: 50_000 });
+  const askedAtEachEnd = [];
+  const watchOne = (resolve) => {
+    const watch = client.watch("s", {
+      onInterruption: () => {
+        askedAtEachEnd.push(requests.length);
+        watch.close();
+        resolve();
+      },
+    });
+  };
+  await Promise.all(Array.from({ length: 4 }, () => new Promise(watchOne)));
+  assert.ok(askedAtEachEnd[0] <= 2, `${askedAtEachEnd}`);
+});

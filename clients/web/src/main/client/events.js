@@ -13,15 +13,18 @@ export const HELD_UP = "held\nup";
  * @param {AbortController} connection
  * @param {Pulse} pulse
  * @param {number} silenceMs How long to wait for a byte.
+ * @param {number} openSilenceMs The same, once the stream is open.
  */
-export async function* events(open, connection, pulse, silenceMs) {
+export async function* events(open, connection, pulse, silenceMs, openSilenceMs) {
+  let limitMs = silenceMs;
   /** @type {InTime} */
   const inTime = (pending) => {
-    const silent = () => connection.abort(new NearwatchError(0, `the stream was silent for ${silenceMs} ms`));
-    const timer = setTimeout(silent, silenceMs);
+    const silent = () => connection.abort(new NearwatchError(0, `the stream was silent for ${limitMs} ms`));
+    const timer = setTimeout(silent, limitMs);
     return pending.finally(() => clearTimeout(timer));
   };
   const reader = (await open(inTime)).body?.getReader();
+  limitMs = openSilenceMs;
   const decoder = new TextDecoder();
   let rest = "";
   let name = "";

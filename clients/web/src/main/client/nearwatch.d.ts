@@ -165,7 +165,7 @@ export declare class Nearwatch {
      * @param {number} [options.patienceMs] How long a write or a read is retried, from the call: a minute.
      * @param {number} [options.silenceMs] How long a stream may be silent, or without progress: 8 s.
      * @param {number} [options.streams] How many watches keep a stream open to one gateway, while the rest take
-     *   turns: 4 in a browser, and elsewhere all.
+     *   turns: 3 in a browser, and elsewhere all.
      */
     constructor(urls: string | readonly string[], { token, patienceMs, silenceMs, streams }?: {
         token?: string;

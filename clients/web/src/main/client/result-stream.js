@@ -3,7 +3,7 @@ import { NearwatchError } from "./error.js";
 import { events, HELD_UP } from "./events.js";
 import { Patience } from "./patience.js";
 import { Pulse } from "./pulse.js";
-import { takeSlot } from "./stream-slots.js";
+import { takeSlot, takeTurn } from "./stream-slots.js";
 import { Upload } from "./upload.js";
 
 /** @import { InTime } from "./events.js" */
@@ -12,6 +12,9 @@ import { Upload } from "./upload.js";
 
 /** Between the turns of a watch that has no stream of its own. Its results are then still within 2 s. */
 const TURN_PAUSE_MS = 500;
+
+/** A turn that is held up makes way for the others. */
+const TURN_SILENCE_MS = 2000;
 
 /** A stream of results that outlives its connections. */
 export class ResultStream {
@@ -96,27 +99,32 @@ export class ResultStream {
     const gateway = this.gateways.current;
     const connection = new AbortController();
     this.#connection = connection;
-    const freeSlot = await takeSlot(this.gateways.urls[gateway], this.options.streams);
-    this.#isTurn = !freeSlot;
+    const { silenceMs, streams } = this.options;
+    const slot = await takeSlot(this.gateways.urls[gateway], streams);
+    this.#isTurn = !slot;
+    const free = slot ?? (await takeTurn(this.gateways.urls[gateway]));
     try {
-      const stream = events((inTime) => this.#open(gateway, inTime), connection, this.#pulse, this.options.silenceMs);
+      const openSilenceMs = slot ? silenceMs : Math.min(silenceMs, TURN_SILENCE_MS);
+      const stream = events((inTime) => this.#open(gateway, inTime), connection, this.#pulse, silenceMs, openSilenceMs);
       for await (const { name, data } of stream) {
         yield* this.#take(name, data);
         if (this.live.size === 0) return;
         if (this.#isTurn && name === "progress") {
           connection.abort();
+          free();
           yield () => new Promise((resolve) => setTimeout(resolve, TURN_PAUSE_MS));
           return;
         }
       }
     } catch (cause) {
+      if (this.#isTurn) free();
       if (this.#closed) return;
       const failure = this.gateways.blame(gateway, cause);
       if (failure.passing) yield () => this.listener.onInterruption?.(failure);
       yield () => this.#patience.waitOut(failure);
     } finally {
       connection.abort();
-      freeSlot?.();
+      free();
     }
   }
 

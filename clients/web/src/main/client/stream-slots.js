@@ -1,5 +1,13 @@
-/** A browser opens six connections to a host. The other two serve calls, and the watches that take turns. */
-export const DEFAULT_STREAMS = "document" in globalThis || "WorkerGlobalScope" in globalThis ? 4 : Infinity;
+/** A browser opens six connections to a host. Two more serve the watches that take turns, and the last serves calls. */
+export const DEFAULT_STREAMS = "document" in globalThis || "WorkerGlobalScope" in globalThis ? 3 : Infinity;
+
+const TURN_LANES = 2;
+
+/**
+ * The same as `taken`, for the end of each lane's queue.
+ * @type {Map<string, Promise<unknown>>}
+ */
+const queues = new Map();
 
 /**
  * Stands in for the browser's locks, which all tabs share, but which a page that came by plain HTTP lacks.
@@ -20,6 +28,20 @@ export async function takeSlot(url, slots) {
     if (free) return free;
   }
   return undefined;
+}
+
+/**
+ * Waits for a turn at a gateway, and gives the function that ends it.
+ * @param {string} url
+ * @returns {Promise<() => void>}
+ */
+export function takeTurn(url) {
+  const name = `nearwatch ${new URL(url).origin} lane ${Math.floor(Math.random() * TURN_LANES)}`;
+  return new Promise((resolve) => {
+    const hold = () => new Promise((free) => resolve(() => free(undefined)));
+    const inThisTab = () => queues.set(name, Promise.resolve(queues.get(name)).then(hold));
+    if (!globalThis.navigator?.locks?.request(name, hold).catch(inThisTab)) inThisTab();
+  });
 }
 
 /**

@@ -36,7 +36,11 @@ export class Upload {
       const answer = await send(
         `&upload=${this.#name}&piece=${piece}&pieces=${count}`,
         bytes.slice(piece * PIECE_BYTES, (piece + 1) * PIECE_BYTES),
-      );
+      ).catch((cause) => {
+        // A busy gateway ends no try, since the next piece may reach the one that has some.
+        if (cause.status !== 429 || fewest.length === count) throw cause;
+      });
+      if (!answer) continue;
       if (answer.status !== 202) return answer;
       const lacks = jsonOrNothing(await answer.text())?.lacks;
       if (!(lacks?.[0] < count)) throw new NearwatchError(502, "the answer to a piece of the watch was incomplete");

@@ -110,6 +110,8 @@ final class EventReader {
       if (answer.statusCode() == 202) {
         upload.heard(Json.orMissing(String.valueOf(lines.next(silence))));
         return false;
+      } else if (answer.statusCode() == 429 && upload.isUnderWay()) {
+        return false;
       } else if (answer.statusCode() != 200) {
         String problem = String.valueOf(lines.next(silence));
         throw NearwatchException.of(answer.statusCode(), Json.orMissing(problem));

@@ -50,6 +50,11 @@ final class Upload {
         Arrays.copyOfRange(whole.body(), next * PIECE_BYTES, to));
   }
 
+  /** A busy gateway then ends no try, since the next piece may reach the one that has some. */
+  boolean isUnderWay() {
+    return fewestLacking < count;
+  }
+
   /** Takes the answer to a piece that did not complete the body. */
   void heard(JsonNode answer) {
     JsonNode lacks = answer.path("lacks");

@@ -18,7 +18,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The widest watch, through a proxy that takes 1 MiB and goes round its gateways. */
+/**
+ * The widest watch, through a proxy that takes 1 MiB and goes round its gateways. The second is
+ * full.
+ */
 @Timeout(60)
 class UploadTest {
   private final Map<String, Map<Integer, String>> gathered = new HashMap<>();
@@ -26,7 +29,7 @@ class UploadTest {
   private int requests;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 5})
+  @ValueSource(ints = {1, 2, 3, 5})
   void oneGatewayGetsAllOfIt(int gateways) throws Exception {
     List<String> ids = IntStream.range(0, 100_000).mapToObj("%044d"::formatted).toList();
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -47,6 +50,10 @@ class UploadTest {
       byte[] body = exchange.getRequestBody().readAllBytes();
       if (body.length > 1 << 20) {
         exchange.sendResponseHeaders(413, 0);
+        return;
+      }
+      if (gateway == 1) {
+        exchange.sendResponseHeaders(429, 0);
         return;
       }
       String[] query = exchange.getRequestURI().getQuery().split("[&=]", -1);

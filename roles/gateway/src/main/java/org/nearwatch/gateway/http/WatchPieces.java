@@ -29,6 +29,11 @@ final class WatchPieces {
   /** Several times what a client waits for the answer to one piece. */
   private static final int KEPT_SECONDS = 30;
 
+  /**
+   * A body that has rested so long gives way to a new one. Another gateway may have finished it.
+   */
+  private static final int IDLE_SECONDS = 5;
+
   /** Which body a request's bytes belong to, and where. */
   record Piece(String upload, int index, int count) {
     /** Null if the request has the whole body. */
@@ -95,6 +100,11 @@ final class WatchPieces {
   /** It takes the room for all pieces, or a crowd of halves could leave room for no whole. */
   private Upload begin(Key key) {
     long bytes = (long) key.count() * PIECE_BYTES;
+    for (Key other : List.copyOf(uploads.keySet())) {
+      if (reserved + bytes > requestBytes.capacity() / 2 && isIdle(uploads.get(other))) {
+        drop(other);
+      }
+    }
     if (reserved + bytes > requestBytes.capacity() / 2 || !requestBytes.tryTake(bytes)) {
       throw Problem.busy("this gateway holds its limit of watches that are coming in pieces");
     }
@@ -105,8 +115,18 @@ final class WatchPieces {
     return upload;
   }
 
+  private static boolean isIdle(@Nullable Upload upload) {
+    return upload != null
+        && upload.expiry != null
+        && upload.expiry.getDelay(TimeUnit.SECONDS) < KEPT_SECONDS - IDLE_SECONDS;
+  }
+
   private synchronized void drop(Key key) {
-    if (uploads.remove(key) != null) {
+    Upload upload = uploads.remove(key);
+    if (upload != null) {
+      if (upload.expiry != null) {
+        upload.expiry.cancel(false);
+      }
       long bytes = (long) key.count() * PIECE_BYTES;
       reserved -= bytes;
       requestBytes.give(bytes);

@@ -46,6 +46,17 @@ class WatchPiecesTest {
     assertThat(budget.used()).isZero();
   }
 
+  @Test
+  void aBodyThatRestsGivesWayToANewOne() {
+    add("a", 0, 5);
+    add("b", 0, 5);
+    pass(6);
+    add("a", 1, 5);
+    add("c", 0, 5);
+    assertThat(add("a", 2, 5)).isEqualTo(new WatchPieces.Lacking(List.of(3, 4)));
+    assertThat(budget.used()).isEqualTo(10 << 20);
+  }
+
   private WatchPieces.State add(String name, int index, int count) {
     var piece = new WatchPieces.Piece(name, index, count);
     return pieces.add(piece, (name + index).getBytes(UTF_8), clock.eventLoop());
