@@ -314,9 +314,9 @@ final class Mender implements Bodies {
       status.trouble(
           Trouble.Harm.NO_READS,
           ("groups %s name posts or subscribes that it cannot read, and has found on no other node"
-               + " so far. Only the subscriptions that name them get 503. Mend the disk or bring"
-               + " back a matcher; failing that, give up these groups by number, which ends only"
-               + " those")
+                  + " so far. Only the subscriptions that name them get 503. Mend the disk or bring"
+                  + " back a matcher; failing that, give up these groups by number, which ends only"
+                  + " those")
               .formatted(Arrays.toString(damaged)));
     }
   }

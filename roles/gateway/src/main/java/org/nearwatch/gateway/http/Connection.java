@@ -74,6 +74,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean awaitsContinue;
   private boolean retiring;
   private long droppedBytes;
+  private long idleSinceNanos;
   private int ageSeconds;
   private int quietSeconds;
 
@@ -83,6 +84,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.dispatcher = dispatcher;
     outlet = new Outlet(channel, shared.threadOf(channel).waiting());
     admitted = Door.hasAdmitted(channel);
+    idleSinceNanos = Door.acceptedNanos(channel);
     sweeper =
         channel
             .eventLoop()
@@ -114,7 +116,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       if (exchange == null) {
         var unread = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
         abort(
-            new Exchange(this, shared, unread),
+            new Exchange(this, shared, unread, idleSinceNanos),
             Problem.busy("this gateway holds its limit of long headers; nothing was stored"));
       }
       channel.close();
@@ -148,6 +150,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     retiring = true;
     if (exchange == null || stream != null) {
       channel.close();
+    }
+  }
+
+  /** The same, but leaves a stream open. */
+  void retireUnlessStream() {
+    if (stream == null) {
+      retire();
     }
   }
 
@@ -211,7 +220,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void begin(HttpRequest request) {
-    var begun = new Exchange(this, shared, request);
+    var begun = new Exchange(this, shared, request, idleSinceNanos);
     exchange = begun;
     ageSeconds = 0;
     droppedBytes = 0;
@@ -260,6 +269,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return;
     }
     exchange = null;
+    idleSinceNanos = System.nanoTime();
     requestRead = false;
     answerSent = false;
     ageSeconds = 0;

@@ -20,6 +20,8 @@ import java.util.SequencedSet;
 final class Door extends ChannelInboundHandlerAdapter {
   private static final AttributeKey<Boolean> PAST_LIMIT = AttributeKey.valueOf("past the limit");
 
+  private static final AttributeKey<Long> ACCEPTED_NANOS = AttributeKey.valueOf("accepted");
+
   private final Budget connections;
   private final int mostPastLimit;
   private final SequencedSet<Channel> pastLimit = new LinkedHashSet<>();
@@ -36,9 +38,15 @@ final class Door extends ChannelInboundHandlerAdapter {
     return !channel.hasAttr(PAST_LIMIT);
   }
 
+  /** A busy loop may take the connection up much later. */
+  static long acceptedNanos(Channel channel) {
+    return channel.attr(ACCEPTED_NANOS).get();
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext listener, Object accepted) {
     Channel channel = (Channel) accepted;
+    channel.attr(ACCEPTED_NANOS).set(System.nanoTime());
     boolean admitted = connections.tryTake(1);
     if (!admitted) {
       channel.attr(PAST_LIMIT).set(true);

@@ -52,7 +52,7 @@ final class Exchange {
 
   private final Connection connection;
   private final Shared shared;
-  private final long askedNanos = System.nanoTime();
+  private final long earliestNanos;
   private @Nullable Endpoint endpoint;
   private @Nullable Body body;
   private Function<String, Problem> tooLong = Problem::invalid;
@@ -62,7 +62,8 @@ final class Exchange {
   private long chargedBytes;
   private boolean answered;
 
-  Exchange(Connection connection, Shared shared, HttpRequest request) {
+  Exchange(Connection connection, Shared shared, HttpRequest request, long earliestNanos) {
+    this.earliestNanos = earliestNanos;
     this.connection = connection;
     this.shared = shared;
     this.request = request;
@@ -73,9 +74,9 @@ final class Exchange {
     return connection.channel();
   }
 
-  /** The time since its head was read. Safe on any thread. */
+  /** At most how long ago it came: since its connection was accepted, or last answered. */
   long ageMillis() {
-    return (System.nanoTime() - askedNanos) / 1_000_000;
+    return (System.nanoTime() - earliestNanos) / 1_000_000;
   }
 
   Outlet outlet() {

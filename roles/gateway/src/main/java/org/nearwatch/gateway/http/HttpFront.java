@@ -291,6 +291,10 @@ public final class HttpFront implements AutoCloseable {
   }
 
   private void report(NodeStatus.Builder status) {
+    if (shared.node().refusalOfOld(0) != null) {
+      // Or the next write on each would be refused, however much later it came.
+      onEachConnection(Connection::retireUnlessStream);
+    }
     shared.metrics().report(status);
     status.figure("http_connections", shared.connections().used());
     status.figure("http_connections_limit", shared.connections().capacity());

@@ -144,6 +144,21 @@ final class TestCluster implements AutoCloseable {
         .join();
   }
 
+  /** Stops the gateway's node for so many simulated milliseconds. */
+  void pauseGateway(long millis) {
+    Runnable pause =
+        () -> {
+          world.node(GATEWAY.address()).setPaused(true);
+          world.runFor(millis);
+          world.node(GATEWAY.address()).setPaused(false);
+        };
+    CompletableFuture.runAsync(pause, tasks::add).join();
+  }
+
+  boolean isAwake() {
+    return CompletableFuture.supplyAsync(() -> node.refusalOfOld(0) == null, tasks::add).join();
+  }
+
   void setLogPaused(boolean paused) {
     Runnable action = () -> log.addresses().forEach(log -> world.node(log).setPaused(paused));
     CompletableFuture.runAsync(action, tasks::add).join();
