@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.testkit.KnownBug;
 
 class SpellingsTest {
   @ParameterizedTest
@@ -76,6 +77,13 @@ class SpellingsTest {
           """)
   void aKeywordFindsAnotherSpelling(String keyword, String text) {
     assertThat(Stored.mentions(Stored.post(text), Stored.keywords(keyword))).isTrue();
+  }
+
+  @Test
+  @KnownBug("a stretch ends five words after the word that it respells")
+  void aKeywordFindsAnotherSpellingThatTakesMoreThanSixWords() {
+    String post = Stored.post("zx410 kw 220 mm 64 gb 900");
+    assertThat(Stored.mentions(post, Stored.keywords("zx410kw220mm64gb900"))).isTrue();
   }
 
   @ParameterizedTest
