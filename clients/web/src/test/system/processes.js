@@ -24,7 +24,7 @@ export function scratchPath(name) {
 
 /** Starts a program, whose output gathers in `out` and `err`. */
 export function start(t, [program, ...args], env = {}) {
-  const child = spawn(program, args, { env: { ...process.env, ...env } });
+  const child = spawn(program, args, { env: { ...process.env, NEARWATCH_RUNS: scratch, ...env } });
   const running = { child, out: "", err: "", status: once(child, "close").then(([status]) => status) };
   child.stdout.setEncoding("utf8").on("data", (text) => {
     running.out += text;

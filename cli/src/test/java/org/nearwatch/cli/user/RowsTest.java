@@ -138,6 +138,28 @@ class RowsTest {
   }
 
   @Test
+  @Timeout(60)
+  void aWholeRowDoesNotWaitForTheNextOnASlowPipe() throws IOException {
+    try (var writer = new PipedOutputStream();
+        var pipe = new PipedInputStream(writer)) {
+      writer.write("lat,lon,text,size\n1,2,Desk,\n".getBytes(UTF_8));
+      var columns = new Columns(WriteKind.POST, List.of(), new PrintWriter(Writer.nullWriter()));
+      var stopAtOnce =
+          new Rows.Sink() {
+            @Override
+            public void accept(Rows.Row row) throws IOException {
+              throw new IOException("took line " + row.line());
+            }
+
+            @Override
+            public void reject(long line, String cause) {}
+          };
+      assertThatThrownBy(() -> Rows.in(pipe, true, columns).readInto(stopAtOnce))
+          .hasMessage("took line 2");
+    }
+  }
+
+  @Test
   void aHeadingMayHaveALineBreak() throws Exception {
     assertThat(read(WriteKind.POST, "Sale\nid,\"Size\n(cm)\",lat,lon,text,who\nb,40,1,2,Desk,\n"))
         .containsExactly("4 {'id':'b','lat':1,'lon':2,'text':'Desk','data':{'Size\\n(cm)':'40'}}");

@@ -54,6 +54,10 @@ final class RealLog implements Closeable {
   private static final int BLOCKS = Integer.getInteger("raft.blocks", 8);
   private static final int PORTS = 3 * NodeSpec.LOG_PORTS;
   private static final AtomicInteger NEXT_BLOCK = new AtomicInteger();
+
+  /** The first ports of the blocks in use, which look free while all their nodes are stopped. */
+  private static final Set<Integer> TAKEN = ConcurrentHashMap.newKeySet();
+
   private static final long PATIENCE_SECONDS = 90;
   private static final int PROBE_MILLIS = Integer.getInteger("raft.probe", 20);
 
@@ -102,8 +106,11 @@ final class RealLog implements Closeable {
   private static int freePorts() throws IOException {
     for (int tries = 0; tries < BLOCKS; tries++) {
       int first = FIRST_PORT + PORTS * (NEXT_BLOCK.getAndIncrement() % BLOCKS);
-      if (IntStream.range(first, first + PORTS).allMatch(RealLog::isFree)) {
-        return first;
+      if (TAKEN.add(first)) {
+        if (IntStream.range(first, first + PORTS).allMatch(RealLog::isFree)) {
+          return first;
+        }
+        TAKEN.remove(first);
       }
     }
     throw new IOException("no block of " + PORTS + " ports is free");
@@ -390,8 +397,12 @@ final class RealLog implements Closeable {
   @Override
   public void close() throws IOException {
     List<Throwable> before = List.copyOf(failures);
-    stop(0, 1, 2);
-    client.close();
+    try {
+      stop(0, 1, 2);
+      client.close();
+    } finally {
+      TAKEN.remove(spec.logAddresses().getFirst().port());
+    }
     assertThat(before).isEmpty();
   }
 

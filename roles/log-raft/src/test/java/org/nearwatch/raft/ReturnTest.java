@@ -138,21 +138,24 @@ class ReturnTest {
 
   @Test
   void nodesThatHaveAllMovedWithTheirFoldersGoOn() throws IOException {
-    RealLog before = new RealLog(root);
-    try (before) {
+    try (RealLog before = new RealLog(root.resolve("before"))) {
       before.start(0, 1, 2);
       before.awaitReady(0, 1, 2);
       before.write(10);
-    }
-    try (var _ = occupy(before, 0);
-        var _ = occupy(before, 1);
-        var _ = occupy(before, 2);
-        RealLog log = new RealLog(root)) {
-      log.acknowledged.putAll(before.acknowledged);
-      log.start(0, 1, 2);
+      before.stop(0, 1, 2);
+      try (var _ = occupy(before, 0);
+          var _ = occupy(before, 1);
+          var _ = occupy(before, 2);
+          RealLog log = new RealLog(root)) {
+        for (int node = 0; node < 3; node++) {
+          Files.move(before.folder(node), log.folder(node));
+        }
+        log.acknowledged.putAll(before.acknowledged);
+        log.start(0, 1, 2);
 
-      log.awaitReady(0, 1, 2);
-      log.assertNothingLost(0, 0, 1, 2);
+        log.awaitReady(0, 1, 2);
+        log.assertNothingLost(0, 0, 1, 2);
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package org.nearwatch.matcher;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -19,6 +20,9 @@ import org.nearwatch.testkit.SimDisk;
  */
 class TurmoilTest {
   private static final List<String> NODES = List.of("m1", "m2", "m3", "r1", "r2");
+
+  /** The groups that were merged while a parent may have lacked a copy. */
+  private final Set<Integer> hasty = new HashSet<>();
 
   private BackEnd cluster;
   private RandomGenerator random;
@@ -78,12 +82,18 @@ class TurmoilTest {
     findTwins(cluster.plan().lanes().getFirst(), twins);
     int choice = random.nextInt(3);
     if (choice == 0) {
-      awaitWhole(List.of(group.id()));
+      if (hasty.contains(group.id())) {
+        awaitWhole();
+      }
       cluster.split(group.id(), 2 + random.nextInt(2));
     } else if (choice == 1 && !twins.isEmpty()) {
       List<Integer> pair = any(twins).groups();
-      awaitWhole(pair);
-      cluster.merge(pair.get(0), pair.get(1));
+      if (pair.stream().anyMatch(hasty::contains) || random.nextBoolean()) {
+        awaitWhole();
+        cluster.merge(pair.get(0), pair.get(1));
+      } else {
+        hasty.add(cluster.merge(pair.get(0), pair.get(1)));
+      }
     } else {
       String target =
           BackEnd.MATCHERS.stream()
@@ -100,11 +110,10 @@ class TurmoilTest {
    * The one thing that a planner must wait for. The halves of a merge find each other by the merged
    * group's entry in the plan, so that must stay until they have.
    */
-  private void awaitWhole(List<Integer> retiring) {
-    if (retiring.stream().anyMatch(id -> cluster.plan().groups().get(id).parents().size() == 2)) {
-      NODES.forEach(this::revive);
-      cluster.awaitCopies();
-    }
+  private void awaitWhole() {
+    NODES.forEach(this::revive);
+    cluster.awaitCopies();
+    hasty.clear();
   }
 
   /** Finds the sibling leaves that have the same holders. */

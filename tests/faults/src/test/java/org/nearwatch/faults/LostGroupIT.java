@@ -62,6 +62,10 @@ class LostGroupIT {
       var refused = cluster.gateways.call("POST", "/v1/subscriptions", SUBSCRIBE.formatted("new"));
       assertThat(refused.statusCode()).isEqualTo(503);
       assertThat(refused.body()).contains("is lost");
+      String line = SUBSCRIBE.formatted("new").replace("{", "{\"op\":\"subscribe\",");
+      assertThat(cluster.gateways.call("POST", "/v1/batch", line).body())
+          .as("so that clients send their other writes past it")
+          .contains("\"status\":503", "\"singly\":true");
       assertThat(cluster.insist("POST", "/v1/subscriptions", SUBSCRIBE.formatted("old")).path("id"))
           .as("a retry")
           .isEqualTo(old.path("id"));

@@ -28,6 +28,7 @@ final class Programs {
     command.addAll(arguments);
     var builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().keySet().removeIf(name -> name.startsWith("NEARWATCH_"));
+    builder.environment().put("NEARWATCH_RUNS", HOME.getParent().toString());
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     return builder;
   }

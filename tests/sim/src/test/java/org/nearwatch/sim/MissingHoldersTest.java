@@ -236,6 +236,7 @@ class MissingHoldersTest {
     world.runFor(20_000);
     giveUp();
 
+    assertThat(read(first)).isInstanceOf(ReadOutcome.Found.class);
     assertThat(read(touched)).isInstanceOf(ReadOutcome.Lost.class);
     assertThat(((ReadOutcome.Found) read(spared)).matches())
         .map(Post::position)

@@ -479,16 +479,16 @@ class StorageTest {
     int bodiesEnd = file.cursor().offset + file.recordBytes();
     SimDisk sound = node.disk().copy();
     for (String name : sound.list()) {
-      int end = name.equals(file.name()) ? bodiesEnd : sound.readAll(name).length;
-      for (int size = 0; size < end; size++) {
+      for (int size = 0; size < sound.readAll(name).length; size++) {
         node.kill();
         node.replaceDisk(sound.copy());
         node.disk().open(name).truncate(size);
         storage = open();
 
-        assertThat(countSoundParts()).as("%s cut to %d", name, size).isLessThan(4);
+        boolean isSpare = name.equals(file.name()) && size >= bodiesEnd;
+        assertThat(countSoundParts() == 4).as("%s cut to %d", name, size).isEqualTo(isSpare);
         if (name.startsWith("bodies")) {
-          assertThat(incomplete()).hasSize(1);
+          assertThat(incomplete()).hasSize(isSpare ? 0 : 1);
         }
       }
     }
