@@ -16,4 +16,4 @@ setting does not fit stops before it changes anything, and names the range.
 **What cannot be fixed.** Windows that differ by less than a file, about a tenth, can leave the same bytes, and so can any two that are longer than the feed so far. A node cannot tell such a change from none,
 and must not refuse the latter. It takes a retry of an age between the two, in the last second before the stop. `OldWindowTest` has a case that is expected to fail.
 
-**Cost.** A window that was raised under 0.1.0, and has not filled since, must be set into the named range for the first start.
+**Cost.** A window that was raised under 0.1.0, and has not filled since, must be set into the named range for the first start. A model testing the log met that. Such a folder is like one whose window is raised with the upgrade, so the message says what to do: after a stop at rest, nothing is replayed.

@@ -19,7 +19,7 @@ Each fix was taken out by itself, and seeds 1 to 12 were run. All of them pass w
 | [Only ids in a gap are lost](bug-gone-after-restore.md) | 12 | an unsubscribed id is called lost |
 | [A gateway ignores a matcher that is past a leap which it lacks](leaps-by-the-clock.md) | 4 | `progress` confirms lost posts |
 
-It found two bugs itself: [a lost plan held a matcher](bug-lost-plan-holds-matcher.md), and [a router kept lost boxes](bug-lost-narrowing.md).
+It found five bugs itself: [a lost plan held a matcher](bug-lost-plan-holds-matcher.md), [a router kept lost boxes](bug-lost-narrowing.md), and [three more](bug-lost-history-leftovers.md).
 
 ## What it leaves out
 

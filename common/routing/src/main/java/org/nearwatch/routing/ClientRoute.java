@@ -3,6 +3,8 @@ package org.nearwatch.routing;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.nearwatch.engine.Engine;
 
 /** One copy's way through the feed: where it stands, and what it has asked for. */
@@ -27,6 +29,9 @@ final class ClientRoute {
   /** Before this position its results may lack posts; see {@code SummaryTable}. */
   long exactAt;
 
+  /** The stamps ahead of it of all summaries that it was fed from. A leap may pass over any. */
+  private final NavigableSet<Long> stampsAhead = new TreeSet<>();
+
   /** Its next ticks, in order and with none left out. */
   final ArrayDeque<Awaited> awaited = new ArrayDeque<>();
 
@@ -45,8 +50,24 @@ final class ClientRoute {
   ClientRoute(int group, long position, long exactAt, Engine engine) {
     this.group = group;
     this.position = position;
-    this.exactAt = exactAt;
+    fedFrom(exactAt);
     this.engine = engine;
+  }
+
+  /** It has come to its position by a summary with this stamp. */
+  void fedFrom(long stamp) {
+    exactAt = Math.max(exactAt, stamp);
+    if (stamp > position) {
+      stampsAhead.add(stamp);
+    }
+    while (!stampsAhead.isEmpty() && stampsAhead.first() <= position) {
+      stampsAhead.pollFirst();
+    }
+  }
+
+  /** False if a leap from its position to there passes over a summary that it was fed from. */
+  boolean mayLeapTo(long start) {
+    return stampsAhead.headSet(start).isEmpty();
   }
 
   long askedThrough() {

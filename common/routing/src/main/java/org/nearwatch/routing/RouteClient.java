@@ -313,8 +313,7 @@ public final class RouteClient {
   private static boolean continues(TickMessage tickMessage, ClientRoute route) {
     return tickMessage.checksumBefore == route.checksum
         && (tickMessage.start == route.position
-            || (tickMessage.start > route.position
-                && (route.exactAt <= route.position || route.exactAt >= tickMessage.start)));
+            || (tickMessage.start > route.position && route.mayLeapTo(tickMessage.start)));
   }
 
   private int stepPicks(List<ClientRoute> moving) {

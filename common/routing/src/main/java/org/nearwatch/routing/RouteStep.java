@@ -56,10 +56,10 @@ public final class RouteStep {
       ClientRoute route = routes.get(copy);
       int share = route.awaited.removeFirst().share();
       shares[copy] = share;
-      route.exactAt = Math.max(route.exactAt, tickMessage.exactAt(share));
       leaptTo = tickMessage.start > route.position ? Math.max(leaptTo, tickMessage.end) : leaptTo;
       route.tick = tickMessage.tick;
       route.position = tickMessage.end;
+      route.fedFrom(tickMessage.exactAt(share));
       route.checksum = tickMessage.checksumAfter;
     }
     tick = tickMessage.tick;

@@ -247,7 +247,9 @@ public final class LogNode implements Node {
         announcements.forEach(Runnable::run);
         gatherer.applied(entryId, end.endPosition());
         appliedAtMillis = env.loop().nowMillis();
-        if (isReady() && sealKey.length > 0) {
+        // A plan from before a leap that has been applied would contradict its followers.
+        boolean leapt = plan.losses().leaptTo() < state.plan().losses().leaptTo();
+        if (isReady() && sealKey.length > 0 && !leapt) {
           plans.confirm(plan, planChecksum, sealKey, end);
         }
       };

@@ -40,7 +40,9 @@ final class OldWindow {
       throw new IllegalStateException(
           ("retry_window_positions is %d, but release 0.1.0 wrote this folder with a value from %d"
                   + " to %d, and its last writes must be replayed with that. Set it as it was, and"
-                  + " change it once the cluster is healthy")
+                  + " change it once the cluster is healthy. If you raised it under 0.1.0, let that"
+                  + " release rest for 15 s before you stop it, and start once with the highest of"
+                  + " these")
               .formatted(window, least, most));
     }
   }

@@ -74,6 +74,7 @@ public final class ModelConsensus {
   /** The same, by the clock of the running node at this address, and what that has heard. */
   public void leapAt(Address survivor) {
     commit(members.get(survivor).replica.leapEntry());
+    members.values().forEach(member -> member.joinIndex = nextIndex() - 1);
   }
 
   /** Forgets committed entries, as the loss of two disks does. No node may be running. */
@@ -148,7 +149,7 @@ public final class ModelConsensus {
   private final class Member implements Consensus {
     private final Address address;
     private final Replica replica;
-    private final long joinIndex = nextIndex();
+    private long joinIndex = nextIndex();
     private long polledAtMillis = world.nowMillis();
     private long heardAtMillis;
     private long believedTerm;

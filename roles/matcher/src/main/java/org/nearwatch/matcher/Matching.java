@@ -14,6 +14,7 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.RecordBatch;
@@ -68,6 +69,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private final Map<Integer, Long> retiredAt = new HashMap<>();
 
   private long planPosition;
+  private Losses losses = Plan.EMPTY.losses();
   private BooleanSupplier shortOfDisk = () -> false;
   private long postsReceived;
   private long candidates;
@@ -108,6 +110,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
 
   void follow(Plan plan) {
     planPosition = plan.position();
+    losses = plan.losses();
     retiredAt.values().removeIf(position -> position <= planPosition);
     delivery.leapt(plan.losses().leaptTo());
     routes.follow(plan);
@@ -304,6 +307,11 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   /** It runs on a timer, since a route can catch up with a resting feed and take no step. */
   private void review() {
     for (Copy copy : running()) {
+      // Its router refuses it only with the next tick, which a resting feed does not make.
+      if (losses.isLost(copy.position)) {
+        onTrimmed(copy.group);
+        continue;
+      }
       if (routes.isServed() && routes.isCaughtUp(copy.group)) {
         copy.currentAtMillis = loop.nowMillis();
         copy.caughtUp = true;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.record.Phrases;
@@ -155,9 +156,11 @@ final class Rebuilder {
     private final FeedReader reader;
     private final RecordBatch batch = new RecordBatch(new Phrases());
     private final Phrases phrases = new Phrases();
+    private long position;
 
     Pass(long origin) {
       this.origin = origin;
+      position = origin;
       reader = new FeedReader(env, logs, origin, this);
     }
 
@@ -165,6 +168,12 @@ final class Rebuilder {
     public void onTick(Tick tick) {
       if (parts.isEmpty()) {
         takeWaiting();
+      }
+      // The plan that this node knows is lost, if the feed leaps over a group's birth.
+      Losses.Gap gap = new Losses.Gap(position, tick.startPosition() + 1);
+      position = tick.endPosition();
+      if (parts.values().removeIf(part -> gap.covers(part.group().bornAt()))) {
+        retryAtMillisByOrigin.put(origin, env.loop().nowMillis() + RETRY_MILLIS);
       }
       if (!tick.isPlan()) {
         tick.forEach(this::learn);

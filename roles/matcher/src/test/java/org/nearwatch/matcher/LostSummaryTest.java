@@ -1,16 +1,17 @@
 package org.nearwatch.matcher;
 
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.log.SimLog;
 
-/** A router that saw nothing of a lost history hears of its narrowings only after the leap. */
+/** A router has seen nothing of a lost history, but its matchers have. */
 class LostSummaryTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void itFeedsNoCopyByThem(long seed) {
+  void itFeedsNoCopyByNarrowingsThatComeAfterTheLeap(long seed) {
     BackEnd cluster = new BackEnd(seed, BackEnd.PATIENT);
     cluster.setLoaded(false);
     cluster.await("the writes", cluster.history::isQuiet);
@@ -43,6 +44,31 @@ class LostSummaryTest {
     cluster.world.runFor(2000);
 
     cluster.assertExact();
+  }
+
+  @Test
+  void copiesThatSawOneLostTickGoBackThoughTheFeedRests() {
+    BackEnd cluster = new BackEnd(1, BackEnd.PATIENT);
+    cluster.setLoaded(false);
+    cluster.await("the writes", cluster.history::isQuiet);
+    cluster.stopWatching();
+    cluster.world.runFor(1000);
+    Plan survivor = cluster.plan();
+    long kept = cluster.entries();
+    cluster.cutFromLog("r1");
+    cluster.history.post();
+    cluster.await("the post", cluster.history::isQuiet);
+    long lost = cluster.history.position();
+    cluster.await("m1 to see it", () -> cluster.status("m1").position() == lost);
+    cluster.node("r2").kill();
+    SimLog.threeNodes().forEach(log -> cluster.world.network().resetLinks(log.address()));
+
+    cluster.loseAfter(kept, survivor);
+    cluster.world.network().heal();
+    long leaptTo = cluster.leap();
+
+    cluster.awaitCopies();
+    cluster.await("m1 to leap", () -> cluster.status("m1").position() == leaptTo);
   }
 
   private static void delayTowardsRouter(BackEnd cluster, long millis) {
