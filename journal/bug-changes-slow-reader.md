@@ -14,12 +14,15 @@ Found by a model testing known bugs. With 10,000 subscriptions that changed 20 t
 2. A round that waits for its reader is not cut short.
 3. The groups that are furthest behind go first, except after a round that was cut short.
 4. The `id:` of a `change` is the position that all groups have passed, at whatever aims. It is safe to resume from, and needs no memory in a matcher.
+5. Later, those entries were also lent half of the heap's room that subscriptions have left. They give it back within a tenth of a second when it is needed.
 
-**Still open.** If the matches that leave during a round outgrow a 128th of a matcher's heap, or their posts are no longer stored, the aim is lost. The reader then has the `id:` but no `progress`. The Java client
-resumed only from the latter, and so began again each time; it now takes the `id:`, and hands it to `onResumable` (`ChangesTest.itResumesFromTheLastEventsIdAndNotFromAChangesPosition`). Sending that position as `progress` would be false: it lies below changes already sent, and a match that was in a result there may have left unseen.
-A full cure must keep a second set of results, with their posts, for each slow reader.
+**Still open.** If the matches that leave during a round outgrow that too, or their posts are no longer stored, the aim is lost. The reader then has the `id:`, from which the Java client resumes, but no `progress`.
+Sending that position as `progress` would be false: it lies below changes already sent, and a match that was in a result there may have left unseen.
+
+No cure fits in a full matcher. Take a reader so slow that every result changes while it reads a hundredth of them. Whatever position it is to get as `progress`, nearly all results as of that are unsent when the feed passes it, and must be
+sent after they have changed. So they must be kept beside the present ones, with their posts, or else the feed must be kept for as long as the reader likes. That halves the room for subscriptions, or lets one reader fill the log.
 
 **Tests.** `ChangeStreamTest.aReaderWhoseRoundsOutlastTheHistoryGetsProgress` and `aReaderWhoseRoundsNeverEndGetsEveryGroupAndAPositionToResumeFrom`, and `SearchTest.anAimThatIsHeldOutlastsTheStepsAfterIt`.
-`aSlowReaderGetsProgressHoweverManyResultsChange` shows what is open. The first case now gets `progress` after each 10,000 changes.
+`HistoriesTest.anAimThatOutgrowsTheRoomBorrowsSpareHeapAndGivesItBack` shows the loan, and `aSlowReaderGetsProgressHoweverManyResultsChange` what is open. The first case now gets `progress` after each 10,000 changes.
 
 **Cost.** The link `nearwatch-changes` is version 2. Each aim that outlasts the history costs a pass over a matcher's insertions, for at most 64 aims, and the recent history may shrink to half. Not measured.

@@ -101,7 +101,9 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     revival = new Revival(env, cluster.logAddresses(), storage, copies, changed);
     delivery = new DeliveryServer(env, mender, room.heap().requests());
     room.countRequests(delivery::requests);
-    changes = new ChangeServer(env, mender, bodies::readInBulk, room.heap().historyBytes());
+    changes =
+        new ChangeServer(
+            env, mender, bodies::readInBulk, room.heap().historyBytes(), room::idleBytes);
     meter = new LoadMeter(env, this, room::engineRoomBytes);
     lineage = new Lineage(loop, copies, this::start);
     unloader = new Unloader(self, copies, room, this::stop);

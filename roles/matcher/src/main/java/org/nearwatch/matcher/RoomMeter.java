@@ -80,14 +80,23 @@ final class RoomMeter {
 
   void report(NodeStatus.Builder status) {
     Need need = need();
-    long largest = copies.all().stream().mapToLong(copy -> copy.weight().bytes()).max().orElse(0);
     status
-        .figure(Room.GROUP_LEFT, heap.groupLeftBytes(need.heap(), largest))
+        .figure(Room.GROUP_LEFT, heap.groupLeftBytes(need.heap(), largestBytes()))
         .figure(Room.HEAP.roomFigure(), heap.roomBytes())
         .figure(Room.HEAP.needFigure(), need.heap())
         .figure(Room.DISK.roomFigure(), diskRoomBytes())
         .figure(Room.DISK.needFigure(), need.disk())
         .figure(Room.LEFT, heap.roomBytes() - need.heap());
+  }
+
+  private long largestBytes() {
+    return copies.all().stream().mapToLong(copy -> copy.weight().bytes()).max().orElse(0);
+  }
+
+  /** Half of the heap that new subscriptions could still take. Whoever uses it must ask again. */
+  long idleBytes() {
+    long need = need().heap();
+    return Math.min(heap.roomBytes() - need, heap.groupLeftBytes(need, largestBytes())) / 2;
   }
 
   /** Whether another copy may be fetched. The plan can be older than the growth of its groups. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.protocol.Offer;
 import org.nearwatch.changes.protocol.Protocol;
@@ -80,12 +81,14 @@ public final class ChangeServer {
    * Starts to accept gateways.
    *
    * @param historyBytes for all copies together. Records read from files may take as much again.
+   * @param spareBytes what slow readers' rounds may hold besides, for as long as it is spare
    */
-  public ChangeServer(Env env, Bodies bodies, Archive archive, long historyBytes) {
+  public ChangeServer(
+      Env env, Bodies bodies, Archive archive, long historyBytes, LongSupplier spareBytes) {
     loop = env.loop();
     this.bodies = bodies;
     this.archive = archive;
-    histories = new Histories(loop, historyBytes);
+    histories = new Histories(loop, historyBytes, spareBytes);
     cache = new RecordCache(historyBytes);
     loop.every(Protocol.OFFER_MILLIS, this::patrol);
     env.network().serve(Protocol.SERVICE, Gateway::new);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.protocol.Offer;
 import org.nearwatch.changes.protocol.Question;
@@ -35,6 +36,7 @@ public final class Histories {
 
   private final Loop loop;
   private final long maxBytes;
+  private final LongSupplier spareBytes;
   private final SortedMap<Integer, Copy> copies = new TreeMap<>();
 
   /** By the child of a split: its parent's history, so that a split interrupts no round. */
@@ -48,7 +50,8 @@ public final class Histories {
   /** Since the histories were last made to fit. */
   private long addedBytes;
 
-  Histories(Loop loop, long maxBytes) {
+  Histories(Loop loop, long maxBytes, LongSupplier spareBytes) {
+    this.spareBytes = spareBytes;
     this.loop = loop;
     this.maxBytes = maxBytes;
     trails = new Trail.Room(maxBytes);
@@ -123,13 +126,14 @@ public final class Histories {
 
   /**
    * Forgets the oldest steps of all copies alike, until the rest fit. What leads back to the aims
-   * may take half of the room, and the oldest aim goes first.
+   * may take half of the room and the heap that is spare, and the oldest aim goes first.
    */
   private void fit() {
     addedBytes = 0;
     List<History> all = copies.values().stream().map(copy -> copy.history).toList();
-    while (bytes() > maxBytes) {
-      if (all.stream().mapToLong(History::heldBytes).sum() > maxBytes / 2) {
+    long spare = bytes() > maxBytes ? Math.max(0, spareBytes.getAsLong()) : 0;
+    while (bytes() - Math.min(spare, heldBytes(all)) > maxBytes) {
+      if (heldBytes(all) > maxBytes / 2 + spare) {
         long aim = all.stream().mapToLong(History::oldestAim).min().orElseThrow();
         all.forEach(history -> history.release(aim));
       } else {
@@ -139,6 +143,10 @@ public final class Histories {
         all.forEach(history -> history.forgetThrough(oldest + (newest - oldest) / 16));
       }
     }
+  }
+
+  private static long heldBytes(List<History> all) {
+    return all.stream().mapToLong(History::heldBytes).sum();
   }
 
   long bytes() {

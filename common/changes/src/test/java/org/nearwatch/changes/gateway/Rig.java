@@ -88,7 +88,7 @@ final class Rig implements ChangeSink {
                   .execute(
                       () -> done.accept(Arrays.stream(positions).mapToObj(records::get).toList()));
       Bodies memory = Bodies.inMemory(env.loop(), post -> cold ? null : records.get(post));
-      server = new ChangeServer(env, memory, files, historyBytes);
+      server = new ChangeServer(env, memory, files, historyBytes, () -> 0);
       for (int i = 0; i < count; i++) {
         subscriptions.add(++end);
         sent.put(end, new HashSet<>());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.changes.protocol.Part;
@@ -27,10 +28,12 @@ class HistoriesTest {
   private static final int ROOM = 4 * RESULTS_BYTES + 1000;
 
   private final Histories histories =
-      new Histories(new SimWorld(1).node(new Address("matcher", 1)).boot().loop(), ROOM);
+      new Histories(
+          new SimWorld(1).node(new Address("matcher", 1)).boot().loop(), ROOM, () -> this.spare);
   private final List<Engine> engines = new ArrayList<>();
   private long position;
   private long tick;
+  private long spare;
 
   @Test
   void aStepKeepsOnlyWhatItTookOutOfTheEarlierResults() {
@@ -67,6 +70,26 @@ class HistoriesTest {
       step(K);
       assertThat(histories.bytes()).isLessThan(2 * ROOM + 2 * RESULTS_BYTES);
     }
+  }
+
+  @Test
+  void anAimThatOutgrowsTheRoomBorrowsSpareHeapAndGivesItBack() {
+    start(20);
+    long aim = step(K);
+    spare = 21 * RESULTS_BYTES;
+
+    for (int i = 0; i < 2 * K; i++) {
+      histories.trim(Set.of(aim));
+      step(1);
+    }
+    histories.trim(Set.of(aim));
+    assertResultsAt(0, aim);
+    assertResultsAt(19, aim);
+    assertThat(histories.bytes()).isLessThanOrEqualTo(ROOM + spare);
+
+    spare = 0;
+    histories.trim(Set.of(aim));
+    assertThat(histories.bytes()).isLessThanOrEqualTo(ROOM);
   }
 
   private void start(int groups) {

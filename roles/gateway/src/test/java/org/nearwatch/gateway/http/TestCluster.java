@@ -219,7 +219,8 @@ final class TestCluster implements AutoCloseable {
             env,
             Bodies.inMemory(env.loop(), records::get),
             (_, _, _, done) -> done.accept(List.of()),
-            1 << 20);
+            1 << 20,
+            () -> 0);
     changes.copies().add(1, engine, bornAt);
     FeedReader.Listener matcher =
         new FeedReader.Listener() {
