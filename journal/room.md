@@ -101,7 +101,8 @@ With only that change all five pass, though their histories part from the old on
 - Seed 6106 overflowed a disk at `a8dff3e`, and never healed. [full-disk](full-disk.md) has the cause and the cure.
 - One seed in 3,000 unloaded copies about a thousand times before it healed.
 - Results that share few posts, or long posts, outgrow the estimate after admission. The heap's part of that is at most about a fifth; the disk's is unbounded, and ends in waiting.
-- One full matcher stops all subscribes until the planner has relieved it, since a gateway does not know a subscribe's group.
+- A matcher that was down during a bulk load was tried again on real processes, with heaps of 256 MiB: 122,000 subscribes went in until they were refused, and it came back to 92.3 MB of a room of 94.0, with nothing unloaded.
+  With a third matcher to take its copies, nothing was unloaded either. What remains is a replay through groups that have since shrunk. No gateway can refuse that, since it is in the past, and unloading is the answer to it.
 - A copy that was unloaded is only ever replayed, not fetched. If its group was once larger than the heap that is now spare, it waits
   until the planner puts the copy elsewhere. A real group is about a three-hundredth of a matcher, so that needs a heap that is full anyway.
 - An engine's bytes depend on its history, since its arrays grow in steps: two copies of the same 101 subscriptions took 586 and 779 KB.
