@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -26,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.faults.Shapes.Batch;
@@ -137,23 +139,35 @@ class HostileLoadIT {
         SEED, batch.shape(), stored.size(), writes.size(), (System.nanoTime() - began) / 1_000_000);
   }
 
-  /** Sends a batch again while it, or any line, is told to wait. A full cluster is an answer. */
-  private List<JsonNode> send(Stream<String> lines) throws Exception {
-    String body = lines.collect(joining("\n"));
-    String[] answer = {"nothing"};
+  /** Sends again each line that is told to wait. A full cluster is an answer. */
+  private List<JsonNode> send(Stream<String> writes) throws Exception {
+    List<String> lines = writes.toList();
+    JsonNode[] answers = new JsonNode[lines.size()];
+    String[] refusal = {"nothing"};
     await(
-        () -> "a batch to be taken, not " + answer[0].lines().findFirst(),
+        () -> "a batch to be taken, not " + refusal[0],
         () -> {
           assertAllAlive();
+          List<Integer> open =
+              IntStream.range(0, answers.length).filter(i -> answers[i] == null).boxed().toList();
+          String body = open.stream().map(lines::get).collect(joining("\n"));
           var response = cluster.gateways.call("POST", "/v1/batch", body);
-          answer[0] = response.body();
-          assertThat(response.statusCode()).as(answer[0]).isIn(200, 429, 503);
-          return response.statusCode() == 200
-              && answer[0]
-                  .lines()
-                  .allMatch(line -> !line.contains("\"error\"") || line.contains("no room"));
+          assertThat(response.statusCode()).as(response.body()).isIn(200, 429, 503);
+          if (response.statusCode() != 200) {
+            refusal[0] = response.body();
+            return false;
+          }
+          List<String> got = response.body().lines().toList();
+          for (int i = 0; i < open.size(); i++) {
+            if (got.get(i).contains("\"error\"") && !got.get(i).contains("no room")) {
+              refusal[0] = got.get(i);
+            } else {
+              answers[open.get(i)] = Json.parse(got.get(i));
+            }
+          }
+          return Stream.of(answers).allMatch(Objects::nonNull);
         });
-    return answer[0].lines().map(Json::parse).toList();
+    return List.of(answers);
   }
 
   private void unsubscribeSome() throws Exception {

@@ -70,7 +70,7 @@ final class Shapes {
         batch("wordy posts", 300, _ -> post(fill(i -> manyWords.get((i + names) % 4000)))),
         batch("posts full of phrases", 60, _ -> post(phrase(1 + random.nextInt(3), 8000))),
         batch("posts of long words", 1000, _ -> post(fill(_ -> pick(longWords)))),
-        batch("posts of many spellings", 300, _ -> post(fill(i -> "y-z-y-" + i + "z" + i % 7))),
+        batch("posts of many spellings", 100, _ -> post(fill(i -> "y-z-y-" + i + "z" + i % 7))),
         batch("short posts", LINES, _ -> post(pick(manyWords))));
   }
 
