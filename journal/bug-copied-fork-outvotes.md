@@ -7,7 +7,7 @@ Found by a model building [the digests](log-forks.md), and left then.
 **Cause.** The digests covered what the entries gave, and not the state. And a node handed out its newest state, whether or not anyone had vouched for it.
 
 **Fix.** `Audit` compares the whole state at every eighth entry, with a running sum over the retry keys. With three nodes up, a fork is now mended within a second, before it shows. A state is handed out only once a second node has
-vouched for it by both digests, unless no other node is applying entries.
+vouched for it by both digests, unless no other node is applying entries. A backup is no witness, and waits only for the feed's digest; the first version refused it too (`twoThatDifferOnlyInAnAuditCanBeBackedUp`).
 
 | Option | Why it lost |
 |---|---|

@@ -36,3 +36,9 @@ The first rule judged only whole seconds. The three nodes shared a disk, which s
 - Acknowledgements still reach 3 to 4 s before the hand-over, since a starved node is slow to do that too.
 - A leader that is slow from its first seconds, or is late but keeps up with the rate, stays.
 - A change to writes that cost more for each byte could cause one needless hand-over.
+
+## A second try, at the leader that is late but keeps up
+
+The rule was widened: hand over after 10 s of late answers at under 110% of the usual rate. It caught that leader, and also one that was already at its limit and was sent more (`PaceTest.norHasOneThatWasAlreadyAtItsLimit`).
+Writers hold back what the leader cannot take, so it sees the same in both cases: the usual bytes, all late. The second would get a pause and a cold leader at its peak, so the rule was not kept.
+`PaceTest.soHasOneThatIsLateAtItsUsualRate` is expected to fail. It costs time and never a write, and a drain moves the lead by hand.

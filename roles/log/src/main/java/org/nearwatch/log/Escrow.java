@@ -117,12 +117,15 @@ final class Escrow {
     return witnesses.isAnyAtWork();
   }
 
-  /** Whether a second node has vouched for the keeper's whole state as it was after this entry. */
-  boolean vouchesFor(LogPoint point) {
+  /**
+   * Whether a second node has vouched for the keeper's feed as it was after this entry, and if
+   * asked, for its whole state.
+   */
+  boolean vouchesFor(LogPoint point, boolean wholly) {
     return Objects.equals(ledger, keeper.ledger())
         && point.index() >= 0
         && point.index() <= witnesses.agreedIndex()
-        && audit.vouchesFor(point);
+        && (!wholly || audit.vouchesFor(point));
   }
 
   /** Takes what is to be done once the entry that was just applied has been vouched for. */

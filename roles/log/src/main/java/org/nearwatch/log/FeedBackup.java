@@ -82,7 +82,8 @@ public final class FeedBackup {
         new FeedFetch(
             env,
             new FetchLink(env, logs.get(source)),
-            new FeedFetch.Wish(keptIndex + 1, keptIndex + 1, failures >= logs.size()),
+            new FeedFetch.Wish(
+                keptIndex + 1, keptIndex + 1, failures >= logs.size(), /* asWitness= */ false),
             this::withoutOldTicks,
             (_, _) -> {},
             copied -> {

@@ -35,8 +35,9 @@ final class FeedFetch {
    * Which state will do.
    *
    * @param leastInDispute stands for {@code leastIndex} at a source that is in dispute
+   * @param asWitness the asker will vouch for feeds by that state, as a backup does not
    */
-  record Wish(long leastIndex, long leastInDispute, boolean evenFromLeader) {}
+  record Wish(long leastIndex, long leastInDispute, boolean evenFromLeader, boolean asWitness) {}
 
   /** A checkpoint whose files are here, unchecked, and what its source lacks of them. */
   record Fetched(Checkpoint checkpoint, List<Hole> holes) {}
@@ -77,7 +78,10 @@ final class FeedFetch {
     roundBytes = 0;
     WireWriter request = new WireWriter().u8(Request.DESCRIBE.ordinal()).varint(wish.leastIndex());
     source.ask(
-        request.varint(wish.leastInDispute() + 1).bool(wish.evenFromLeader()),
+        request
+            .varint(wish.leastInDispute() + 1)
+            .bool(wish.evenFromLeader())
+            .bool(wish.asWitness()),
         in -> {
           Checkpoint described = wanted.apply(Checkpoint.decode(in.bytes()));
           List<Hole> holes = new ArrayList<>();

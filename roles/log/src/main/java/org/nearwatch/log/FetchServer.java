@@ -18,8 +18,8 @@ import org.nearwatch.log.FrameSearch.Wanted;
  *
  * <pre>
  *   DESCRIBE  least index, the same for a node in dispute plus 1,
- *             whether a leader should answer                gets a checkpoint of this moment,
- *                                                           and its holes
+ *             whether a leader should answer,               gets a checkpoint of this moment,
+ *             whether the asker will be a witness           and its holes
  *   READ      name, offset, length                          gets those bytes of a segment
  *   FRAMES    name, offset, limit, where they start         gets those sound frames, if any
  *   SPARES    the same                                      gets a position, and those of a spare
@@ -87,14 +87,15 @@ final class FetchServer {
     } else if (open == null || hasNothingAgreed(open)) {
       link.close();
     } else if (request == Request.DESCRIBE) {
-      describe(link, open, in.varlong(), in.varlong() - 1, in.bool());
+      describe(
+          link, open, new FeedFetch.Wish(in.varlong(), in.varlong() - 1, in.bool(), in.bool()));
     } else {
       read(link, open, in.string(), in.varlong(), in.varint());
     }
   }
 
   private boolean hasNothingAgreed(Ledger open) {
-    return escrow.isDisputed() && !escrow.vouchesFor(open.lastSynced().point());
+    return escrow.isDisputed() && !escrow.vouchesFor(open.lastSynced().point(), /* wholly= */ true);
   }
 
   private void frames(Link link, @Nullable Ledger open, Wanted wanted) {
@@ -118,31 +119,36 @@ final class FetchServer {
     env.loop().offload(work, link::send, _ -> link.close());
   }
 
-  private void describe(
-      Link link, Ledger open, long leastIndex, long leastInDispute, boolean evenIfLeading) {
+  private void describe(Link link, Ledger open, FeedFetch.Wish wish) {
     boolean disputed = escrow.isDisputed();
     LogPoint point = disputed ? open.lastSynced().point() : open.state().applied();
-    if (point.index() < (disputed ? leastInDispute : leastIndex)
-        || (leading.getAsBoolean() && !evenIfLeading)) {
+    if (point.index() < (disputed ? wish.leastInDispute() : wish.leastIndex())
+        || (leading.getAsBoolean() && !wish.evenFromLeader())) {
       link.close();
       return;
     }
     Checkpoint checkpoint = disputed ? open.lastSynced().checkpoint() : open.describe();
     WireWriter answer = new WireWriter().bytes(checkpoint.encode());
     open.ticks().holes().forEach(hole -> hole.write(answer));
-    sendOnceVouched(link, open, point, answer, env.loop().nowMillis() + WITNESS_MILLIS);
+    sendOnceVouched(
+        link,
+        open,
+        () -> escrow.vouchesFor(point, wish.asWitness()),
+        answer,
+        env.loop().nowMillis() + WITNESS_MILLIS);
   }
 
   private void sendOnceVouched(
-      Link link, Ledger open, LogPoint point, WireWriter answer, long deadlineMillis) {
+      Link link, Ledger open, BooleanSupplier vouched, WireWriter answer, long deadlineMillis) {
     long now = env.loop().nowMillis();
     if (!open.equals(keeper.ledger())) {
       link.close();
-    } else if (escrow.vouchesFor(point) || (!escrow.expectsWitness() && !escrow.isDisputed())) {
+    } else if (vouched.getAsBoolean() || (!escrow.expectsWitness() && !escrow.isDisputed())) {
       link.send(answer);
     } else if (now < deadlineMillis) {
       env.loop()
-          .schedule(POLL_MILLIS, () -> sendOnceVouched(link, open, point, answer, deadlineMillis));
+          .schedule(
+              POLL_MILLIS, () -> sendOnceVouched(link, open, vouched, answer, deadlineMillis));
     } else {
       complainUntilMillis = now + COMPLAIN_MILLIS;
       link.close();

@@ -108,7 +108,10 @@ final class Mender {
     Collections.rotate(sources, -fetches);
     fetchesSinceOwn++;
     fetch(
-        sources, new FeedFetch.Wish(wantedIndex, neededIndex, fetches++ >= peers.size()), outcome);
+        sources,
+        new FeedFetch.Wish(
+            wantedIndex, neededIndex, fetches++ >= peers.size(), /* asWitness= */ true),
+        outcome);
   }
 
   private void fetch(List<Address> sources, FeedFetch.Wish wish, Outcome outcome) {

@@ -3,6 +3,7 @@ package org.nearwatch.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.nearwatch.testkit.KnownBug;
 
 /** A leader that answers an entry every 20 ms, in order, as fast as its capacity allows. */
 class PaceTest {
@@ -20,6 +21,18 @@ class PaceTest {
     assertThat(run(3, USUAL, USUAL / 2)).isTrue();
     run(2, USUAL, AMPLE);
     assertThat(pace.hasSlowed(now)).isFalse();
+  }
+
+  @Test
+  @KnownBug("a leader that answers late, but carries as much as before, keeps the lead")
+  void soHasOneThatIsLateAtItsUsualRate() {
+    run(10, USUAL, AMPLE);
+    for (int tick = 0; tick < 50 * 30; tick++) {
+      now += 20;
+      pace.answered(USUAL, 2500, now);
+    }
+
+    assertThat(pace.hasSlowed(now)).isTrue();
   }
 
   @Test

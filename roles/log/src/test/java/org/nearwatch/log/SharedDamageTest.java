@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.log.Samples.post;
 import static org.nearwatch.log.Samples.posts;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.testkit.KnownBug;
@@ -72,6 +74,23 @@ class SharedDamageTest {
     log.start(followers.getFirst());
     log.awaitReady();
     assertThat(log.append(List.of(post("a0"))).getFirst().position()).isOne();
+  }
+
+  @Test
+  void twoThatDifferOnlyInAnAuditCanBeBackedUp() {
+    log.append(posts("a", 3));
+    machine(followers.getLast()).kill();
+    fork(followers.getFirst());
+    world.runFor(5000);
+    FeedBackup backup =
+        new FeedBackup(world.node(new Address("backup", 1)).boot(), log.addresses());
+    for (int round = 0; round < 6 && backup.extent() == null; round++) {
+      List<Boolean> ended = new ArrayList<>();
+      backup.catchUp(() -> ended.add(true));
+      world.await("a round", 35_000, () -> !ended.isEmpty());
+    }
+
+    assertThat(backup.extent()).isNotNull().returns(3L, FeedBackup.Extent::end);
   }
 
   @Test
