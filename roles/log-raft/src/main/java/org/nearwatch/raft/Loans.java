@@ -16,13 +16,14 @@ import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.log.LogPoint;
 
 /**
- * How a node that has the best log, but cannot start, passes its last entries on. Nobody votes for
- * a shorter log, since any of those entries may have been acknowledged by a disk that has since
- * forgotten it. The borrower's log becomes a copy of the lender's, so it can stand in its place.
+ * How a node that has the best log, but cannot start or be elected, passes its last entries on.
+ * Nobody votes for a shorter log, since any of those entries may have been acknowledged by a disk
+ * that has since forgotten it. The borrower's log becomes a copy of the lender's, so it can stand
+ * in its place.
  *
  * <pre>
  *   request   where the borrower's log ends
- *   answer    the next entries, as Ratis encodes them; none if the lender can start by itself
+ *   answer    the next entries, as Ratis encodes them; none if the lender is about to start
  * </pre>
  */
 final class Loans {

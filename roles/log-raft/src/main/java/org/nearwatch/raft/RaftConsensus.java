@@ -327,7 +327,7 @@ final class RaftConsensus implements Consensus {
         entries -> {
           borrowing = false;
           if (!entries.isEmpty()) {
-            LOG.info("taking the last entries of {}, which cannot start", lender.name());
+            LOG.info("taking the last entries of {}, which cannot lead", lender.name());
             leaveGate();
             offLoop(() -> store.adopt(end, entries), this::inspect);
           }
@@ -335,14 +335,15 @@ final class RaftConsensus implements Consensus {
   }
 
   private void lend(LogPoint end, Consumer<List<LogEntryProto>> reply) {
-    if (atGate == null || couldStart()) {
+    RatisRun run = running == null ? null : running.ratis();
+    if (run == null && (atGate == null || couldStart())) {
       reply.accept(List.of());
       return;
     }
     offLoop(
         () -> {
           try {
-            return store.lend(end);
+            return run == null ? store.lend(end) : run.entriesAfter(end);
           } catch (IOException e) {
             LOG.error("cannot read the Raft log for another node: {}", e.toString());
             return List.of();

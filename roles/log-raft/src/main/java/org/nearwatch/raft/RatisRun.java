@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
@@ -27,6 +28,7 @@ import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpcWithProxy;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
@@ -302,6 +304,49 @@ final class RatisRun {
     return server.transferLeadershipAsync(
         new TransferLeadershipRequest(
             client, peer.raftId(), RatisSettings.GROUP, ++calls, heir.raftId(), HAND_OVER_MILLIS));
+  }
+
+  /**
+   * The first of the entries that a log which ends there lacks, as {@link PeerStore#lend} gives
+   * them. None if this log changes meanwhile, since it then has a leader.
+   */
+  List<LogEntryProto> entriesAfter(LogPoint other) throws IOException {
+    RaftLog log = division.getRaftLog();
+    LogPoint end = end();
+    if (end == null) {
+      return List.of();
+    }
+    List<LogEntryProto> later = new ArrayList<>();
+    try {
+      long index = end.index();
+      LogPoint shared = pointAt(index);
+      while (other.isBefore(shared)) {
+        shared = pointAt(--index);
+      }
+      long bytes = 0;
+      while (shared.index() == index
+          && shared.term() == other.term()
+          && index + later.size() < end.index()
+          && bytes < RatisSettings.MAX_ENTRY.getSize()) {
+        LogEntryProto entry = log.get(index + later.size() + 1);
+        if (entry == null) {
+          return List.of();
+        }
+        later.add(entry);
+        bytes += entry.getSerializedSize();
+      }
+    } catch (IllegalStateException closed) {
+      return List.of();
+    }
+    return end.equals(end()) ? later : List.of();
+  }
+
+  private LogPoint pointAt(long index) {
+    TermIndex entry = index < 0 ? null : division.getRaftLog().getTermIndex(index);
+    LogPoint released = store.released();
+    return entry != null
+        ? new LogPoint(entry.getTerm(), index)
+        : released.index() == index ? released : LogPoint.NONE;
   }
 
   /** The last entry that neither this node nor one that is away needs. It may block. */

@@ -138,18 +138,23 @@ final class StartGate {
     return new Resume(term, best.countedEnd(), List.copyOf(answers.keySet()));
   }
 
-  /** The node that alone reaches the floor, if it is not running and so may never stand. */
+  /**
+   * The node that alone reaches the floor, if it may never be elected: it is not running, or it has
+   * joined by an entry that this node lacks, and Ratis votes for no stranger.
+   */
   @Nullable NodeSpec lender(Standing own, LogPoint floor, Map<String, Answer> answers) {
     List<NodeSpec> reaching = new ArrayList<>();
-    boolean resting = true;
+    boolean leaderless = answers.values().stream().noneMatch(Answer::leading);
+    boolean unelectable = true;
     for (NodeSpec other : others) {
       Answer answer = answers.get(other.name());
       if (answer != null && !answer.standing().countedEnd().isBefore(floor)) {
         reaching.add(other);
-        resting &= answer.run() == 0;
+        unelectable &=
+            answer.run() == 0 || (leaderless && !own.members().contains(answer.standing().peer()));
       }
     }
-    return own.end().isBefore(floor) && reaching.size() == 1 && resting
+    return own.end().isBefore(floor) && reaching.size() == 1 && unelectable
         ? reaching.getFirst()
         : null;
   }

@@ -48,6 +48,22 @@ class StartGateTest {
   }
 
   @Test
+  void aNewcomerThatAloneHasTheEntryWhichAdmitsItLendsThoughItRuns() {
+    Peer fresh = Peer.successor(nodes.get(2), peers, 7);
+    LogPoint floor = new LogPoint(1, 11);
+    List<Peer> joint = List.of(peers.get(0), peers.get(1), peers.get(2), fresh);
+    Answer behind = Answer.resting(member(1, 1, 1, 10), LogPoint.NONE, OURS, false);
+    for (Peer best : List.of(fresh, peers.get(2))) {
+      Answer running =
+          new Answer(
+              new Standing(best, 1, floor, joint), floor, false, -1, 10, 1, true, OURS, false);
+
+      assertThat(gate.lender(member(0, 1, 1, 10), floor, Map.of("log-1", behind, "log-2", running)))
+          .isEqualTo(best.equals(fresh) ? nodes.get(2) : null);
+    }
+  }
+
+  @Test
   void anEmptyDiskFoundsALogOnlyIfNobodyHasEverVoted() {
     Standing blank = new Standing(peers.get(1), 0, LogPoint.NONE, peers);
     Standing voted = new Standing(peers.get(2), 1, LogPoint.NONE, peers);
