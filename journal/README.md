@@ -156,22 +156,26 @@ code as it was when it was written, so its class names, paths and figures may ha
 
 Each entry says who found the bug, its cause, the fix, its test and what it cost. The decisions that the fixes needed come first.
 
+- [alerts-on-a-real-cluster](alerts-on-a-real-cluster.md): Every alert, with a real Prometheus.
 - [cluster-names-on-links](cluster-names-on-links.md): A cluster's name on every link.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the correctness fixes cost.
 - [leaps-by-the-clock](leaps-by-the-clock.md): One kind of leap, and one way to know of it.
 - [log-mending](log-mending.md): Mending the feed's files frame by frame.
+- [loosened-checks](loosened-checks.md): Checks that had been loosened, and failures that had no cause.
 - [missing-bodies](missing-bodies.md): A body that cannot be read is looked for, and costs no copy.
 - [refused-writes-aside](refused-writes-aside.md): Which refused writes lose their place.
 - [resuming-by-place](resuming-by-place.md): Resuming an import by place.
+- [resuming-by-record](resuming-by-record.md): Resuming an import from a record of the run.
+- [simulated-recoveries](simulated-recoveries.md): Restores and forced recoveries in the simulation.
 - [unlanded-work-kept](unlanded-work-kept.md): Keeping the speed work that came with the fixes for full disks.
 - [unread-budget](unread-budget.md): Past the budget for unread events, close rather than wait.
 - [whole-ticks](whole-ticks.md): A tick that is too heavy to route goes whole.
-
 - [bug-alert-false-lag](bug-alert-false-lag.md): `NearwatchNodeLagging` stayed on for a matcher that had caught up.
 - [bug-alert-short-disk](bug-alert-short-disk.md): `NearwatchDiskFailing` never fired for a log node below its reserve.
 - [bug-alert-stalled-results](bug-alert-stalled-results.md): Nothing paged when results stopped altogether.
 - [bug-backup-stale-follower](bug-backup-stale-follower.md): A backup stayed with a log node that was out of the log.
 - [bug-bad-row-stops-import](bug-bad-row-stops-import.md): One bad row could end an import.
+- [bug-buffers-outgrow-small-heap](bug-buffers-outgrow-small-heap.md): Long posts ended matchers whose copies took a seventh of the heap.
 - [bug-bulk-load-kills-router](bug-bulk-load-kills-router.md): A bulk load ended a router that still reported room.
 - [bug-busy-stream-keeps-cut-gateway](bug-busy-stream-keeps-cut-gateway.md): A busy watch stayed on a gateway that could not serve all of it.
 - [bug-changes-last-event-id](bug-changes-last-event-id.md): A generic client that reconnected to the changes skipped matches.
@@ -179,88 +183,141 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-changes-slow-reader](bug-changes-slow-reader.md): A slow reader of changes had no position to resume from.
 - [bug-changes-stalled-copy](bug-changes-stalled-copy.md): One stalled copy stopped the changes of all groups.
 - [bug-close-before-futures](bug-close-before-futures.md): Java's close returned before the writes' futures were done.
+- [bug-copied-fork-outvotes](bug-copied-fork-outvotes.md): A fork that an emptied node had copied outvoted the sound node.
 - [bug-costly-posts-delay-all](bug-costly-posts-delay-all.md): One client's long posts made everybody's results late.
+- [bug-cut-gateway-misses-splits](bug-cut-gateway-misses-splits.md): A gateway that reached no log node could not read a group that had since been split.
 - [bug-cut-off-changes](bug-cut-off-changes.md): A stream of changes on a machine that was cut off looked idle.
 - [bug-cut-off-gateway-keeps-writers](bug-cut-off-gateway-keeps-writers.md): Writers never left a gateway that was cut off from the log.
+- [bug-cut-row-stores-its-tail](bug-cut-row-stores-its-tail.md): An import stored the tail of a cut row at a wrong place.
+- [bug-damaged-index-deletes-bodies](bug-damaged-index-deletes-bodies.md): One flipped bit in an index deleted a whole file of bodies.
 - [bug-damaged-members-file](bug-damaged-members-file.md): One flipped bit in the record of the members stopped a log node, or spread.
 - [bug-data-keys](bug-data-keys.md): The names in earlier posts' data made valid posts fail.
+- [bug-dead-holders-not-rebuilt](bug-dead-holders-not-rebuilt.md): A group whose holders were all down was not rebuilt, though the feed was whole.
+- [bug-dead-matcher-disk-stops-reads](bug-dead-matcher-disk-stops-reads.md): One dead disk gave 503 beside a sound copy, while the feed rested.
 - [bug-declined-ask-waits-on-slow-router](bug-declined-ask-waits-on-slow-router.md): One slow router stopped two matchers, though two other routers were well.
 - [bug-deep-plan-stops-repairs](bug-deep-plan-stops-repairs.md): A split that the log rejected took all repairs with it.
+- [bug-drain-safe-before-posts-copied](bug-drain-safe-before-posts-copied.md): `drain` said "safe to stop" while the matcher had the only copy of its posts.
 - [bug-drained-router-stops-results](bug-drained-router-stops-results.md): Results stopped when the last undrained router died, though a drained one was up.
+- [bug-duplicate-at-reused-position](bug-duplicate-at-reused-position.md): A writer took a position that it had just refused, once it came back as a duplicate.
 - [bug-empty-matcher-hides-bad-disk](bug-empty-matcher-hides-bad-disk.md): A matcher with no copies hid its failing disk.
 - [bug-ended-watches](bug-ended-watches.md): Watches that had ended stayed in the gateway's heap, uncounted.
 - [bug-failed-syncs-on-all](bug-failed-syncs-on-all.md): Failed syncs of the feed on all three log nodes stopped the log until a restart.
+- [bug-feed-ahead-of-raft-log](bug-feed-ahead-of-raft-log.md): A survivor whose feed was ahead of its Raft log counted for less than it had.
 - [bug-feed-inside-a-leap](bug-feed-inside-a-leap.md): `/v1/feed` inside a leap named the wrong cause, and a spent `--without` said nothing.
 - [bug-finished-streams](bug-finished-streams.md): Stuck streams that had finished were never closed.
+- [bug-frame-damaged-on-all](bug-frame-damaged-on-all.md): One old frame that was damaged on every log disk kept the whole log down.
 - [bug-full-trim-destroys-log](bug-full-trim-destroys-log.md): Trimming full log disks could leave a log that never started.
+- [bug-give-up-ends-too-much](bug-give-up-ends-too-much.md): Giving a group up ended subscriptions that could have been kept.
 - [bug-gone-after-restore](bug-gone-after-restore.md): A 410 no longer said whether an id was unsubscribed or lost.
+- [bug-gone-folder-blocks-gate](bug-gone-folder-blocks-gate.md): A log node whose folder was gone kept the others from starting.
+- [bug-hanging-name-server](bug-hanging-name-server.md): A name server that hung stopped a node's disk.
 - [bug-healthy-flaps-for-log-node](bug-healthy-flaps-for-log-node.md): `healthy` could be false for half a second with no fault.
 - [bug-hung-matcher-disk-stops-reads](bug-hung-matcher-disk-stops-reads.md): One matcher's hanging disk stopped half of all reads.
+- [bug-hung-sync-floor](bug-hung-sync-floor.md): A follower whose sync hung could set a floor that no other node met.
 - [bug-hyphen-chain](bug-hyphen-chain.md): Keywords missed chains of hyphens, sizes, and spellings past 64 KiB.
 - [bug-import-wrong-data](bug-import-wrong-data.md): Untidy tables were stored at wrong places, or lost rows.
 - [bug-interrupted-pipe-stores-half-row](bug-interrupted-pipe-stores-half-row.md): Half a row was stored when a pipe's writer died.
 - [bug-known-loses-data-json](bug-known-loses-data-json.md): A watch resumed from saved results lost the text of their data.
+- [bug-lanes-pile-up](bug-lanes-pile-up.md): Empty lanes stayed piled up on a few matchers.
 - [bug-large-summary](bug-large-summary.md): A summary past 96 MiB closed its link every time.
-- [bug-largest-post-through-clients](bug-largest-post-through-clients.md): The clients refuse a post within 60 bytes of the limit (open).
+- [bug-largest-post-through-clients](bug-largest-post-through-clients.md): The clients refused a post within 60 bytes of the limit.
+- [bug-late-disk-is-useless](bug-late-disk-is-useless.md): The log trimmed what a lost group's disk needed, and kept what a dead matcher did not.
 - [bug-late-revocation](bug-late-revocation.md): A revoked token's streams stayed open for up to 6 s.
+- [bug-leap-by-slow-clock](bug-leap-by-slow-clock.md): A leap by a clock that was set back landed below an earlier one.
 - [bug-listeners](bug-listeners.md): Three faults in how watches call their listeners.
 - [bug-live-page](bug-live-page.md): The live page claimed what had not happened, and lost subscriptions.
+- [bug-long-batch-reordered](bug-long-batch-reordered.md): A 429 inside a long batch let later writes go ahead.
 - [bug-long-keywords](bug-long-keywords.md): Keywords of many words filled the routers before any subscribe was refused.
 - [bug-long-posts-fill-disk](bug-long-posts-fill-disk.md): Long posts filled the matchers' disks, and unsubscribes did not free them.
 - [bug-long-watch-id](bug-long-watch-id.md): One watch with an overlong id killed a gateway of 128 MiB.
+- [bug-lost-history-leftovers](bug-lost-history-leftovers.md): Four ways in which a lost history outlived its leap.
+- [bug-lost-narrowing](bug-lost-narrowing.md): After a forced recovery, a router kept boxes from the lost history.
+- [bug-lost-plan-holds-matcher](bug-lost-plan-holds-matcher.md): After a forced recovery, a matcher could wait for ever for a plan that was lost.
 - [bug-many-headers](bug-many-headers.md): About 230 connections with no token killed a gateway.
 - [bug-matcher-history-holes](bug-matcher-history-holes.md): A matcher could load a checkpoint from a history that the log had forgotten.
+- [bug-mended-matcher-never-used](bug-mended-matcher-never-used.md): A matcher that was drained with a bad disk was never used again.
 - [bug-moved-log-disks](bug-moved-log-disks.md): A log disk of another restore was taken for this log, and nodes outlived their log.
+- [bug-moved-log-node](bug-moved-log-node.md): A log node that was moved with its folder never started.
+- [bug-newcomer-sets-the-floor](bug-newcomer-sets-the-floor.md): The log elected nobody if the old nodes crashed just as a replacement joined.
+- [bug-old-restores-share-a-name](bug-old-restores-share-a-name.md): Clusters that an earlier release restored had the original's name.
 - [bug-old-resume-name-shifts-rows](bug-old-resume-name-shifts-rows.md): Resuming an earlier release's run stored a row twice.
 - [bug-older-backup-after-forced](bug-older-backup-after-forced.md): A restore after a forced recovery gave out lower positions.
 - [bug-one-bad-certificate](bug-one-bad-certificate.md): One gateway's bad certificate failed the Java clients that drew it.
 - [bug-one-full-disk-blocks-election](bug-one-full-disk-blocks-election.md): One full disk kept two sound log nodes from electing a leader.
+- [bug-one-full-matcher](bug-one-full-matcher.md): One full matcher stopped all subscribes.
 - [bug-other-content-is-duplicate](bug-other-content-is-duplicate.md): Other content under a used id could pass for a retry.
 - [bug-outage-holds-writes-past-patience](bug-outage-holds-writes-past-patience.md): Queued writes waited many times the client's patience.
+- [bug-oversized-group](bug-oversized-group.md): A group of half the heap ended its matchers.
+- [bug-page-live-after-clock-change](bug-page-live-after-clock-change.md): The live page said "live" while it was held up, after the clock was set back.
+- [bug-passing-eio-erases-log-disk](bug-passing-eio-erases-log-disk.md): A passing I/O error made a log node erase its sound disk.
 - [bug-passing-read-error-loses-group](bug-passing-read-error-loses-group.md): Two seconds of read errors lost a group.
 - [bug-paused-planner-kills-matchers](bug-paused-planner-kills-matchers.md): Subscribes with the planner paused ended both holders.
 - [bug-poison-tick](bug-poison-tick.md): One legal batch stopped every router.
+- [bug-post-damaged-everywhere](bug-post-damaged-everywhere.md): A post that no node had held up streams and backups, and the remedy ended its whole group.
 - [bug-read-error-at-load-loses-group](bug-read-error-at-load-loses-group.md): A read error while loading checkpoints lost their groups.
 - [bug-rebuild-stalls-survivors](bug-rebuild-stalls-survivors.md): A short pause during a repair stalled the surviving matchers.
 - [bug-refusal-hides-stored-write](bug-refusal-hides-stored-write.md): The clients reported a stored write as finally refused.
 - [bug-refused-subscribe-blocks-writes](bug-refused-subscribe-blocks-writes.md): One refused subscribe held up all of a client's writes.
 - [bug-rehearsal-kills-live-gateways](bug-rehearsal-kills-live-gateways.md): A rehearsal's log nodes could stop the live cluster's gateways.
 - [bug-rehearsal-on-dead-address](bug-rehearsal-on-dead-address.md): A rehearsal on a dead node's address misled the live cluster.
+- [bug-rejoin-deletes-only-frame](bug-rejoin-deletes-only-frame.md): A log node that rejoined deleted the only sound copy of a frame.
 - [bug-repair-goes-to-failing-disk](bug-repair-goes-to-failing-disk.md): Repairs were sent to a matcher whose disk took no writes.
 - [bug-replace-beside-rot](bug-replace-beside-rot.md): A replaced log node fetched for ever from a rotten follower.
+- [bug-replaced-node-wins](bug-replaced-node-wins.md): A replaced node that woke stopped its replacement.
 - [bug-replacement-restarted](bug-replacement-restarted.md): A log node that was restarted while it was being filled never joined.
+- [bug-resident-memory](bug-resident-memory.md): Resident memory rises to the heap's limit.
+- [bug-restart-undoes-repair](bug-restart-undoes-repair.md): A matcher's start deleted the mended copy of a post, and kept the damaged one.
 - [bug-restore-after-forced](bug-restore-after-forced.md): Positions went back between two restores.
+- [bug-restore-cut-at-the-end](bug-restore-cut-at-the-end.md): A restore that was cut short at its end could not be run again.
 - [bug-restore-keeps-idle-matcher](bug-restore-keeps-idle-matcher.md): A restored cluster waited for a matcher that the backup did not name.
 - [bug-restore-known-at](bug-restore-known-at.md): After a second restore, a resumed stream kept a lost post.
 - [bug-restore-later-lane](bug-restore-later-lane.md): Ids of a lost lane got 503, and stalled their stream.
 - [bug-restored-matcher-joins-any-log](bug-restored-matcher-joins-any-log.md): A restored matcher folder was adopted by any cluster.
 - [bug-restored-planners-duel](bug-restored-planners-duel.md): After a restore, two planners deposed each other for ever.
+- [bug-restores-share-peers](bug-restores-share-peers.md): Two restores of one backup had the same Raft peers.
 - [bug-resume-after-mended-rows](bug-resume-after-mended-rows.md): Resuming doubled and skipped rows after a row was deleted or split.
+- [bug-resume-edited-row](bug-resume-edited-row.md): Resuming stored an edited row a second time.
 - [bug-resume-swaps-users-ids](bug-resume-swaps-users-ids.md): A resumed import gave one user another user's subscription.
 - [bug-return-needs-double-disk](bug-return-needs-double-disk.md): A log node that returned needed room for two feeds.
+- [bug-returning-matcher-deletes-last-posts](bug-returning-matcher-deletes-last-posts.md): A matcher that returned deleted the last copy of posts while the holders were borrowing them.
 - [bug-router-room](bug-router-room.md): The routers' room was lost with them, and blamed on the matchers.
 - [bug-scan-never-returns](bug-scan-never-returns.md): The log's background scan followed the tail for ever.
+- [bug-second-tab-loses-subscription](bug-second-tab-loses-subscription.md): A slow second tab made the live page forget its new subscription.
 - [bug-second-without-reuses-positions](bug-second-without-reuses-positions.md): A second forced recovery from another disk used the same positions.
-- [bug-seventh-browser-watch](bug-seventh-browser-watch.md): A browser's seventh watch never starts (open).
+- [bug-segment-boundaries](bug-segment-boundaries.md): Log nodes whose files ended at other places could not mend each other.
+- [bug-seventh-browser-watch](bug-seventh-browser-watch.md): A browser's seventh watch never started.
 - [bug-shed-restart-advises-give-up](bug-shed-restart-advises-give-up.md): After a restart on full disks, `problems` advised giving up sound groups.
+- [bug-short-keyword-counted-as-long](bug-short-keyword-counted-as-long.md): A keyword of four words was treated as one of more than six.
+- [bug-slow-disk-answers-as-empty](bug-slow-disk-answers-as-empty.md): A whole but slow log disk answered as empty, and writes were lost.
+- [bug-slow-link](bug-slow-link.md): On a slow link, imports failed and a Java watch never showed its result.
 - [bug-slow-progress-keeps-dead-gateway](bug-slow-progress-keeps-dead-gateway.md): A long progressMs kept a JavaScript watch on a dead gateway.
 - [bug-slow-readers](bug-slow-readers.md): Slow readers of large results killed the gateway.
-- [bug-sorted-batch-kills-matchers](bug-sorted-batch-kills-matchers.md): One sorted batch can end the matchers while `/v1/changes` is open.
+- [bug-slow-steps-never-throttled](bug-slow-steps-never-throttled.md): Posts that were dear enough were never slowed.
+- [bug-sorted-batch-kills-matchers](bug-sorted-batch-kills-matchers.md): One sorted batch ended the matchers while `/v1/changes` was open.
+- [bug-spellings-cut](bug-spellings-cut.md): Posts full of hyphens lost spellings, or were refused.
 - [bug-stalled-readers-delay-new-stream](bug-stalled-readers-delay-new-stream.md): A stream that opens amid 10,000 stalled readers waits over 2 s (open).
 - [bug-stuck-token-files](bug-stuck-token-files.md): One unreadable token file stopped all revocation.
 - [bug-surge-after-allowance](bug-surge-after-allowance.md): After a million newcomers, a surge landed on one matcher.
+- [bug-thawed-gateway-stores-again](bug-thawed-gateway-stores-again.md): A gateway that woke from a long pause stored abandoned writes again.
 - [bug-three-rotten-logs](bug-three-rotten-logs.md): One flipped bit on each log node destroyed the log.
+- [bug-tiny-router](bug-tiny-router.md): A router of 32 MiB was filled past what it could route beside.
 - [bug-token-server-blip-ends-watch](bug-token-server-blip-ends-watch.md): One error page from the token server ended a watch.
 - [bug-two-damaged-bodies](bug-two-damaged-bodies.md): One flipped bit on each holder lost the group.
+- [bug-two-damaged-peer-files](bug-two-damaged-peer-files.md): Rot in `raft.peer` on two log nodes kept the log down.
+- [bug-two-logs-go-on](bug-two-logs-go-on.md): Two logs go on.
 - [bug-two-logs-one-host](bug-two-logs-one-host.md): A cluster was healthy while one host could lose acknowledged writes.
 - [bug-two-old-logs](bug-two-old-logs.md): A log that had forgotten writes gave their positions out again.
 - [bug-unreadable-bodies-never-repaired](bug-unreadable-bodies-never-repaired.md): A file of bodies that could not be read was never repaired.
+- [bug-unreadable-checkpoint-stops-matcher](bug-unreadable-checkpoint-stops-matcher.md): A matcher did not start while the head of one checkpoint could not be read.
 - [bug-unreadable-sector](bug-unreadable-sector.md): One unreadable sector took a log node out for good.
 - [bug-unsubscribed-reads-lost](bug-unsubscribed-reads-lost.md): After `give-up`, ids that had been unsubscribed were told to subscribe again.
+- [bug-unsubscribes-under-changes](bug-unsubscribes-under-changes.md): A bulk unsubscribe during a catch-up of `/v1/changes` ended both holders.
 - [bug-up-after-power-cut](bug-up-after-power-cut.md): After a power cut, `up` no longer started on its folder.
+- [bug-up-with-drained-gateway](bug-up-with-drained-gateway.md): `up` never said `ready` beside a drained gateway or an absent node.
 - [bug-waiting-reads](bug-waiting-reads.md): Reads that were answered together killed the gateway.
 - [bug-watch-failover](bug-watch-failover.md): After one matcher's loss, the survivor refused every read and new stream.
-- [bug-wide-watch-behind-nginx](bug-wide-watch-behind-nginx.md): A wide watch fails behind a default nginx (open).
+- [bug-wide-watch-behind-nginx](bug-wide-watch-behind-nginx.md): A wide watch failed behind a default nginx.
+- [bug-window-changed-at-upgrade](bug-window-changed-at-upgrade.md): A retry window that changed with the upgrade from 0.1.0 forked the feed.
 - [bug-without-known-at](bug-without-known-at.md): After a forced recovery, a resumed stream kept a lost post.
 - [bug-without-on-both](bug-without-on-both.md): `--without` on both survivors started two logs.
 - [bug-without-running-matchers](bug-without-running-matchers.md): A forced recovery that lost one post lost every group.

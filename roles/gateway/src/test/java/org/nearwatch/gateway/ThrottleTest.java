@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.delivery.CopyLag;
+import org.nearwatch.testkit.KnownBug;
 
 class ThrottleTest {
   /** Gateways in front of one queue, which they see 200 ms late. Rates are a second. */
@@ -121,6 +122,16 @@ class ThrottleTest {
     model.run(100, 0, 800);
     assertThat(model.worstMillis).isLessThan(15_000);
     assertThat(model.applied.getLast() - before).isGreaterThan(100 * 150);
+  }
+
+  @Test
+  @KnownBug("posts are slowed only once a group is many seconds behind")
+  void postsAreSlowedBeforeResultsAreTwoSecondsBehind() {
+    Model model = new Model(8, 100_000);
+    model.run(10, 2500, 60_000);
+    model.capacity = 35_000;
+    model.run(10, 2500, 60_000);
+    assertThat(model.worstMillis).isLessThan(2000);
   }
 
   @Test
