@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.log.Forks;
@@ -44,16 +46,19 @@ class ReturnTest {
     }
   }
 
-  @Test
-  void aNodeThatCannotStartPassesOnWhatOnlyItHas() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatCannotStartPassesOnWhatOnlyItHas(boolean checkpointed) throws IOException {
     try (RealLog log = new RealLog(root)) {
-      leaveWritesOnTheFirstAlone(log);
+      leaveWritesOnTheFirstAlone(log, checkpointed);
       setCanStart(log, 0, false);
       log.start(0, 1, 2);
 
       log.awaitReady(1, 2);
       log.assertNothingLost(0, 1, 2);
-      log.await("the feed to be open for trimming", () -> log.figure(0, "feed_bytes") > 0);
+      if (checkpointed) {
+        log.await("the feed to be open for trimming", () -> log.figure(0, "feed_bytes") > 0);
+      }
       setCanStart(log, 0, true);
       log.assertNothingLost(0, 0);
     }
@@ -256,7 +261,8 @@ class ReturnTest {
   }
 
   /** Node 1 acknowledged those writes too, but its disk is put back to before them. */
-  private static void leaveWritesOnTheFirstAlone(RealLog log) throws IOException {
+  private static void leaveWritesOnTheFirstAlone(RealLog log, boolean checkpointed)
+      throws IOException {
     log.start(0, 1, 2);
     log.awaitReady(0, 1, 2);
     log.stop(1);
@@ -265,8 +271,10 @@ class ReturnTest {
     log.awaitReady(0, 1, 2);
     log.stop(2);
     log.write(2000);
-    log.await(
-        "a checkpoint", () -> Forks.listsKeys(log.folder(0).resolve("files/feed.checkpoint")));
+    if (checkpointed) {
+      log.await(
+          "a checkpoint", () -> Forks.listsKeys(log.folder(0).resolve("files/feed.checkpoint")));
+    }
     log.stop(0, 1);
     log.restore(1, old);
   }
