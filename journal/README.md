@@ -159,6 +159,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [alerts-on-a-real-cluster](alerts-on-a-real-cluster.md): Every alert, with a real Prometheus.
 - [cluster-names-on-links](cluster-names-on-links.md): A cluster's name on every link.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the correctness fixes cost.
+- [cost-of-the-later-fixes](cost-of-the-later-fixes.md): What the later fixes cost.
 - [leaps-by-the-clock](leaps-by-the-clock.md): One kind of leap, and one way to know of it.
 - [log-mending](log-mending.md): Mending the feed's files frame by frame.
 - [loosened-checks](loosened-checks.md): Checks that had been loosened, and failures that had no cause.
