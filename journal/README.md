@@ -279,6 +279,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-resume-after-mended-rows](bug-resume-after-mended-rows.md): Resuming doubled and skipped rows after a row was deleted or split.
 - [bug-resume-edited-row](bug-resume-edited-row.md): Resuming stored an edited row a second time.
 - [bug-resume-swaps-users-ids](bug-resume-swaps-users-ids.md): A resumed import gave one user another user's subscription.
+- [bug-retried-long-posts-stall](bug-retried-long-posts-stall.md): A retry of stored long posts waited for a feed that rested.
 - [bug-return-needs-double-disk](bug-return-needs-double-disk.md): A log node that returned needed room for two feeds.
 - [bug-returning-matcher-deletes-last-posts](bug-returning-matcher-deletes-last-posts.md): A matcher that returned deleted the last copy of posts while the holders were borrowing them.
 - [bug-router-room](bug-router-room.md): The routers' room was lost with them, and blamed on the matchers.

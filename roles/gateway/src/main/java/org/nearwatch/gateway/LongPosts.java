@@ -183,7 +183,12 @@ final class LongPosts {
   }
 
   private void onAnswered(Batch batch, long bytes, List<Outcome> outcomes) {
-    answered.add(new Answered(feedEnd.getAsLong(), reviewedAtMillis, bytes));
+    if (outcomes.stream().allMatch(each -> each.status() == Status.DUPLICATE)) {
+      // They take no position, so no matcher would ever be seen to pass them.
+      unmatched -= bytes;
+    } else {
+      answered.add(new Answered(feedEnd.getAsLong(), reviewedAtMillis, bytes));
+    }
     batch.outcomes().addAll(outcomes);
     Outcome last = outcomes.getLast();
     // The rest must not overtake a write that may yet be stored, or that is to be sent again.

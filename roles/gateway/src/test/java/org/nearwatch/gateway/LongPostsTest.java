@@ -77,6 +77,17 @@ class LongPostsTest {
   }
 
   @Test
+  void aRetryOfStoredPostsDoesNotWaitForAFeedThatRests() {
+    Outcome duplicate = new Outcome(Status.DUPLICATE, 1, null);
+    LongPosts.Log log =
+        (writes, done) ->
+            answers.add(() -> done.accept(Collections.nCopies(writes.size(), duplicate)));
+    pace.send(Collections.nCopies(1000, LONG), log, outcomes::addAll);
+    run(1, 0, 0);
+    assertThat(outcomes).hasSize(1000);
+  }
+
+  @Test
   void nothingOfABatchIsSentAfterAPieceThatMayYetBeStored() {
     status = Status.UNKNOWN;
     offer(1000);
