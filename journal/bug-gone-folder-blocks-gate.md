@@ -13,4 +13,4 @@ To answer with the others' best log as its own was thought through and dropped. 
 
 **Test.** `BadDiskTest.aNodeWhoseFolderIsGoneKeepsNoOtherFromStarting`. No test hangs a read.
 
-**Cost.** None. 
+**Cost.** A restart before the bad node has heard the other two go on still stops writes.
