@@ -319,6 +319,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-waiting-reads](bug-waiting-reads.md): Reads that were answered together killed the gateway.
 - [bug-watch-failover](bug-watch-failover.md): After one matcher's loss, the survivor refused every read and new stream.
 - [bug-wide-watch-behind-nginx](bug-wide-watch-behind-nginx.md): A wide watch failed behind a default nginx.
+- [bug-wide-watch-on-slow-link](bug-wide-watch-on-slow-link.md): A wide watch never begins on a slow uplink (open).
 - [bug-window-changed-at-upgrade](bug-window-changed-at-upgrade.md): A retry window that changed with the upgrade from 0.1.0 forked the feed.
 - [bug-without-known-at](bug-without-known-at.md): After a forced recovery, a resumed stream kept a lost post.
 - [bug-without-on-both](bug-without-on-both.md): `--without` on both survivors started two logs.
