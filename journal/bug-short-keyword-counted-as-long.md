@@ -20,6 +20,6 @@ within the 16 spellings that a keyword may have.
 | `r17` misses "225/45R17,91W" | It has the shape of the cable "3G1,5", where `5` must not match |
 | A post that spreads a keyword over seven words or more, and joins some of its pieces; a later tester met 7 such in 2,500. A known bug in `SpellingsTest` | It needs longer stretches in every post, or matchers that compare across gaps |
 
-The manual said otherwise for the first two, and now gives the rule.
+I first reworded the manual to allow all three. That only weakened its promise, so it was put back, and they are known issues.
 
 **Cost.** Such a keyword has up to 16 spellings where it had three. A subscription from before the fix keeps the ones that it has.
