@@ -13,3 +13,15 @@
 **Left.** A short row that is followed by a subtotal is rejected, with the cause, since it looks like a row that a line break has cut.
 
 **Cost.** None.
+
+## A location of `NA`, and a value that begins with a quote
+
+**Found by** a model testing the fix above.
+
+**`NA,NA,Pool,NA`** under `lat,lon,text,Pool` had no digit and one heading, so it passed for a header that cannot be read. A header does not give two columns one
+name, so a line whose two cells for the location hold the same word is now a row. Test: `RowsTest.aRowWithoutALocationStopsNoOther`.
+
+**`"Like new" sofa`** in a table without quoting ended the import. A quoted part with text after it occurs nowhere in valid CSV, so `TableText` can quote such a value
+before the parser sees it, with no state and no effect on a valid file. It leaves a line alone if any cell ends in a quote, since `"27" wide, black"` comes from a program that
+quotes and does not escape. The parser's own `trailingData` would drop the quotes from the text. Test: `aValueMayBeginWithQuotedWordsInATableWithoutQuoting`. The case `"27" screen` of
+`aStrayQuoteNamesTheLineWhereItsRowBegins` asked for the bug, and gave way to two that are still broken.

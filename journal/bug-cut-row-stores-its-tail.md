@@ -19,7 +19,36 @@ does not wait on a slow pipe, which asked for the bug.
 **What failed.** The first rule ended a cut row once its cells added up, which let a tail through, and it took any two short rows that add up for one, which rejected a whole
 table of `text,lat,lon` under five headings. A model testing the fix found both. The sum now ends nothing, and a line that ends in its location is never cut.
 
-**Left.** Three inputs are also good tables, which are far commoner, and are read as those: a break in the first or the last column, which leaves a whole row beside a
+**Left at first.** Three inputs are also good tables, which are far commoner, and are read as those: a break in the first or the last column, which leaves a whole row beside a
 heading; and, with the location first, a text whose last line is a number and is followed by another. A quote with text after it still ends the import, with its line and the cure.
 
 **Cost.** On a slow pipe a short row waits for the next line. Some short rows are rejected though they are good: beside a line that is no row, or where two add up to the header.
+
+## The first and the last column
+
+The first two of those are now refused. `1,2,Oak` above `desk` is byte for byte a row above a heading, so no reader can get both right, and the choice is only which
+way to be wrong. A post cannot be withdrawn, and the file with the heading ended with status 1 anyway.
+
+**Fix.** A row with all its cells is joined to a *scrap* beside it: one cell, or too few and no degrees. That holds only if the row's cell on that side can have more lines:
+a text, keywords, or another column's value with a letter. So an id, a location or a price at the edge keeps a row safe from a footer.
+
+| not built | why |
+|---|---|
+| Join any line that is no row | Every bad row would take its neighbour with it |
+| Go by line ends, as a bare LF among CRLFs | Good evidence, but only some exports have it, and it is one more rule |
+| Let a number end a short row too, so that a subtotal spares it | `12` above `Main Street,80` would be stored, which is refused today |
+| Wait for the next line of a pipe for ever | A live feed's newest row would never be sent |
+
+**Test.** `RowsTest.noPartOfARowThatIsCutInItsFirstOrLastColumnIsRead`. The case of a heading between rows that begin with their text left `shortRowsAndQuotedLineBreaksAreRead`, since it is such a cut row.
+
+**Cost.** A row is rejected if its text touches a bare heading, a footer or a line of rubbish. On a pipe, a row that ends in a text is up to 0.25 s later.
+
+**Still open**, each with a test in `RowsTest` that is expected to fail:
+
+| bytes under `lat,lon,text` | read as | but may be |
+|---|---|---|
+| `1,2,Desk`, `wide, low, oiled` | a row and a bad row | one row, whose second line has enough commas |
+| `1,2,Desk,12`, `Main Street`, with a fourth column | a row and a footer | one row, whose address begins with a number |
+| `1,2,Oak`, a pause of the pipe, `desk` | a row of a live feed | one row |
+| `1,2,desk`, `Furniture` | a cut row | a row and a heading |
+| `1,2,"Old bike`, and no closing quote | a file that is cut inside a quote | a table without quoting |

@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
-import org.apache.commons.io.input.ProxyReader;
 import org.nearwatch.cli.user.Header.Line;
 
 /**
@@ -38,17 +37,22 @@ final class CsvRows implements Rows {
     Header header = Header.find(in, columns);
     var table = new Table(header, sink);
     table.passOver(header);
-    var rest = new Rest(in);
+    var rest = new TableText(in, header.format().getDelimiterString());
     CSVParser parser = header.format().parse(rest);
     Iterator<CSVRecord> records = parser.iterator();
     long line = header.lastLine() + 1;
     try {
       for (; records.hasNext(); line = header.lastLine() + parser.getCurrentLineNumber() + 1) {
-        table.take(new Line(line, Arrays.asList(records.next().values())), mayBeCut && rest.isCut);
+        table.take(
+            new Line(line, Arrays.asList(records.next().values())), mayBeCut && rest.isCut());
+        if (mayBeCut && table.holdsWholeRow() && rest.pauses()) {
+          table.release();
+        }
       }
       table.release();
     } catch (UncheckedIOException e) {
       if (e.getCause() instanceof CSVException) {
+        table.endBefore(line);
         throw new IOException(
             "line %d: a quote is not closed, or text follows it; inside quotes, write a quote as \"\""
                 .formatted(line),
@@ -64,7 +68,7 @@ final class CsvRows implements Rows {
     private final Sink sink;
     private Layout layout;
 
-    /** A line that lacks cells waits for the next, which may have them. Several are one cut row. */
+    /** A line that may not be all of its row waits for the next. Several are one cut row. */
     private final List<Line> waiting = new ArrayList<>();
 
     /** How many cells those lines have as one row. */
@@ -114,7 +118,7 @@ final class CsvRows implements Rows {
             line.number(),
             "a quote in this row seems to enclose the rows below it; put quotes round a value that"
                 + " has one, and write that one as \"\"");
-      } else if (cells < width()) {
+      } else if (cells < width() || goesOn || mayHaveMoreLines(line, cells - 1)) {
         joinedCells = goesOn ? joinedCells + cells - 1 : cells;
         waiting.add(line);
       } else {
@@ -126,8 +130,13 @@ final class CsvRows implements Rows {
     private boolean mayGoOnIn(Line line) {
       int cells = line.cells().size();
       boolean isPlaced = degreesIn(line) == 2;
-      if (waiting.isEmpty() || cells >= width() || waiting.size() == MOST_LINES_OF_A_ROW) {
+      if (waiting.isEmpty() || cells > width() || waiting.size() == MOST_LINES_OF_A_ROW) {
         return false;
+      } else if (cells == width()) {
+        // A break in the first column, or in the last, leaves one part with all the cells.
+        return isScrap(waiting.getLast()) && mayHaveMoreLines(line, 0);
+      } else if (waiting.getLast().cells().size() == width()) {
+        return isScrap(line) && mayHaveMoreLines(waiting.getLast(), width() - 1);
       } else if (isPlaced && layout.placeColumns().contains(0)) {
         // The rest of a text is hardly a number of degrees.
         return false;
@@ -140,6 +149,30 @@ final class CsvRows implements Rows {
       }
       int joined = joinedCells + cells - 1;
       return isPlaced ? joined == width() : joined <= width();
+    }
+
+    /** Whether a line has too little of a row to be a bad one. */
+    private boolean isScrap(Line line) {
+      int cells = line.cells().size();
+      return cells == 1 || (cells < width() && degreesIn(line) == 0);
+    }
+
+    private boolean mayHaveMoreLines(Line line, int column) {
+      return layout.mayHaveMoreLines(column, line.cells().get(column));
+    }
+
+    boolean holdsWholeRow() {
+      return waiting.size() == 1 && waiting.getFirst().cells().size() == width();
+    }
+
+    /** Gives every line above one that ends the import its outcome. */
+    void endBefore(long unread) throws IOException, InterruptedException {
+      if (waiting.size() == 1 && !holdsWholeRow()) {
+        sink.reject(
+            waiting.removeFirst().number(),
+            "the row may go on in line " + unread + ", which cannot be read");
+      }
+      release();
     }
 
     /** Many programs write tabs and never quote, so two stray quotes can make one cell of rows. */
@@ -184,6 +217,12 @@ final class CsvRows implements Rows {
 
     /** Says whether a line that is no row is a header, and throws if it is one that is no use. */
     private boolean takeAsHeader(Line line) throws IOException, InterruptedException {
+      List<String> places = wordsForThePlace(line);
+      // A header does not give two columns one name, as a row with NA for its location does.
+      boolean isRepeated = places.size() == 2 && places.getFirst().equals(places.getLast());
+      if (isRepeated && line.cells().size() <= width()) {
+        return false;
+      }
       List<String> names = Header.names(line.cells());
       if (columns.hasPlace(names) && degreesIn(line) == 0) {
         release();
@@ -192,7 +231,7 @@ final class CsvRows implements Rows {
       }
       List<String> known = layout.names();
       // A ticked box may repeat its own heading, and so may a row of labels.
-      boolean ownCount = line.cells().size() > width() || (hasRows && mayNameThePlace(line));
+      boolean ownCount = line.cells().size() > width() || (hasRows && places.size() == 2);
       long headings =
           IntStream.range(0, line.cells().size())
               .filter(
@@ -204,6 +243,7 @@ final class CsvRows implements Rows {
       // A row of units stands right under its header, and a subtotal has gaps or digits.
       boolean isAllNames =
           hasRows
+              && !isRepeated
               && line.cells().size() > 2
               && line.cells().stream().allMatch(cell -> cell.matches("\\D+"));
       boolean endsInTheSame =
@@ -212,6 +252,7 @@ final class CsvRows implements Rows {
                   .subList(names.size() - width() + 1, names.size())
                   .equals(known.subList(1, width()));
       if ((columns.hasPlace(names) || headings > (isAllNames ? 0 : 1)) && !endsInTheSame) {
+        endBefore(line.number());
         throw new IOException(
             ("line %d seems to hold another header, so the rest was not read; give it a line of its"
                     + " own, with the columns lat and lon")
@@ -220,16 +261,13 @@ final class CsvRows implements Rows {
       return false;
     }
 
-    /** Whether the cells for the location hold two different words. */
-    private boolean mayNameThePlace(Line line) {
-      return degreesIn(line) == 0
-          && layout.placeColumns().stream()
-                  .filter(column -> column < line.cells().size())
-                  .map(column -> Typed.trim(line.cells().get(column)))
-                  .filter(cell -> !cell.isEmpty())
-                  .distinct()
-                  .count()
-              == 2;
+    /** What the cells for the location hold, unless one has degrees. */
+    private List<String> wordsForThePlace(Line line) {
+      return layout.placeColumns().stream()
+          .filter(column -> column < line.cells().size() && degreesIn(line) == 0)
+          .map(column -> Typed.trim(line.cells().get(column)))
+          .filter(cell -> !cell.isEmpty())
+          .toList();
     }
 
     private String tooLong(Line line) {
@@ -249,24 +287,6 @@ final class CsvRows implements Rows {
 
     private int width() {
       return layout.names().size();
-    }
-  }
-
-  /** Notices an end in the middle of a line. The parser reads that far only for the last row. */
-  private static final class Rest extends ProxyReader {
-    boolean isCut;
-    private char last = '\n';
-
-    Rest(BufferedReader in) {
-      super(in);
-    }
-
-    @Override
-    public int read(char[] into, int offset, int length) throws IOException {
-      int count = super.read(into, offset, length);
-      last = count > 0 ? into[offset + count - 1] : last;
-      isCut = count < 0 && last != '\n' && last != '\r';
-      return count;
     }
   }
 }

@@ -69,6 +69,9 @@ final class FileImport implements Rows.Sink {
     boolean isStandard = file.toString().equals("-");
     boolean isPipe = !Files.isRegularFile(isStandard ? Path.of("/dev/stdin") : file);
     try (InputStream bytes = isStandard ? System.in : Files.newInputStream(file)) {
+      if (!isPipe && !isStandard) {
+        WholeGzip.check(file);
+      }
       Rows.in(bytes, isPipe, columns).readInto(this);
       refuseHeld();
     } catch (CharacterCodingException e) {

@@ -35,6 +35,18 @@ record Layout(
         .toList();
   }
 
+  /** Whether a cell may be only one line of its value: a text's may, and any other's with words. */
+  boolean mayHaveMoreLines(int column, String cell) {
+    return gives("text", column)
+        || gives("keywords", column)
+        || ((others.contains(column) || gives("data", column))
+            && cell.codePoints().anyMatch(Character::isLetter));
+  }
+
+  private boolean gives(String field, int column) {
+    return sources.getOrDefault(field, List.of()).contains(column);
+  }
+
   /**
    * Reads a row, which may lack its last cells.
    *

@@ -3,12 +3,10 @@ package org.nearwatch.cli.user;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.util.zip.GZIPInputStream;
 import org.apache.commons.io.input.BOMInputStream;
 
 /** The writes in a file. */
@@ -37,7 +35,7 @@ interface Rows {
    * @param isPipe the input also ends if its writer dies
    */
   static Rows in(InputStream bytes, boolean isPipe, Columns columns) throws IOException {
-    InputStream unmarked = BOMInputStream.builder().setInputStream(unpacked(bytes)).get();
+    InputStream unmarked = BOMInputStream.builder().setInputStream(WholeGzip.unpacked(bytes)).get();
     BufferedReader in = new BufferedReader(new InputStreamReader(unmarked, UTF_8.newDecoder()));
     in.mark(PEEK_CHARS);
     char[] peeked = new char[PEEK_CHARS];
@@ -57,13 +55,5 @@ interface Rows {
     Rows json = JsonRows.of(start, in, columns);
     // JSON shows whether it is whole. gzip does not, since it ends properly when its input dies.
     return json != null ? json : new CsvRows(in, columns, isPipe);
-  }
-
-  private static InputStream unpacked(InputStream bytes) throws IOException {
-    var in = new BufferedInputStream(bytes);
-    in.mark(2);
-    boolean isGzip = (in.read() | in.read() << 8) == GZIPInputStream.GZIP_MAGIC;
-    in.reset();
-    return isGzip ? new GZIPInputStream(in) : in;
   }
 }

@@ -351,6 +351,19 @@ class FileImportTest {
         .hasMessageContaining("is a gzip file that is cut short or damaged");
   }
 
+  @Test
+  void noRowOfADamagedGzipFileIsSent() throws Exception {
+    var packed = new ByteArrayOutputStream();
+    try (var gzip = new GZIPOutputStream(packed)) {
+      gzip.write(TWINS.getBytes(UTF_8));
+    }
+    byte[] damaged = packed.toByteArray();
+    damaged[damaged.length - 8] ^= 1;
+    assertThatThrownBy(() -> run(new Destination.DryRun(), WriteKind.POST, damaged))
+        .hasMessageContaining("is a gzip file that is cut short or damaged");
+    assertThat(out.toString()).isEmpty();
+  }
+
   private Columns columns(WriteKind kind) {
     return new Columns(kind, List.of(), new PrintWriter(err));
   }

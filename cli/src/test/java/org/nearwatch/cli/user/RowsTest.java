@@ -7,18 +7,23 @@ import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.testkit.KnownBug;
 
 class RowsTest {
   @ParameterizedTest
@@ -115,10 +120,28 @@ class RowsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1,2,\"27\" screen\n", "1,2,\"bike\n1,2,lamp\n"})
+  @ValueSource(
+      strings = {"1,2,\"27\" screen\"\n", "1,2,\"27\" wide, black\"\n", "1,2,\"bike\n1,2,lamp\n"})
   void aStrayQuoteNamesTheLineWhereItsRowBegins(String rest) {
     assertThatThrownBy(() -> read(WriteKind.POST, "Sale\n\nlat,lon,text\n1,2,\"a\nb\"\n" + rest))
         .hasMessageStartingWith("line 6: a quote");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",", "\t"})
+  void aValueMayBeginWithQuotedWordsInATableWithoutQuoting(String delimiter) throws Exception {
+    String table = "lat,lon,text\r\n1,2,\"Like new\" sofa\r\n3,4,b\r\n".replace(",", delimiter);
+    assertThat(read(WriteKind.POST, table))
+        .containsExactly(
+            "2 {'lat':1,'lon':2,'text':'\\'Like new\\' sofa'}", "3 {'lat':3,'lon':4,'text':'b'}");
+  }
+
+  @Test
+  @KnownBug("a quote that opens a value and is not closed ends the import")
+  void aValueMayBeginWithALoneQuoteInATableWithoutQuoting() throws Exception {
+    assertThat(read(WriteKind.POST, "lat\tlon\ttext\n1\t2\t\"Old bike\n3\t4\tb\n"))
+        .filteredOn(row -> row.contains("'lat':"))
+        .hasSize(2);
   }
 
   @ParameterizedTest
@@ -137,12 +160,13 @@ class RowsTest {
     }
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(strings = {"lat,lon,text,size\n1,2,Desk,\n", "lat,lon,text\r\n1,2,Desk\r\n"})
   @Timeout(60)
-  void aWholeRowDoesNotWaitForTheNextOnASlowPipe() throws IOException {
+  void aWholeRowDoesNotWaitForTheNextOnASlowPipe(String table) throws IOException {
     try (var writer = new PipedOutputStream();
         var pipe = new PipedInputStream(writer)) {
-      writer.write("lat,lon,text,size\n1,2,Desk,\n".getBytes(UTF_8));
+      writer.write(table.getBytes(UTF_8));
       var columns = new Columns(WriteKind.POST, List.of(), new PrintWriter(Writer.nullWriter()));
       var stopAtOnce =
           new Rows.Sink() {
@@ -212,6 +236,13 @@ class RowsTest {
     assertThat(read(WriteKind.POST, file)).hasSize(3).last(STRING).startsWith("4 {'lat':3");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"NA,NA,Pool,NA", "NA,NA,Pool, heated,NA", "NA,NA,lat,long"})
+  void aRowWithoutALocationStopsNoOther(String bad) throws Exception {
+    String file = "lat,lon,text,Pool\n1,2,a,yes\n" + bad + "\n3,4,b,no\n";
+    assertThat(read(WriteKind.POST, file)).hasSize(3).last(STRING).startsWith("4 {'lat':3");
+  }
+
   @Test
   void aRowOfLabelsUnderTheHeaderStopsNoOther() throws Exception {
     String file = "title,lat,lon,price\nTitle,North (deg),East (deg),Price\na,1,2,5\n";
@@ -226,6 +257,55 @@ class RowsTest {
         .first(STRING)
         .contains("2 the row seems to go on in line 3", "put quotes", "delete it");
     assertThat(read(WriteKind.POST, table)).singleElement(STRING).startsWith("2 {'lat':1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lat,lon,text,price,note\n1,2,desk,86\nTotal,86\n",
+        "lat,lon,text\n1,2,desk\nFurniture\n"
+      })
+  @KnownBug("a good row has the same bytes as one that a line break has cut")
+  void aRowAboveASubtotalOrAHeadingIsRead(String table) throws Exception {
+    assertThat(read(WriteKind.POST, table)).first(STRING).startsWith("2 {'lat':1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lat,lon,text\n1,2,Oak\ndesk\n5,6,Vase\n",
+        "lat,lon,text\n1,2,Oak\r\n\r\ndesk, oiled\r\ncheap\n5,6,Vase\n",
+        "lat,lon,text\n5,6,Vase\n1,2,Call\n0301234",
+        "lat,lon,text,address\n1,2,Desk,Main Street\nBerlin\n5,6,Vase,\n",
+        "text,lat,lon\nOak\ndesk,1,2\nVase,5,6\n",
+        "text,lat,lon\nVase,5,6\nOak, oiled\n\nwide\ndesk,1,2\n",
+        "text,lat,lon,note\nOak\ndesk,1,2,Ask\nAda\nLamp,3,4,\nVase,5,6,\n",
+      })
+  void noPartOfARowThatIsCutInItsFirstOrLastColumnIsRead(String table) throws Exception {
+    assertThat(read(WriteKind.POST, table))
+        .filteredOn(row -> row.contains("{"))
+        .singleElement(STRING)
+        .contains("'lat':5,'lon':6,'text':'Vase'");
+    var pipe = new ByteArrayInputStream(table.getBytes(UTF_8));
+    assertThat(read(WriteKind.POST, pipe, true)).isEqualTo(read(WriteKind.POST, table));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lat,lon,text\n1,2,Desk\nwide, low, oiled\n",
+        "lat,lon,text,address\n1,2,Desk,12\nMain Street\n"
+      })
+  @KnownBug("the parts of a cut row have the same bytes as a good row and a bad one")
+  void noPartOfARowIsReadIfItsRestLooksLikeABadRow(String table) throws Exception {
+    assertThat(read(WriteKind.POST, table)).noneMatch(row -> row.contains("{"));
+  }
+
+  @Test
+  @KnownBug("a row with all its cells is sent once its pipe pauses")
+  void noPartOfARowIsReadIfItsPipePausesAtTheBreak() throws Exception {
+    assertThat(read(WriteKind.POST, "lat,lon,text\n1,2,Oak\ndesk\n", true))
+        .noneMatch(row -> row.contains("{"));
   }
 
   @Test
@@ -278,7 +358,9 @@ class RowsTest {
         "lat,lon,text,price,note\n1,2,a\n3,4,b\n",
         "text,lat,lon,price,url\na,1,2\nb,3,4\n",
         "id,lat,lon,text,price\nx,1,2,a\ny,3,4,b\n",
-        "text,lat,lon\na,1,2\nFurniture\nb,3,4\n",
+        "id,text,lat,lon\nx,a,1,2\nFurniture\ny,b,3,4\n",
+        "lat,lon,text,price\n1,2,a,5\n3,4,b,6\n2 rows\n",
+        "lat,lon,text\n1,2,a\nFurniture,,\n3,4,b\nTotal,86\n",
         "lat,lon,text\n1,2,\"Sizes\n38,40,42\"\n3,4,b\n",
         "lat\tlon\ttext\n1\t2\t\"two\nlines\"\n3\t4\tb\n"
       })
@@ -295,6 +377,31 @@ class RowsTest {
     assertThat(read(WriteKind.POST, packed.toByteArray(), true))
         .singleElement(STRING)
         .startsWith("2 the input ends without a line break");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lat,lon,text\n1,2,a\n", "{}\n"})
+  void gzipThatIsCutAnywhereInALaterMemberIsRefused(String rows) throws Exception {
+    var packed = new ByteArrayOutputStream();
+    List<Integer> ends = new ArrayList<>();
+    for (String member : List.of(rows, "", rows)) {
+      try (var gzip = new GZIPOutputStream(packed)) {
+        gzip.write(member.getBytes(UTF_8));
+      }
+      ends.add(packed.size());
+    }
+    for (boolean isPipe : List.of(false, true)) {
+      assertThat(read(WriteKind.POST, packed.toByteArray(), isPipe)).hasSize(2);
+      for (int size = ends.getFirst(); size < packed.size(); size++) {
+        byte[] cut = Arrays.copyOf(packed.toByteArray(), size);
+        if (ends.contains(size)) {
+          assertThat(read(WriteKind.POST, cut, isPipe)).hasSize(1);
+        } else {
+          assertThatThrownBy(() -> read(WriteKind.POST, cut, isPipe), "cut at %d", size)
+              .isInstanceOfAny(ZipException.class, EOFException.class);
+        }
+      }
+    }
   }
 
   @Test
@@ -327,6 +434,12 @@ class RowsTest {
             return isPipe ? 0 : super.available();
           }
         };
+    return read(kind, bytes, isPipe, choices);
+  }
+
+  private static List<String> read(
+      WriteKind kind, InputStream bytes, boolean isPipe, String... choices)
+      throws IOException, InterruptedException {
     List<String> rows = new ArrayList<>();
     PrintWriter notes = new PrintWriter(Writer.nullWriter());
     Rows.in(bytes, isPipe, new Columns(kind, List.of(choices), notes))
