@@ -1,7 +1,18 @@
-# A wide watch never begins on a slow uplink (open)
+# A wide watch never begins on a slow uplink
 
 **Found by** a model testing the [fix for slow links](bug-slow-link.md). A JavaScript watch of 16,000 ids over 512 kbit/s said "the stream was silent for 8000 ms" at every try, in 2 of 2 runs. At 2 Mbit/s it began at once.
 
 **Cause.** The upload of a request, or of a piece of 1 MB, must fit in the time that a stream may be silent. Unlike a batch, it never shrinks. Java has the same pieces, and was not run.
 
-**Not tried.** Smaller pieces after a try that gets no answer, as for batches. There is no test yet.
+**Fix.** A request may take twice as long as the slowest one lately, up to the usual wait plus its size at 64 kbit/s. So the wait doubles while tries time out, a small watch
+leaves a silent gateway as soon as before, and a reconnect remembers the link. A gateway keeps pieces for 2 minutes in place of 30 s, since the next may take that long.
+
+| not built | why |
+|---|---|
+| Smaller pieces, as for batches | A body has at most 8, so the widest watch's are still 590 KB |
+| A wait by size from the first try | A wide watch would stay two minutes with a paused gateway |
+| Timing the upload's progress | `fetch` does not tell it, and socket buffers hide it from Java |
+
+**Tests.** `UploadTest.anUploadMayTakeLongerThanAnAnswer`, its twin in `upload.test.js`, and `WatchPiecesTest`.
+
+**Cost.** A slow link loses the tries that were too short. A wide watch that meets several silent gateways in a row waits 8, 16 and 32 s for them, not 8 s each.

@@ -27,3 +27,18 @@ for (const count of [1, 2, 3, 5]) {
     assert.equal(requests.length, 4 * count + 1);
   });
 }
+
+// The server is as late as a slow link would make it, which is all that a client can see.
+for (const count of [16_000, 30_000]) {
+  test(`the upload of ${count} ids may take longer than a stream may be silent`, { timeout: 60_000 }, async (t) => {
+    const ids = Array.from({ length: count }, (_, i) => `${i}`.padStart(44, "A"));
+    const slowly = (response, body) => {
+      const step = response.req.url.includes("piece=0") ? answer(202, { lacks: [1] }) : closing(end(1, ids[0]));
+      setTimeout(step, body.length / 2000, response);
+    };
+    const { client } = await scripted(t, [slowly], { silenceMs: 100 });
+    const watch = client.watch(ids, { onEnd: () => watch.close() });
+    t.after(watch.close);
+    await assert.doesNotReject(watch.done);
+  });
+}

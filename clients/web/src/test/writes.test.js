@@ -64,6 +64,40 @@ for (const status of [429, 503]) {
   });
 }
 
+for (const count of [1, 100_000]) {
+  test(`unsubscribes go ahead of ${count} posts that wait for them`, LIMIT, async (t) => {
+    const stored = [];
+    const fullDisks = (response, body) =>
+      (body.includes('"post"') && !stored.includes("s2") ? answer(429) : byLine((id) => stored.push(id) && 200))(
+        response,
+        body,
+      );
+    const { client } = await scripted(t, [fullDisks], { patienceMs: 50_000 });
+    const ids = Array.from({ length: count }, (_, i) => `p${i}`);
+    const posts = Promise.all(ids.map((id) => client.post({ ...POST, id })));
+    await client.unsubscribe("s1");
+    await Promise.all([client.unsubscribe("s2"), posts]);
+    assert.deepEqual(stored, ["s1", "s2", ...ids]);
+  });
+}
+
+test("one busy gateway lets no unsubscribe overtake", LIMIT, async (t) => {
+  const stored = [];
+  const { client } = await scripted(t, [answer(429), byLine((id) => stored.push(id) && 200)]);
+  await Promise.all([client.post({ ...POST, id: "p" }), client.unsubscribe("s")]);
+  assert.deepEqual(stored, ["p", "s"]);
+});
+
+test("a post that is overtaken still runs out of patience", LIMIT, async (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const fullDisks = (response, body) => (body.includes('"post"') ? answer(429) : byLine(() => 200))(response, body);
+  const { client } = await scripted(t, [fullDisks]);
+  const post = client.post(POST).catch((failure) => failure.status);
+  for (; now < 100_000; now += 40_000) await client.unsubscribe("s");
+  assert.equal(await Promise.race([post, "waiting"]), 429);
+});
+
 test("a link that cannot carry a full batch gets small ones, which grow again", LIMIT, async (t) => {
   t.mock.method(performance, "now", () => 0);
   const { client, requests } = await scripted(t, [cut, byLine(() => 200)]);

@@ -2,7 +2,7 @@ import { NearwatchError } from "./error.js";
 
 /** @import { Pulse } from "./pulse.js" */
 
-/** @typedef {<T>(pending: Promise<T>) => Promise<T>} InTime Ends the connection if this takes too long. */
+/** @typedef {<T>(pending: Promise<T>, ms?: number) => Promise<T>} InTime Ends the connection if this takes too long. */
 
 /** Stands among the events where the stream turned out to be held up. No event's name has a line break. */
 export const HELD_UP = "held\nup";
@@ -18,9 +18,9 @@ export const HELD_UP = "held\nup";
 export async function* events(open, connection, pulse, silenceMs, openSilenceMs) {
   let limitMs = silenceMs;
   /** @type {InTime} */
-  const inTime = (pending) => {
-    const silent = () => connection.abort(new NearwatchError(0, `the stream was silent for ${limitMs} ms`));
-    const timer = setTimeout(silent, limitMs);
+  const inTime = (pending, ms = limitMs) => {
+    const silent = () => connection.abort(new NearwatchError(0, `the stream was silent for ${ms} ms`));
+    const timer = setTimeout(silent, ms);
     return pending.finally(() => clearTimeout(timer));
   };
   const reader = (await open(inTime)).body?.getReader();

@@ -151,8 +151,8 @@ export class ResultStream {
       known_at: this.#knownAt || undefined,
     });
     const path = `/v1/watch?progress_ms=${progressMs}`;
-    return this.#upload.send(whole, async (query, body) => {
-      const answer = await inTime(this.gateways.send(gateway, path + query, { method: "POST", body, signal }));
+    return this.#upload.send(whole, this.options.silenceMs, async (query, body, waitMs) => {
+      const answer = await inTime(this.gateways.send(gateway, path + query, { method: "POST", body, signal }), waitMs);
       return answer.status === 202 ? new Response(await inTime(answer.text()), { status: 202 }) : answer;
     });
   }

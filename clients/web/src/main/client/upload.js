@@ -10,20 +10,51 @@ const MOST_PIECES = 8;
 /** Then that gateway may have gone. It is enough for the widest watch and a dozen gateways. */
 const MOST_SENT = 50;
 
+/** 64 kbit/s. A piece then takes the two minutes that a gateway allows a request. */
+const LEAST_BYTES_A_MS = 8;
+
+/** @typedef {(query: string, body: BodyInit, waitMs: number) => Promise<Response>} Send */
+
 /**
  * A watch's request, in pieces if it is too long for a proxy. A balancer may send each piece to another gateway,
  * so it goes on with what the gateway that is furthest along still lacks.
+ *
+ * A slow uplink cannot be told from a silent gateway. So a request may take twice as long as the slowest one lately,
+ * as far as its size can explain that.
  */
 export class Upload {
   #body = "";
   #name = "";
+  /** Of the requests that began the last stream, and of all since. */
+  #slowestMs = 0;
 
   /**
    * Gives the answer that is the stream.
    * @param {string} body
-   * @param {(query: string, body: BodyInit) => Promise<Response>} send
+   * @param {number} answerMs How long a short request waits for its answer.
+   * @param {Send} send
    */
-  async send(body, send) {
+  async send(body, answerMs, send) {
+    let slowestMs = 0;
+    const stream = await this.#sendAll(body, async (query, piece) => {
+      const mostMs = answerMs + piece.length / LEAST_BYTES_A_MS;
+      const askedAt = performance.now();
+      try {
+        return await send(query, piece, Math.floor(Math.min(Math.max(answerMs, 2 * this.#slowestMs), mostMs)));
+      } finally {
+        slowestMs = Math.max(slowestMs, performance.now() - askedAt);
+        this.#slowestMs = Math.max(this.#slowestMs, slowestMs);
+      }
+    });
+    this.#slowestMs = slowestMs;
+    return stream;
+  }
+
+  /**
+   * @param {string} body
+   * @param {(query: string, piece: BodyInit & {length: number}) => Promise<Response>} send
+   */
+  async #sendAll(body, send) {
     const bytes = new TextEncoder().encode(body);
     const count = Math.ceil(bytes.length / PIECE_BYTES);
     if (count === 1 || count > MOST_PIECES) return send("", body);

@@ -19,7 +19,7 @@ export class WriteBatcher {
   }
 
   /**
-   * @param {object} write
+   * @param {{op: string, id?: string, key?: string, dataJson?: string}} write
    * @returns {Promise<Receipt>}
    */
   add(write) {
@@ -28,7 +28,8 @@ export class WriteBatcher {
       if (json.length > LINE_CHARS) {
         throw new NearwatchError(413, `a write is at most 16 KiB, got ${json.length} characters`);
       }
-      if (!this.#ordered.offer({ json, since: performance.now(), inDoubt: false, resolve, reject })) {
+      const isUnsubscribe = write.op === "unsubscribe";
+      if (!this.#ordered.offer({ json, isUnsubscribe, since: performance.now(), inDoubt: false, resolve, reject })) {
         throw new NearwatchError(429, `${QUEUED_WRITES} writes are waiting already; await some of them first`);
       }
     });

@@ -8,6 +8,7 @@ import { Patience } from "./patience.js";
 /**
  * @typedef {object} Line A write, from the call to its outcome.
  * @property {string} json
+ * @property {boolean} isUnsubscribe
  * @property {number} since When its patience began.
  * @property {boolean} inDoubt Some try may have stored it.
  * @property {(receipt: Receipt) => void} resolve
@@ -29,12 +30,25 @@ const LEAST_BATCH_BYTES = 32 << 10;
 /** If an answer takes longer, a batch of twice the size might not get one in time. */
 const QUICK_MS = ANSWER_MS / 4;
 
+/** One 429 may be one busy gateway's, which is no reason to give up the order. */
+const REFUSALS_TO_OVERTAKE = 2;
+
 const NOT_ASCII = /[^ -~]/g;
 
-/** Sends whatever has gathered as one batch, one batch at a time, so that writes keep their order. */
+/**
+ * Sends whatever has gathered as one batch, one batch at a time, so that writes keep their order. Only
+ * unsubscribes go ahead of writes that keep getting 429, since they make the room for those.
+ */
 export class WriteQueue {
   /** @type {Line[]} */
   #queue = [];
+  /** How many are in the queue. They have room of their own, which refused posts cannot fill. */
+  #unsubscribes = 0;
+  /** How many tries in a row have got 429. */
+  #refusals = 0;
+  /** How many unsubscribes have been moved to the head, and are still to be sent by themselves. */
+  #ahead = 0;
+  #isOvertaking = false;
   #sending = false;
   #batchBytes = BATCH_BYTES;
   #waits = new Patience(Infinity);
@@ -55,7 +69,8 @@ export class WriteQueue {
    * @param {Line} line
    */
   offer(line) {
-    if (this.#queue.length >= QUEUED_WRITES) return false;
+    if ((line.isUnsubscribe ? this.#unsubscribes : this.#queue.length) >= QUEUED_WRITES) return false;
+    if (line.isUnsubscribe) this.#unsubscribes++;
     this.#queue.push(line);
     if (!this.#sending) {
       this.#sending = true;
@@ -66,12 +81,21 @@ export class WriteQueue {
 
   async #drain() {
     this.#waits = new Patience(Infinity);
+    this.#refusals = 0;
     while (this.#queue.length > 0) {
+      if (this.#refusals >= REFUSALS_TO_OVERTAKE && !this.#isOvertaking) {
+        const others = this.#queue.filter((line) => !line.isUnsubscribe);
+        this.#queue = this.#queue.filter((line) => line.isUnsubscribe).concat(others);
+        this.#ahead = others.length === 0 ? 0 : this.#unsubscribes;
+      }
+      this.#isOvertaking = this.#ahead > 0;
       let count = 0;
       let bytes = 0;
-      for (; count < Math.min(this.#queue.length, BATCH_LINES) && bytes < this.#batchBytes; count++) {
+      for (; count < Math.min(this.#ahead || this.#queue.length, BATCH_LINES) && bytes < this.#batchBytes; count++) {
         bytes += mostBytes(this.#queue[count].json);
+        if (this.#queue[count].isUnsubscribe) this.#unsubscribes--;
       }
+      this.#ahead = Math.max(0, this.#ahead - count);
       await this.#send(this.#queue.splice(0, count), bytes);
     }
     this.#sending = false;
@@ -154,8 +178,10 @@ export class WriteQueue {
     return { open, failure };
   }
 
-  /** Waiting behind writes that are being stored takes no patience. */
+  /** Waiting behind writes that are being stored takes no patience, but being overtaken does. */
   #moved() {
+    if (this.#isOvertaking) return;
+    this.#refusals = 0;
     this.#waits = new Patience(Infinity);
     const now = performance.now();
     if (this.#refused) for (const line of this.#queue) line.since = now;
@@ -174,6 +200,9 @@ export class WriteQueue {
       if (this.#isOutOfPatience(line)) giveUp(line, failure);
       else this.#queue.push(line);
     }
+    this.#unsubscribes = this.#queue.filter((line) => line.isUnsubscribe).length;
+    this.#refusals = failure.status === 429 ? this.#refusals + 1 : 0;
+    this.#ahead = 0;
   }
 
   /** @param {Line} line */

@@ -18,6 +18,7 @@ import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.gateway.access.Certificates;
 import org.nearwatch.gateway.access.Tokens;
 import org.nearwatch.runtime.Durably;
 
@@ -111,7 +112,10 @@ final class Machine {
           Tokens.read(keys.tokens("operate")).stream()
               .findFirst()
               .orElseThrow(() -> new IOException(keys.tokens("operate") + " holds no token"));
-      settings.trust(keys.authority()).token(token);
+      // It may be from any authority, and need not name this machine's address.
+      settings
+          .tls(PinnedCertificate.context(Certificates.read(keys.apiCertificate())))
+          .token(token);
     }
     try (Nearwatch client = settings.connect()) {
       long complainAt = System.nanoTime() + COMPLAIN_AFTER.toNanos();

@@ -21,6 +21,8 @@ final class NodeProcesses {
   /** Then a node is killed, which is safe: it must survive a crash at any moment. */
   private static final Duration STOP_WAIT = Duration.ofSeconds(10);
 
+  private static final int FIRST_HEAP_MIB = 256;
+
   /** A node's entry in {@code cluster.json}. */
   record Listing(String name, String role, long pid, String dir, List<String> command) {}
 
@@ -75,7 +77,10 @@ final class NodeProcesses {
       var shares =
           new MachineShares(sharers.stream().map(NodeSpec::role).toList(), memoryMib, cores);
       command.add("-Xmx" + shares.heapMib(role) + "m");
-      command.add("-Xms256m");
+      // The user's options below have limited this JVM's heap as they will the node's.
+      if (Runtime.getRuntime().maxMemory() >> 20 > FIRST_HEAP_MIB) {
+        command.add("-Xms" + FIRST_HEAP_MIB + "m");
+      }
       command.add("-D" + ProcessFigures.MACHINE_CORES + "=" + cores);
       command.add("-XX:ActiveProcessorCount=" + shares.cores(role));
     }

@@ -1,8 +1,11 @@
 package org.nearwatch.client;
 
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
 
 /** Reads server-sent events on a thread of its own, and connects again until it is closed. */
 final class EventReader {
@@ -97,15 +100,25 @@ final class EventReader {
     while (goesOn() && !readAnswer(gateway, upload.next())) {}
   }
 
+  private HttpResponse<Flow.Publisher<List<ByteBuffer>>> send(int gateway, Request request)
+      throws InterruptedException {
+    long askedNanos = System.nanoTime();
+    try {
+      return gateways.send(
+          gateway,
+          upload.waitFor(request, gateways.answerWait),
+          request.method(),
+          request.path(),
+          request.body(),
+          HttpResponse.BodyHandlers.ofPublisher());
+    } finally {
+      upload.took(Duration.ofNanos(System.nanoTime() - askedNanos));
+    }
+  }
+
   /** False if the gateway waits for more of the request. */
   private boolean readAnswer(int gateway, Request request) throws InterruptedException {
-    var answer =
-        gateways.send(
-            gateway,
-            request.method(),
-            request.path(),
-            request.body(),
-            HttpResponse.BodyHandlers.ofPublisher());
+    var answer = send(gateway, request);
     try (StreamLines lines = StreamLines.of(answer.body())) {
       if (answer.statusCode() == 202) {
         upload.heard(Json.orMissing(String.valueOf(lines.next(silence))));
@@ -119,6 +132,7 @@ final class EventReader {
       String event = "";
       String id = "";
       String data = "";
+      upload.streamBegan();
       pulse.connected();
       while (goesOn()) {
         long askedNanos = System.nanoTime();

@@ -24,6 +24,7 @@ final class Gateways {
   /** A gateway answers within 5 s, if only with a 503. */
   static final Duration ANSWER_WAIT = Duration.ofSeconds(10);
 
+  final Duration answerWait;
   private final HttpClient http;
   private final List<String> urls;
   private final @Nullable String token;
@@ -33,7 +34,13 @@ final class Gateways {
   /** The URLs that have shown a bad certificate since any gateway last answered. */
   private final Set<String> untrusted = ConcurrentHashMap.newKeySet();
 
-  Gateways(HttpClient http, List<String> urls, @Nullable String token, Duration patience) {
+  Gateways(
+      HttpClient http,
+      List<String> urls,
+      @Nullable String token,
+      Duration patience,
+      Duration answerWait) {
+    this.answerWait = answerWait;
     this.http = http;
     this.urls = urls;
     this.token = token;
@@ -43,7 +50,7 @@ final class Gateways {
 
   /** The same gateways, for a caller that moves among them by itself. */
   Gateways fromNext() {
-    var other = new Gateways(http, urls, token, patience);
+    var other = new Gateways(http, urls, token, patience, answerWait);
     other.current.set((current() + 1) % urls.size());
     return other;
   }
@@ -71,7 +78,7 @@ final class Gateways {
   /** One try, which gives the body of a 2xx answer. */
   String ask(int gateway, String method, String path, byte[] body) throws InterruptedException {
     HttpResponse<String> answer =
-        send(gateway, method, path, body, HttpResponse.BodyHandlers.ofString());
+        send(gateway, answerWait, method, path, body, HttpResponse.BodyHandlers.ofString());
     if (answer.statusCode() / 100 != 2) {
       throw NearwatchException.of(answer.statusCode(), Json.orMissing(answer.body()));
     }
@@ -102,7 +109,12 @@ final class Gateways {
   }
 
   <T> HttpResponse<T> send(
-      int gateway, String method, String path, byte[] body, HttpResponse.BodyHandler<T> handler)
+      int gateway,
+      Duration wait,
+      String method,
+      String path,
+      byte[] body,
+      HttpResponse.BodyHandler<T> handler)
       throws InterruptedException {
     String url = urls.get(gateway);
     HttpRequest.Builder request =
@@ -113,7 +125,7 @@ final class Gateways {
     }
     CompletableFuture<HttpResponse<T>> answer = http.sendAsync(request.build(), handler);
     try {
-      HttpResponse<T> response = answer.get(ANSWER_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+      HttpResponse<T> response = answer.get(wait.toMillis(), TimeUnit.MILLISECONDS);
       untrusted.clear();
       return response;
     } catch (TimeoutException e) {

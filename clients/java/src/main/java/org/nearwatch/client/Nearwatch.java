@@ -48,7 +48,12 @@ public final class Nearwatch implements AutoCloseable {
 
   private Nearwatch(Builder settings) {
     gateways =
-        new Gateways(settings.http.build(), settings.urls, settings.token, settings.patience);
+        new Gateways(
+            settings.http.build(),
+            settings.urls,
+            settings.token,
+            settings.patience,
+            Gateways.ANSWER_WAIT);
     writes = new WriteBatcher(gateways);
     silence = settings.silence;
   }
@@ -87,7 +92,7 @@ public final class Nearwatch implements AutoCloseable {
     if (!line.hasNonNull(retryField)) {
       line.put(retryField, UUID.randomUUID().toString());
     }
-    return writes.add(Json.encodable(line.toString()).getBytes(UTF_8));
+    return writes.add(Json.encodable(line.toString()).getBytes(UTF_8), op.equals("unsubscribe"));
   }
 
   /** The result as of a position at or past all that was acknowledged or shown before. */
@@ -192,11 +197,16 @@ public final class Nearwatch implements AutoCloseable {
         trust.init(store);
         SSLContext tls = SSLContext.getInstance("TLS");
         tls.init(null, trust.getTrustManagers(), null);
-        http.sslContext(tls);
-        return this;
+        return tls(tls);
       } catch (GeneralSecurityException e) {
         throw new IOException("\"" + authority + "\" is not a PEM certificate", e);
       }
+    }
+
+    /** Leaves it to this context which certificates to trust, in place of {@link #trust}. */
+    public Builder tls(SSLContext context) {
+      http.sslContext(context);
+      return this;
     }
 
     /** How long a write or a read is retried, from the call. The default is a minute. */

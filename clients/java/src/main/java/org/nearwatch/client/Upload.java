@@ -1,12 +1,16 @@
 package org.nearwatch.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.UUID;
 
 /**
  * A stream's request, in pieces if it is too long for a proxy. A balancer may send each piece to
  * another gateway, so it goes on with what the gateway that is furthest along still lacks.
+ *
+ * <p>A slow uplink cannot be told from a silent gateway. So a request may take twice as long as the
+ * slowest one lately, as far as its size can explain that.
  */
 final class Upload {
   /** Under the 1 MiB that nginx lets through. */
@@ -18,12 +22,20 @@ final class Upload {
   /** Then that gateway may have gone. It is enough for the widest watch and a dozen gateways. */
   private static final int MOST_SENT = 50;
 
+  /** 64 kbit/s. A piece then takes the two minutes that a gateway allows a request. */
+  private static final int LEAST_BYTES_A_MILLI = 8;
+
   private EventReader.Request whole = new EventReader.Request("", "", new byte[0]);
   private String name = "";
   private int count;
   private int sent;
   private int fewestLacking;
   private int next;
+
+  /** Of the requests that began the last stream, and of all since. */
+  private long slowestMillis;
+
+  private long slowestOfThisTry;
 
   /** The same body keeps its name, so that the gateways' pieces of it still count. */
   void begin(EventReader.Request request) {
@@ -33,6 +45,7 @@ final class Upload {
     whole = request;
     count = (request.body().length + PIECE_BYTES - 1) / PIECE_BYTES;
     sent = 0;
+    slowestOfThisTry = 0;
     fewestLacking = count;
     next = 0;
   }
@@ -48,6 +61,22 @@ final class Upload {
         whole.method(),
         whole.path() + "?upload=" + name + "&piece=" + next + "&pieces=" + count,
         Arrays.copyOfRange(whole.body(), next * PIECE_BYTES, to));
+  }
+
+  /** How long to wait for the answer to a request, if a short one waits for {@code usual}. */
+  Duration waitFor(EventReader.Request request, Duration usual) {
+    long most = usual.toMillis() + request.body().length / LEAST_BYTES_A_MILLI;
+    return Duration.ofMillis(Math.min(Math.max(usual.toMillis(), 2 * slowestMillis), most));
+  }
+
+  /** A request was answered, failed or was given up after this time. */
+  void took(Duration time) {
+    slowestOfThisTry = Math.max(slowestOfThisTry, time.toMillis());
+    slowestMillis = Math.max(slowestMillis, slowestOfThisTry);
+  }
+
+  void streamBegan() {
+    slowestMillis = slowestOfThisTry;
   }
 
   /** A busy gateway then ends no try, since the next piece may reach the one that has some. */

@@ -8,7 +8,10 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Sends what has gathered as one batch, one batch at a time, so that writes keep their order. */
+/**
+ * Sends what has gathered as one batch, one batch at a time, so that writes keep their order. Only
+ * unsubscribes go ahead of writes that keep getting 429, since they make the room for those.
+ */
 final class WriteQueue {
   /** Four batches: the sender always has a full one, and a fast caller cannot fill the heap. */
   private static final int QUEUED_LINES = 20_000;
@@ -25,6 +28,9 @@ final class WriteQueue {
   /** If an answer takes longer, a batch of twice the size might not get one in time. */
   private static final long QUICK_NANOS = Gateways.ANSWER_WAIT.toNanos() / 4;
 
+  /** One 429 may be one busy gateway's, which is no reason to give up the order. */
+  private static final int REFUSALS_TO_OVERTAKE = 2;
+
   private final Gateways gateways;
   private final @Nullable WriteQueue refused;
   private final Deque<PendingWrite> queue = new ArrayDeque<>();
@@ -34,6 +40,16 @@ final class WriteQueue {
   /** Callers that wait for room. Their writes are still taken after a close. */
   private int blocked;
 
+  /** How many are in the queue. They have room of their own, which refused posts cannot fill. */
+  private int unsubscribes;
+
+  /** How many tries in a row have got 429. */
+  private int refusals;
+
+  /** How many unsubscribes have been moved to the head, and are still to be sent by themselves. */
+  private int ahead;
+
+  private boolean isOvertaking;
   private int batchBytes = BATCH_BYTES;
   private Patience waits = Patience.endless();
 
@@ -67,9 +83,10 @@ final class WriteQueue {
   }
 
   private synchronized boolean offer(PendingWrite write) {
-    if (queue.size() >= QUEUED_LINES) {
+    if ((write.isUnsubscribe ? unsubscribes : queue.size()) >= QUEUED_LINES) {
       return false;
     }
+    unsubscribes += write.isUnsubscribe ? 1 : 0;
     queue.add(write);
     notifyAll();
     return true;
@@ -98,13 +115,24 @@ final class WriteQueue {
   private synchronized List<PendingWrite> take() throws InterruptedException {
     while (queue.isEmpty() && (!closed || blocked > 0)) {
       waits = Patience.endless();
+      refusals = 0;
       wait();
     }
+    if (refusals >= REFUSALS_TO_OVERTAKE && !isOvertaking) {
+      List<PendingWrite> others = queue.stream().filter(write -> !write.isUnsubscribe).toList();
+      queue.removeIf(write -> !write.isUnsubscribe);
+      ahead = others.isEmpty() ? 0 : queue.size();
+      queue.addAll(others);
+    }
+    isOvertaking = ahead > 0;
+    int lines = isOvertaking ? Math.min(ahead, BATCH_LINES) : BATCH_LINES;
     List<PendingWrite> batch = new ArrayList<>();
-    for (int bytes = 0; !queue.isEmpty() && batch.size() < BATCH_LINES && bytes < batchBytes; ) {
+    for (int bytes = 0; !queue.isEmpty() && batch.size() < lines && bytes < batchBytes; ) {
       bytes += queue.element().json.length + 1;
+      unsubscribes -= queue.element().isUnsubscribe ? 1 : 0;
       batch.add(queue.remove());
     }
+    ahead = Math.max(0, ahead - batch.size());
     notifyAll();
     return batch;
   }
@@ -197,8 +225,12 @@ final class WriteQueue {
     return failure;
   }
 
-  /** Waiting behind writes that are being stored takes no patience. */
+  /** Waiting behind writes that are being stored takes no patience, but being overtaken does. */
   private synchronized void moved() {
+    if (isOvertaking) {
+      return;
+    }
+    refusals = 0;
     waits = Patience.endless();
     if (refused != null) {
       long now = System.nanoTime();
@@ -222,6 +254,9 @@ final class WriteQueue {
       }
     }
     queue.removeIf(write -> write.outcome.isDone());
+    unsubscribes = (int) queue.stream().filter(write -> write.isUnsubscribe).count();
+    refusals = failure.status() == 429 ? refusals + 1 : 0;
+    ahead = 0;
     notifyAll();
     return !queue.isEmpty();
   }

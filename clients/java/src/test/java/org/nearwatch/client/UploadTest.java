@@ -8,12 +8,16 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.http.HttpClient;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +47,64 @@ class UploadTest {
     } finally {
       server.stop(0);
     }
+  }
+
+  /** The server is as late as a slow link would make it, which is all that a client can see. */
+  @ParameterizedTest
+  @ValueSource(ints = {16_000, 30_000})
+  void anUploadMayTakeLongerThanAnAnswer(int count) throws Exception {
+    List<String> ids = IntStream.range(0, count).mapToObj("%044d"::formatted).toList();
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.setExecutor(task -> new Thread(task).start());
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            int bytes = exchange.getRequestBody().readAllBytes().length;
+            LockSupport.parkNanos(bytes * 500L);
+            boolean isFirst = exchange.getRequestURI().toString().contains("piece=0");
+            exchange.sendResponseHeaders(isFirst ? 202 : 200, 0);
+            String begun = "event: progress\ndata: {\"position\":1}\n\n";
+            exchange.getResponseBody().write((isFirst ? "{\"lacks\":[1]}" : begun).getBytes(UTF_8));
+          }
+        });
+    server.start();
+    var urls = List.of("http://127.0.0.1:" + server.getAddress().getPort());
+    var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    var gateways = new Gateways(http, urls, null, Duration.ZERO, Duration.ofMillis(100));
+    var progress = new CompletableFuture<Long>();
+    var listener =
+        new WatchListener() {
+          @Override
+          public void onResult(Result result) {}
+
+          @Override
+          public void onProgress(long position) {
+            progress.complete(position);
+          }
+        };
+    var watch = new Watch(gateways, Duration.ofSeconds(8), ids, Known.NOTHING, listener);
+    try (watch) {
+      assertThat(progress.get()).isOne();
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void silenceProlongsTheWaitOnlyForALongRequestAndUntilAStreamBeginsQuickly() {
+    var usual = Duration.ofSeconds(10);
+    var wide = new EventReader.Request("POST", "", new byte[800_000]);
+    var upload = new Upload();
+    upload.begin(wide);
+    upload.took(usual);
+    upload.begin(wide);
+    upload.took(Duration.ofMillis(1));
+    assertThat(upload.waitFor(wide, usual)).hasSeconds(20);
+    assertThat(upload.waitFor(new EventReader.Request("GET", "", new byte[0]), usual))
+        .isEqualTo(usual);
+    upload.streamBegan();
+    assertThat(upload.waitFor(wide, usual)).isEqualTo(usual);
   }
 
   private void answer(HttpExchange exchange, int gateway) throws IOException {

@@ -16,6 +16,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntBiFunction;
 import org.junit.jupiter.api.AfterEach;
@@ -37,6 +38,9 @@ class WritesTest {
 
   /** By the request's path and the write's id. */
   private volatile ToIntBiFunction<String, String> lineStatus = (path, id) -> 200;
+
+  /** As a cluster with full disks does, it answers 429 to a batch with a post. */
+  private volatile BooleanSupplier refusesPosts = () -> false;
 
   /** Further members of each line's problem. */
   private volatile String inProblem = "";
@@ -62,6 +66,7 @@ class WritesTest {
       paths.add(path);
       String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
       int status = batchStatus.applyAsInt(paths.size());
+      status = body.contains("\"post\"") && refusesPosts.getAsBoolean() ? 429 : status;
       batchLines.add(body.lines().count());
       var out = new StringBuilder();
       for (String line : status == 200 ? body.lines().toList() : List.<String>of()) {
@@ -158,6 +163,48 @@ class WritesTest {
     }
     assertThat(stored).containsExactly("first", "second");
     assertThat(batchLines).containsExactly(1L, 2L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20_000})
+  void unsubscribesGoAheadOfPostsThatWaitForThem(int posts) throws InterruptedException {
+    refusesPosts = () -> !stored.contains("s2");
+    List<String> expected = new ArrayList<>(List.of("s1", "s2"));
+    try (Nearwatch client = connect(Duration.ofSeconds(50))) {
+      for (int i = 0; i < posts; i++) {
+        client.post(post("p" + i));
+        expected.add("p" + i);
+      }
+      client.unsubscribe("s1").join();
+      client.unsubscribe("s2");
+      client.post(post("last"));
+      expected.add("last");
+    }
+    assertThat(stored).isEqualTo(expected);
+  }
+
+  @Test
+  void oneBusyGatewayLetsNoUnsubscribeOvertake() throws InterruptedException {
+    var queued = new CompletableFuture<Integer>();
+    batchStatus = request -> request == 1 ? queued.join() : 200;
+    try (Nearwatch client = connect()) {
+      client.post(post("p"));
+      client.unsubscribe("s");
+      queued.complete(429);
+    }
+    assertThat(stored).containsExactly("p", "s");
+  }
+
+  @Test
+  void aPostThatIsOvertakenStillRunsOutOfPatience() throws InterruptedException {
+    refusesPosts = () -> true;
+    try (Nearwatch client = connect(Duration.ofSeconds(1))) {
+      CompletableFuture<Receipt> post = client.post(post("p"));
+      while (!post.isDone()) {
+        client.unsubscribe("s").exceptionally(outOfPatience -> null).join();
+      }
+      assertThat(failureOf(post).status()).isEqualTo(429);
+    }
   }
 
   @Test

@@ -71,21 +71,20 @@ final class Cluster implements AutoCloseable {
   /** Starts the nodes of a cluster file, whose first port is given, and does not wait for them. */
   static Cluster described(Path dir, Path file, int port) throws Exception {
     List<String> layout = List.of("--cluster=" + file, "--host=127.0.0.1");
-    return new Cluster(dir, port, layout, "started [", 256, null);
+    return new Cluster(dir, port, layout, "started [", "-Xms64m -Xmx256m", null);
   }
 
   Cluster(Path dir, int port, String options, int heapMib, Path keys) throws Exception {
+    this(dir, port, options, "-Xms64m -Xmx" + heapMib + "m", keys);
+  }
+
+  Cluster(Path dir, int port, String options, String jvm, Path keys) throws Exception {
     this(
-        dir,
-        port,
-        List.of(("--port=" + port + " " + options).split(" ")),
-        "ready http",
-        heapMib,
-        keys);
+        dir, port, List.of(("--port=" + port + " " + options).split(" ")), "ready http", jvm, keys);
   }
 
   /** Waits for any other build on this machine that has the same ports. */
-  private Cluster(Path dir, int port, List<String> layout, String ready, int heapMib, Path keys)
+  private Cluster(Path dir, int port, List<String> layout, String ready, String jvm, Path keys)
       throws Exception {
     this.dir = dir;
     this.keys = keys;
@@ -99,7 +98,7 @@ final class Cluster implements AutoCloseable {
     }
     Path output = dir.resolve("up.log");
     ProcessBuilder command = Programs.nearwatch(arguments).redirectOutput(output.toFile());
-    command.environment().put("NEARWATCH_JAVA_OPTS", "-Xms64m -Xmx" + heapMib + "m");
+    command.environment().put("NEARWATCH_JAVA_OPTS", jvm);
     up = command.start();
     Runtime.getRuntime().addShutdownHook(atExit);
     try {

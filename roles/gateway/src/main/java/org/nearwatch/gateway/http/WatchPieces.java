@@ -26,8 +26,8 @@ final class WatchPieces {
   /** The widest watch takes five, and the smallest gateway has room for ten. */
   private static final int MOST_PIECES = 8;
 
-  /** Several times what a client waits for the answer to one piece. */
-  private static final int KEPT_SECONDS = 30;
+  /** As long as the request with the next piece may last on a slow link. */
+  private static final int KEPT_SECONDS = 120;
 
   /**
    * A body that has rested so long gives way to a new one. Another gateway may have finished it.

@@ -37,12 +37,12 @@ class WatchPiecesTest {
     add("a", 0, 5);
     add("b", 0, 5);
     assertThatThrownBy(() -> add("c", 0, 2)).hasMessageContaining("its limit");
-    pass(20);
+    pass(110);
     add("a", 1, 5);
-    pass(20);
+    pass(110);
     assertThat(add("a", 2, 5)).isEqualTo(new WatchPieces.Lacking(List.of(3, 4)));
     assertThat(budget.used()).isEqualTo(5 << 20);
-    pass(31);
+    pass(121);
     assertThat(budget.used()).isZero();
   }
 
