@@ -14,6 +14,8 @@ paths:
       operationId: post
       summary: Add a post
       security: [{ post: [] }, { operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/Seen" }
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Post" } } }
@@ -29,6 +31,7 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "408": { $ref: "#/components/responses/Stalled" }
         "409": { $ref: "#/components/responses/Conflict" }
+        "412": { $ref: "#/components/responses/Late" }
         "429": { $ref: "#/components/responses/Busy" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /v1/subscriptions:
@@ -37,6 +40,8 @@ paths:
       summary: Subscribe
       description: The Location header has the path of the result.
       security: [{ subscribe: [] }, { operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/Seen" }
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Subscription" } } }
@@ -52,6 +57,7 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "408": { $ref: "#/components/responses/Stalled" }
         "409": { $ref: "#/components/responses/Conflict" }
+        "412": { $ref: "#/components/responses/Late" }
         "429": { $ref: "#/components/responses/Busy" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /v1/subscriptions/{id}:
@@ -132,6 +138,8 @@ paths:
       summary: Make up to 10,000 writes
       description: The schemas describe one line. Each line needs the token of its own kind.
       security: [{ post: [] }, { subscribe: [] }, { operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/Seen" }
       requestBody:
         required: true
         content: { application/x-ndjson: { schema: { $ref: "#/components/schemas/BatchLine" } } }
@@ -143,6 +151,7 @@ paths:
         "401": { $ref: "#/components/responses/NoCredential" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "408": { $ref: "#/components/responses/Stalled" }
+        "412": { $ref: "#/components/responses/Late" }
         "413": { $ref: "#/components/responses/TooLarge" }
         "429": { $ref: "#/components/responses/Busy" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -410,6 +419,11 @@ components:
       in: header
       description: Like min_position, and the later of the two counts. For /v1/changes it is the default of after.
       schema: { $ref: "#/components/schemas/Position" }
+    Seen:
+      name: Nearwatch-Seen
+      in: header
+      description: A position that the feed had reached when this try was sent, or 0.
+      schema: { $ref: "#/components/schemas/Position" }
     LastEventIdInQuery:
       name: lastEventId
       in: query
@@ -454,6 +468,9 @@ components:
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Conflict:
       description: The id or key was used with other content, or the node cannot be forgotten yet.
+      content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+    Late:
+      description: The feed is far past Nearwatch-Seen. Nothing was stored.
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Gone:
       description: Unsubscribed, given up as lost, or older than the retained feed.
@@ -534,6 +551,7 @@ components:
         title: { type: string }
         status: { type: integer }
         detail: { type: string }
+        position: { $ref: "#/components/schemas/Position", description: "With 412: the next try's Nearwatch-Seen." }
         singly: { type: boolean, description: "In a line of a batch: the cause of this 429 or 503 does not hold up other writes." }
     Matches:
       type: array

@@ -12,7 +12,8 @@ export async function scripted(t, script, options = {}) {
   const requests = [];
   const server = createServer(async (request, response) => {
     const body = await text(request);
-    requests.push({ url: request.url, body, authorization: request.headers.authorization });
+    const { authorization, "nearwatch-seen": seen } = request.headers;
+    requests.push({ url: request.url, body, authorization, seen });
     (script.length > 1 ? script.shift() : script[0])(response, body);
   });
   await once(server.listen(0, "127.0.0.1"), "listening");

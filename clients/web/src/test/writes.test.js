@@ -37,6 +37,17 @@ for (const status of [429, 503]) {
   });
 }
 
+test("each try names the last position that the client was told", LIMIT, async (t) => {
+  const script = [answer(412, { position: 70 }), answer(200, { position: 71 })];
+  const { client, requests } = await scripted(t, script, { patienceMs: 0 });
+  await client.post(POST);
+  await client.post(POST);
+  assert.deepEqual(
+    requests.map(({ seen }) => seen),
+    ["0", "70", "71"],
+  );
+});
+
 test("a full batch of lines that get 503 holds up no other", LIMIT, async (t) => {
   let isLost = true;
   const { client } = await scripted(t, [byLine((id) => (id || !isLost ? 200 : { status: 503, singly: true }))]);

@@ -10,7 +10,7 @@ export class NearwatchError extends Error {
     /** The HTTP status, or 0 if no gateway answered. */
     this.status = status;
     /** Whether a later try may succeed. The outcome of such a write is unknown. */
-    this.passing = status === 0 || status === 408 || status === 429 || status >= 500;
+    this.passing = [0, 408, 412, 429].includes(status) || status >= 500;
   }
 }
 
@@ -29,7 +29,7 @@ export function refusal(status, problem) {
  * @param {NearwatchError} failure
  */
 export function isInDoubt(failure) {
-  return failure.passing && failure.status !== 429;
+  return failure.passing && failure.status !== 412 && failure.status !== 429;
 }
 
 /**

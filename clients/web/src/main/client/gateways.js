@@ -22,6 +22,8 @@ export class Gateways {
     this.headers = new Headers(token === undefined ? {} : { authorization: `Bearer ${token}` });
     this.patienceMs = patienceMs;
     this.current = Math.floor(Math.random() * urls.length);
+    /** A position that the feed has reached. */
+    this.seen = 0;
   }
 
   /** The same gateways, for a caller that moves among them by itself. */
@@ -54,10 +56,25 @@ export class Gateways {
    * @param {number} gateway
    * @param {string} method
    * @param {string} path
-   * @param {string} [body]
+   * @param {RequestInit} [request]
    */
-  async ask(gateway, method, path, body) {
-    return (await this.send(gateway, path, { method, body, signal: AbortSignal.timeout(ANSWER_MS) })).text();
+  async ask(gateway, method, path, request) {
+    return (await this.send(gateway, path, { ...request, method, signal: AbortSignal.timeout(ANSWER_MS) })).text();
+  }
+
+  /**
+   * One try of a batch. It names a position that the feed has reached, so that a gateway can refuse it if a proxy
+   * has held it for long. If that position is merely old, a new one is taken at once.
+   * @param {number} gateway
+   * @param {string} body
+   */
+  async write(gateway, body) {
+    const ask = () => {
+      const headers = new Headers(this.headers);
+      headers.set("nearwatch-seen", String(this.seen));
+      return this.ask(gateway, "POST", "/v1/batch", { body, headers });
+    };
+    return ask().catch((cause) => (cause.status === 412 ? ask() : Promise.reject(cause)));
   }
 
   /**
@@ -68,7 +85,9 @@ export class Gateways {
   async send(gateway, path, request) {
     const answer = await fetch(this.urls[gateway] + path, { headers: this.headers, ...request });
     if (answer.ok) return answer;
-    throw refusal(answer.status, jsonOrNothing(await answer.text()));
+    const problem = jsonOrNothing(await answer.text());
+    if (answer.status === 412) this.seen = problem?.position ?? 0;
+    throw refusal(answer.status, problem);
   }
 
   /**

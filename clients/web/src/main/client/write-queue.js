@@ -135,7 +135,7 @@ export class WriteQueue {
    * @param {Line[]} lines
    */
   async #ask(gateway, lines) {
-    const text = await this.#gateways.ask(gateway, "POST", "/v1/batch", lines.map(({ json }) => json).join("\n"));
+    const text = await this.#gateways.write(gateway, lines.map(({ json }) => json).join("\n"));
     const answers = text.trimEnd().split("\n").map(jsonOrNothing);
     if (answers.length !== lines.length || !answers.every((answer) => isStored(answer) || answer?.error)) {
       throw new NearwatchError(502, "the answer to a batch was incomplete");
@@ -174,7 +174,10 @@ export class WriteQueue {
         giveUp(line, refused);
       }
     }
-    if (lastStored >= 0) this.#moved();
+    if (lastStored >= 0) {
+      this.#gateways.seen = answers[lastStored].position;
+      this.#moved();
+    }
     return { open, failure };
   }
 

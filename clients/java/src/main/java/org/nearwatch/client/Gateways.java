@@ -34,6 +34,8 @@ final class Gateways {
   /** The URLs that have shown a bad certificate since any gateway last answered. */
   private final Set<String> untrusted = ConcurrentHashMap.newKeySet();
 
+  private volatile long seen;
+
   Gateways(
       HttpClient http,
       List<String> urls,
@@ -77,8 +79,40 @@ final class Gateways {
 
   /** One try, which gives the body of a 2xx answer. */
   String ask(int gateway, String method, String path, byte[] body) throws InterruptedException {
-    HttpResponse<String> answer =
-        send(gateway, answerWait, method, path, body, HttpResponse.BodyHandlers.ofString());
+    return bodyOf(
+        send(gateway, answerWait, method, path, body, HttpResponse.BodyHandlers.ofString()));
+  }
+
+  /**
+   * One try of a batch. It names a position that the feed has reached, so that a gateway can refuse
+   * it if a proxy has held it for long. If that position is merely old, a new one is taken at once.
+   */
+  String write(int gateway, byte[] batch) throws InterruptedException {
+    for (boolean first = true; ; first = false) {
+      HttpResponse<String> answer =
+          send(
+              gateway,
+              answerWait,
+              "POST",
+              "/v1/batch",
+              batch,
+              HttpResponse.BodyHandlers.ofString(),
+              "Nearwatch-Seen",
+              Long.toString(seen));
+      if (answer.statusCode() == 412) {
+        saw(Json.orMissing(answer.body()).path("position").asLong());
+      }
+      if (answer.statusCode() != 412 || !first) {
+        return bodyOf(answer);
+      }
+    }
+  }
+
+  void saw(long position) {
+    seen = position;
+  }
+
+  private static String bodyOf(HttpResponse<String> answer) {
     if (answer.statusCode() / 100 != 2) {
       throw NearwatchException.of(answer.statusCode(), Json.orMissing(answer.body()));
     }
@@ -114,12 +148,16 @@ final class Gateways {
       String method,
       String path,
       byte[] body,
-      HttpResponse.BodyHandler<T> handler)
+      HttpResponse.BodyHandler<T> handler,
+      String... headers)
       throws InterruptedException {
     String url = urls.get(gateway);
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url + path))
             .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+    if (headers.length > 0) {
+      request.headers(headers);
+    }
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }

@@ -9,7 +9,11 @@ public final class NearwatchException extends RuntimeException {
   private final boolean inDoubt;
 
   NearwatchException(int status, String message) {
-    this(status, message, status == 429 || leavesDoubt(status), leavesDoubt(status));
+    this(
+        status,
+        message,
+        status == 412 || status == 429 || leavesDoubt(status),
+        leavesDoubt(status));
   }
 
   private NearwatchException(int status, String message, boolean passing, boolean inDoubt) {

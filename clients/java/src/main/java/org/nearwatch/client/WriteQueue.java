@@ -173,7 +173,7 @@ final class WriteQueue {
       body.write('\n');
     }
     long askedNanos = System.nanoTime();
-    String text = gateways.ask(gateway, "POST", "/v1/batch", body.toByteArray());
+    String text = gateways.write(gateway, body.toByteArray());
     if (body.size() >= batchBytes / 2 && System.nanoTime() - askedNanos < QUICK_NANOS) {
       batchBytes = Math.min(2 * batchBytes, BATCH_BYTES);
     }
@@ -220,6 +220,7 @@ final class WriteQueue {
       }
     }
     if (lastStored >= 0) {
+      gateways.saw(receipt(answers.get(lastStored)).position());
       moved();
     }
     return failure;

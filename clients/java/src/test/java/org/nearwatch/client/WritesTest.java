@@ -46,6 +46,7 @@ class WritesTest {
   private volatile String inProblem = "";
 
   private final List<Long> batchLines = new CopyOnWriteArrayList<>();
+  private final List<String> seen = new CopyOnWriteArrayList<>();
   private HttpServer server;
 
   @BeforeEach
@@ -68,7 +69,8 @@ class WritesTest {
       int status = batchStatus.applyAsInt(paths.size());
       status = body.contains("\"post\"") && refusesPosts.getAsBoolean() ? 429 : status;
       batchLines.add(body.lines().count());
-      var out = new StringBuilder();
+      seen.add(exchange.getRequestHeaders().getFirst("Nearwatch-Seen"));
+      var out = new StringBuilder(status == 412 ? "{\"position\":70}" : "");
       for (String line : status == 200 ? body.lines().toList() : List.<String>of()) {
         String id = Json.orMissing(line).path("id").asText();
         int own = lineStatus.applyAsInt(path, id);
@@ -221,6 +223,16 @@ class WritesTest {
     assertThat(batchLines.get(1)).isGreaterThan(70);
     assertThat(batchLines.get(2)).isEqualTo(4);
     assertThat(batchLines.subList(3, batchLines.size())).anyMatch(lines -> lines > 4);
+  }
+
+  @Test
+  void eachTryNamesTheLastPositionThatTheClientWasTold() throws InterruptedException {
+    batchStatus = request -> request == 1 ? 412 : 200;
+    try (Nearwatch client = connect(Duration.ZERO)) {
+      client.post(post("a")).join();
+      client.post(post("b")).join();
+    }
+    assertThat(seen).containsExactly("0", "70", "1");
   }
 
   @Test

@@ -13,14 +13,12 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.PlanChange;
-import org.nearwatch.core.record.Records;
-import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.Batch.Closed;
 import org.nearwatch.feed.Outcome.Status;
 import org.nearwatch.feed.WriteProtocol.Reply;
-import org.nearwatch.feed.WriteProtocol.Verdict;
 
 /**
  * Appends to the feed. It finds the leader, and resends until it has an answer or {@link
@@ -64,7 +62,6 @@ public final class FeedWriter {
   private static final long SWEEP_MILLIS = 50;
 
   private static final Reply[] REPLIES = Reply.values();
-  private static final Verdict[] VERDICTS = Verdict.values();
 
   private final Loop loop;
   private final List<LogLine> lines = new ArrayList<>();
@@ -73,6 +70,7 @@ public final class FeedWriter {
   private final Map<Long, Request> sent = new LinkedHashMap<>();
   private final StallDetector arrivals = new StallDetector();
   private final Pauses pauses;
+  private final FeedEnd feedEnd = new FeedEnd();
   private final Doubts doubts = new Doubts();
   private final long ownKeyCheck;
   private List<LongConsumer> barriers = new ArrayList<>();
@@ -80,6 +78,10 @@ public final class FeedWriter {
   private long leaderTerm;
   private long leaderHeardAtMillis;
   private boolean leaderBusy;
+
+  /** Only a writer that asks for barriers is meant to know the end, and can tell that it slept. */
+  private boolean followsEnd;
+
   private long nextBarrierAtMillis;
   private long nextId;
   private long nextWrite;
@@ -166,6 +168,7 @@ public final class FeedWriter {
       loop.schedule(Math.max(0, nextBarrierAtMillis - loop.nowMillis()), this::sendBarrier);
     }
     barriers.add(done);
+    followsEnd = true;
   }
 
   /** Whether {@link #append} would refuse. */
@@ -193,6 +196,10 @@ public final class FeedWriter {
 
   private boolean mayBeAbandoned(Request request) {
     return !request.isBarrier() && pauses.mayHaveHeld(request.batch.begunMillis, loop.nowMillis());
+  }
+
+  public FeedEnd feedEnd() {
+    return feedEnd;
   }
 
   public long queuedBytes() {
@@ -235,7 +242,7 @@ public final class FeedWriter {
     int to = from;
     int bytes = 0;
     while (to < batch.writes.size() && bytes < WriteProtocol.REQUEST_BYTES) {
-      bytes += bytesOf(batch.writes.get(to++));
+      bytes += Batch.bytesOf(batch.writes.get(to++));
     }
     long id = nextId++;
     WireWriter message = new WireWriter(bytes + 32).varint(id).varint(to - from);
@@ -248,7 +255,7 @@ public final class FeedWriter {
     if (batch.refusal != null) {
       message.u8(1);
     } else if (!batch.closed.groups().isEmpty()
-        && batch.writes.stream().anyMatch(FeedWriter::isSubscribe)) {
+        && batch.writes.stream().anyMatch(Batch::isSubscribe)) {
       message.u8(2).list(batch.closed.groups(), (group, out) -> out.varint(group));
     }
     Request request =
@@ -259,10 +266,6 @@ public final class FeedWriter {
       unsent.put(id, request);
       pump();
     }
-  }
-
-  private static int bytesOf(Write write) {
-    return Fingerprint.BYTES + 3 + write.record().length;
   }
 
   private void pump() {
@@ -312,6 +315,7 @@ public final class FeedWriter {
   private void sweep() {
     long now = loop.nowMillis();
     pauses.beat(now);
+    feedEnd.beat();
     lines.forEach(line -> line.watch(now, lines));
     List<Request> all = new ArrayList<>(sent.values());
     all.addAll(unsent.values());
@@ -345,7 +349,7 @@ public final class FeedWriter {
     Batch batch = request.batch;
     List<Outcome> outcomes = new ArrayList<>();
     for (Write write : batch.writes.subList(batch.outcomes.size(), request.to)) {
-      outcomes.add(readOutcome(in, write, request.sends > 1, batch));
+      outcomes.add(batch.readOutcome(in, write, request.sends > 1));
     }
     take(id);
     arrivals.answered();
@@ -354,6 +358,7 @@ public final class FeedWriter {
       return;
     }
     position = Math.max(position, end);
+    feedEnd.reached(end);
     batch.end = end;
     // A retry whose attempt bits are by chance those of the first try looks like a resend, and the
     // rest of its request is passed over. Nothing was stored, so it goes again with other bits.
@@ -365,44 +370,6 @@ public final class FeedWriter {
     } else {
       finish(batch);
     }
-  }
-
-  private static boolean isSubscribe(Write write) {
-    return Records.kind(write.record(), 0) == Records.SUBSCRIBE;
-  }
-
-  private static Outcome readOutcome(WireReader in, Write write, boolean resent, Batch batch) {
-    Verdict verdict = in.oneOf(VERDICTS);
-    Status status =
-        switch (verdict) {
-          case STORED -> Status.STORED;
-          case SAME_ATTEMPT -> resent || !write.isKeyed() ? Status.STORED : Status.DUPLICATE;
-          case DUPLICATE -> Status.DUPLICATE;
-          case CONFLICT -> Status.CONFLICT;
-          case REJECTED -> Status.REJECTED;
-          case REFUSED -> Status.REFUSED;
-          case PASSED_OVER -> Status.UNKNOWN;
-        };
-    long at = in.varlong();
-    boolean isPlan = Records.kind(write.record(), 0) == Records.PLAN;
-    if (resent && (status == Status.CONFLICT || (status == Status.REJECTED && !isPlan))) {
-      // Another sending may be on its way still, and would be stored if the key expired or the plan
-      // changed first.
-      return new Outcome(Status.UNKNOWN, 0, null);
-    }
-    if (status == Status.REFUSED && batch.refusal != null) {
-      return new Outcome(status, 0, null, batch.refusal);
-    }
-    if (status == Status.REJECTED && isSubscribe(write) && !batch.closed.groups().isEmpty()) {
-      return new Outcome(batch.closed.status(), 0, null, batch.closed.reason());
-    }
-    if (!verdict.isInFeed() || !isSubscribe(write)) {
-      return new Outcome(status, at, null);
-    }
-    byte[] record = write.record();
-    int latE7 = Records.latE7(record, 0);
-    int lonE7 = Records.lonE7(record, 0);
-    return new Outcome(status, at, new SubscriptionKey(at, latE7, lonE7, in.i32(), in.u16()));
   }
 
   private void fail(Batch batch, Status status) {
@@ -443,6 +410,10 @@ public final class FeedWriter {
         }
         case LEADING -> {
           long term = in.varlong();
+          // A log node closes the link of a machine that sleeps, so this comes before any write.
+          if (feedEnd.announced(in.varlong(), in.varint()) && followsEnd) {
+            pauses.wake();
+          }
           if (term >= leaderTerm) {
             follow(link, term);
           }
@@ -471,34 +442,6 @@ public final class FeedWriter {
       if (link.equals(leader)) {
         follow(null, 0);
       }
-    }
-  }
-
-  private record Closed(List<Integer> groups, Status status, String reason) {}
-
-  private static final class Batch {
-    final List<Write> writes;
-    final @Nullable String refusal;
-    final Closed closed;
-    final long begunMillis;
-    final List<Outcome> outcomes;
-    final Consumer<Batch> done;
-    final long bytes;
-    long end;
-
-    Batch(
-        List<Write> writes,
-        @Nullable String refusal,
-        Closed closed,
-        long begunMillis,
-        Consumer<Batch> done) {
-      this.begunMillis = begunMillis;
-      this.refusal = refusal;
-      this.closed = closed;
-      this.writes = writes;
-      this.done = done;
-      outcomes = new ArrayList<>(writes.size());
-      bytes = writes.stream().mapToLong(FeedWriter::bytesOf).sum();
     }
   }
 

@@ -22,11 +22,16 @@ final class Pauses {
   /** Call it every 50 ms. */
   void beat(long nowMillis) {
     if (nowMillis - beatMillis > LONG_MILLIS) {
-      beatsToGo = WAKING_BEATS;
+      wake();
     } else if (beatsToGo > 0 && --beatsToGo == 0) {
       awakeMillis = nowMillis;
     }
     beatMillis = nowMillis;
+  }
+
+  /** Notes a pause that the clock did not count, as on a machine that was suspended. */
+  void wake() {
+    beatsToGo = WAKING_BEATS;
   }
 
   /** Whether something that was first seen at a time may have waited through a long pause. */

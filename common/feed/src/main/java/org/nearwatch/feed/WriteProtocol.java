@@ -9,7 +9,7 @@ import org.nearwatch.core.wire.Format;
  *   to the log     id, count, then for each write: fingerprint, length, record; then a
  *                  byte of 1, if the subscribes that are not retries are to be refused, or
  *                  a byte of 2 and some groups, if those that fall into one are to be rejected
- *   LEADING        term: send here, and send again whatever has no answer
+ *   LEADING        term, the feed's end, the retry window: send here, and again what has no answer
  *   NOT_LEADING
  *   DONE           the feed's end, then for each of the writer's requests in one entry: id, length,
  *                  and for each write: verdict, position[, anchor, lane]
@@ -21,7 +21,7 @@ import org.nearwatch.core.wire.Format;
  * <p>A request with no writes is a barrier. Anchor and lane follow a subscribe that is in the feed.
  */
 public final class WriteProtocol {
-  public static final Format SERVICE = new Format("feed-write", 5);
+  public static final Format SERVICE = new Format("feed-write", 6);
 
   /** Often enough that a writer gives up a dead link well before its writes time out. */
   public static final long ALIVE_MILLIS = 250;

@@ -55,8 +55,6 @@ public final class GatewayNode implements Node {
   /** Twice as often as the roster changes. */
   private static final long ROSTER_MILLIS = 250;
 
-  private static final String PAUSED = "this gateway has just woken from a pause";
-
   private final Problem logRefusal =
       Problem.busy("too many writes are waiting for the log; nothing was stored");
   private final Loop loop;
@@ -188,11 +186,8 @@ public final class GatewayNode implements Node {
     return refusal;
   }
 
-  /** Why a write or an order whose request began to arrive so long ago is refused, or null. */
-  public @Nullable Problem refusalOfOld(long ageMillis) {
-    return writer.mayBeAbandoned(ageMillis)
-        ? Problem.unavailable(PAUSED + ", in which the request may have waited; nothing was stored")
-        : null;
+  public LateWrites lateWrites() {
+    return new LateWrites(writer);
   }
 
   /** What {@link #write} would refuse for lag just now. Safe on any thread. */
@@ -397,7 +392,7 @@ public final class GatewayNode implements Node {
       return NO_LEADER;
     }
     if (writer.mayBeAbandoned(0)) {
-      return PAUSED;
+      return LateWrites.PAUSED;
     }
     return plans.plan().lanes().isEmpty() ? "the cluster has no plan yet" : null;
   }

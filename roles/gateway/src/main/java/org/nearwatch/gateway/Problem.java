@@ -6,10 +6,16 @@ public final class Problem extends RuntimeException {
   private static final int SHOWN_CHARS = 60;
 
   private final int status;
+  private final long position;
 
   /** Refusals are routine under overload, so a problem has no stack trace. */
   public Problem(int status, String detail) {
+    this(status, detail, 0);
+  }
+
+  Problem(int status, String detail, long position) {
     super(detail, null, false, false);
+    this.position = position;
     this.status = status;
   }
 
@@ -49,6 +55,11 @@ public final class Problem extends RuntimeException {
   /** The HTTP status that goes with it. */
   public int status() {
     return status;
+  }
+
+  /** The feed's end, if the caller needs it for its next try; otherwise 0. */
+  public long position() {
+    return position;
   }
 
   public String detail() {

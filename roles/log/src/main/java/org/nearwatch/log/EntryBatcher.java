@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Setting;
@@ -89,6 +90,7 @@ final class EntryBatcher {
   private final Rules rules;
   private final BooleanSupplier needsSealKey;
   private final BooleanSupplier diskIsFull;
+  private final LongSupplier feedEnd;
   private final Shortfall shortfall;
 
   /** The id of the last request that came over each link. */
@@ -112,7 +114,9 @@ final class EntryBatcher {
       Settings settings,
       BooleanSupplier needsSealKey,
       BooleanSupplier diskIsFull,
+      LongSupplier feedEnd,
       Shortfall shortfall) {
+    this.feedEnd = feedEnd;
     this.shortfall = shortfall;
     this.loop = env.loop();
     this.consensus = consensus;
@@ -211,7 +215,8 @@ final class EntryBatcher {
 
   private void announce(Link link) {
     Reply reply = takesWrites() ? Reply.LEADING : Reply.NOT_LEADING;
-    link.send(new WireWriter().u8(reply.ordinal()).varint(term));
+    WireWriter message = new WireWriter().u8(reply.ordinal()).varint(term);
+    link.send(message.varint(feedEnd.getAsLong()).varint(rules.retryWindow()));
   }
 
   private boolean hasRoom() {

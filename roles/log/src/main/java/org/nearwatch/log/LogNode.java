@@ -87,7 +87,13 @@ public final class LogNode implements Node {
     shortfall = new Shortfall(board, this::appliedPosition);
     gatherer =
         new EntryBatcher(
-            env, consensus, spec.settings(), this::needsSealKey, space::isShort, shortfall);
+            env,
+            consensus,
+            spec.settings(),
+            this::needsSealKey,
+            space::isShort,
+            this::appliedPosition,
+            shortfall);
     copies = new FetchServer(env, keeper, escrow, () -> consensus.leadingTerm() > 0);
     DetourServer.start(env.network(), peers);
     appliedAtMillis = env.loop().nowMillis() - QUIET_MILLIS;

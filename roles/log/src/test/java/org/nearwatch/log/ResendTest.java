@@ -93,6 +93,45 @@ class ResendTest {
     assertThat(outcomes.getLast()).isEqualTo(stored(WINDOW + 3));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriterWhoseClockSleptWithItStoresNothingThatWaitedForIt(boolean readAfterWaking) {
+    loop.every(200, () -> writer.barrier(_ -> {}));
+    world.runFor(1000);
+    List<Outcome> outcomes = new ArrayList<>();
+    Runnable firstTry = () -> writer.append(List.of(post("a")), outcomes::addAll);
+    loop.schedule(1, () -> loop.schedule(readAfterWaking ? 300 : 0, firstTry));
+    world
+        .node(CLIENT)
+        .suspendDuring(
+            () -> {
+              world.runFor(10_000);
+              assertThat(log.append(List.of(post("a")))).containsExactly(stored(1));
+              log.append(posts("p", WINDOW + 1));
+            });
+
+    world.await("the outcome", 5000, () -> !outcomes.isEmpty());
+    world.runFor(2000);
+
+    assertThat(outcomes).containsExactly(new Outcome(UNKNOWN, 0, null));
+    writer.append(List.of(post("b")), outcomes::addAll);
+    world.await("the next", 5000, () -> outcomes.size() == 2);
+    assertThat(outcomes.getLast()).isEqualTo(stored(WINDOW + 3));
+  }
+
+  @Test
+  void aRequestThatWasFirstSeenBeforeAPauseStaysSuspectAfterTheWaking() {
+    world.runFor(1000);
+    long seenAtMillis = loop.nowMillis();
+    world.node(CLIENT).setPaused(true);
+    world.runFor(10_000);
+    world.node(CLIENT).setPaused(false);
+    world.runFor(3000);
+
+    assertThat(writer.mayBeAbandoned(loop.nowMillis() - seenAtMillis)).isTrue();
+    assertThat(writer.mayBeAbandoned(1000)).isFalse();
+  }
+
   private List<Outcome> resend(List<Write> writes, Runnable meanwhile) {
     world.await("a leader", 1000, writer::hasLeader);
     log.addresses().forEach(node -> world.network().delayOneWay(node, CLIENT, 3000));

@@ -1,5 +1,6 @@
 package org.nearwatch.testkit;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
@@ -59,6 +60,15 @@ public final class SimNode {
       process.setPaused(paused);
       world.network().retryAll();
     }
+  }
+
+  /** Freezes the running process meanwhile, like a machine whose steady clock stops with it. */
+  public void suspendDuring(Runnable meanwhile) {
+    SimProcess running = Objects.requireNonNull(process);
+    running.suspend();
+    meanwhile.run();
+    running.resume();
+    world.network().retryAll();
   }
 
   public void jumpWallClock(long byMillis) {

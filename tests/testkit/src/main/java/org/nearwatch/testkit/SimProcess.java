@@ -29,6 +29,8 @@ final class SimProcess implements Loop, Network {
   private boolean paused;
   private boolean ended;
   private long cpuNanos;
+  private long suspendedAtNanos;
+  private long sleptNanos;
 
   SimProcess(SimWorld world, SimNode node) {
     this.world = world;
@@ -47,6 +49,17 @@ final class SimProcess implements Loop, Network {
   void setPaused(boolean value) {
     paused = value;
     execute(() -> {});
+  }
+
+  /** Pauses it, and stops its steady clock. */
+  void suspend() {
+    suspendedAtNanos = world.nowNanos();
+    setPaused(true);
+  }
+
+  void resume() {
+    sleptNanos += world.nowNanos() - suspendedAtNanos;
+    setPaused(false);
   }
 
   void end() {
@@ -76,7 +89,7 @@ final class SimProcess implements Loop, Network {
 
   @Override
   public long nowNanos() {
-    return world.nowNanos();
+    return world.nowNanos() - sleptNanos;
   }
 
   @Override

@@ -291,7 +291,7 @@ public final class HttpFront implements AutoCloseable {
   }
 
   private void report(NodeStatus.Builder status) {
-    if (shared.node().refusalOfOld(0) != null) {
+    if (shared.node().lateWrites().refusal(0) != null) {
       // Or the next write on each would be refused, however much later it came.
       onEachConnection(Connection::retireUnlessStream);
     }

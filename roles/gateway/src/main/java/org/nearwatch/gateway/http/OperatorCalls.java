@@ -158,7 +158,7 @@ final class OperatorCalls {
   private void order(Exchange exchange, Runnable carryOut) {
     exchange.onNode(
         () -> {
-          Problem old = node.refusalOfOld(exchange.ageMillis());
+          Problem old = node.lateWrites().refusal(exchange.ageMillis());
           if (old != null) {
             throw old;
           }

@@ -103,7 +103,7 @@ final class RequestDispatcher {
     }
     exchange.headers.set(ACCESS_CONTROL_ALLOW_METHODS, allowed).set(ACCESS_CONTROL_MAX_AGE, "600");
     exchange.headers.set(
-        ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Content-Type, Last-Event-ID");
+        ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Content-Type, Last-Event-ID, Nearwatch-Seen");
     exchange.answer(204, "text/plain", new byte[0]);
   }
 

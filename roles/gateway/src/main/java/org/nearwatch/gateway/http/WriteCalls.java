@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
+import org.nearwatch.gateway.LateWrites;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
 import org.nearwatch.gateway.access.Caller;
@@ -32,6 +33,8 @@ import org.nearwatch.gateway.json.WriteParser;
 final class WriteCalls {
   /** An event loop's own tools. A parser holds nothing between lines, so its batches share it. */
   private record Desk(WriteParser parser, byte[] piece) {}
+
+  private static final String SEEN = "Nearwatch-Seen";
 
   private static final String IN_DOUBT = "an earlier line is in doubt, so this one was not stored";
 
@@ -54,6 +57,7 @@ final class WriteCalls {
 
   void single(Exchange exchange, Op op) {
     Seal seal = shared.node().seal();
+    long seen = seen(exchange);
     exchange.readBody(
         Limits.WRITE_BYTES,
         WriteParser::tooLong,
@@ -61,17 +65,18 @@ final class WriteCalls {
             body -> {
               Line.Good line = desks.get().parser().parse(op, body.array(), 0, body.size());
               exchange.charge(line.excessBytes(body.size()));
-              store(exchange, line, seal);
+              store(exchange, seen, line, seal);
             }));
   }
 
   void unsubscribe(Exchange exchange, String id) {
     Seal seal = shared.node().seal();
-    store(exchange, Line.unsubscribe(id, seal), seal);
+    store(exchange, LateWrites.UNDATED, Line.unsubscribe(id, seal), seal);
   }
 
   void batch(Exchange exchange, Caller caller) {
     Seal seal = shared.node().seal();
+    long seen = seen(exchange);
     Desk desk = desks.get();
     var parser =
         new BatchParser(
@@ -95,14 +100,21 @@ final class WriteCalls {
 
           @Override
           public void end() {
-            new Batch(exchange, parser.finish(), seal).storeRun();
+            new Batch(exchange, parser.finish(), seal).storeRun(seen);
           }
         });
   }
 
-  private void store(Exchange exchange, Line.Good line, Seal seal) {
+  /** A position that the feed had reached when the request was sent, if its sender names one. */
+  private static long seen(Exchange exchange) {
+    String text = exchange.request.headers().get(SEEN);
+    return text == null ? LateWrites.UNDATED : Query.parse(SEEN, text, 0, Limits.POSITION);
+  }
+
+  private void store(Exchange exchange, long seen, Line.Good line, Seal seal) {
     append(
         exchange,
+        seen,
         List.of(line.write()),
         outcomes -> {
           Outcome outcome = outcomes.getFirst();
@@ -139,7 +151,7 @@ final class WriteCalls {
       lines.clear();
     }
 
-    void storeRun() {
+    void storeRun(long seen) {
       List<Line> run = new ArrayList<>(waiting.size());
       List<Write> writes = new ArrayList<>(waiting.size());
       // The first run has used the batch's room for excess already.
@@ -157,7 +169,7 @@ final class WriteCalls {
         }
       }
       Consumer<Problem> full = out.size() == 0 ? exchange::fail : problem -> answer(run, problem);
-      append(exchange, writes, outcomes -> stored(run, outcomes), full);
+      append(exchange, seen, writes, outcomes -> stored(run, outcomes), full);
     }
 
     private void stored(List<Line> run, List<Outcome> outcomes) {
@@ -172,7 +184,7 @@ final class WriteCalls {
       if (waiting.isEmpty() || outcomes.getLast().status() == Outcome.Status.UNKNOWN) {
         answer(List.of(), Problem.unavailable(IN_DOUBT));
       } else if (!exchange.isAnswered()) {
-        storeRun();
+        storeRun(LateWrites.UNDATED);
       }
     }
 
@@ -199,16 +211,30 @@ final class WriteCalls {
   }
 
   private void append(
-      Exchange exchange, List<Write> writes, Consumer<List<Outcome>> then, Consumer<Problem> full) {
+      Exchange exchange,
+      long seen,
+      List<Write> writes,
+      Consumer<List<Outcome>> then,
+      Consumer<Problem> full) {
     BiConsumer<List<Write>, Consumer<List<Outcome>>> again =
         (asks, done) ->
-            send(exchange, asks, done, _ -> done.accept(Collections.nCopies(asks.size(), UNASKED)));
-    send(exchange, writes, outcomes -> SecondAsks.settle(writes, outcomes, again, then), full);
+            send(
+                exchange,
+                seen,
+                asks,
+                done,
+                _ -> done.accept(Collections.nCopies(asks.size(), UNASKED)));
+    send(
+        exchange, seen, writes, outcomes -> SecondAsks.settle(writes, outcomes, again, then), full);
   }
 
   /** Crosses to the node's loop, and comes back to the connection's with the outcomes. */
   private void send(
-      Exchange exchange, List<Write> writes, Consumer<List<Outcome>> then, Consumer<Problem> full) {
+      Exchange exchange,
+      long seen,
+      List<Write> writes,
+      Consumer<List<Outcome>> then,
+      Consumer<Problem> full) {
     if (writes.isEmpty()) {
       then.accept(List.of());
       return;
@@ -221,7 +247,7 @@ final class WriteCalls {
                 shared.metrics().acknowledged(outcomes, receivedNanos);
                 exchange.onEventLoop(() -> then.accept(outcomes));
               };
-          Problem old = shared.node().refusalOfOld(exchange.ageMillis());
+          Problem old = shared.node().lateWrites().refusal(exchange.ageMillis(), seen);
           Problem busy = old != null ? old : shared.node().write(writes, done);
           if (busy != null) {
             exchange.onEventLoop(() -> full.accept(busy));

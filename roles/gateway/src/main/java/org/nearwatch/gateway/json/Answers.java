@@ -64,6 +64,9 @@ public final class Answers {
     out.raw("{\"type\":\"about:blank\",\"title\":");
     out.string(HttpResponseStatus.valueOf(problem.status()).reasonPhrase());
     out.raw(",\"status\":").number(problem.status());
+    if (problem.position() > 0) {
+      out.raw(",\"position\":").number(problem.position());
+    }
     return out.raw(",\"detail\":").string(problem.detail());
   }
 }

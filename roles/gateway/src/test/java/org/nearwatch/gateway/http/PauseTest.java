@@ -4,12 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.gateway.http.TestCluster.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.UncheckedIOException;
 import java.net.Socket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.Settings;
 
 class PauseTest {
+  private static final String SEEN = "Nearwatch-Seen";
+
   /** What such a connection brings next may have lain in it, unread, all through the pause. */
   @Test
   @Timeout(90)
@@ -26,6 +31,49 @@ class PauseTest {
       String body = "{\"lat\":0,\"lon\":0,\"text\":\"bike\"}";
       await("the end of waking", cluster::isAwake);
       await("a write", () -> isStored(cluster, body));
+    }
+  }
+
+  /** Its caller has left, and its head was read, so closing idle connections does not stop it. */
+  @Test
+  @Timeout(90)
+  void aRequestThatBeganBeforeALongPauseIsRefusedAfterTheWaking() throws Exception {
+    String body = "{\"lat\":0,\"lon\":0,\"text\":\"bike\"}";
+    String head = "POST /v1/posts HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n";
+    try (var cluster = new TestCluster(null, TestCluster.ROOMY);
+        var client = new Client(cluster, null);
+        Socket begun = client.raw(head.formatted(body.length()))) {
+      assertThat(new String(begun.getInputStream().readNBytes(12), UTF_8)).endsWith("100");
+
+      cluster.pauseGateway(5000);
+      await("the end of waking", cluster::isAwake);
+      begun.getOutputStream().write(body.getBytes(UTF_8));
+
+      assertThat(new String(begun.getInputStream().readAllBytes(), UTF_8))
+          .contains("503", "woken from a pause");
+    }
+  }
+
+  @Test
+  @Timeout(90)
+  void aTryThatAProxyHeldUntilItsRetryWasForgottenIsRefused() throws Exception {
+    Settings settings = Settings.DEFAULTS.with(Setting.RETRY_WINDOW_POSITIONS, 1000);
+    String post = "{\"op\":\"post\",\"lat\":0,\"lon\":0,\"text\":\"bike\"}\n";
+    String held = post.replace("}", ",\"id\":\"held\"}");
+    try (var cluster = new TestCluster(null, TestCluster.ROOMY, settings);
+        var client = new Client(cluster, null)) {
+      String seen = Long.toString(client.postAt(0, "car"));
+      client.post("/v1/batch", held, SEEN, seen).expect(200);
+      long end =
+          client.post("/v1/batch", post.repeat(1100)).lines().getLast().get("position").asLong();
+      cluster.skip(5000);
+
+      JsonNode refusal = client.post("/v1/batch", held, SEEN, seen).expect(412).json();
+      client.post("/v1/posts", held.replace("\"op\":\"post\",", ""), SEEN, seen).expect(412);
+
+      assertThat(refusal.get("position").asLong()).isEqualTo(end);
+      assertThat(client.postAt(0, "car", SEEN, Long.toString(end))).isEqualTo(end + 1);
+      assertThat(client.post("/v1/batch", post, SEEN, "soon").expect(400).body()).contains(SEEN);
     }
   }
 

@@ -73,7 +73,11 @@ final class TestCluster implements AutoCloseable {
   private volatile boolean serving;
 
   TestCluster(Keys keys, Capacity capacity) throws IOException {
-    log = new SimLog(world, Settings.DEFAULTS);
+    this(keys, capacity, Settings.DEFAULTS);
+  }
+
+  TestCluster(Keys keys, Capacity capacity, Settings settings) throws IOException {
+    log = new SimLog(world, settings);
     log.awaitReady();
     List<Step> steps = new ArrayList<>();
     for (NodeSpec member : List.of(GATEWAY, MATCHER, LOST, log.specs().getFirst())) {
@@ -155,8 +159,14 @@ final class TestCluster implements AutoCloseable {
     CompletableFuture.runAsync(pause, tasks::add).join();
   }
 
+  /** Lets so many simulated milliseconds pass at once. */
+  void skip(long millis) {
+    CompletableFuture.runAsync(() -> world.runFor(millis), tasks::add).join();
+  }
+
   boolean isAwake() {
-    return CompletableFuture.supplyAsync(() -> node.refusalOfOld(0) == null, tasks::add).join();
+    return CompletableFuture.supplyAsync(() -> node.lateWrites().refusal(0) == null, tasks::add)
+        .join();
   }
 
   void setLogPaused(boolean paused) {

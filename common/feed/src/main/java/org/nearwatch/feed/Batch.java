@@ -1,0 +1,85 @@
+package org.nearwatch.feed;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.feed.Outcome.Status;
+import org.nearwatch.feed.WriteProtocol.Verdict;
+
+/** The writes of one call to a {@link FeedWriter}, and their outcomes so far. */
+final class Batch {
+  /** The groups that take no new subscribe, and what one that falls into them is told. */
+  record Closed(List<Integer> groups, Status status, String reason) {}
+
+  private static final Verdict[] VERDICTS = Verdict.values();
+
+  final List<Write> writes;
+  final @Nullable String refusal;
+  final Closed closed;
+  final long begunMillis;
+  final List<Outcome> outcomes;
+  final Consumer<Batch> done;
+  final long bytes;
+  long end;
+
+  Batch(
+      List<Write> writes,
+      @Nullable String refusal,
+      Closed closed,
+      long begunMillis,
+      Consumer<Batch> done) {
+    this.begunMillis = begunMillis;
+    this.refusal = refusal;
+    this.closed = closed;
+    this.writes = writes;
+    this.done = done;
+    outcomes = new ArrayList<>(writes.size());
+    bytes = writes.stream().mapToLong(Batch::bytesOf).sum();
+  }
+
+  static int bytesOf(Write write) {
+    return Fingerprint.BYTES + 3 + write.record().length;
+  }
+
+  static boolean isSubscribe(Write write) {
+    return Records.kind(write.record(), 0) == Records.SUBSCRIBE;
+  }
+
+  Outcome readOutcome(WireReader in, Write write, boolean resent) {
+    Verdict verdict = in.oneOf(VERDICTS);
+    Status status =
+        switch (verdict) {
+          case STORED -> Status.STORED;
+          case SAME_ATTEMPT -> resent || !write.isKeyed() ? Status.STORED : Status.DUPLICATE;
+          case DUPLICATE -> Status.DUPLICATE;
+          case CONFLICT -> Status.CONFLICT;
+          case REJECTED -> Status.REJECTED;
+          case REFUSED -> Status.REFUSED;
+          case PASSED_OVER -> Status.UNKNOWN;
+        };
+    long at = in.varlong();
+    boolean isPlan = Records.kind(write.record(), 0) == Records.PLAN;
+    if (resent && (status == Status.CONFLICT || (status == Status.REJECTED && !isPlan))) {
+      // Another sending may be on its way still, and would be stored if the key expired or the plan
+      // changed first.
+      return new Outcome(Status.UNKNOWN, 0, null);
+    }
+    if (status == Status.REFUSED && refusal != null) {
+      return new Outcome(status, 0, null, refusal);
+    }
+    if (status == Status.REJECTED && isSubscribe(write) && !closed.groups().isEmpty()) {
+      return new Outcome(closed.status(), 0, null, closed.reason());
+    }
+    if (!verdict.isInFeed() || !isSubscribe(write)) {
+      return new Outcome(status, at, null);
+    }
+    byte[] record = write.record();
+    int latE7 = Records.latE7(record, 0);
+    int lonE7 = Records.lonE7(record, 0);
+    return new Outcome(status, at, new SubscriptionKey(at, latE7, lonE7, in.i32(), in.u16()));
+  }
+}

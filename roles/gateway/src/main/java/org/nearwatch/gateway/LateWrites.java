@@ -1,0 +1,45 @@
+package org.nearwatch.gateway;
+
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.feed.FeedEnd;
+import org.nearwatch.feed.FeedWriter;
+
+/**
+ * Refuses a request that may have been held up for so long that its caller has stored it by another
+ * way, and the log has forgotten that. Confined to the node's loop.
+ */
+public final class LateWrites {
+  /** In place of a position that the caller has seen, if it names none. */
+  public static final long UNDATED = -1;
+
+  static final String PAUSED = "this gateway has just woken from a pause";
+
+  private final FeedWriter writer;
+
+  LateWrites(FeedWriter writer) {
+    this.writer = writer;
+  }
+
+  /** Why a write or an order whose request began to arrive so long ago is refused, or null. */
+  public @Nullable Problem refusal(long ageMillis) {
+    return writer.mayBeAbandoned(ageMillis)
+        ? Problem.unavailable(PAUSED + ", in which the request may have waited; nothing was stored")
+        : null;
+  }
+
+  /** The same, for a write that was sent when the feed had reached {@code seen} at least. */
+  public @Nullable Problem refusal(long ageMillis, long seen) {
+    FeedEnd end = writer.feedEnd();
+    Problem paused = refusal(ageMillis);
+    if (paused != null || seen == UNDATED) {
+      return paused;
+    }
+    if (!end.isKnown()) {
+      return Problem.unavailable(GatewayNode.NO_LEADER + "; nothing was stored");
+    }
+    String detail =
+        "the feed is far past Nearwatch-Seen, so this try may have been held up; nothing was"
+            + " stored. If it is still wanted, send it again with the position given here";
+    return end.isLongAfter(seen) ? new Problem(412, detail, end.position()) : null;
+  }
+}
