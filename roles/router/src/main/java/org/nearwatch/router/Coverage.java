@@ -118,6 +118,9 @@ final class Coverage {
     for (IntIterator groups = unsettled.iterator(); groups.hasNext(); ) {
       int group = groups.nextInt();
       boolean kept = sources.choose(group);
+      if (table.restsAhead(group, foremostTick(group))) {
+        continue;
+      }
       long read = table.readThrough(group);
       oldest = read < 0 ? oldest : Math.min(oldest, read);
       complete &= read >= outline.position();
@@ -134,6 +137,14 @@ final class Coverage {
     }
     outline.passFrom(oldest);
     return complete;
+  }
+
+  private long foremostTick(int group) {
+    long tick = 0;
+    for (Holder holder : sources.holders(group)) {
+      tick = Math.max(tick, holder.tick);
+    }
+    return tick;
   }
 
   /** Tells whoever may stand at a position that the log cannot go on from there. */

@@ -14,7 +14,8 @@ import org.nearwatch.feed.FeedReader;
  * the subscribes and the changes of plan.
  *
  * <p>One reader follows the newest ticks. When a summary or a copy is older than that reader, a
- * second one makes a <em>pass</em> from there to the newest tick.
+ * second one makes a <em>pass</em> from there to the newest tick. A summary leaves a pass when it
+ * is too far ahead of its copies, and causes another when they have come nearer.
  */
 final class Outline {
   /** Several minutes of a busy feed, which is longer than a copy goes without a checkpoint. */
@@ -103,10 +104,15 @@ final class Outline {
 
   private final class Reader implements FeedReader.Listener {
     final FeedReader feed;
+
+    /** Every stop from its start on was known already, so it serves only summaries. */
+    final boolean repeats;
+
     long position;
 
     Reader(long after) {
       position = after;
+      repeats = byPosition.containsKey(after);
       feed = FeedReader.ofOutlines(env, logs, after, this);
     }
 
@@ -133,6 +139,11 @@ final class Outline {
         listener.onNewest(tick);
       } else if (position >= head.position) {
         endPass();
+      } else {
+        table.restAfter(tick, RouterHeap.OWN.readAheadBytes());
+        if (repeats && !table.readsAnyOf(position, head.position)) {
+          endPass();
+        }
       }
     }
 

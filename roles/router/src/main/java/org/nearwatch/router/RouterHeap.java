@@ -27,6 +27,11 @@ record RouterHeap(long bytes) {
     return (int) Long.highestOneBit(Math.min(Integer.MAX_VALUE, bytes / 16 / 32));
   }
 
+  /** For the keywords that passes have read ahead of the copies, at what they will cost. */
+  long readAheadBytes() {
+    return bytes / 16;
+  }
+
   /** Unsent messages lie outside the heap, where the JVM allows as much again. */
   long unsentBytes() {
     return Math.min(64 << 20, bytes / 4);

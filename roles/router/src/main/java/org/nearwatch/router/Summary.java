@@ -35,6 +35,9 @@ final class Summary {
   /** It knows of each of the group's subscribes through here. */
   long readThrough;
 
+  /** The number of the last tick that it read before it was told to {@link #rest}. */
+  long restsAtTick;
+
   /** Where the group was split or merged, if the feed has been read that far. */
   long retiredAt = Long.MAX_VALUE;
 
@@ -58,6 +61,9 @@ final class Summary {
   /** How many widenings were left when the old ones were last cleared out. */
   private int widenedAtKept;
 
+  /** It reads no more of the feed while more keywords than this wait. */
+  private int mostArrivals = Integer.MAX_VALUE;
+
   Summary(BoxTable table, Phrases phrases, int slot, long stamp) {
     this.table = table;
     this.phrases = phrases;
@@ -73,6 +79,32 @@ final class Summary {
     } else {
       learnPhrase(term, phrase);
     }
+  }
+
+  /** Whether it takes the tick that follows one of these positions. */
+  boolean readsOnFrom(long previous, long start) {
+    return (readThrough == previous || readThrough == start) && !isResting();
+  }
+
+  /** Stops reading the feed until half of the waiting keywords have gone. */
+  void rest(long tick) {
+    restsAtTick = tick;
+    mostArrivals = arrivals.size() / 2;
+  }
+
+  boolean isResting() {
+    return mostArrivals < Integer.MAX_VALUE;
+  }
+
+  long waitingBytes() {
+    return arrivals.size() == 0 ? 0 : arrivals.bytes();
+  }
+
+  private byte @Nullable [] removeArrival() {
+    if (arrivals.size() - 1 <= mostArrivals) {
+      mostArrivals = Integer.MAX_VALUE;
+    }
+    return arrivals.removeFirst();
   }
 
   /** Whether a tick that ends here can be routed for the group, with no more widening. */
@@ -96,7 +128,7 @@ final class Summary {
       if (widenedAt.put(term, arrivals.firstPosition()) == 0) {
         table.put(slot, term, Box.EVERYWHERE);
       }
-      learnPhrase(term, arrivals.removeFirst());
+      learnPhrase(term, removeArrival());
     }
   }
 
@@ -140,7 +172,7 @@ final class Summary {
     stamp = newStamp;
     while (arrivals.hasAnyThrough(stamp)) {
       int term = arrivals.firstTerm();
-      learnPhrase(term, arrivals.removeFirst());
+      learnPhrase(term, removeArrival());
     }
   }
 

@@ -165,7 +165,7 @@ public final class SummaryTable {
     List<Step> steps = tick.isPlan() ? PlanChange.of(tick).steps() : List.of();
     for (var entry : Int2ObjectMaps.fastIterable(byGroup)) {
       Summary summary = entry.getValue();
-      if (summary.readThrough == previous || summary.readThrough == start) {
+      if (summary.readsOnFrom(previous, start)) {
         summary.readThrough = tick.endPosition();
       }
       // A summary may have been taken at the very tick that retires its group.
@@ -177,13 +177,47 @@ public final class SummaryTable {
     steps.forEach(step -> bequeath(step, tick.endPosition()));
   }
 
+  /**
+   * Bounds the keywords that wait for copies which are far behind. While they take more than {@code
+   * mostBytes}, each summary that has just read this tick <em>rests</em> if it has more than its
+   * share. No group can take another's share, so every copy can go on.
+   */
+  void restAfter(Tick tick, long mostBytes) {
+    if (byGroup.values().stream().mapToLong(Summary::waitingBytes).sum() > mostBytes) {
+      for (Summary summary : byGroup.values()) {
+        if (summary.readsOnFrom(tick.endPosition(), tick.endPosition())
+            && summary.waitingBytes() > mostBytes / byGroup.size()) {
+          summary.rest(tick.number());
+        }
+      }
+    }
+  }
+
+  /**
+   * Whether the group's summary rests, and is still ahead of a copy at this tick. If the copy has
+   * caught up with it through other routers, this ends the rest.
+   */
+  boolean restsAhead(int group, long tick) {
+    Summary summary = byGroup.get(group);
+    if (summary != null && summary.isResting() && tick >= summary.restsAtTick) {
+      summary.widenThrough(summary.readThrough);
+    }
+    return summary != null && summary.isResting();
+  }
+
+  /** Whether any summary would read on from a position in this range. */
+  boolean readsAnyOf(long from, long to) {
+    return byGroup.values().stream()
+        .anyMatch(each -> each.readThrough >= from && each.readThrough < to && !each.isResting());
+  }
+
   private static boolean retires(List<Step> steps, int group) {
     return !steps.isEmpty() && steps.stream().anyMatch(step -> step.retires(group));
   }
 
   private void arrive(long previous, long start, long position, byte[] data, int at) {
     Summary summary = byGroup.get(Records.group(data, at));
-    if (summary != null && (summary.readThrough == previous || summary.readThrough == start)) {
+    if (summary != null && summary.readsOnFrom(previous, start)) {
       int last = Records.wordsTo(data, at);
       for (int from = Records.wordsFrom(data, at), to; from < last; from = to + 1) {
         to = Terms.fieldEnd(data, from, last);
