@@ -44,8 +44,8 @@ public final class GatewayNode implements Node {
   /** In place of a least position: past every write acknowledged and every position shown. */
   public static final long NEWEST = -1;
 
-  /** How long a read may take before it is given up. */
-  static final long PATIENCE_MILLIS = 5000;
+  /** How long a read or a batch may take. Clients take a gateway for dead at twice this. */
+  public static final long PATIENCE_MILLIS = 5000;
 
   static final String NO_LEADER = "the log has no leader just now";
 
@@ -150,6 +150,12 @@ public final class GatewayNode implements Node {
    * @return null, or why they are refused, with nothing stored and no callback to come
    */
   public @Nullable Problem write(List<Write> writes, Consumer<List<Outcome>> done) {
+    return write(writes, 0, done);
+  }
+
+  /** The same, for a part of a request that has taken so long already. */
+  public @Nullable Problem write(
+      List<Write> writes, long takenMillis, Consumer<List<Outcome>> done) {
     int posts = count(writes, Records.POST);
     if (plans.plan().lanes().isEmpty() && posts < writes.size()) {
       // Whole, or its posts would stand before the subscribes that its sender must try again.
@@ -180,6 +186,7 @@ public final class GatewayNode implements Node {
     if (refusal == null) {
       longPosts.send(
           writes,
+          takenMillis,
           (piece, answered) -> send(piece, noRoom, answered),
           admits ? room.charge(price, writer::position, done) : done);
     }

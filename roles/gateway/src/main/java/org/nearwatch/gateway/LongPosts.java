@@ -45,9 +45,6 @@ final class LongPosts {
   /** About one request to the log. */
   private static final int PIECE_BYTES = 512 << 10;
 
-  /** After this a batch waits no more. Clients take a gateway for dead at twice this. */
-  private static final int MOST_WAIT_MILLIS = 5000;
-
   /** Sends writes to the log. */
   interface Log {
     void append(List<Write> writes, Consumer<List<Outcome>> done);
@@ -147,12 +144,16 @@ final class LongPosts {
     return (double) unmatched < LEAST_WINDOW_BYTES + WINDOW_SECONDS * perSecond + stalledBytes;
   }
 
-  /** Sends writes that have not been refused, in their order, and gives an outcome for each. */
-  void send(List<Write> writes, Log log, Consumer<List<Outcome>> done) {
+  /**
+   * Sends writes that have not been refused, in their order, and gives an outcome for each. They
+   * wait for room only until their request has used its time, of which {@code takenMillis} are
+   * gone.
+   */
+  void send(List<Write> writes, long takenMillis, Log log, Consumer<List<Outcome>> done) {
     if (excessBytes(writes) == 0) {
       log.append(writes, done);
     } else {
-      sendPiece(new Batch(writes, log, done, new ArrayList<>(), reviewedAtMillis));
+      sendPiece(new Batch(writes, log, done, new ArrayList<>(), reviewedAtMillis - takenMillis));
     }
   }
 
@@ -162,7 +163,7 @@ final class LongPosts {
       long waitedMillis = reviewedAtMillis - batch.beganAtMillis();
       if (mayBeAbandoned.test(waitedMillis)) {
         end(batch, new Outcome(Status.UNKNOWN, 0, null));
-      } else if (hasRoom() || waitedMillis >= MOST_WAIT_MILLIS) {
+      } else if (hasRoom() || waitedMillis >= GatewayNode.PATIENCE_MILLIS) {
         sendPiece(batch);
       } else {
         waiting.add(batch);

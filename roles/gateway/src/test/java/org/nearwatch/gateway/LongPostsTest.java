@@ -77,12 +77,19 @@ class LongPostsTest {
   }
 
   @Test
+  void aLaterRunOfABatchWaitsOnlyForWhatIsLeftOfItsTime() {
+    pace.send(Collections.nCopies(1000, LONG), 4500, this::append, outcomes::addAll);
+    run(1, 0, 1);
+    assertThat(outcomes).hasSize(1000);
+  }
+
+  @Test
   void aRetryOfStoredPostsDoesNotWaitForAFeedThatRests() {
     Outcome duplicate = new Outcome(Status.DUPLICATE, 1, null);
     LongPosts.Log log =
         (writes, done) ->
             answers.add(() -> done.accept(Collections.nCopies(writes.size(), duplicate)));
-    pace.send(Collections.nCopies(1000, LONG), log, outcomes::addAll);
+    pace.send(Collections.nCopies(1000, LONG), 0, log, outcomes::addAll);
     run(1, 0, 0);
     assertThat(outcomes).hasSize(1000);
   }
@@ -128,7 +135,7 @@ class LongPostsTest {
   private void offer(int posts) {
     List<Write> writes = Collections.nCopies(posts, LONG);
     if (pace.refusal(LongPosts.excessBytes(writes)) == null) {
-      pace.send(writes, this::append, outcomes::addAll);
+      pace.send(writes, 0, this::append, outcomes::addAll);
     } else {
       refused++;
     }

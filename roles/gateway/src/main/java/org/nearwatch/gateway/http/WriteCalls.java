@@ -7,16 +7,13 @@ import io.netty.util.concurrent.FastThreadLocal;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
-import org.nearwatch.gateway.LateWrites;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
 import org.nearwatch.gateway.access.Caller;
@@ -34,11 +31,7 @@ final class WriteCalls {
   /** An event loop's own tools. A parser holds nothing between lines, so its batches share it. */
   private record Desk(WriteParser parser, byte[] piece) {}
 
-  private static final String SEEN = "Nearwatch-Seen";
-
   private static final String IN_DOUBT = "an earlier line is in doubt, so this one was not stored";
-
-  private static final Outcome UNASKED = new Outcome(Outcome.Status.UNKNOWN, 0, null);
 
   private final Shared shared;
   private final FastThreadLocal<Desk> desks;
@@ -57,7 +50,7 @@ final class WriteCalls {
 
   void single(Exchange exchange, Op op) {
     Seal seal = shared.node().seal();
-    long seen = seen(exchange);
+    var sender = new WriteSender(shared, exchange);
     exchange.readBody(
         Limits.WRITE_BYTES,
         WriteParser::tooLong,
@@ -65,18 +58,18 @@ final class WriteCalls {
             body -> {
               Line.Good line = desks.get().parser().parse(op, body.array(), 0, body.size());
               exchange.charge(line.excessBytes(body.size()));
-              store(exchange, seen, line, seal);
+              store(exchange, sender, line, seal);
             }));
   }
 
   void unsubscribe(Exchange exchange, String id) {
     Seal seal = shared.node().seal();
-    store(exchange, LateWrites.UNDATED, Line.unsubscribe(id, seal), seal);
+    store(exchange, new WriteSender(shared, exchange), Line.unsubscribe(id, seal), seal);
   }
 
   void batch(Exchange exchange, Caller caller) {
     Seal seal = shared.node().seal();
-    long seen = seen(exchange);
+    var sender = new WriteSender(shared, exchange);
     Desk desk = desks.get();
     var parser =
         new BatchParser(
@@ -100,21 +93,13 @@ final class WriteCalls {
 
           @Override
           public void end() {
-            new Batch(exchange, parser.finish(), seal).storeRun(seen);
+            new Batch(exchange, sender, parser.finish(), seal).storeRun();
           }
         });
   }
 
-  /** A position that the feed had reached when the request was sent, if its sender names one. */
-  private static long seen(Exchange exchange) {
-    String text = exchange.request.headers().get(SEEN);
-    return text == null ? LateWrites.UNDATED : Query.parse(SEEN, text, 0, Limits.POSITION);
-  }
-
-  private void store(Exchange exchange, long seen, Line.Good line, Seal seal) {
-    append(
-        exchange,
-        seen,
+  private void store(Exchange exchange, WriteSender sender, Line.Good line, Seal seal) {
+    sender.append(
         List.of(line.write()),
         outcomes -> {
           Outcome outcome = outcomes.getFirst();
@@ -140,18 +125,20 @@ final class WriteCalls {
    */
   private final class Batch {
     private final Exchange exchange;
+    private final WriteSender sender;
     private final Queue<Line> waiting;
     private final Seal seal;
     private final JsonOut out = new JsonOut();
 
-    Batch(Exchange exchange, List<Line> lines, Seal seal) {
+    Batch(Exchange exchange, WriteSender sender, List<Line> lines, Seal seal) {
+      this.sender = sender;
       this.exchange = exchange;
       this.waiting = new ArrayDeque<>(lines);
       this.seal = seal;
       lines.clear();
     }
 
-    void storeRun(long seen) {
+    void storeRun() {
       List<Line> run = new ArrayList<>(waiting.size());
       List<Write> writes = new ArrayList<>(waiting.size());
       // The first run has used the batch's room for excess already.
@@ -169,7 +156,7 @@ final class WriteCalls {
         }
       }
       Consumer<Problem> full = out.size() == 0 ? exchange::fail : problem -> answer(run, problem);
-      append(exchange, seen, writes, outcomes -> stored(run, outcomes), full);
+      sender.append(writes, outcomes -> stored(run, outcomes), full);
     }
 
     private void stored(List<Line> run, List<Outcome> outcomes) {
@@ -184,7 +171,7 @@ final class WriteCalls {
       if (waiting.isEmpty() || outcomes.getLast().status() == Outcome.Status.UNKNOWN) {
         answer(List.of(), Problem.unavailable(IN_DOUBT));
       } else if (!exchange.isAnswered()) {
-        storeRun(LateWrites.UNDATED);
+        storeRun();
       }
     }
 
@@ -208,50 +195,5 @@ final class WriteCalls {
   private void error(JsonOut out, Problem problem, boolean singly) {
     shared.metrics().lineRefused(problem.status());
     Answers.failedLine(out, problem, singly);
-  }
-
-  private void append(
-      Exchange exchange,
-      long seen,
-      List<Write> writes,
-      Consumer<List<Outcome>> then,
-      Consumer<Problem> full) {
-    BiConsumer<List<Write>, Consumer<List<Outcome>>> again =
-        (asks, done) ->
-            send(
-                exchange,
-                seen,
-                asks,
-                done,
-                _ -> done.accept(Collections.nCopies(asks.size(), UNASKED)));
-    send(
-        exchange, seen, writes, outcomes -> SecondAsks.settle(writes, outcomes, again, then), full);
-  }
-
-  /** Crosses to the node's loop, and comes back to the connection's with the outcomes. */
-  private void send(
-      Exchange exchange,
-      long seen,
-      List<Write> writes,
-      Consumer<List<Outcome>> then,
-      Consumer<Problem> full) {
-    if (writes.isEmpty()) {
-      then.accept(List.of());
-      return;
-    }
-    long receivedNanos = System.nanoTime();
-    exchange.onNode(
-        () -> {
-          Consumer<List<Outcome>> done =
-              outcomes -> {
-                shared.metrics().acknowledged(outcomes, receivedNanos);
-                exchange.onEventLoop(() -> then.accept(outcomes));
-              };
-          Problem old = shared.node().lateWrites().refusal(exchange.ageMillis(), seen);
-          Problem busy = old != null ? old : shared.node().write(writes, done);
-          if (busy != null) {
-            exchange.onEventLoop(() -> full.accept(busy));
-          }
-        });
   }
 }

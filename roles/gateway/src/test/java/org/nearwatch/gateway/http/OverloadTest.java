@@ -123,6 +123,25 @@ class OverloadTest {
         .doesNotHaveDuplicates();
   }
 
+  /** Its 20 runs would take over 10 s. */
+  @Test
+  void aBatchThatSwellsIsAnsweredInTimeWithItsLastLinesRefused() throws Exception {
+    start(TestCluster.ROOMY);
+    cluster.delayAnswersOfLog(600);
+    String line = "{\"op\":\"post\",\"lat\":0,\"lon\":0,\"text\":\"" + "ﷺ".repeat(1900) + "\"}\n";
+
+    var answers = client.post("/v1/batch", line.repeat(400)).lines();
+
+    int stored = (int) answers.stream().takeWhile(answer -> answer.has("position")).count();
+    assertThat(answers).hasSize(400);
+    assertThat(stored).isBetween(1, 200);
+    assertThat(answers.subList(stored, 400))
+        .allMatch(answer -> answer.at("/error/status").asInt() == 429)
+        .allMatch(answer -> answer.at("/error/detail").asText().contains("used its 5 s"));
+    assertThat(client.postAt(0, "next"))
+        .isEqualTo(answers.get(stored - 1).get("position").asLong() + 1);
+  }
+
   @Test
   void aConnectionPastTheLimitIsToldSoAndAnEventSourceToReturn() throws Exception {
     start(new Capacity(1, 1 << 20, 1 << 20));

@@ -39,10 +39,10 @@ class PauseTest {
   @Timeout(90)
   void aRequestThatBeganBeforeALongPauseIsRefusedAfterTheWaking() throws Exception {
     String body = "{\"lat\":0,\"lon\":0,\"text\":\"bike\"}";
-    String head = "POST /v1/posts HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n";
+    String head = "POST /v1/posts HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: ";
     try (var cluster = new TestCluster(null, TestCluster.ROOMY);
         var client = new Client(cluster, null);
-        Socket begun = client.raw(head.formatted(body.length()))) {
+        Socket begun = client.raw(head + body.length() + "\r\n\r\n")) {
       assertThat(new String(begun.getInputStream().readNBytes(12), UTF_8)).endsWith("100");
 
       cluster.pauseGateway(5000);

@@ -169,6 +169,14 @@ final class TestCluster implements AutoCloseable {
         .join();
   }
 
+  void delayAnswersOfLog(long millis) {
+    Runnable delay =
+        () ->
+            log.addresses()
+                .forEach(each -> world.network().delayOneWay(each, GATEWAY.address(), millis));
+    CompletableFuture.runAsync(delay, tasks::add).join();
+  }
+
   void setLogPaused(boolean paused) {
     Runnable action = () -> log.addresses().forEach(log -> world.node(log).setPaused(paused));
     CompletableFuture.runAsync(action, tasks::add).join();

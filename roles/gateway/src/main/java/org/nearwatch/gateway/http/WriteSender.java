@@ -1,0 +1,97 @@
+package org.nearwatch.gateway.http;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.Write;
+import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.gateway.LateWrites;
+import org.nearwatch.gateway.Problem;
+import org.nearwatch.gateway.json.Limits;
+
+/**
+ * Takes one request's writes to the node's loop, in one run or in several, and brings the outcomes
+ * back to the connection's. All runs share the time that a request may take.
+ */
+final class WriteSender {
+  private static final String SEEN = "Nearwatch-Seen";
+  private static final Outcome UNASKED = new Outcome(Outcome.Status.UNKNOWN, 0, null);
+  private static final String OUT_OF_TIME =
+      "the batch has used its %d s, so this line was not stored; send the refused lines again"
+          .formatted(GatewayNode.PATIENCE_MILLIS / 1000);
+
+  private final Shared shared;
+  private final GatewayNode node;
+  private final Exchange exchange;
+
+  /** A position that the feed had reached when the request was sent, if its sender names one. */
+  private final long seen;
+
+  /** When the first run came to the node's loop, to which this is confined. */
+  private @Nullable Long beganMillis;
+
+  WriteSender(Shared shared, Exchange exchange) {
+    this.shared = shared;
+    this.exchange = exchange;
+    node = shared.node();
+    String text = exchange.request.headers().get(SEEN);
+    seen = text == null ? LateWrites.UNDATED : Query.parse(SEEN, text, 0, Limits.POSITION);
+  }
+
+  /** Stores a run, or tells {@code refused} why none of it was stored. */
+  void append(List<Write> writes, Consumer<List<Outcome>> then, Consumer<Problem> refused) {
+    BiConsumer<List<Write>, Consumer<List<Outcome>>> again =
+        (asks, done) ->
+            send(
+                asks,
+                /* isRun= */ false,
+                done,
+                _ -> done.accept(Collections.nCopies(asks.size(), UNASKED)));
+    send(
+        writes,
+        /* isRun= */ true,
+        outcomes -> SecondAsks.settle(writes, outcomes, again, then),
+        refused);
+  }
+
+  private void send(
+      List<Write> writes, boolean isRun, Consumer<List<Outcome>> then, Consumer<Problem> refused) {
+    if (writes.isEmpty()) {
+      then.accept(List.of());
+      return;
+    }
+    long receivedNanos = System.nanoTime();
+    Consumer<List<Outcome>> done =
+        outcomes -> {
+          shared.metrics().acknowledged(outcomes, receivedNanos);
+          exchange.onEventLoop(() -> then.accept(outcomes));
+        };
+    exchange.onNode(
+        () -> {
+          Problem problem = write(writes, isRun, done);
+          if (problem != null) {
+            exchange.onEventLoop(() -> refused.accept(problem));
+          }
+        });
+  }
+
+  private @Nullable Problem write(List<Write> writes, boolean isRun, Consumer<List<Outcome>> done) {
+    long now = node.loop().nowMillis();
+    long dated = LateWrites.UNDATED;
+    if (beganMillis == null) {
+      beganMillis = now;
+      dated = seen;
+    }
+    long takenMillis = now - beganMillis;
+    Problem late = node.lateWrites().refusal(exchange.ageMillis(), dated);
+    if (late != null) {
+      return late;
+    }
+    return isRun && takenMillis >= GatewayNode.PATIENCE_MILLIS
+        ? Problem.busy(OUT_OF_TIME)
+        : node.write(writes, takenMillis, done);
+  }
+}
