@@ -14,5 +14,4 @@ ticks give way to the table, and the queue is sized by the heap. The same load i
 
 **Cost.** A router with a large table keeps fewer ticks. In `bench routing`, the 41 million boxes of 40 million modelled subscriptions count as 680 MB and hold 684 MB. The advised 4 GiB machine has room for 1,400 MB.
 
-**Left.** Splits add boxes with no subscribe to refuse. The other half of the heap is the only slack for that. So it is, by reading, for the keywords that wait while old copies replay: 16 to 32 bytes for each
-keyword that was subscribed since their checkpoints, even if it has ended. That matters only for a small router, when all holders are rebuilt from a long feed of churn.
+**Left.** Splits add boxes with no subscribe to refuse. The other half of the heap is the only slack for that. The keywords that wait while old copies replay are [bounded now](bug-replay-fills-router.md).
