@@ -1,5 +1,7 @@
 package org.nearwatch.words;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
 
 /** A growing array of words, and the ways to step through one. */
@@ -49,7 +51,24 @@ final class Buffer {
     return at;
   }
 
-  private static boolean isGap(byte b) {
+  /** Whether this byte belongs to a digit of any script. */
+  static boolean isDigitAt(byte[] words, int inside) {
+    if (words[inside] >= 0) {
+      return Words.isDigit(words[inside]);
+    }
+    int at = inside;
+    while (!startsCharacter(words[at])) {
+      at--;
+    }
+    int length = Integer.numberOfLeadingZeros(~words[at] << 24);
+    return Character.isDigit(new String(words, at, length, UTF_8).codePointAt(0));
+  }
+
+  static boolean startsCharacter(byte b) {
+    return (b & 0xc0) != 0x80;
+  }
+
+  static boolean isGap(byte b) {
     return b == ' ' || b == '\n';
   }
 }

@@ -3,10 +3,12 @@ package org.nearwatch.words;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * closed up, and with a letter between two numbers on and off the second.
  */
 public final class KeywordSpellings {
-  /** Enough for six words with three hyphens and a size. A record has room for so many. */
+  /** Enough for three hyphens and a size. A record has room for so many. */
   static final int MOST = 16;
 
   private static final Pattern LETTER_BETWEEN_NUMBERS = Pattern.compile("(?<=\\d [a-z]) ?(?=\\d)");
@@ -29,41 +31,27 @@ public final class KeywordSpellings {
       return null;
     }
     List<String> all = new ArrayList<>();
-    int end = -1;
-    int joint = 0;
-    for (String typed : keywords.toString().lines().toList()) {
-      end += 1 + typed.getBytes(UTF_8).length;
-      List<Integer> gaps = new ArrayList<>();
-      for (; joint < keywords.joints() && keywords.joint(joint) < end; joint++) {
-        gaps.add(keywords.joint(joint) - end);
-      }
-      all.addAll(ofOne(typed, gaps));
+    for (Reading keyword : keywords.reading().fields()) {
+      all.addAll(ofOne(keyword));
     }
     String stored = String.join("\n", all);
     return stored.equals(keywords.toString()) ? null : stored.getBytes(UTF_8);
   }
 
-  /** The joints are offsets in bytes from the keyword's end. */
-  private static List<String> ofOne(String typed, List<Integer> joints) {
-    String plain = PlainSpelling.of(typed);
+  private static List<String> ofOne(Reading typed) {
+    String plain = closedUp(typed, _ -> false);
     List<String> spellings = new ArrayList<>(List.of(plain));
-    add(spellings, closedUp(typed, joints));
+    add(spellings, closedUp(typed, _ -> true));
     // A post's stretch may be too short for it, so it must also be found in the words as typed.
-    if (outgrowsAStretch(plain)) {
-      add(spellings, typed);
+    if (plain.chars().filter(c -> c == ' ').count() > Stretches.LEAST_WORDS) {
+      add(spellings, new String(typed.words, 0, typed.length, UTF_8));
     }
-    if (outgrowsAStretch(typed)) {
+    // Only ligatures make a keyword so long, and then all its spellings would not fit a record.
+    if (Stretches.leastTyped(typed.words, 0, typed.length) > Stretches.REACH) {
       return spellings;
     }
-    for (int mix = 1; joints.size() <= Spellings.MIXED_JOINTS && mix < 1 << joints.size(); mix++) {
-      List<Integer> some = new ArrayList<>();
-      for (int i = 0; i < joints.size(); i++) {
-        if ((mix >> i & 1) != 0) {
-          some.add(joints.get(i));
-        }
-      }
-      add(spellings, closedUp(typed, some));
-    }
+    addMixes(typed.partedAt(typed.where(at -> Sizes.isPartedAt(typed, at))), spellings);
+    addMixes(typed, spellings);
     for (int i = 0; i < spellings.size(); i++) {
       String one = spellings.get(i);
       for (Matcher gap = LETTER_BETWEEN_NUMBERS.matcher(one); gap.find(); ) {
@@ -71,28 +59,29 @@ public final class KeywordSpellings {
         add(spellings, one.substring(0, gap.start()) + other + one.substring(gap.end()));
       }
     }
-    if (outgrowsAStretch(plain)) {
-      partlyPlain(typed).forEach(spelling -> add(spellings, spelling));
-    }
     return spellings;
   }
 
-  private static boolean outgrowsAStretch(String words) {
-    return words.chars().filter(c -> c == ' ').count() > Spellings.CONTEXT_WORDS;
-  }
-
-  /** Up to {@link #MOST} ways to leave each word as typed or spell it plainly. */
-  private static List<String> partlyPlain(String typed) {
-    List<String> ways = List.of("");
-    for (String word : typed.split(" ", -1)) {
-      List<String> forms = Stream.of(word, PlainSpelling.of(word)).distinct().toList();
-      ways =
-          ways.stream()
-              .flatMap(start -> forms.stream().map(form -> start + " " + form))
-              .limit(MOST)
-              .toList();
+  /** If the joints are too many to mix, those of models' letters open and close as one. */
+  private static void addMixes(Reading keyword, List<String> spellings) {
+    int count = keyword.joints.length;
+    int[] apart =
+        IntStream.range(0, count)
+            .filter(
+                i ->
+                    count <= Spellings.MIXED_JOINTS
+                        || !Sizes.isAfterModelLetter(keyword, keyword.joints[i]))
+            .toArray();
+    int bits = apart.length <= Spellings.MIXED_JOINTS ? apart.length : 0;
+    for (int mix = 0; mix < 2 << bits; mix++) {
+      int closed = mix;
+      IntPredicate isClosed =
+          joint -> {
+            int bit = Arrays.binarySearch(apart, 0, bits, joint);
+            return (closed >> (bit < 0 ? bits : bit) & 1) != 0;
+          };
+      add(spellings, closedUp(keyword, isClosed));
     }
-    return ways.stream().map(way -> way.substring(1)).toList();
   }
 
   private static void add(List<String> spellings, String spelling) {
@@ -101,14 +90,9 @@ public final class KeywordSpellings {
     }
   }
 
-  private static String closedUp(String typed, List<Integer> joints) {
-    byte[] bytes = typed.getBytes(UTF_8);
+  private static String closedUp(Reading keyword, IntPredicate isClosed) {
     var closed = new Buffer();
-    for (int at = 0; at < bytes.length; at++) {
-      if (!joints.contains(at - bytes.length)) {
-        closed.add(bytes[at]);
-      }
-    }
+    keyword.closeUp(isClosed, closed);
     return PlainSpelling.of(new String(closed.toBytes(), UTF_8));
   }
 }

@@ -113,12 +113,19 @@ final class PlainSpelling {
   }
 
   /** In a word, a full stop or a comma always stands between digits. */
-  private static int partEnd(byte[] word, int from, int to, boolean isNumber) {
+  static int partEnd(byte[] word, int from, int to, boolean isNumber) {
     int at = from;
     while (at < to && isNumber == (Words.isDigit(word[at]) || word[at] == '.' || word[at] == ',')) {
       at++;
     }
     return at;
+  }
+
+  /** Whether the number that starts here has decimals after a comma. */
+  static boolean isDecimal(byte[] word, int from, int limit) {
+    int to = partEnd(word, from, limit, true);
+    return DECIMAL.matcher(new String(word, from, to - from, US_ASCII)).matches()
+        && !isList(word, from, to, limit, false);
   }
 
   /** A model's number, such as that of "ps5", has no decimals. */

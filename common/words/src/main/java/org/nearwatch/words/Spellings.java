@@ -1,10 +1,9 @@
 package org.nearwatch.words;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import java.util.HashSet;
-import java.util.Set;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,17 +11,10 @@ import org.jspecify.annotations.Nullable;
  * thread.
  *
  * <p>A post keeps its words as typed, which the keywords stored by earlier versions need. After
- * them it gets further fields: each stretch that reads otherwise in its {@link PlainSpelling}, or
- * with some of its hyphens closed up.
+ * them it gets further fields: the {@link Stretches} that read otherwise in their {@link
+ * PlainSpelling}, with some of their hyphens closed up, or as {@link Sizes} and models.
  */
 public final class Spellings {
-  /**
-   * A stretch takes so many words on each side, so a keyword of one more is always found in it.
-   * "iphone 13 pro max 256 gb" has six. Whole fields would double a listing's record: see
-   * journal/words-as-sellers-type.md.
-   */
-  static final int CONTEXT_WORDS = 5;
-
   /** A keyword that covers so many joints may close any of them. One more doubles the stretches. */
   static final int MIXED_JOINTS = 3;
 
@@ -35,153 +27,152 @@ public final class Spellings {
   private final Buffer out = new Buffer();
   private final Buffer source = new Buffer();
 
-  /** Each word with its neighbours that is in a stretch already. */
-  private Set<String> included = new HashSet<>();
-
-  /** The stretch of the source that waits to be written; it grows while the next one meets it. */
-  private int stretchFrom;
-
-  private int stretchTo;
-
   /** True of "2,5kg" and "1,000", but not of a list such as "37,38,39". For occasional use. */
   public static boolean hasNumberWithComma(String text) {
     return PlainSpelling.of(Words.of(text)).contains(",");
   }
 
   /**
-   * The words to store for a post, or null if they are the words as typed.
+   * The words to store for a post, or null if they are the words as typed. If they do not fit, they
+   * serve only keywords of a few words: earlier versions took such a post, and it may be retried.
    *
    * @param mostBytes it stops once it is past this, so the caller must refuse a longer result
    */
   public byte @Nullable [] ofPost(Words post, int mostBytes) {
-    byte[] words = post.buffer();
     int length = post.length();
-    int telltale = PlainSpelling.nextTelltale(words, 0, length);
-    if (telltale == length && post.joints() == 0) {
+    if (PlainSpelling.nextTelltale(post.buffer(), 0, length) == length && post.joints() == 0) {
       return null;
     }
-    out.length = 0;
-    out.add(words, 0, length);
-    while (telltale < length) {
-      int end = Buffer.wordEnd(words, telltale, length);
-      if (!isPlain(words, Buffer.wordStart(words, 0, telltale), end)) {
-        include(words, telltale, length);
-      }
-      telltale = PlainSpelling.nextTelltale(words, end, length);
+    List<int[]> partings = partings(post.reading());
+    Reading marked = Bars.withDoubtsMarked(post);
+    spellInFull(marked, partings, mostBytes);
+    if (out.length > mostBytes) {
+      spellForShortKeywords(marked, partings, mostBytes);
     }
-    writeStretch(words);
-    addClosedUp(post, _ -> true);
-    addPairs(post);
-    addMixes(post, mostBytes);
-    included = new HashSet<>();
+    Bars.resolveDoubts(out, length, mostBytes);
     return out.length == length ? null : out.toBytes();
   }
 
-  private boolean isPlain(byte[] words, int from, int to) {
-    int before = out.length;
-    PlainSpelling.append(words, from, to, out);
-    boolean same = out.endsWith(before, words, from, to);
-    out.length = before;
-    return same;
+  /** Where gaps are put for three more readings. A keyword may need one gap and not the next. */
+  private static List<int[]> partings(Reading typed) {
+    int[] all = typed.where(at -> Sizes.isPartedAt(typed, at));
+    int[] models = Arrays.stream(all).filter(at -> Sizes.startsInnerModel(typed, at)).toArray();
+    int[] sure = Arrays.stream(models).filter(at -> !Sizes.hasCommaAhead(typed, at)).toArray();
+    int[] none = {};
+    return List.of(
+        sure, models.length > sure.length ? models : none, all.length > models.length ? all : none);
   }
 
-  private void addMixes(Words post, int mostBytes) {
-    addInnerModels(post.buffer(), post.length());
-    for (int i = 0; i < MIXES.length && post.joints() > 1 && out.length <= mostBytes; i++) {
-      int mix = MIXES[i];
-      addClosedUp(post, joint -> (mix >> (joint % (MIXED_JOINTS + 1)) & 1) != 0);
-    }
-  }
-
-  private void addClosedUp(Words post, IntPredicate isClosed) {
-    post.closeUp(isClosed, source);
-    for (int i = 0, dropped = 0, end = 0; i < post.joints(); i++) {
-      if (isClosed.test(i)) {
-        int at = post.joint(i) - dropped++;
-        end = at < end ? end : include(source.bytes, at, source.length);
+  private void spellInFull(Reading typed, List<int[]> partings, int mostBytes) {
+    Stretches stretches = begin(typed, Stretches.REACH, mostBytes);
+    addHyphenMixes(typed, stretches, mostBytes);
+    for (int[] parting : partings) {
+      if (parting.length > 0 && out.length <= mostBytes) {
+        Reading parted = addParted(typed, parting, stretches);
+        addClosedUp(parted, _ -> true, stretches);
+        addMixes(parted, stretches, mostBytes);
+        addHyphenMixes(parted, stretches, mostBytes);
       }
     }
-    writeStretch(source.bytes);
+  }
+
+  /** It needs no more room than earlier versions did, which had only the first parting. */
+  private void spellForShortKeywords(Reading typed, List<int[]> partings, int mostBytes) {
+    Stretches stretches = begin(typed, 0, mostBytes);
+    var _ = addParted(typed, partings.getFirst(), stretches);
+    int needed = out.length;
+    for (int[] parting : partings.subList(1, partings.size())) {
+      var _ = addParted(typed, parting, stretches);
+    }
+    out.length = out.length > mostBytes ? needed : out.length;
+  }
+
+  private Stretches begin(Reading typed, int reach, int mostBytes) {
+    out.length = 0;
+    out.add(typed.words, 0, typed.length);
+    var stretches = new Stretches(out, reach);
+    addPlain(typed, stretches);
+    addMixes(typed, stretches, mostBytes);
+    return stretches;
+  }
+
+  private static Reading addParted(Reading typed, int[] parting, Stretches stretches) {
+    Reading parted = typed.partedAt(parting);
+    int[] parts = IntStream.range(0, parting.length).map(i -> parting[i] + i + 1).toArray();
+    stretches.add(parted.words, parted.length, parts);
+    return parted;
+  }
+
+  private void addPlain(Reading post, Stretches stretches) {
+    byte[] words = post.words;
+    IntStream.Builder others = IntStream.builder();
+    for (int at = PlainSpelling.nextTelltale(words, 0, post.length); at < post.length; ) {
+      int end = Buffer.wordEnd(words, at, post.length);
+      if (!isPlain(words, Buffer.wordStart(words, 0, at), end)) {
+        others.add(at);
+      }
+      at = PlainSpelling.nextTelltale(words, end, post.length);
+    }
+    stretches.add(words, post.length, others.build().toArray());
+    addClosedUp(post, _ -> true, stretches);
+    addPairs(post, stretches);
+  }
+
+  private boolean isPlain(byte[] words, int from, int to) {
+    source.length = 0;
+    PlainSpelling.append(words, from, to, source);
+    return source.endsWith(0, words, from, to);
+  }
+
+  private void addMixes(Reading post, Stretches stretches, int mostBytes) {
+    for (int i = 0; i < MIXES.length && post.joints.length > 1 && out.length <= mostBytes; i++) {
+      int mix = MIXES[i];
+      addClosedUp(post, joint -> (mix >> (joint % (MIXED_JOINTS + 1)) & 1) != 0, stretches);
+    }
+  }
+
+  /** The mixes of the hyphens alone, so that "S 21" and "2 m 40" do not use up the three. */
+  private void addHyphenMixes(Reading post, Stretches stretches, int mostBytes) {
+    int[] hyphens =
+        IntStream.range(0, post.joints.length)
+            .filter(i -> !Sizes.isAfterModelLetter(post, post.joints[i]))
+            .toArray();
+    if (post.joints.length <= MIXED_JOINTS + 1 || hyphens.length == post.joints.length) {
+      return;
+    }
+    for (int mix = 0; mix < 4 << MIXED_JOINTS && out.length <= mostBytes; mix++) {
+      int closed = mix;
+      addClosedUp(
+          post,
+          joint -> {
+            int hyphen = Arrays.binarySearch(hyphens, joint);
+            return (closed >> (hyphen < 0 ? MIXED_JOINTS + 1 : hyphen % (MIXED_JOINTS + 1)) & 1)
+                != 0;
+          },
+          stretches);
+    }
+  }
+
+  private void addClosedUp(Reading post, IntPredicate isClosed, Stretches stretches) {
+    int[] closed = IntStream.range(0, post.joints.length).filter(isClosed).toArray();
+    for (int i = 0; i < closed.length; i++) {
+      closed[i] = post.joints[closed[i]] - i;
+    }
+    post.closeUp(isClosed, source);
+    stretches.add(source.bytes, source.length, closed);
   }
 
   /** In a chain such as "e-bike-akku", each pair is a word. */
-  private void addPairs(Words post) {
-    byte[] words = post.buffer();
-    for (int i = 0; i < post.joints(); i++) {
-      int start = Buffer.wordStart(words, 0, post.joint(i));
-      int end = Buffer.wordEnd(words, post.joint(i) + 1, post.length());
-      if ((i > 0 && post.joint(i - 1) == start - 1)
-          || (i + 1 < post.joints() && post.joint(i + 1) == end)) {
+  private void addPairs(Reading post, Stretches stretches) {
+    for (int joint : post.joints) {
+      int start = Buffer.wordStart(post.words, 0, joint);
+      int end = Buffer.wordEnd(post.words, joint + 1, post.length);
+      if (post.isJoint(start - 1) || post.isJoint(end)) {
         source.length = 0;
-        source.add(words, start, post.joint(i));
-        source.add(words, post.joint(i) + 1, end);
-        include(source.bytes, 0, source.length);
-        writeStretch(source.bytes);
+        source.add(post.words, start, joint);
+        source.add(post.words, joint + 1, end);
+        stretches.add(source.bytes, source.length, new int[] {0});
       }
     }
-  }
-
-  /** "55r16" has the word "r16". */
-  private void addInnerModels(byte[] words, int length) {
-    source.length = 0;
-    for (int at = 0; at < length; at++) {
-      if (startsInnerModel(words, at, length)) {
-        source.add(' ');
-      }
-      source.add(words[at]);
-    }
-    for (int at = 0, added = 0; source.length > length && at < length; at++) {
-      if (startsInnerModel(words, at, length)) {
-        include(source.bytes, at + ++added, source.length);
-      }
-    }
-    writeStretch(source.bytes);
-  }
-
-  /** The "x" of "4x4" is a times sign, and a model's number has no decimals. */
-  private static boolean startsInnerModel(byte[] words, int at, int length) {
-    if (at == 0 || !Words.isDigit(words[at - 1]) || !Words.isLetter(words[at])) {
-      return false;
-    }
-    int end = at + 1;
-    while (end < length && Words.isDigit(words[end])) {
-      end++;
-    }
-    return words[at] != 'x' && end > at + 1 && (end == length || words[end] != ',');
-  }
-
-  /**
-   * Adds a word and its neighbours in its field to the stretch, or starts another with them.
-   * Returns the word's end.
-   */
-  private int include(byte[] words, int inside, int length) {
-    int end = Buffer.wordEnd(words, inside, length);
-    int from = Buffer.wordStart(words, 0, inside);
-    int to = end;
-    for (int n = 0; n < CONTEXT_WORDS; n++) {
-      if (from > 0 && words[from - 1] == ' ') {
-        from = Buffer.wordStart(words, 0, from - 1);
-      }
-      if (to < length && words[to] == ' ') {
-        to = Buffer.wordEnd(words, to + 1, length);
-      }
-    }
-    if (included.add(new String(words, from, to - from, ISO_8859_1))) {
-      if (from > stretchTo) {
-        writeStretch(words);
-        stretchFrom = from;
-      }
-      stretchTo = to;
-    }
-    return end;
-  }
-
-  private void writeStretch(byte[] words) {
-    if (stretchTo > stretchFrom) {
-      out.add('\n');
-      PlainSpelling.append(words, stretchFrom, stretchTo, out);
-    }
-    stretchFrom = 0;
-    stretchTo = 0;
   }
 }

@@ -3,7 +3,7 @@ package org.nearwatch.words;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
-import java.util.function.IntPredicate;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +40,9 @@ public final class Words {
 
   private int jointCount;
 
+  /** By their indexes, the joints that are a space after an "x" in the middle of a clause. */
+  private final BitSet spacedXs = new BitSet();
+
   /** The words of one text, joined by spaces. For occasional use: it builds a splitter. */
   public static String of(String text) {
     var words = new Words();
@@ -69,6 +72,7 @@ public final class Words {
     }
     length = 0;
     jointCount = 0;
+    spacedXs.clear();
   }
 
   /** Adds a field, and tells whether it had a word. */
@@ -155,6 +159,7 @@ public final class Words {
         words[length++] = '\n';
       }
       for (int i = 0; i < other.jointCount; i++) {
+        spacedXs.set(jointCount, other.spacedXs.get(i));
         addJoint(length + other.joints[i]);
       }
       System.arraycopy(other.words, 0, words, length, other.length);
@@ -184,21 +189,13 @@ public final class Words {
     return jointCount;
   }
 
-  int joint(int index) {
-    return joints[index];
+  boolean isAfterSpacedX(int joint) {
+    return spacedXs.get(joint);
   }
 
-  /** Copies the words, without the joints whose indexes are chosen. */
-  void closeUp(IntPredicate chosen, Buffer into) {
-    into.length = 0;
-    int from = 0;
-    for (int i = 0; i < jointCount; i++) {
-      if (chosen.test(i)) {
-        into.add(words, from, joints[i]);
-        from = joints[i] + 1;
-      }
-    }
-    into.add(words, from, length);
+  /** Valid until the next change. */
+  Reading reading() {
+    return new Reading(words, length, Arrays.copyOf(joints, jointCount));
   }
 
   private void addJoint(int gap) {
@@ -219,6 +216,7 @@ public final class Words {
     reserve(2 * limit + 1);
     int before = length;
     int at = 0;
+    int lastEnd = 0;
     while (at < limit) {
       if (!isWordByte(text[at])) {
         at++;
@@ -232,11 +230,22 @@ public final class Words {
       System.arraycopy(text, at, words, length, end - at);
       length += end - at;
       if (end + 1 < limit && (text[end] == '-' || end == at + 1) && isJoint(text, at, end)) {
+        spacedXs.set(jointCount, text[at] == 'x' && text[end] == ' ' && goesOn(text, lastEnd, at));
         addJoint(length);
       }
       at = end;
+      lastEnd = end;
     }
     return length > before;
+  }
+
+  /** Whether a gap has only spaces and what may end a unit, such as the sign for inches. */
+  private static boolean goesOn(byte[] text, int from, int to) {
+    int at = from;
+    while (at < to && " .'\"".indexOf(text[at]) >= 0) {
+      at++;
+    }
+    return at == to;
   }
 
   /**
@@ -247,8 +256,10 @@ public final class Words {
   private static boolean isJoint(byte[] text, int start, int end) {
     byte last = text[end - 1];
     byte next = text[end + 1];
-    if (!isDigit(next)) {
-      return text[end] == '-' && (isLetter(last) || last < 0) && (isLetter(next) || next < 0);
+    if (!Buffer.isDigitAt(text, end + 1)) {
+      return text[end] == '-'
+          && (isLetter(last) || (last < 0 && !Buffer.isDigitAt(text, end - 1)))
+          && (isLetter(next) || next < 0);
     }
     boolean isEnding =
         start > 1
@@ -260,7 +271,7 @@ public final class Words {
     return text[end] == '-'
         || (text[end] == ' '
             && "aeiouy".indexOf(last) < 0
-            && !(last == 'x' && start > 1 && isDigit(text[start - 2])));
+            && !(last == 'x' && start > 1 && Buffer.isDigitAt(text, start - 2)));
   }
 
   private static int wordEnd(byte[] text, int start, int limit) {

@@ -15,7 +15,10 @@ import org.nearwatch.words.released.ReleasedWords;
 
 class SpellingsPropertiesTest {
   /** Where "55r16" is also read as "55 r16". */
-  private static final Pattern INNER_MODEL = Pattern.compile("(?<=\\d)(?=[a-wyz]\\d++(?!,))");
+  private static final Pattern INNER_MODEL = Pattern.compile("(\\p{Nd})(?=[a-wyz]\\p{Nd})");
+
+  /** Where "90 x200" and "45r17,91w" have readings with yet other gaps. */
+  private static final Pattern SIZE = Pattern.compile(" x\\d|[a-z]\\d++,");
 
   /** So a subscription stored by the release finds all that it found, and a retry is known. */
   @Property(tries = 20_000)
@@ -50,12 +53,18 @@ class SpellingsPropertiesTest {
     String post = Stored.post(typed);
     List<String> words = plain.isEmpty() ? List.of() : List.of(plain.split(" "));
     for (int from = 0; from < words.size(); from++) {
-      int to = Math.min(words.size(), from + Spellings.CONTEXT_WORDS + 1);
+      int to = Math.min(words.size(), from + Stretches.LEAST_WORDS + 1);
       assertThat(Stored.mentions(post, String.join(" ", words.subList(from, to)))).isTrue();
     }
-    String parted = PlainSpelling.of(INNER_MODEL.matcher(Words.of(typed)).replaceAll(" "));
-    assertThat(post.lines().skip(1))
-        .allMatch(stretch -> Stored.mentions(plain, stretch) || Stored.mentions(parted, stretch));
+    String parted = PlainSpelling.of(INNER_MODEL.matcher(Words.of(typed)).replaceAll("$1 "));
+    boolean hasSize = SIZE.matcher(Words.of(typed)).find();
+    String letters = plain.replaceAll("[ ,]", "");
+    assertThat(post.lines().skip(1).filter(field -> !field.endsWith("!")))
+        .allMatch(
+            stretch ->
+                Stored.mentions(plain, stretch)
+                    || Stored.mentions(parted, stretch)
+                    || (hasSize && letters.contains(stretch.replaceAll("[ ,]", ""))));
   }
 
   @Property(tries = 5_000)

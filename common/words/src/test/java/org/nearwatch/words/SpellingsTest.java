@@ -74,13 +74,30 @@ class SpellingsTest {
           shelf 60x25x180 cm    | Shelf 60 x25 x180 cm
           usb-c hi-fi 30w 3m    | USBC Hi-Fi 30W 3m
           pixel8 pro xl 128gb bay blue | Pixel8 Pro XL 128 GB Bay Blue
+          r17                   | 225/45R17,91W
+          zr17                  | 225/45ZR17,91W
+          91w                   | 225/45R17,91W
+          225/45r17,91w         | 225/45 R17 91W
+          r17 91w runflat       | 225/45R17 91W Run-Flat
+          x4                    | 2019 BMW X 4
+          x4                    | Year 2019, X 4
+          x4                    | 128GB X-4
+          x4                    | 2m x 4m, for an X4
+          x5 m                  | 2019 X5M
+          2m x4m                | Rug 2m x 4m
+          2m x 4m               | Rug 2m x4m
+          2m x2,5m              | Rug 2m x 2,5m
+          2,5 m                 | Rug 2m x2,5m
+          1,80 m                | Armoire H1,80m
+          s23                   | Galaxy S ٢٣
+          60x25x180cm 10x12 e-bike | 60 x25 x180 cm 10x 12 e bike
+          usbc 65w hi fi tshirt s23 | USB-C 65W Hi-Fi T-Shirt S 23
           """)
   void aKeywordFindsAnotherSpelling(String keyword, String text) {
     assertThat(Stored.mentions(Stored.post(text), Stored.keywords(keyword))).isTrue();
   }
 
   @Test
-  @KnownBug("a stretch ends five words after the word that it respells")
   void aKeywordFindsAnotherSpellingThatTakesMoreThanSixWords() {
     String post = Stored.post("zx410 kw 220 mm 64 gb 900");
     assertThat(Stored.mentions(post, Stored.keywords("zx410kw220mm64gb900"))).isTrue();
@@ -117,22 +134,65 @@ class SpellingsTest {
           wi fi       | wifi
           ٢٠١٨        | 2019
           پر          | بر
+          x4          | Rug 2m x 4m
+          x4          | Rug 2 m x 4 m
+          x4          | Plank 2" x 4"
+          x4          | ٢ x ٤
+          x5 m        | Rug 3m x 5m
+          5 m         | Rug 2m x 2,5m
+          5 m         | Rug 2m x2,5m
+          5 m         | Cable USB-C 2,5m
+          38          | L 2,38 m
+          5           | Cable 3G1,5
+          5           | BMW 2019 X5
+          1012        | ١٠-١٢
           """)
   void differentWordsStayApart(String keyword, String text) {
     assertThat(Stored.mentions(Stored.post(text), Stored.keywords(keyword))).isFalse();
   }
 
   @Test
+  @KnownBug("past three hyphens, a post closes also the one just outside the keyword")
+  void aKeywordMayLeaveOutFourHyphensAndBeginInsideAChain() {
+    String post = Stored.post("Kinder-T-Shirt, E-Bike, Hi-Fi, USB-C");
+    assertThat(Stored.mentions(post, Stored.keywords("tshirt ebike hifi usbc"))).isTrue();
+  }
+
+  /** The spellings that earlier versions stored for these keywords. */
+  @Test
+  void aStoredKeywordFindsASizeThatItSpellsAsAModel() {
+    assertThat(Stored.mentions(Stored.post("Rug 2m x 4m"), "2 m x4 m")).isTrue();
+    assertThat(Stored.mentions(Stored.post("Rug 2m x 2,5m"), "2 m x2 5 m")).isTrue();
+    assertThat(Stored.mentions(Stored.post("L 2,5m ebike"), "l2 5 m ebike")).isTrue();
+  }
+
+  @Test
+  void theLongestKeywordFindsAnotherSpellingAtEitherEnd() {
+    String far = "oo ".repeat(60);
+    String between = " " + "ab ".repeat(37);
+    String post = Stored.post(far + "e-bike" + between + "usb-c 64GB " + far);
+    for (String first : List.of("ebike", "e bike", "bike")) {
+      for (String last : List.of("usbc 64 gb", "usb c 64 gb", "usb")) {
+        assertThat(Stored.mentions(post, Stored.keywords(first + between + last))).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aPostWithNoRoomForLongKeywordsStillServesShortOnes() {
+    String text = "oo ".repeat(60) + "e-bike 2m x 4m" + " oo".repeat(60);
+    byte[] stored = new Spellings().ofPost(Stored.words(text), 700);
+    assertThat(stored).hasSizeLessThanOrEqualTo(700);
+    assertThat(Stored.mentions(new String(stored, UTF_8), "oo oo oo oo oo ebike")).isTrue();
+    assertThat(Stored.mentions(new String(stored, UTF_8), "x4")).isFalse();
+  }
+
+  @Test
   void aPostGainsOnlyTheStretchesThatReadOtherwise() {
-    assertThat(Stored.post("a b c d e f o 64GB h i j k l m n", "e-bike", "26 inch"))
-        .isEqualTo(
-            """
-            a b c d e f o 64gb h i j k l m n
-            e bike
-            26 inch
-            c d e f o 64 gb h i j k l
-            ebike\
-            """);
+    String near = "ab ".repeat(43);
+    String text = "far " + near + "64gb " + near + "away";
+    assertThat(Stored.post(text, "e-bike", "26 inch"))
+        .isEqualTo(text + "\ne bike\n26 inch\n" + near + "64 gb " + near.strip() + "\nebike");
     assertThat(new Spellings().ofPost(Stored.words("Sofa, 3 seats, 2,5 m"), 100)).isNull();
   }
 

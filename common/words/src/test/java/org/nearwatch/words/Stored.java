@@ -2,6 +2,10 @@ package org.nearwatch.words;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.stream.IntStream;
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
+
 /** The words that a gateway stores, and the comparison that a matcher makes of them. */
 final class Stored {
   private Stored() {}
@@ -19,8 +23,14 @@ final class Stored {
   }
 
   static boolean mentions(String post, String keywords) {
-    String spaced = " " + post.replace("\n", " \n ") + " ";
-    return keywords.lines().anyMatch(keyword -> spaced.contains(" " + keyword + " "));
+    var batch = new RecordBatch();
+    batch.add(1, Records.subscribe(0, 0, 1, keywords.getBytes(UTF_8), new byte[0]));
+    byte[] record = Records.post(0, 0, post.getBytes(UTF_8), new byte[0]);
+    batch.add(2, record);
+    return IntStream.range(batch.firstTerm(1), batch.firstTerm(2))
+        .mapToObj(
+            t -> new String(record, batch.termFrom(t), batch.termTo(t) - batch.termFrom(t), UTF_8))
+        .anyMatch(keywords.lines().toList()::contains);
   }
 
   /** The fields are joined as a gateway joins a text and its keywords. */

@@ -1,6 +1,7 @@
 package org.nearwatch.core.record;
 
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Finds a post's distinct words, and then its distinct phrases. A repeated word costs one probe of
@@ -19,6 +20,9 @@ final class TermFinder {
   // For each word of the post: where it starts, and its hash. One more start closes the last word.
   private int[] starts = new int[64];
   private long[] hashes = new long[starts.length];
+
+  /** The words at which the post lets no term begin. */
+  private final BitSet barred = new BitSet();
 
   /** The words at which a phrase may begin. */
   private int[] openers = {};
@@ -57,7 +61,7 @@ final class TermFinder {
     for (int word = 0; word < words; word++) {
       int start = starts[word];
       int end = starts[word + 1] - 1;
-      if (end > start && isNew(data, hashes[word], start, end)) {
+      if (end > start && !barred.get(word) && isNew(data, hashes[word], start, end)) {
         batch.addTerm(Terms.shorten(hashes[word]), start, end);
       }
     }
@@ -103,7 +107,25 @@ final class TermFinder {
       hashes[words++] = Terms.mix(state);
     }
     starts[words] = to + 1;
+    barred.clear();
+    if (to > from && data[to - 1] == Terms.BARS_END) {
+      readBars(data, starts[--words], to, words);
+    }
     return words;
+  }
+
+  private void readBars(byte[] data, int from, int to, int words) {
+    int word = 0;
+    int step = 0;
+    for (int at = from; at < to && word + step < words; at++) {
+      if (data[at] >= '0' && data[at] <= '9') {
+        step = 10 * step + data[at] - '0';
+      } else {
+        word += step;
+        step = 0;
+        barred.set(word);
+      }
+    }
   }
 
   /** Probes every pair of words before any answer is needed, so that the cache's misses overlap. */
@@ -119,7 +141,16 @@ final class TermFinder {
       openers[count] = word;
       count += Integer.signum(phrases.look(pair));
     }
-    return count;
+    return barred.isEmpty() ? count : dropBarredOpeners(count);
+  }
+
+  private int dropBarredOpeners(int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      openers[kept] = openers[i];
+      kept += barred.get(openers[i]) ? 0 : 1;
+    }
+    return kept;
   }
 
   /** The first word after this one's field. */

@@ -9,10 +9,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
  * are joined by {@link #FIELD_GAP}. A <em>term</em> is a 32-bit hash of one word or one whole
  * phrase, never 0. Terms only filter: a match is decided on bytes. The hash is part of the stored
  * formats, since ids and plans hold terms.
+ *
+ * <p>A post's last field may end in {@link #BARS_END}. It then has no words, but names those at
+ * which no term begins: for each, how many words it comes after the previous one or the first, in
+ * decimal and joined by commas. A phrase may still go through such a word.
  */
 public final class Terms {
   public static final byte WORD_GAP = ' ';
   public static final byte FIELD_GAP = '\n';
+  static final byte BARS_END = '!';
 
   /** The state of the hash before any byte. */
   static final long START = 0xcbf29ce484222325L;

@@ -20,6 +20,14 @@ class TermsTest {
   }
 
   @Test
+  void noTermBeginsAtABarredWordButAPhraseGoesThroughIt() {
+    Phrases phrases = new Phrases();
+    Stream.of("m x4 m", "x4 m").forEach(phrase -> phrases.add(phrase.getBytes(UTF_8)));
+    assertThat(termsOf("a\nm x4 m b c\n2,2!", phrases)).containsExactly("a", "m", "c", "m x4 m");
+    assertThat(termsOf("a\n99999999999999,0!", phrases)).containsExactly("a");
+  }
+
+  @Test
   void aPhraseIsATermOfItsOwnThatOnlyAPostMentioningItHas() {
     RecordBatch batch = new RecordBatch();
     batch.add(1, Records.subscribe(0, 0, 3, "the coffee table\na".getBytes(UTF_8), new byte[0]));
