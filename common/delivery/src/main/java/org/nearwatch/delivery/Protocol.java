@@ -33,6 +33,7 @@ import org.nearwatch.core.wire.Format;
  *   HOLD      id                                  it has changed, and an answer will follow
  *   FOUND     id subscribe result                 the answer to a READ
  *   GONE      id
+ *   ENDED     id lost                             gone, and given up at that position; 0 if never
  *   OTHER     id                                  another subscription has its position
  *   FULL      id                                  the matcher has no room for the request
  *   MARK                                          asks for a CREDIT
@@ -48,7 +49,7 @@ import org.nearwatch.core.wire.Format;
  * to {@code sent}, of each watch that has been answered, was either sent or announced by a HOLD.
  */
 public final class Protocol {
-  public static final Format SERVICE = new Format("nearwatch-delivery", 5);
+  public static final Format SERVICE = new Format("nearwatch-delivery", 6);
 
   public static final int WATCH = 1;
   public static final int READ = 3;
@@ -68,6 +69,7 @@ public final class Protocol {
   public static final int MARK = 25;
   public static final int LEAPT = 26;
   public static final int OTHER = 27;
+  public static final int ENDED = 28;
 
   /** A flag of WATCH: its reader was being served, so it goes before those that start. */
   public static final int RESUMES = 1;

@@ -38,6 +38,7 @@ public final class Engine {
   private final Tuning tuning;
   private final Judge judge = new Judge();
   private final Summaries summaries = new Summaries();
+  private final Fates fates;
   private Store store;
   private long lastPosition;
   private long postsProbed;
@@ -49,10 +50,11 @@ public final class Engine {
   }
 
   public Engine(Tuning tuning) {
-    this(tuning, new Store(tuning.scan()), 0);
+    this(tuning, new Store(tuning.scan()), 0, new Fates());
   }
 
-  private Engine(Tuning tuning, Store store, long lastPosition) {
+  private Engine(Tuning tuning, Store store, long lastPosition, Fates fates) {
+    this.fates = fates;
     this.tuning = tuning;
     this.store = store;
     this.lastPosition = lastPosition;
@@ -90,8 +92,7 @@ public final class Engine {
       }
       switch (batch.kind(pick)) {
         case Records.SUBSCRIBE -> subscribe(batch, pick);
-        case Records.UNSUBSCRIBE ->
-            departures |= unsubscribe(Records.key(batch.array(pick), batch.offset(pick), 0));
+        case Records.UNSUBSCRIBE -> departures |= unsubscribe(batch, pick);
         default -> {}
       }
     }
@@ -134,7 +135,8 @@ public final class Engine {
     arrivals++;
   }
 
-  private boolean unsubscribe(SubscriptionKey key) {
+  private boolean unsubscribe(RecordBatch batch, int pick) {
+    SubscriptionKey key = Records.key(batch.array(pick), batch.offset(pick), 0);
     int record = store.subscriptions.find(key.position());
     if (record == Blocks.NONE || !key.equals(Subscriptions.key(page(record), Arena.at(record)))) {
       return false;
@@ -146,6 +148,7 @@ public final class Engine {
     int[] terms = new int[Subscriptions.termCount(page(record), Arena.at(record))];
     Arrays.setAll(terms, i -> Subscriptions.term(page(record), Arena.at(record), i));
     store.remove(record);
+    fates.unsubscribed(key, batch.position(pick));
     for (int term : terms) {
       summaries.noteDeparture(store.index, term);
     }
@@ -176,6 +179,11 @@ public final class Engine {
   public SubscriptionKey key(long subscription) {
     int record = store.subscriptions.find(subscription);
     return Subscriptions.key(page(record), Arena.at(record));
+  }
+
+  /** Snapshots, splits and merges carry these. */
+  public Fates fates() {
+    return fates;
   }
 
   public boolean contains(long subscription) {
@@ -323,7 +331,7 @@ public final class Engine {
    * @return the {@link #referencedPositions}, which cost next to nothing on the way
    */
   public long[] write(WireWriter out) {
-    return new Snapshot(store, lastPosition).write(out);
+    return new Snapshot(store, lastPosition, fates).write(out);
   }
 
   /**
@@ -333,7 +341,7 @@ public final class Engine {
    */
   public static Engine read(WireReader in) {
     Snapshot snapshot = Snapshot.read(in, Tuning.DEFAULT.scan());
-    return new Engine(Tuning.DEFAULT, snapshot.store(), snapshot.lastPosition());
+    return new Engine(Tuning.DEFAULT, snapshot.store(), snapshot.lastPosition(), snapshot.fates());
   }
 
   /** Copies the subscriptions into two new engines, and leaves this one as it is. */
@@ -377,8 +385,12 @@ public final class Engine {
           }
         });
     store = keep ? store : new Store(tuning.scan());
-    return loaders.stream()
-        .map(loader -> new Engine(tuning, loader.finish(tuning.scan()), lastPosition))
+    List<Fates> shares = fates.partition(parts, partOf);
+    return IntStream.range(0, parts)
+        .mapToObj(
+            i ->
+                new Engine(
+                    tuning, loaders.get(i).finish(tuning.scan()), lastPosition, shares.get(i)))
         .toList();
   }
 
@@ -401,7 +413,8 @@ public final class Engine {
           loader.copy(other.store, record, 0);
         });
     Store merged = loader.finish(one.tuning.scan());
-    return new Engine(one.tuning, merged, Math.max(one.lastPosition, other.lastPosition));
+    long last = Math.max(one.lastPosition, other.lastPosition);
+    return new Engine(one.tuning, merged, last, Fates.merge(one.fates, other.fates));
   }
 
   /** The number of subscriptions. */
@@ -416,7 +429,7 @@ public final class Engine {
 
   /** The heap that the subscriptions, results and index hold, spare room included. */
   public long bytes() {
-    return store.bytes();
+    return store.bytes() + fates.bytes();
   }
 
   /** How many {@link #referencedPositions} there would be if every result were full. */

@@ -18,12 +18,14 @@ import org.nearwatch.core.wire.WireWriter;
  * {@link SubscriptionKey}    k: u8    term count: u8    terms: ints
  * its keywords after their length as a u16, or none if they are its terms' words
  * filled: u8    that many {@link SnapshotEntries}
+ * and then the {@link Fates}
  * </pre>
  *
  * @param lastPosition that of the last record applied
  */
-record Snapshot(Store store, long lastPosition) {
-  private static final Format FORMAT = new Format("engine snapshot", 2);
+record Snapshot(Store store, long lastPosition, Fates fates) {
+  /** Versions before 3 end before the fates. */
+  private static final Format FORMAT = new Format("engine snapshot", 3);
 
   /** A key, k, one term, no keywords and an empty result. */
   private static final int MIN_SUBSCRIPTION_BYTES = 15 + 1 + 5 + 2 + 1;
@@ -45,6 +47,7 @@ record Snapshot(Store store, long lastPosition) {
           SnapshotEntries.write(page, at, out, positions, count[0] + 1);
           count[0] += 1 + Subscriptions.filled(page, at);
         });
+    fates.write(out);
     return count[0] == positions.length ? positions : Arrays.copyOf(positions, count[0]);
   }
 
@@ -60,11 +63,11 @@ record Snapshot(Store store, long lastPosition) {
   }
 
   static Snapshot read(WireReader in, Scan scan) {
-    boolean first = FORMAT.expectSince(1, in) == 1;
-    return readContent(first ? FirstSnapshot.upgrade(in) : in, scan);
+    int version = FORMAT.expectSince(1, in);
+    return readContent(version == 1 ? FirstSnapshot.upgrade(in) : in, scan, version >= 3);
   }
 
-  private static Snapshot readContent(WireReader in, Scan scan) {
+  private static Snapshot readContent(WireReader in, Scan scan, boolean hasFates) {
     long lastPosition = in.varlong();
     require(lastPosition >= 0 && lastPosition < Results.POSITION_LIMIT, lastPosition, "its end");
     Dictionary dictionary = new Dictionary(in);
@@ -74,7 +77,7 @@ record Snapshot(Store store, long lastPosition) {
     for (int i = 0; i < count; i++) {
       loader.file(readSubscription(in, loader.subscriptions, lastPosition));
     }
-    return new Snapshot(loader.finish(scan), lastPosition);
+    return new Snapshot(loader.finish(scan), lastPosition, hasFates ? Fates.read(in) : new Fates());
   }
 
   private static int readSubscription(WireReader in, Subscriptions into, long lastPosition) {

@@ -292,7 +292,6 @@ public final class GatewayNode implements Node {
                   i ->
                       lostGroups.giveUp(
                           plan, roster.roster(), chosen.get(i), plan.nextGroupId() + i))
-              .flatMap(List::stream)
               .toList();
         },
         position -> done.accept(chosen, position),

@@ -5,9 +5,11 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -67,7 +69,7 @@ final class LostGroups {
         continue;
       }
       unserved.add(group.id());
-      String hope = survey.hope(group);
+      String hope = survey.hope(plan, group);
       if (hope == null) {
         hopelessSinceMillis.put(group.id(), before.getOrDefault(group.id(), nowMillis));
       }
@@ -121,26 +123,19 @@ final class LostGroups {
   }
 
   /**
-   * The steps that give up a group that {@link #choose} has given, and rescue what is left.
+   * The step that gives up a group that {@link #choose} has given, and rescues what is left.
    *
    * @throws Problem unless it is lost, or lacks bodies that are
    */
-  List<Step> giveUp(Plan plan, Roster roster, int id, int fresh) {
+  Step giveUp(Plan plan, Roster roster, int id, int fresh) {
     Group group = Objects.requireNonNull(plan.groups().get(id));
     long after =
         roster.oldestPosition().orElseThrow(() -> new Problem(503, "no log node is ready"));
-    List<Long> unreadable = lost.contains(id) ? List.of() : unreadable(plan, roster, group, after);
-    List<Step> steps = new ArrayList<>();
-    Remnant remnant = null;
-    if (unreadable.isEmpty()) {
-      Map.Entry<String, Remnant> best = earliestRemnant(plan, roster, group, after);
-      remnant = best == null ? null : best.getValue();
-      if (best != null && group.holder(best.getKey()) == null) {
-        steps.add(new Step.AddCopy(id, best.getKey(), "it has what is left of the group"));
-      }
-    }
-    steps.add(new Step.GiveUp(id, fresh, new Rescue(after, remnant, unreadable)));
-    return steps;
+    Rescue rescue =
+        lost.contains(id)
+            ? new Rescue(after, remnants(plan, roster, id, after))
+            : Rescue.without(unreadable(plan, roster, group, after));
+    return new Step.GiveUp(id, fresh, rescue);
   }
 
   /**
@@ -171,19 +166,18 @@ final class LostGroups {
   }
 
   /**
-   * With its matcher, which is a holder if it can be. The earliest has seen the least lost posts.
+   * The earliest checkpoint of each source, which has seen the least lost posts. One of the group
+   * itself is from before all others, and has all that they do.
    */
-  private static Map.@Nullable Entry<String, Remnant> earliestRemnant(
-      Plan plan, Roster roster, Group group, long after) {
-    Stream<String> matchers = plan.withRole(Role.MATCHER).stream().map(Member::name);
-    return statuses(roster, matchers)
-        .flatMap(each -> each.remnants().stream().map(left -> Map.entry(each.node().name(), left)))
-        .filter(each -> each.getValue().group() == group.id())
-        .filter(each -> plan.losses().lastKept(each.getValue().position()) >= after)
-        .min(
-            Comparator.<Map.Entry<String, Remnant>>comparingLong(each -> each.getValue().position())
-                .thenComparing(each -> group.holder(each.getKey()) == null))
-        .orElse(null);
+  private static List<Remnant> remnants(Plan plan, Roster roster, int group, long after) {
+    SortedMap<Integer, Remnant> bySource = new TreeMap<>();
+    statuses(roster, plan.withRole(Role.MATCHER).stream().map(Member::name))
+        .flatMap(matcher -> matcher.remnants().stream())
+        .filter(each -> each.group() == group && plan.losses().lastKept(each.position()) >= after)
+        .sorted(Comparator.comparingLong(Remnant::position))
+        .forEach(each -> bySource.putIfAbsent(each.source(), each));
+    Remnant own = bySource.get(group);
+    return own != null ? List.of(own) : List.copyOf(bySource.values());
   }
 
   private static Stream<NodeStatus> statuses(Roster roster, Stream<String> names) {
@@ -201,6 +195,7 @@ final class LostGroups {
 
     private final IntSet live = new IntOpenHashSet();
     private final IntSet coming = new IntOpenHashSet();
+    private final Set<Remnant> remnants = new HashSet<>();
     private @Nullable String unheard;
 
     /** No copy of a group that the plan does not have, and which has heirs, is before this. */
@@ -231,6 +226,7 @@ final class LostGroups {
     }
 
     private void hear(Plan plan, NodeStatus matcher) {
+      remnants.addAll(matcher.remnants());
       for (int group : matcher.liveGroups()) {
         live.add(group);
         if (!plan.groups().containsKey(group)) {
@@ -251,10 +247,24 @@ final class LostGroups {
           || (!group.parents().isEmpty() && live.containsAll(group.parents()));
     }
 
-    @Nullable String hope(Group group) {
-      return coming.contains(group.id()) || earliestAncestor <= group.bornAt()
-          ? "a matcher has state from which it may yet catch up"
+    @Nullable String hope(Plan plan, Group group) {
+      if (coming.contains(group.id()) || earliestAncestor <= group.bornAt()) {
+        return "a matcher has state from which it may yet catch up";
+      }
+      if (isBeingRescued(group.id(), plan.losses().rescues().get(group.id()))) {
+        return "it is being made from what was left of the group before it";
+      }
+      return remnants.stream().anyMatch(each -> each.group() == Remnant.UNREAD)
+          ? "a matcher has yet to read a checkpoint that may have some of its subscriptions"
           : unheard;
+    }
+
+    private boolean isBeingRescued(int group, @Nullable Rescue rescue) {
+      return rescue != null
+          && rescue.after() >= oldestPosition
+          && rescue.remnants().stream()
+              .allMatch(
+                  each -> remnants.contains(new Remnant(group, each.source(), each.position())));
     }
   }
 }

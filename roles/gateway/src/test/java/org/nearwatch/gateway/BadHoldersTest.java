@@ -73,27 +73,53 @@ class BadHoldersTest {
 
     hear(status("m2").ready(true));
     assertThat(groups.giveUp(plan, roster, 1, 2))
-        .containsExactly(new Step.GiveUp(1, 2, new Rescue(100, null, List.of(6L))));
+        .isEqualTo(new Step.GiveUp(1, 2, Rescue.without(List.of(6L))));
     assertThatThrownBy(() -> groups.choose(plan, List.of())).hasMessageContaining("no group");
   }
 
   @Test
-  void theMatcherWithTheEarliestUsableRemnantBecomesAHolder() throws Plan.RejectedException {
-    Plan wider =
-        plan.apply(
-            new PlanChange(1, List.of(new Step.PutMember(new Member(node("m3"), false)))), 2);
+  void theEarliestUsableRemnantOfTheGroupItselfIsEnough() {
     hearOfTheLog();
-    hear(empty("m1").remnants(List.of(new Remnant(1, 1, 99))));
-    hear(empty("m2").remnants(List.of(new Remnant(1, 1, 300))));
-    hear(empty("m3").remnants(List.of(new Remnant(1, 1, 200))));
+    hear(empty("m1").remnants(List.of(new Remnant(1, 1, 99), new Remnant(1, 1, 300))));
+    hear(empty("m2").remnants(List.of(new Remnant(1, 1, 200), new Remnant(1, 2, 400))));
+    assertThat(reviewed(plan).giveUp(plan, roster, 1, 2))
+        .isEqualTo(new Step.GiveUp(1, 2, new Rescue(100, List.of(new Remnant(1, 1, 200)))));
+  }
 
+  @Test
+  void aRescueNamesTheEarliestOfEachOtherSourceOnceAllHaveBeenRead() {
+    List<Remnant> earliest = List.of(new Remnant(1, 2, 200), new Remnant(1, 3, 250));
+    hearOfTheLog();
+    hear(empty("m1").remnants(List.of(new Remnant(1, 2, 300), earliest.getLast())));
+    hear(empty("m2").remnants(List.of(new Remnant(Remnant.UNREAD, 2, 200))));
+    assertThat(reviewed(plan).lost()).isEmpty();
+
+    hear(empty("m2").remnants(List.of(earliest.getFirst(), new Remnant(7, 4, 200))));
+    assertThat(reviewed(plan).giveUp(plan, roster, 1, 2))
+        .isEqualTo(new Step.GiveUp(1, 2, new Rescue(100, earliest)));
+  }
+
+  @Test
+  void aRescuedGroupIsLostAgainOnlyIfARemnantOrTheFeedIsGone() throws Plan.RejectedException {
+    hearOfTheLog();
+    hear(empty("m1").remnants(List.of(new Remnant(2, 1, 200))));
+    hear(empty("m2"));
+    assertThat(reviewed(rescuedAfter(100)).lost()).isEmpty();
+    assertThat(reviewed(rescuedAfter(99)).lost()).containsExactly(2);
+    hear(empty("m1"));
+    assertThat(reviewed(rescuedAfter(100)).lost()).containsExactly(2);
+  }
+
+  private Plan rescuedAfter(long position) throws Plan.RejectedException {
+    Step loss = new Step.GiveUp(1, 2, new Rescue(position, List.of(new Remnant(1, 1, 200))));
+    return plan.apply(new PlanChange(1, List.of(loss)), 400);
+  }
+
+  private LostGroups reviewed(Plan under) {
     LostGroups groups = new LostGroups();
-    groups.review(wider, roster, Map.of(), 0);
-    groups.review(wider, roster, Map.of(), 60_000);
-    List<Step> steps = groups.giveUp(wider, roster, 1, 2);
-    Plan after = wider.apply(new PlanChange(2, steps), 400);
-    assertThat(after.groups().get(2).matchers()).contains("m3");
-    assertThat(after.losses().rescues()).containsValue(new Rescue(100, new Remnant(1, 1, 200)));
+    groups.review(under, roster, Map.of(), 0);
+    groups.review(under, roster, Map.of(), 60_000);
+    return groups;
   }
 
   private void hearOfTheLog() {

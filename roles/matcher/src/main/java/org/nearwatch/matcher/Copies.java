@@ -1,6 +1,7 @@
 package org.nearwatch.matcher;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,9 +19,21 @@ final class Copies {
 
   Copies(Storage storage) {
     this.storage = storage;
-    for (Checkpoint checkpoint : storage.checkpoints()) {
-      byGroup.put(checkpoint.group(), Copy.stored(checkpoint));
+    List<Checkpoint> earlier = new ArrayList<>();
+    for (Checkpoint checkpoint :
+        storage.checkpoints().stream()
+            .sorted(Comparator.comparingLong(Checkpoint::position))
+            .toList()) {
+      Copy replaced = byGroup.put(checkpoint.group(), Copy.stored(checkpoint));
+      earlier.addAll(replaced == null ? List.of() : replaced.basis);
     }
+    earlier.forEach(this::keepApart);
+  }
+
+  /** Keeps a checkpoint and its bodies under a number that is no group's. */
+  void keepApart(Checkpoint checkpoint) {
+    int number = Math.min(0, byGroup.isEmpty() ? 0 : byGroup.firstKey()) - 1;
+    byGroup.put(number, Copy.keeping(number, checkpoint));
   }
 
   @Nullable Copy get(int group) {

@@ -155,9 +155,9 @@ final class Copy {
     return new Copy(group, State.FORMING, bornAt, kept, origin);
   }
 
-  /** It only keeps the remnant of a lost group, until the group has been made from that. */
-  static Copy ofRemnant(int group, Checkpoint remnant) {
-    return new Copy(group, State.BROKEN, remnant.position(), List.of(remnant), remnant.position());
+  /** It only keeps a checkpoint, until all that might need it is safe: see {@link Forebears}. */
+  static Copy keeping(int number, Checkpoint checkpoint) {
+    return new Copy(number, State.BROKEN, 0, List.of(checkpoint), 0);
   }
 
   /** A group made from this one at the position of its retirement. */

@@ -31,6 +31,9 @@ final class Forebears {
 
   /** A holder's word counts only under the plan in which it was given. */
   void follow(Plan latest) {
+    if (latest.losses().leaptTo() != plan.losses().leaptTo()) {
+      onceSafe.clear();
+    }
     plan = latest;
     safeElsewhere.clear();
     onceSafe.retainAll(plan.groups().keySet());
@@ -79,6 +82,9 @@ final class Forebears {
       return safeElsewhere.contains(group.id());
     }
     Copy heir = copies.get(group.id());
-    return heir != null && heir.isUsable() && heir.hasOwnCheckpoint;
+    return heir != null
+        && heir.isUsable()
+        && heir.hasOwnCheckpoint
+        && !plan.losses().isLost(heir.position);
   }
 }

@@ -12,6 +12,7 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.Fates;
 
 /**
  * Turns retired copies into their heirs; one that was given up has one only if it was pruned. It
@@ -64,8 +65,19 @@ final class Lineage {
       heir.inherited = Copy.Weight.of(engine);
       copies.put(heir);
       LongSet unreadable = new LongOpenHashSet(loss.rescue().unreadable());
-      form(List.of(heir), () -> List.of(Remnants.sift(engine, _ -> true, unreadable::contains)));
+      form(List.of(heir), () -> List.of(without(engine, unreadable, parent.position)));
     }
+  }
+
+  /** Ends the subscriptions that name any of the bodies, and notes that those alone were lost. */
+  private static Engine without(Engine engine, LongSet bodies, long position) {
+    Engine.Halves halves = engine.split(key -> !Remnants.names(engine, key, bodies::contains));
+    Fates fates = halves.matching().fates();
+    halves
+        .rest()
+        .forEachSubscription(
+            each -> fates.add(new Fates.Fate(each.key(), position, /* lost= */ true)));
+    return halves.matching();
   }
 
   private void merge(Copy parent, Engine engine, int merged) {

@@ -1,11 +1,13 @@
 package org.nearwatch.matcher;
 
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.matcher.store.Checkpoint;
 import org.nearwatch.matcher.store.Snapshot;
 import org.nearwatch.matcher.transfer.TransferServer;
 
@@ -26,6 +28,24 @@ record Peers(String self, Copies copies, Mender mender, Reconciler reconciler)
     return copy != null && copy.position >= leastPosition && !copy.tooLargeToSave
         ? copy.snapshot(new WireWriter(Math.toIntExact(copy.engine().bytes())))
         : null;
+  }
+
+  @Override
+  public void remnant(int group, long position, Consumer<@Nullable Snapshot> done) {
+    Remnants remnants = reconciler.remnants();
+    Checkpoint found = reconciler.hasPlan() ? remnants.find(group, position) : null;
+    if (found == null) {
+      done.accept(null);
+      return;
+    }
+    remnants.read(
+        found,
+        in -> Arrays.copyOfRange(in.array(), in.offset(), in.offset() + in.remaining()),
+        state -> {
+          long[] bodies = found.bodies().toArray();
+          done.accept(new Snapshot(group, position, 0, found.point(), state, state.length, bodies));
+        },
+        () -> done.accept(null));
   }
 
   @Override

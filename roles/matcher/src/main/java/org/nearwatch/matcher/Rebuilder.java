@@ -25,6 +25,7 @@ import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.record.WholeTick;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.Fates;
 import org.nearwatch.feed.FeedReader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * the present plan puts into it. None of its ancestors is made again, so the memory needed is only
  * the group's own. The feed comes straight from the log, in one pass for all groups of one origin.
  *
- * <p>A group that takes a lost one's place may also have a {@link Seed} of older subscriptions.
+ * <p>A group that takes a lost one's place may also have {@link Seeds} of older subscriptions.
  */
 final class Rebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuilder.class);
@@ -83,9 +84,9 @@ final class Rebuilder {
   record Seed(Engine engine, long position) {}
 
   /** Tries to rebuild one of those groups. Ask again for as long as it has no other source. */
-  void ask(Group group, @Nullable Seed seed) {
+  void ask(Group group, List<Seed> seeds) {
     if (wants(group)) {
-      waiting.put(group.id(), new Part(group, new Engine(), seed));
+      waiting.put(group.id(), new Part(group, new Engine(), seeds));
       passesByOrigin.computeIfAbsent(origin(group), Pass::new);
     }
   }
@@ -144,9 +145,9 @@ final class Rebuilder {
     return rebuiltCount;
   }
 
-  private record Part(Group group, Engine engine, @Nullable Seed seed) {
+  private record Part(Group group, Engine engine, List<Seed> seeds) {
     Stream<Engine> engines() {
-      return seed == null ? Stream.of(engine) : Stream.of(engine, seed.engine());
+      return Stream.concat(Stream.of(engine), seeds.stream().map(Seed::engine));
     }
   }
 
@@ -221,13 +222,13 @@ final class Rebuilder {
       for (int i = 0; i < owners.length; i++) {
         if (batch.kind(i) != Records.POST) {
           owners[i] = ownerOf(batch.array(i), batch.offset(i), batch.position(i));
+          noteIfEndedBeforeItsLoss(owners[i], i);
         }
       }
       for (Part part : parts.values()) {
         IntPredicate concerns = i -> batch.kind(i) == Records.POST || part.equals(owners[i]);
         apply(part.engine(), part.group(), concerns);
-        Seed seed = part.seed();
-        if (seed != null) {
+        for (Seed seed : part.seeds()) {
           apply(
               seed.engine(),
               part.group(),
@@ -236,6 +237,18 @@ final class Rebuilder {
         }
       }
       matching.storeBodies(batch);
+    }
+
+    private void noteIfEndedBeforeItsLoss(@Nullable Part owner, int record) {
+      long at = batch.position(record);
+      if (owner != null
+          && batch.kind(record) == Records.UNSUBSCRIBE
+          && at < owner.group().bornAt()) {
+        SubscriptionKey key = Records.key(batch.array(record), batch.offset(record), at);
+        if (plan.losses().lostAt(key) > at) {
+          owner.engine().fates().add(new Fates.Fate(key, at, /* lost= */ false));
+        }
+      }
     }
 
     private void apply(Engine engine, Group group, IntPredicate picked) {

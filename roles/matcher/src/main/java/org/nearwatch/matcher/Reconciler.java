@@ -16,6 +16,7 @@ import org.nearwatch.matcher.store.Claims;
 import org.nearwatch.matcher.store.Storage;
 import org.nearwatch.matcher.transfer.Fetcher;
 import org.nearwatch.matcher.transfer.Handover;
+import org.nearwatch.matcher.transfer.RemnantFetcher;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +56,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
   private final Handover handover;
   private final Forebears forebears;
   private final Remnants remnants;
+  private final Seeds seeds;
 
   private Plan plan = Plan.EMPTY;
   private boolean hasPlan;
@@ -78,7 +80,8 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
     fetcher = new Fetcher(env, logs, self.name(), storage, this);
     rebuilder = new Rebuilder(env, logs, matching, this::onRebuilt);
     forebears = new Forebears(self.name(), copies);
-    remnants = new Remnants(self.name(), storage, copies);
+    remnants = new Remnants(storage, copies);
+    seeds = new Seeds(remnants, new RemnantFetcher(env, logs, self.name(), storage));
     handover = new Handover(env, self, this);
     loop.every(PASS_MILLIS, this::pass);
   }
@@ -289,9 +292,9 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
   public void onNoSource(Group group) {
     Rescue rescue = plan.losses().rescues().get(group.id());
     if (rescue == null) {
-      rebuilder.ask(group, null);
+      rebuilder.ask(group, List.of());
     } else if (rebuilder.wants(group)) {
-      remnants.load(group.id(), rescue, seed -> rebuilder.ask(group, seed));
+      seeds.load(plan, group.id(), rescue, loaded -> rebuilder.ask(group, loaded));
     }
   }
 

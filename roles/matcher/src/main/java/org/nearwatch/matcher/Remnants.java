@@ -1,19 +1,30 @@
 package org.nearwatch.matcher;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Remnant;
+import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
-import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.matcher.store.Checkpoint;
 import org.nearwatch.matcher.store.Storage;
@@ -22,72 +33,140 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The checkpoints that have some of a lost group's subscriptions. They are reported, so that the
- * step which gives the group up can name one. That one is then kept, and seeds the {@link
- * Rebuilder}.
+ * step which gives the group up can name them. Those are then kept, and give the {@link Seeds}.
  *
  * <p>A post that has left a result never returns. So if a checkpoint has seen lost writes, each of
- * its results that names none of them is what it was before the first of them.
+ * its results that names none of them is what it was before the first of them. That holds too for a
+ * <i>stray</i>, whose group is none of the plan's, since the lost writes split or merged one. The
+ * plan gives its id out again, so it is kept apart, and is read to learn whose subscriptions it
+ * has.
  */
 final class Remnants {
   private static final Logger LOG = LoggerFactory.getLogger(Remnants.class);
 
-  private final String self;
   private final Storage storage;
   private final Copies copies;
-  private final Set<Integer> loading = new HashSet<>();
-  private final Set<String> damaged = new HashSet<>();
-  private Plan plan = Plan.EMPTY;
 
-  Remnants(String self, Storage storage, Copies copies) {
-    this.self = self;
+  /** These four are by file. */
+  private final Set<String> keptApart = new HashSet<>();
+
+  private final Set<String> damaged = new HashSet<>();
+  private final SortedSet<String> unreadable = new TreeSet<>();
+  private final Map<String, SortedSet<Integer>> groupsOfStrays = new HashMap<>();
+
+  private Plan plan = Plan.EMPTY;
+  private boolean surveying;
+
+  Remnants(Storage storage, Copies copies) {
     this.storage = storage;
     this.copies = copies;
   }
 
   /**
-   * Gives each remnant that the plan names to its new group, before the old one is dropped.
+   * Keeps apart the strays and the remnants that the plan names, before any copy is dropped.
    *
-   * @param drop is given any copy that has the new group's id from a lost history
+   * @param drop is given the copies of strays
    */
   void keep(Plan latest, Consumer<Copy> drop) {
+    if (latest.losses().leaptTo() != plan.losses().leaptTo()) {
+      groupsOfStrays.clear();
+    }
     plan = latest;
-    for (int id : plan.losses().rescues().keySet()) {
-      Group group = plan.groups().get(id);
-      Checkpoint named = named(id);
-      if (group == null || group.holder(self) == null || named == null) {
-        continue;
+    unreadable.retainAll(storage.checkpoints().stream().map(Checkpoint::file).toList());
+    named().values().forEach(all -> all.forEach(this::keepApart));
+    for (Checkpoint stray : strays()) {
+      keepApart(stray);
+      Copy copy = copies.get(stray.group());
+      if (copy != null && copy.basis.contains(stray) && plan.losses().isLost(copy.position)) {
+        drop.accept(copy);
       }
-      Copy present = copies.get(id);
-      if (present != null && present.position < group.bornAt() && !present.basis.contains(named)) {
-        drop.accept(present);
-      }
-      if (copies.get(id) == null) {
-        copies.put(Copy.ofRemnant(id, named));
-      }
+    }
+    strays().stream()
+        .filter(stray -> !surveying && !groupsOfStrays.containsKey(stray.file()))
+        .min(Comparator.comparing(stray -> unreadable.contains(stray.file())))
+        .ifPresent(this::survey);
+  }
+
+  void keepApart(Checkpoint checkpoint) {
+    if (keptApart.add(checkpoint.file())) {
+      copies.keepApart(checkpoint);
     }
   }
 
-  private @Nullable Checkpoint named(int group) {
-    Rescue rescue = plan.losses().rescues().get(group);
-    Remnant remnant = rescue == null ? null : rescue.remnant();
-    return remnant == null
-        ? null
-        : storage.checkpoints().stream()
-            .filter(each -> each.group() == remnant.source() && !damaged.contains(each.file()))
-            .filter(each -> each.position() == remnant.position() && isOfThisFeed(each))
-            .findFirst()
-            .orElse(null);
+  private List<Checkpoint> strays() {
+    return storage.checkpoints().stream()
+        .filter(each -> plan.losses().isLost(each.position()) && isOfUse(each))
+        .filter(each -> !wasBornBy(plan.groups().get(each.group()), each.position()))
+        .toList();
+  }
+
+  private static boolean wasBornBy(@Nullable Group group, long position) {
+    return group != null && group.bornAt() <= position;
+  }
+
+  /** A group that was born later may have lost some of them for good, and so gets none. */
+  private void survey(Checkpoint stray) {
+    surveying = true;
+    Plan now = plan;
+    long kept = now.losses().lastKept(stray.position());
+    read(
+        stray,
+        in -> {
+          SortedSet<Integer> groups = new TreeSet<>();
+          Engine engine = Engine.read(in);
+          engine.forEachSubscription(
+              each -> {
+                Group group = now.locate(each.key());
+                if (group != null
+                    && group.bornAt() <= kept
+                    && !names(engine, each.key(), body -> body > kept)) {
+                  groups.add(group.id());
+                }
+              });
+          return groups;
+        },
+        groups -> {
+          surveying = false;
+          if (now.losses().leaptTo() == plan.losses().leaptTo()) {
+            groupsOfStrays.put(stray.file(), groups);
+          }
+        },
+        () -> surveying = false);
+  }
+
+  /** By the new group, those that its rescue names and that are here. */
+  private SortedMap<Integer, List<Checkpoint>> named() {
+    SortedMap<Integer, List<Checkpoint>> named = new TreeMap<>();
+    plan.losses()
+        .rescues()
+        .forEach(
+            (group, rescue) ->
+                named.put(
+                    group,
+                    rescue.remnants().stream()
+                        .map(each -> find(each.source(), each.position()))
+                        .filter(Objects::nonNull)
+                        .toList()));
+    return named;
+  }
+
+  @Nullable Checkpoint find(int source, long position) {
+    return storage.checkpoints().stream()
+        .filter(each -> each.group() == source && each.position() == position && isOfUse(each))
+        .findFirst()
+        .orElse(null);
   }
 
   /** A history with a leap that this feed lacks may have left it before the gap begins. */
-  private boolean isOfThisFeed(Checkpoint checkpoint) {
+  private boolean isOfUse(Checkpoint checkpoint) {
     long kept = plan.losses().lastKept(checkpoint.position());
-    return checkpoint.exactAt() <= checkpoint.position()
+    return !damaged.contains(checkpoint.file())
+        && checkpoint.exactAt() <= checkpoint.position()
         && (kept == checkpoint.position()
             || (checkpoint.leaptTo() <= kept && !plan.losses().isLost(checkpoint.leaptTo())));
   }
 
-  /** Whether a copy that is out of service has a remnant of a group of the plan. */
+  /** Whether a copy that is out of service has a remnant of its own group. */
   private boolean isRemnant(Copy copy) {
     Group group = plan.groups().get(copy.group);
     if (group == null || copy.isUsable() || copy.basis.size() != 1) {
@@ -97,69 +176,58 @@ final class Remnants {
     boolean leaptOver =
         copy.setback == Copy.Setback.OUTDATED
             && plan.losses().isLost(checkpoint.position())
-            && group.bornAt() <= checkpoint.position();
-    return ((copy.isSavedHalf() || leaptOver) && isOfThisFeed(checkpoint))
-        || checkpoint.equals(named(copy.group));
+            && wasBornBy(group, checkpoint.position());
+    return (copy.isSavedHalf() || leaptOver) && isOfUse(checkpoint);
   }
 
   void report(NodeStatus.Builder status) {
-    status.remnants(copies.all().stream().filter(this::isRemnant).map(Remnants::describe).toList());
-  }
-
-  private static Remnant describe(Copy copy) {
-    Checkpoint checkpoint = copy.basis.getFirst();
-    return new Remnant(copy.group, checkpoint.group(), checkpoint.position());
-  }
-
-  /** Reads the subscriptions that the group takes from its remnant, if that is here. */
-  void load(int group, Rescue rescue, Consumer<Rebuilder.Seed> loaded) {
-    Checkpoint checkpoint = named(group);
-    Copy copy = copies.get(group);
-    if (checkpoint == null
-        || copy == null
-        || !copy.basis.contains(checkpoint)
-        || !loading.add(group)) {
-      return;
+    List<Remnant> all = new ArrayList<>();
+    copies.all().stream()
+        .filter(this::isRemnant)
+        .forEach(copy -> all.add(describe(copy.group, copy.basis.getFirst())));
+    named().forEach((group, its) -> its.forEach(each -> all.add(describe(group, each))));
+    for (Checkpoint stray : strays()) {
+      Set<Integer> groups = groupsOfStrays.get(stray.file());
+      (groups == null ? Set.of(Remnant.UNREAD) : groups)
+          .forEach(group -> all.add(describe(group, stray)));
     }
-    Plan now = plan;
-    long kept = now.losses().lastKept(checkpoint.position());
+    status.remnants(all);
+    if (!unreadable.isEmpty()) {
+      status.trouble(Trouble.Harm.AT_RISK, Revival.failsToRead(unreadable.first()));
+    }
+  }
+
+  private static Remnant describe(int group, Checkpoint checkpoint) {
+    return new Remnant(group, checkpoint.group(), checkpoint.position());
+  }
+
+  /** Decodes a remnant off the loop. One that proves damaged is offered no more. */
+  <T> void read(
+      Checkpoint checkpoint, Function<WireReader, T> decode, Consumer<T> done, Runnable failed) {
     storage.load(
         checkpoint,
-        in ->
-            sift(
-                Engine.read(in),
-                key -> key.position() <= rescue.after() && isIn(now, group, key),
-                body -> body > kept),
-        engine -> {
-          loading.remove(group);
-          loaded.accept(new Rebuilder.Seed(engine, kept));
+        decode,
+        decoded -> {
+          unreadable.remove(checkpoint.file());
+          done.accept(decoded);
         },
         failure -> {
-          loading.remove(group);
           if (failure.damaged()) {
-            LOG.warn("group {} cannot be rescued here: {}", group, failure.words());
+            LOG.warn("no subscription can be rescued from this file: {}", failure.words());
+            unreadable.remove(checkpoint.file());
             damaged.add(checkpoint.file());
           } else {
-            copy.setback = Copy.Setback.UNREADABLE;
+            unreadable.add(checkpoint.file());
           }
+          failed.run();
         });
   }
 
-  private static boolean isIn(Plan plan, int group, SubscriptionKey key) {
-    Group located = plan.locate(key);
-    return located != null && located.id() == group;
-  }
-
-  /** A new engine of the wanted subscriptions that name no lost subscribe or post. */
-  static Engine sift(Engine engine, Predicate<SubscriptionKey> wanted, LongPredicate lost) {
+  /** Whether the engine has a subscription, and its subscribe or a post of its result is lost. */
+  static boolean names(Engine engine, SubscriptionKey key, LongPredicate lost) {
     long[] posts = new long[Records.MAX_K];
-    return engine
-        .split(
-            key ->
-                wanted.test(key)
-                    && !lost.test(key.position())
-                    && Arrays.stream(posts, 0, engine.result(key.position(), posts))
-                        .noneMatch(lost))
-        .matching();
+    int count = engine.result(key.position(), posts);
+    return count != Engine.UNKNOWN
+        && (lost.test(key.position()) || Arrays.stream(posts, 0, count).anyMatch(lost));
   }
 }

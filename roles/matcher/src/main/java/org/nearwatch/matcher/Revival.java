@@ -114,11 +114,13 @@ final class Revival {
         .findFirst()
         .ifPresent(
             copy ->
-                status.trouble(
-                    Trouble.Harm.AT_RISK,
-                    ("its disk fails to read %s, for which the log keeps the feed:"
-                            + " mend the disk, or move that file away and restart it")
-                        .formatted(copy.basis.getFirst().file())));
+                status.trouble(Trouble.Harm.AT_RISK, failsToRead(copy.basis.getFirst().file())));
+  }
+
+  static String failsToRead(String file) {
+    return ("its disk fails to read %s, for which the log keeps the feed:"
+            + " mend the disk, or move that file away and restart it")
+        .formatted(file);
   }
 
   /** Asks the log itself, and not a router, for the feed that the checkpoints would need. */

@@ -341,7 +341,7 @@ final class BackEnd {
   int giveUp(int group, Rescue rescue, Predicate<SubscriptionKey> inRemnant) {
     Plan before = plan;
     long position = change(new Step.GiveUp(group, plan.nextGroupId(), rescue));
-    long through = Math.min(position, rescue.after());
+    long through = rescue.prunes() ? position : Math.min(position, rescue.after());
     history.lose(
         key ->
             key.position() <= through && before.locate(key).id() == group && !inRemnant.test(key));

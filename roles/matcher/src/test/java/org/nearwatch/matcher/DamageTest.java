@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -139,14 +140,27 @@ class DamageTest {
     assertThat(missing).containsExactly(victim.position());
     cluster.node("m2").kill();
 
-    Rescue rescue = new Rescue(cluster.oldestPosition(), null, missing);
+    Rescue rescue = Rescue.without(missing);
+    List<SubscriptionKey> others = new ArrayList<>(cluster.history.standing());
+    others.removeIf(
+        key ->
+            key.equals(victim)
+                || !cluster.plan().locate(key).equals(cluster.plan().locate(victim)));
+    cluster.history.end(others.get(0));
+    cluster.await("the unsubscribe", cluster.history::isQuiet);
     cluster.giveUp(cluster.plan().locate(victim).id(), rescue, key -> !key.equals(victim));
+    cluster.history.end(others.get(1));
+    cluster.stopWatching();
     cluster.setLoaded(true);
     cluster.assertExact();
     cluster.node("m1").kill();
     cluster.restartOn("m2", before);
     cluster.assertExact();
     cluster.await("m2 to be well", () -> cluster.status("m2").troubles().isEmpty());
+    cluster.split(cluster.plan().locate(victim).id(), 2);
+    cluster.assertExact();
+    assertThat(cluster.read("m2", others.subList(0, 2)).values())
+        .allMatch(ReadOutcome.Gone.class::isInstance);
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.nearwatch.matcher;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -13,7 +14,6 @@ import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.ReadOutcome;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** Routers, matchers and a stream, when an operator forces the log on and positions leap. */
@@ -100,28 +100,67 @@ class LeapTest {
     assertThat(cluster.status("m1").remnants()).hasSize(leapt ? 0 : 2);
   }
 
-  /** The lost history has also used the id that the new group gets. */
-  @Test
-  void aRemnantIsKeptOnTheMatcherToWhichALostMoveTookIt() {
-    BackEnd cluster = loseAMoveAndASplit();
-    Remnant remnant = cluster.status("m3").remnants().getFirst();
+  /** The lost history has also used the ids that the new groups get. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void subscriptionsOutliveALostMoveAndSplitWhereverTheyWereTaken(boolean restarts) {
+    BackEnd cluster =
+        loseHistory(
+            lost -> {
+              lost.changeUnseen(
+                  new Step.AddCopy(1, "m3", "test"),
+                  new Step.DropCopy(1, "m1", true),
+                  new Step.DropCopy(1, "m2", true));
+              lost.splitUnseen(2, 2);
+              lost.awaitCopies();
+              lost.changeUnseen(
+                  new Step.AddCopy(4, "m3", "test"),
+                  new Step.DropCopy(4, "m1", true),
+                  new Step.DropCopy(4, "m2", true));
+            });
+    assertThat(remnants(cluster, 2)).map(Remnant::source).containsOnly(3, 4);
 
-    cluster.change(new Step.AddCopy(1, "m3", "test"));
-    cluster.giveUp(1, new Rescue(cluster.oldestPosition(), remnant), _ -> true);
-    cluster.giveUp(2);
+    rescue(cluster, 1);
+    cluster.await("the first", () -> cluster.figure("m1", "copies_durable") == 1);
+    if (restarts) {
+      BackEnd.MATCHERS.forEach(name -> cluster.node(name).cutPower());
+      BackEnd.MATCHERS.forEach(cluster::start);
+      cluster.world.runFor(5000);
+    }
+    rescue(cluster, 2);
+    for (int millis = 0; restarts && millis < 1000; millis += 50) {
+      cluster.node("m1").cutPower();
+      cluster.start("m1");
+      cluster.world.runFor(millis);
+    }
     cluster.setLoaded(true);
     cluster.assertExact();
   }
 
   @Test
-  @KnownBug("the children of a split that a forced recovery lost are no remnants of their parent")
-  void aGroupThatWasSplitInALostHistoryHasARemnant() {
-    BackEnd cluster = loseAMoveAndASplit();
-
-    assertThat(cluster.status("m1").remnants()).map(Remnant::group).contains(2);
+  void subscriptionsOutliveALostMerge() {
+    BackEnd cluster = loseHistory(lost -> lost.changeUnseen(new Step.MergeGroups(1, 2, 3, "test")));
+    rescue(cluster, 1);
+    rescue(cluster, 2);
+    cluster.setLoaded(true);
+    cluster.assertExact();
   }
 
-  private static BackEnd loseAMoveAndASplit() {
+  /** Gives a group up, and expects all its subscriptions to go on. */
+  private static void rescue(BackEnd cluster, int group) {
+    Rescue rescue = new Rescue(cluster.oldestPosition(), remnants(cluster, group));
+    cluster.giveUp(group, rescue, _ -> true);
+  }
+
+  private static List<Remnant> remnants(BackEnd cluster, int group) {
+    return BackEnd.MATCHERS.stream()
+        .flatMap(name -> cluster.status(name).remnants().stream())
+        .filter(remnant -> remnant.group() == group)
+        .distinct()
+        .toList();
+  }
+
+  private static BackEnd loseHistory(Consumer<BackEnd> lost) {
     BackEnd cluster = new BackEnd(6, BackEnd.FORGETFUL.with(Setting.RETENTION_BYTES, 64 << 10));
     cluster.awaitTrimmed(cluster.history.position());
     cluster.setLoaded(false);
@@ -130,13 +169,7 @@ class LeapTest {
     long kept = cluster.entries();
     List<SimDisk> disks = cluster.logDisks();
     cluster.cutWatcher(true);
-    cluster.changeUnseen(
-        new Step.AddCopy(1, "m3", "test"),
-        new Step.AddCopy(2, "m3", "test"),
-        new Step.DropCopy(1, "m1", true),
-        new Step.DropCopy(1, "m2", true));
-    cluster.awaitCopies();
-    cluster.splitUnseen(2, 2);
+    lost.accept(cluster);
     cluster.awaitCopies();
     List<String> others = List.of("r1", "r2", "m1", "m2", "m3");
     others.forEach(name -> cluster.node(name).kill());

@@ -23,7 +23,7 @@ class SalvageTest {
       cluster.history.subscribe(true);
     }
     cluster.world.runFor(5000);
-    Rescue rescue = new Rescue(cluster.oldestPosition(), null);
+    Rescue rescue = new Rescue(cluster.oldestPosition(), List.of());
 
     cluster.giveUp(1, rescue, _ -> false);
     cluster.giveUp(2, rescue, _ -> false);
@@ -36,14 +36,25 @@ class SalvageTest {
     SubscriptionKey west = standingIn(1);
     SubscriptionKey ended = standingIn(1, 1);
     Rescue rescue = strand();
+    cluster.stopWatching();
     cluster.history.end(ended);
     cluster.world.runFor(1000);
 
     cluster.giveUp(3, rescue, SalvageTest::isWest);
     assertThat(cluster.read(west)).isInstanceOf(ReadOutcome.Found.class);
-    assertThat(cluster.read(ended)).isNotInstanceOf(ReadOutcome.Found.class);
-    cluster.stopWatching();
+    assertThat(cluster.read(ended)).isInstanceOf(ReadOutcome.Gone.class);
     cluster.assertExact();
+
+    cluster.stopWatching();
+    List<Integer> children = cluster.split(4, 2);
+    cluster.awaitCopies();
+    cluster.history.end(west);
+    cluster.merge(children.getFirst(), children.getLast());
+    cluster.assertExact();
+    cluster.wipe("m1");
+    cluster.assertExact();
+    assertThat(cluster.read("m1", List.of(west, ended)).values())
+        .allMatch(ReadOutcome.Gone.class::isInstance);
   }
 
   @Test
@@ -63,7 +74,7 @@ class SalvageTest {
       cluster.world.runFor(millis);
     }
     Remnant remnant = cluster.status("m1").remnants().getFirst();
-    cluster.giveUp(fresh, new Rescue(rescue.after(), remnant), SalvageTest::isWest);
+    cluster.giveUp(fresh, new Rescue(rescue.after(), List.of(remnant)), SalvageTest::isWest);
     cluster.start("m2");
     cluster.assertExact();
   }
@@ -84,7 +95,7 @@ class SalvageTest {
       assertThat(cluster.status(name).remnants()).isEmpty();
       assertThat(cluster.status(name).comingGroups()).isEmpty();
     }
-    cluster.giveUp(fresh, new Rescue(rescue.after(), null), _ -> false);
+    cluster.giveUp(fresh, new Rescue(rescue.after(), List.of()), _ -> false);
     cluster.assertExact();
   }
 
@@ -96,7 +107,7 @@ class SalvageTest {
     cluster.start("m1");
     cluster.start("m2");
     cluster.world.runFor(20_000);
-    return new Rescue(cluster.oldestPosition(), cluster.status("m1").remnants().getFirst());
+    return new Rescue(cluster.oldestPosition(), cluster.status("m1").remnants());
   }
 
   private static boolean isWest(SubscriptionKey key) {

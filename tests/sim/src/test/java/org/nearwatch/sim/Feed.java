@@ -15,6 +15,7 @@ import java.util.function.ObjLongConsumer;
 import org.nearwatch.core.cluster.Remnant;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
+import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Tick;
@@ -69,24 +70,39 @@ final class Feed {
   }
 
   private void giveUp(Plan before, Step.GiveUp loss, long position) {
-    Remnant half = loss.rescue().remnant();
+    Rescue rescue = loss.rescue();
     for (Subscription each : subscriptions.values()) {
       if (before.locate(each.key).id() != loss.group()) {
         continue;
       }
-      if (each.key.position() > loss.rescue().after()) {
+      if (rescue.prunes()) {
+        if (each.hasEndedBy(position) || !each.names(rescue.unreadable(), position)) {
+          trace.count("rescued from a damaged group");
+        } else {
+          each.lose(position);
+        }
+      } else if (each.key.position() > rescue.after()) {
         trace.count("rescued from the feed");
-      } else if (loss.rescue().prunes() && !each.names(loss.rescue().unreadable(), position)) {
-        trace.count("rescued from a damaged group");
-        each.doubt(position);
-      } else if (half != null
-          && lastPlans.get(half.source()).locate(each.key).id() == half.source()) {
+      } else if (!each.hasEndedBy(position) && isInAHalf(each, rescue)) {
         trace.count("rescued from half of a merge");
-        each.doubt(position);
       } else {
-        each.lose(position);
+        // Nothing is left to say that it had ended before the feed, or outlived an earlier loss.
+        if (!each.hasEndedBy(position)) {
+          each.lose(position);
+        } else if (each.hasEndedBy(rescue.after())) {
+          each.doubt(position);
+        }
+        if (before.losses().lostAt(each.key) > 0) {
+          each.doubt(before.losses().lostAt(each.key));
+        }
       }
     }
+  }
+
+  private boolean isInAHalf(Subscription subscription, Rescue rescue) {
+    return rescue.remnants().stream()
+        .map(Remnant::source)
+        .anyMatch(half -> lastPlans.get(half).locate(subscription.key).id() == half);
   }
 
   private void add(long position, byte[] record) {

@@ -223,7 +223,7 @@ class ForcedLogTest {
                 new Step.GiveUp(
                     plan.locate(key).id(),
                     plan.nextGroupId(),
-                    new Rescue(key.position() - 1, null))),
+                    new Rescue(key.position() - 1, List.of()))),
         _ -> {},
         _ -> {});
     world.await("the loss", LIMIT_MILLIS, () -> !gateway.view().plan().losses().areas().isEmpty());

@@ -90,7 +90,6 @@ class MissingHoldersTest {
   }
 
   @Test
-  @KnownBug("an old id ends as lost with its group, though the feed still has its unsubscribe")
   void anOldIdWhoseUnsubscribeIsInTheFeedStaysUnsubscribed() {
     beginWithATrimmedFeed();
     log.append(List.of(new Write(Records.unsubscribe(first), null)));
@@ -98,6 +97,18 @@ class MissingHoldersTest {
     world.runFor(20_000);
     giveUp();
 
+    assertThat(read(first)).isInstanceOf(ReadOutcome.Gone.class);
+  }
+
+  @Test
+  @KnownBug("an id ends as lost with its group once the feed has been trimmed of its unsubscribe")
+  void anOldIdWhoseUnsubscribeIsTrimmedStaysUnsubscribed() {
+    beginWithATrimmedFeed();
+    Write unsubscribe = new Write(Records.unsubscribe(first), null);
+    awaitTrimmed(log.append(List.of(unsubscribe)).getFirst().position());
+    wipeHolders();
+    world.runFor(20_000);
+    giveUp();
     assertThat(read(first)).isInstanceOf(ReadOutcome.Gone.class);
   }
 

@@ -59,7 +59,7 @@ final class Subscription {
     doubtedAt = Math.min(doubtedAt, position);
   }
 
-  /** From here on a gateway may call it lost once it has ended, even if a remnant had kept it. */
+  /** From here on a gateway may call it lost once it has ended. */
   long doubtedAt() {
     return doubtedAt;
   }

@@ -23,7 +23,7 @@ import org.nearwatch.core.wire.WireWriter;
  * @param gaps the runs of positions that went with lost log nodes, oldest first
  * @param emptyAt the {@link Plan#origin origin} of each group that took a lost one's place, or
  *     descends only from such
- * @param rescues of the groups that were made with a remnant, for as long as they are in the plan
+ * @param rescues of the groups that were made with remnants, for as long as they are in the plan
  */
 public record Losses(
     List<Area> areas,
@@ -70,7 +70,7 @@ public record Losses(
 
   /**
    * The position at which a subscription was given up, or 0 if it never was. Only its group knows
-   * whether a {@link Rescue} has kept it all the same.
+   * whether a {@link Rescue} has kept it all the same, or has ended it for a body that it names.
    */
   public long lostAt(SubscriptionKey key) {
     for (Gap gap : gaps) {
@@ -145,7 +145,7 @@ public record Losses(
           .computeIfAbsent(Math.min(rescue.after(), position - 1), _ -> new HashSet<>())
           .add(step.group());
       empty.put(step.fresh(), rescue.isFeedAlone() ? Math.min(rescue.after(), position) : 0);
-      if (rescue.remnant() != null) {
+      if (!rescue.remnants().isEmpty()) {
         seeded.put(step.fresh(), rescue);
       }
     }

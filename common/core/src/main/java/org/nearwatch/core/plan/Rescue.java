@@ -1,7 +1,6 @@
 package org.nearwatch.core.plan;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Remnant;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -11,16 +10,21 @@ import org.nearwatch.core.wire.WireWriter;
  * of the new group agree.
  *
  * @param after those made after this position go on, since the feed has their whole lives
- * @param remnant so do the earlier ones of which this has the exact results
+ * @param remnants so do the earlier ones of which any of these has the exact result
  * @param unreadable if there are any, the group is live but for these bodies, and all its
  *     subscriptions go on that name none of them
  */
-public record Rescue(long after, @Nullable Remnant remnant, List<Long> unreadable) {
+public record Rescue(long after, List<Remnant> remnants, List<Long> unreadable) {
   /** Earlier releases ended every subscription. */
-  public static final Rescue NONE = new Rescue(Long.MAX_VALUE, null);
+  public static final Rescue NONE = new Rescue(Long.MAX_VALUE, List.of());
 
-  public Rescue(long after, @Nullable Remnant remnant) {
-    this(after, remnant, List.of());
+  public Rescue(long after, List<Remnant> remnants) {
+    this(after, remnants, List.of());
+  }
+
+  /** The plan then calls no subscription lost, since the new group knows which were. */
+  public static Rescue without(List<Long> unreadable) {
+    return new Rescue(0, List.of(), unreadable);
   }
 
   /** Whether the new group is made from the old one's running copies. */
@@ -30,19 +34,15 @@ public record Rescue(long after, @Nullable Remnant remnant, List<Long> unreadabl
 
   /** Whether the feed after {@link #after} has all that goes on. */
   boolean isFeedAlone() {
-    return remnant == null && !prunes();
+    return remnants.isEmpty() && !prunes();
   }
 
   void write(WireWriter out) {
-    out.varint(after).bool(remnant != null);
-    if (remnant != null) {
-      remnant.write(out);
-    }
+    out.varint(after).list(remnants, Remnant::write);
     out.list(unreadable, (position, _) -> out.varint(position));
   }
 
   static Rescue read(WireReader in) {
-    return new Rescue(
-        in.varlong(), in.bool() ? Remnant.read(in) : null, in.list(WireReader::varlong));
+    return new Rescue(in.varlong(), in.list(Remnant::read), in.list(WireReader::varlong));
   }
 }

@@ -73,8 +73,8 @@ class LossesTest {
 
   @Test
   void aRescueSparesTheLaterKeysAndSaysWhenceTheNewGroupIsRebuilt() throws Exception {
-    Rescue seeded = new Rescue(70, new Remnant(2, 9, 80));
-    change(100, new Step.GiveUp(1, 4, new Rescue(60, null)), new Step.GiveUp(2, 5, seeded));
+    Rescue seeded = new Rescue(70, List.of(new Remnant(2, 9, 80)));
+    change(100, new Step.GiveUp(1, 4, new Rescue(60, List.of())), new Step.GiveUp(2, 5, seeded));
 
     assertThat(List.of(lostAt(60, -1, 0), lostAt(70, 1, 0))).containsOnly(100L);
     assertThat(List.of(lostAt(61, -1, 0), lostAt(71, 1, 0))).containsOnly(0L);

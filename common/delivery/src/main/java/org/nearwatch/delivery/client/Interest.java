@@ -46,7 +46,12 @@ abstract class Interest {
 
   /** The log lost its subscribe, and gave the position to another. */
   final void displaced(Cut cut) {
-    lostAt = key.position();
+    ended(cut, key.position());
+  }
+
+  /** Its group knows better than the plan where it was given up, or with 0 that it never was. */
+  final void ended(Cut cut, long givenUpAt) {
+    lostAt = givenUpAt;
     gone(cut);
   }
 

@@ -163,6 +163,11 @@ final class MatcherLink implements LinkHandler {
         case Protocol.SAME -> tell(asked.get(in.varlong()), Interest::same);
         case Protocol.HOLD -> tell(asked.get(in.varlong()), Interest::held);
         case Protocol.GONE -> tell(asked.remove(in.varlong()), Interest::gone);
+        case Protocol.ENDED -> {
+          Interest interest = asked.remove(in.varlong());
+          long lostAt = in.varlong();
+          tell(interest, (ended, at) -> ended.ended(at, lostAt));
+        }
         case Protocol.OTHER -> tell(asked.remove(in.varlong()), Interest::displaced);
         case Protocol.MARK -> creditAfterTurns();
         case Protocol.FULL -> {

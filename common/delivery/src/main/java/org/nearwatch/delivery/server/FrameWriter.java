@@ -13,6 +13,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.delivery.Protocol;
+import org.nearwatch.engine.Fates;
 
 /** Builds the frames of one channel to a gateway, as {@link Protocol} lays them out. */
 final class FrameWriter {
@@ -77,7 +78,7 @@ final class FrameWriter {
   Outcome answer(Request request, long before, Long2ObjectFunction<byte[]> fetched) {
     int count = request.copy.engine.result(request.subscription, order);
     if (count < 0) {
-      mark(Protocol.GONE, request, before);
+      gone(request, before);
       return Outcome.GONE;
     }
     if (request.state != Request.State.DIRTY
@@ -119,6 +120,17 @@ final class FrameWriter {
     tally.results++;
     sendIfFull();
     return Outcome.WRITTEN;
+  }
+
+  private void gone(Request request, long before) {
+    Fates.Fate fate = request.copy.engine.fates().of(request.subscription);
+    if (fate == null || fate.key().check() != request.check) {
+      mark(Protocol.GONE, request, before);
+    } else {
+      cut(request.copy, before);
+      out.u8(Protocol.ENDED).varint(request.id).varint(fate.lost() ? fate.position() : 0);
+      sendIfFull();
+    }
   }
 
   void hold(Request watch, long before) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -67,13 +68,15 @@ public final class Storage {
     names = new FileNames("checkpoint");
     FileNames segmentNames = new FileNames("bodies");
     List<Segment> segments = new ArrayList<>();
-    SortedMap<Integer, Checkpoint> newest = new TreeMap<>();
+    // A leap may have lost the group that had an id, so each history has its own newest.
+    record Slot(int group, long leaptTo) {}
+    Map<Slot, Checkpoint> newest = new LinkedHashMap<>();
     List<String> useless = new ArrayList<>();
     for (String name : disk.list()) {
       try {
         if (names.claim(name)) {
           Checkpoint found = CheckpointFile.readHead(disk, name);
-          Checkpoint older = newest.put(found.group(), found);
+          Checkpoint older = newest.put(new Slot(found.group(), found.leaptTo()), found);
           if (older != null) {
             useless.add(older.file());
           }
@@ -90,7 +93,7 @@ public final class Storage {
       } catch (IOException | MalformedException e) {
         LOG.warn("{} cannot be read, and is kept until it is replaced: {}", name, e.toString());
         Checkpoint unknown = Checkpoint.unknown(name, -newest.size());
-        newest.put(unknown.group(), unknown);
+        newest.put(new Slot(unknown.group(), 0), unknown);
       }
     }
     // Only now, so that a disk with a file of an unknown version is left untouched.
@@ -154,7 +157,7 @@ public final class Storage {
     return bodies;
   }
 
-  /** Every checkpoint on the disk, oldest first. At the start there is at most one to a group. */
+  /** Every checkpoint on the disk, oldest first. */
   public List<Checkpoint> checkpoints() {
     return List.copyOf(checkpoints.values());
   }

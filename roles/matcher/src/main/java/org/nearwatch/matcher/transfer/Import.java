@@ -52,7 +52,12 @@ final class Import implements LinkHandler, FeedCheck.Listener {
   }
 
   /** The source may have slept while the log forgot writes, so {@code logs} must vouch for it. */
-  record Request(int group, long leastPosition, long planPosition, List<Address> logs) {}
+  record Request(
+      Message kind, int group, long leastPosition, long planPosition, List<Address> logs) {
+    Request(int group, long leastPosition, long planPosition, List<Address> logs) {
+      this(Message.FETCH, group, leastPosition, planPosition, logs);
+    }
+  }
 
   private final Env env;
   private final Loop loop;
@@ -102,7 +107,7 @@ final class Import implements LinkHandler, FeedCheck.Listener {
 
   @Override
   public void onOpen(Link opened) {
-    opened.send(Message.FETCH.start().varint(request.group()).varint(request.leastPosition()));
+    opened.send(request.kind().start().varint(request.group()).varint(request.leastPosition()));
   }
 
   @Override
@@ -143,7 +148,7 @@ final class Import implements LinkHandler, FeedCheck.Listener {
         writeBodies();
         checkOnceWritten();
       }
-      case FETCH, MORE, OFFER, SAFE, BORROW, LENT ->
+      case FETCH, MORE, OFFER, SAFE, BORROW, LENT, REMNANT ->
           throw new MalformedException(kind + " is out of turn");
     }
   }

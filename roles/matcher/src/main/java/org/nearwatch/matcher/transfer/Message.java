@@ -40,9 +40,11 @@ enum Message {
   /** {@code positions}: asks for single bodies. Another may follow the answer. */
   BORROW,
   /** The record at each of those positions, or an empty one if the source cannot read it. */
-  LENT;
+  LENT,
+  /** {@code group, position}: asks for that very checkpoint, and is answered like a fetch. */
+  REMNANT;
 
-  static final Format SERVICE = new Format("nearwatch-copies", 3);
+  static final Format SERVICE = new Format("nearwatch-copies", 4);
 
   /** Single bodies go this many at a time, which keeps a message of the longest near the window. */
   static final int SINGLE_BODIES = 64;

@@ -27,6 +27,9 @@ public final class TransferServer {
     /** The present state of a live copy, or null if there is none at or past the position. */
     @Nullable Snapshot snapshot(int group, long leastPosition);
 
+    /** Reads the checkpoint of a group at a position, and gives null if it cannot. */
+    void remnant(int group, long position, Consumer<@Nullable Snapshot> done);
+
     /**
      * Reads bodies that a snapshot names, from other nodes if need be. Null is one not to be had.
      */
@@ -55,16 +58,21 @@ public final class TransferServer {
     private @Nullable Export export;
     private boolean lending;
 
+    /** It counts among the exports, from before a remnant has been read. */
+    private boolean exporting;
+
     @Override
     public void onMessage(Link link, WireReader in) {
       Message kind = Message.read(in);
       if (export != null && kind == Message.MORE) {
         export.onCredit();
-      } else if (export == null && kind == Message.FETCH) {
+      } else if (!exporting && kind == Message.REMNANT) {
+        onRemnant(link, in.varint(), in.varlong());
+      } else if (!exporting && kind == Message.FETCH) {
         onFetch(link, in.varint(), in.varlong());
-      } else if (export == null && kind == Message.OFFER) {
+      } else if (!exporting && kind == Message.OFFER) {
         onOffer(link, NodeSpec.read(in), in.varlong(), in.list(WireReader::varint));
-      } else if (export == null && !lending && kind == Message.BORROW) {
+      } else if (!exporting && !lending && kind == Message.BORROW) {
         onBorrow(link, in);
       } else {
         throw new MalformedException(kind + " is out of turn");
@@ -78,13 +86,37 @@ public final class TransferServer {
         return;
       }
       exports++;
+      exporting = true;
+      send(link, snapshot);
+    }
+
+    private void onRemnant(Link link, int group, long position) {
+      if (exports >= MAX_EXPORTS) {
+        link.send(Message.LATER.start());
+        return;
+      }
+      exports++;
+      exporting = true;
+      source.remnant(
+          group,
+          position,
+          snapshot -> {
+            if (snapshot == null) {
+              link.send(Message.ABSENT.start());
+            } else if (exporting) {
+              send(link, snapshot);
+            }
+          });
+    }
+
+    private void send(Link link, Snapshot snapshot) {
       export =
           new Export(
               env.loop(),
               link,
               bodies,
               snapshot,
-              (positions, done) -> source.fetch(group, positions, done));
+              (positions, done) -> source.fetch(snapshot.group(), positions, done));
     }
 
     private void onBorrow(Link link, WireReader in) {
@@ -123,8 +155,9 @@ public final class TransferServer {
       if (export != null) {
         export.cancel();
         export = null;
-        exports--;
       }
+      exports -= exporting ? 1 : 0;
+      exporting = false;
     }
   }
 }

@@ -134,6 +134,11 @@ class ImportTest {
             sourceStorage.bodies(),
             new TransferServer.Source() {
               @Override
+              public void remnant(int group, long position, Consumer<Snapshot> done) {
+                done.accept(null);
+              }
+
+              @Override
               public boolean mayHave(int group) {
                 return true;
               }

@@ -1,0 +1,91 @@
+package org.nearwatch.engine;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * How subscriptions ended of which the plan would say otherwise, since it knows losses only by
+ * area. There are none until a group is given up, and then only of subscriptions older than that.
+ */
+public final class Fates {
+  /** A subscription was unsubscribed at a position, or else given up there. */
+  public record Fate(SubscriptionKey key, long position, boolean lost) {}
+
+  /** A fate, its key and its node in the tree. */
+  private static final int FATE_BYTES = 112;
+
+  private final Long2ObjectSortedMap<Fate> bySubscription = new Long2ObjectAVLTreeMap<>();
+  private long notedThrough;
+
+  Fates() {}
+
+  public @Nullable Fate of(long subscription) {
+    return bySubscription.get(subscription);
+  }
+
+  /** A subscription ends once, so the earlier of two counts. */
+  public void add(Fate fate) {
+    Fate known = of(fate.key().position());
+    if (known == null || fate.position() < known.position()) {
+      bySubscription.put(fate.key().position(), fate);
+    }
+  }
+
+  /** From now on the unsubscribes are noted of all that were made up to this position. */
+  public void noteThrough(long position) {
+    notedThrough = Math.max(notedThrough, position);
+  }
+
+  public void keepOnly(Predicate<Fate> test) {
+    bySubscription.values().removeIf(test.negate());
+  }
+
+  void unsubscribed(SubscriptionKey key, long position) {
+    if (key.position() <= notedThrough) {
+      add(new Fate(key, position, /* lost= */ false));
+    }
+  }
+
+  List<Fates> partition(int parts, ToIntFunction<SubscriptionKey> partOf) {
+    List<Fates> shares = Stream.generate(Fates::new).limit(parts).toList();
+    shares.forEach(share -> share.noteThrough(notedThrough));
+    bySubscription.values().forEach(fate -> shares.get(partOf.applyAsInt(fate.key())).add(fate));
+    return shares;
+  }
+
+  static Fates merge(Fates one, Fates other) {
+    Fates merged = new Fates();
+    for (Fates each : List.of(one, other)) {
+      merged.noteThrough(each.notedThrough);
+      each.bySubscription.values().forEach(merged::add);
+    }
+    return merged;
+  }
+
+  long bytes() {
+    return (long) FATE_BYTES * bySubscription.size();
+  }
+
+  void write(WireWriter out) {
+    out.varint(notedThrough).varint(bySubscription.size());
+    for (Fate fate : bySubscription.values()) {
+      fate.key().write(out);
+      out.varint(fate.position()).bool(fate.lost());
+    }
+  }
+
+  static Fates read(WireReader in) {
+    Fates fates = new Fates();
+    fates.noteThrough(in.varlong());
+    in.list(_ -> new Fate(SubscriptionKey.read(in), in.varlong(), in.bool())).forEach(fates::add);
+    return fates;
+  }
+}
