@@ -127,7 +127,7 @@ public final class Storage {
             () -> new Storage(env),
             storage -> {
               storage.unread.forEach(
-                  new UnreadFiles(env, storage.bodies, storage::hasUnknown)::retry);
+                  new UnreadFiles(env, storage.bodies, storage::checkpoints)::retry);
               opened.accept(storage);
             },
             e -> {

@@ -2,7 +2,7 @@ package org.nearwatch.matcher.store;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.wire.MalformedException;
 import org.slf4j.Logger;
@@ -10,7 +10,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The files of bodies of which no index could be read at the start. Their bodies are missing like
- * any others, so each file is tried again until it opens, or nothing is missing and it can go.
+ * any others, so each file is tried again until it opens, or other files have all that the
+ * checkpoints name.
  */
 final class UnreadFiles {
   private static final Logger LOG = LoggerFactory.getLogger(UnreadFiles.class);
@@ -18,11 +19,10 @@ final class UnreadFiles {
 
   private final Env env;
   private final BodyStore store;
-  private final BooleanSupplier needsUnknown;
+  private final Supplier<List<Checkpoint>> checkpoints;
 
-  /** {@code needsUnknown} is true while a body may be needed without being known as missing. */
-  UnreadFiles(Env env, BodyStore store, BooleanSupplier needsUnknown) {
-    this.needsUnknown = needsUnknown;
+  UnreadFiles(Env env, BodyStore store, Supplier<List<Checkpoint>> checkpoints) {
+    this.checkpoints = checkpoints;
     this.env = env;
     this.store = store;
   }
@@ -46,20 +46,41 @@ final class UnreadFiles {
   }
 
   private void deleteIfReplaced(String name) {
-    if (!store.missing().isEmpty() || store.hasShedAfter(0) || needsUnknown.getAsBoolean()) {
+    if (!store.missing().isEmpty()
+        || store.hasShedAfter(0)
+        || checkpoints.get().stream().anyMatch(Checkpoint::isUnknown)) {
       retry(name);
-      return;
+    } else {
+      store.whenSynced(() -> count(name), () -> retry(name));
     }
-    store.whenSynced(
-        () ->
-            env.loop()
-                .offload(
-                    () -> {
-                      env.disk().delete(name);
-                      return name;
-                    },
-                    _ -> LOG.info("{} has been replaced, and is deleted", name),
-                    _ -> retry(name)),
-        () -> retry(name));
+  }
+
+  /** Nobody has yet missed the bodies of a checkpoint that could not be read at the start. */
+  private void count(String name) {
+    List<Segment> files = store.segments();
+    List<Checkpoint> naming = checkpoints.get();
+    env.loop()
+        .offloadChore(
+            () -> Census.take(files, naming, Claims.NONE).absent(),
+            absent -> {
+              store.missing().addAll(absent);
+              if (store.missing().isEmpty()) {
+                delete(name);
+              } else {
+                retry(name);
+              }
+            },
+            _ -> retry(name));
+  }
+
+  private void delete(String name) {
+    env.loop()
+        .offload(
+            () -> {
+              env.disk().delete(name);
+              return name;
+            },
+            _ -> LOG.info("{} has been replaced, and is deleted", name),
+            _ -> retry(name));
   }
 }

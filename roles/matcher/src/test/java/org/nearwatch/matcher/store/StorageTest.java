@@ -472,6 +472,22 @@ class StorageTest {
   }
 
   @Test
+  void anUnreadFileStaysForACheckpointThatIsReadBeforeIt() {
+    put(1, 3);
+    save(1, 3, 1, 2, 3);
+    node.disk().failReads("");
+    restart();
+    node.disk().failReads("bodies");
+    storage.readHead(storage.checkpoints().getFirst(), storage::identify, _ -> {});
+    world.runFor(10_000);
+    assertThat(storage.bodies().missing().size()).isEqualTo(3);
+
+    node.disk().failReads(null);
+    world.runFor(2000);
+    assertStored(1, 2, 3);
+  }
+
+  @Test
   void aTornFileIsDetected() throws IOException {
     put(1, 3);
     save(1, 3, 1, 2, 3);
