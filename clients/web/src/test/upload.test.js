@@ -42,3 +42,12 @@ for (const count of [16_000, 30_000]) {
     await assert.doesNotReject(watch.done);
   });
 }
+
+test("a refusal of the whole watch ends the try", { timeout: 60_000 }, async (t) => {
+  const ids = Array.from({ length: 30_000 }, (_, i) => `${i}`.padStart(44, "A"));
+  const full = (response) => response.writeHead(429, { "Nearwatch-Whole": "true" }).end();
+  const { client, requests } = await scripted(t, [answer(202, { lacks: [1] }), full, answer(202, { lacks: [0] })]);
+  const told = await new Promise((onInterruption) => t.after(client.watch(ids, { onInterruption }).close));
+  assert.equal(told.status, 429);
+  assert.equal(requests.length, 2);
+});

@@ -87,7 +87,7 @@ export class Gateways {
     if (answer.ok) return answer;
     const problem = jsonOrNothing(await answer.text());
     if (answer.status === 412) this.seen = problem?.position ?? 0;
-    throw refusal(answer.status, problem);
+    throw Object.defineProperty(refusal(answer.status, problem), "headers", { value: answer.headers });
   }
 
   /**

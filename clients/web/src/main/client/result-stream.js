@@ -14,7 +14,7 @@ import { Upload } from "./upload.js";
 const TURN_PAUSE_MS = 500;
 
 /** A turn that is held up makes way for the others. */
-const TURN_SILENCE_MS = 2000;
+const TURN_MS = 2000;
 
 /** A stream of results that outlives its connections. */
 export class ResultStream {
@@ -39,6 +39,10 @@ export class ResultStream {
   #upload = new Upload();
   /** The present connection has no slot, so it ends at its first progress. */
   #isTurn = false;
+  /** The last turn failed or was long. */
+  #mayBeSlow = false;
+  /** How long a turn may bring events but no progress. It grows, since a wide watch may need that to catch up. */
+  #turnMs = TURN_MS;
 
   /**
    * @param {Gateways} gateways
@@ -102,29 +106,83 @@ export class ResultStream {
     const { silenceMs, streams } = this.options;
     const slot = await takeSlot(this.gateways.urls[gateway], streams);
     this.#isTurn = !slot;
-    const free = slot ?? (await takeTurn(this.gateways.urls[gateway]));
     try {
-      const openSilenceMs = slot ? silenceMs : Math.min(silenceMs, TURN_SILENCE_MS);
-      const stream = events((inTime) => this.#open(gateway, inTime), connection, this.#pulse, silenceMs, openSilenceMs);
+      if (!slot) return yield* this.#turn(gateway);
+      const stream = events((inTime) => this.#open(gateway, inTime), connection, this.#pulse, silenceMs, silenceMs);
       for await (const { name, data } of stream) {
         yield* this.#take(name, data);
         if (this.live.size === 0) return;
-        if (this.#isTurn && name === "progress") {
-          connection.abort();
-          free();
-          yield () => new Promise((resolve) => setTimeout(resolve, TURN_PAUSE_MS));
-          return;
-        }
       }
     } catch (cause) {
-      if (this.#isTurn) free();
       if (this.#closed) return;
       const failure = this.gateways.blame(gateway, cause);
       if (failure.passing) yield () => this.listener.onInterruption?.(failure);
       yield () => this.#patience.waitOut(failure);
     } finally {
       connection.abort();
-      free();
+      slot?.();
+    }
+  }
+
+  /**
+   * The listener hears of a turn only once that is over, so that a slow one keeps no other watch waiting.
+   * @param {number} gateway
+   * @returns {AsyncGenerator<() => unknown>}
+   */
+  async *#turn(gateway) {
+    /** @type {(() => unknown)[]} */
+    const steps = [];
+    try {
+      await this.#readTurn(gateway, steps);
+    } finally {
+      yield* steps;
+    }
+  }
+
+  /**
+   * Reads up to the first progress.
+   * @param {number} gateway
+   * @param {(() => unknown)[]} steps Gains what the listener is owed, even if the turn fails.
+   */
+  async #readTurn(gateway, steps) {
+    const connection = this.#connection;
+    const { silenceMs } = this.options;
+    if (this.#closed) return;
+    const waitedOut = () => connection.abort(new NearwatchError(0, `the watch had no turn for ${silenceMs} ms`));
+    const timer = setTimeout(waitedOut, silenceMs);
+    let free;
+    try {
+      free = await takeTurn(this.gateways.urls[gateway], this.#mayBeSlow, connection.signal);
+      clearTimeout(timer);
+      // Another watch has found this gateway unwell meanwhile.
+      if (this.gateways.current !== gateway) return;
+      this.#mayBeSlow = true;
+      const turnSilenceMs = Math.min(silenceMs, TURN_MS);
+      /** @type {number | undefined} */
+      let headwayAt;
+      const beganAt = performance.now();
+      const stream = events((inTime) => this.#open(gateway, inTime), connection, this.#pulse, silenceMs, turnSilenceMs);
+      for await (const { name, data } of stream) {
+        const held = this.#latest.size;
+        for (const step of this.#take(name, data)) steps.push(step);
+        if (headwayAt === undefined || this.#latest.size > held) headwayAt = performance.now();
+        if (this.live.size === 0) return;
+        const ms = performance.now() - headwayAt;
+        if (name === "progress") {
+          this.#mayBeSlow = performance.now() - beganAt > TURN_MS;
+          this.#turnMs = Math.max(TURN_MS, 2 * ms);
+          steps.push(() => new Promise((resolve) => setTimeout(resolve, TURN_PAUSE_MS)));
+          return;
+        }
+        if (ms > this.#turnMs) {
+          this.#turnMs *= 2;
+          throw new NearwatchError(0, "the turn made no progress");
+        }
+      }
+    } finally {
+      clearTimeout(timer);
+      connection.abort();
+      free?.();
     }
   }
 

@@ -1,8 +1,6 @@
 /** A browser opens six connections to a host. Two more serve the watches that take turns, and the last serves calls. */
 export const DEFAULT_STREAMS = "document" in globalThis || "WorkerGlobalScope" in globalThis ? 3 : Infinity;
 
-const TURN_LANES = 2;
-
 /**
  * The same as `taken`, for the end of each lane's queue.
  * @type {Map<string, Promise<unknown>>}
@@ -31,16 +29,29 @@ export async function takeSlot(url, slots) {
 }
 
 /**
- * Waits for a turn at a gateway, and gives the function that ends it.
+ * Waits for a turn at a gateway, in whichever lane is free first, and gives the function that ends it.
  * @param {string} url
+ * @param {boolean} mayBeSlow Such turns keep to one lane, so that the other always moves.
+ * @param {AbortSignal} signal Ends the wait.
  * @returns {Promise<() => void>}
  */
-export function takeTurn(url) {
-  const name = `nearwatch ${new URL(url).origin} lane ${Math.floor(Math.random() * TURN_LANES)}`;
-  return new Promise((resolve) => {
-    const hold = () => new Promise((free) => resolve(() => free(undefined)));
-    const inThisTab = () => queues.set(name, Promise.resolve(queues.get(name)).then(hold));
-    if (!globalThis.navigator?.locks?.request(name, hold).catch(inThisTab)) inThisTab();
+export function takeTurn(url, mayBeSlow, signal) {
+  return new Promise((resolve, reject) => {
+    const waiting = new AbortController();
+    signal.addEventListener("abort", () => {
+      waiting.abort();
+      reject(signal.reason);
+    });
+    const hold = () => {
+      if (waiting.signal.aborted) return;
+      waiting.abort();
+      return new Promise((free) => resolve(() => free(undefined)));
+    };
+    for (const lane of mayBeSlow ? [1] : [0, 1]) {
+      const name = `nearwatch ${new URL(url).origin} lane ${lane}`;
+      const inThisTab = () => waiting.signal.aborted || queues.set(name, Promise.resolve(queues.get(name)).then(hold));
+      if (!globalThis.navigator?.locks?.request(name, { signal: waiting.signal }, hold).catch(inThisTab)) inThisTab();
+    }
   });
 }
 

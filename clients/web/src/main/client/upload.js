@@ -1,4 +1,5 @@
 import { jsonOrNothing, NearwatchError } from "./error.js";
+import { Patience } from "./patience.js";
 import { randomName } from "./random-name.js";
 
 /** Under the 1 MiB that nginx lets through. */
@@ -9,6 +10,9 @@ const MOST_PIECES = 8;
 
 /** Then that gateway may have gone. It is enough for the widest watch and a dozen gateways. */
 const MOST_SENT = 50;
+
+/** How long after a piece was last taken 429s are passed over. A gateway then lets others in. */
+const BUSY_MS = 5000;
 
 /** 64 kbit/s. A piece then takes the two minutes that a gateway allows a request. */
 const LEAST_BYTES_A_MS = 8;
@@ -62,17 +66,20 @@ export class Upload {
     if (body !== this.#body) this.#name = randomName();
     this.#body = body;
     let fewest = Array.from({ length: count }, (_, piece) => piece);
+    let busy = new Patience(BUSY_MS);
     for (let sent = 0; sent < MOST_SENT; sent++) {
       const [piece] = fewest;
       const answer = await send(
         `&upload=${this.#name}&piece=${piece}&pieces=${count}`,
         bytes.slice(piece * PIECE_BYTES, (piece + 1) * PIECE_BYTES),
       ).catch((cause) => {
-        // A busy gateway ends no try, since the next piece may reach the one that has some.
-        if (cause.status !== 429 || fewest.length === count) throw cause;
+        // A busy gateway's refusal of one piece ends no try, since the next may reach the one that has some.
+        if (cause.status !== 429 || cause.headers.has("nearwatch-whole") || fewest.length === count) throw cause;
+        return busy.waitOut(cause);
       });
       if (!answer) continue;
       if (answer.status !== 202) return answer;
+      busy = new Patience(BUSY_MS);
       const lacks = jsonOrNothing(await answer.text())?.lacks;
       if (!(lacks?.[0] < count)) throw new NearwatchError(502, "the answer to a piece of the watch was incomplete");
       if (lacks.length < fewest.length) fewest = lacks;

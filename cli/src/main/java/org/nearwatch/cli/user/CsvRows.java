@@ -76,6 +76,9 @@ final class CsvRows implements Rows {
 
     private boolean hasRows;
 
+    /** Whether the last line that was taken for a row by itself had all its cells. */
+    private boolean followsWholeRow;
+
     Table(Header header, Sink sink) throws IOException {
       this.sink = sink;
       delimiter = header.format().getDelimiterString();
@@ -134,12 +137,17 @@ final class CsvRows implements Rows {
         return false;
       } else if (cells == width()) {
         // A break in the first column, or in the last, leaves one part with all the cells.
-        return isScrap(waiting.getLast()) && mayHaveMoreLines(line, 0);
+        // So may one in another, if the text has delimiters too.
+        Line first = waiting.getFirst();
+        int firstCells = first.cells().size();
+        boolean isOpen = isScrap(first) && firstCells > 1 && joinedCells < width();
+        return isScrap(waiting.getLast())
+            && (mayHaveMoreLines(line, 0) || (isOpen && mayHaveMoreLines(first, firstCells - 1)));
       } else if (waiting.getLast().cells().size() == width()) {
         return isScrap(line) && mayHaveMoreLines(waiting.getLast(), width() - 1);
       } else if (isPlaced && layout.placeColumns().contains(0)) {
-        // The rest of a text is hardly a number of degrees.
-        return false;
+        // A text's last line may be a number, but in a table of short rows these are two of those.
+        return joinedCells + cells - 1 == width() && (cells == 2 || followsWholeRow);
       } else if (degreesIn(waiting.getLast()) < 2) {
         // A text that has line breaks may have delimiters too, so the sum proves nothing.
         return true;
@@ -148,7 +156,7 @@ final class CsvRows implements Rows {
         return false;
       }
       int joined = joinedCells + cells - 1;
-      return isPlaced ? joined == width() : joined <= width();
+      return isPlaced ? joined == width() : joined <= width() || isScrap(line);
     }
 
     /** Whether a line has too little of a row to be a bad one. */
@@ -206,6 +214,7 @@ final class CsvRows implements Rows {
     }
 
     private void send(Line line) throws IOException, InterruptedException {
+      followsWholeRow = line.cells().size() == width();
       List<Cell> cells =
           line.cells().stream().map(cell -> new Cell(cell, Cell.Type.TABLE)).toList();
       try {

@@ -294,10 +294,11 @@ class RowsTest {
   @ValueSource(
       strings = {
         "lat,lon,text\n1,2,Desk\nwide, low, oiled\n",
+        "lat,lon,text,price,note\n1,2,Boots in size\n42,30,new\n",
         "lat,lon,text,address\n1,2,Desk,12\nMain Street\n"
       })
-  @KnownBug("the parts of a cut row have the same bytes as a good row and a bad one")
-  void noPartOfARowIsReadIfItsRestLooksLikeABadRow(String table) throws Exception {
+  @KnownBug("the parts of a cut row have the same bytes as rows of their own")
+  void noPartOfARowIsReadIfItsRestLooksLikeARow(String table) throws Exception {
     assertThat(read(WriteKind.POST, table)).noneMatch(row -> row.contains("{"));
   }
 
@@ -340,6 +341,10 @@ class RowsTest {
         "id,text,lat,lon,price\n9,Vase,5,6\n2,Desk\nsolid pine,52.5,13.4,80\n",
         "id,text,lat,lon,price\n2,Desk, pine, oiled\nwide, low\nold,52.5,13.4,80\n9,Vase,5,6,7\n",
         "lat,lon,text,price\n52.5,13.4,Sofa\nred,80\n5,6,Vase\n",
+        "lat,lon,text,price\n52.5,13.4,Sofa\nred, like new,eighty\n5,6,Vase,7\n",
+        "lat,lon,text,price\n52.5,13.4,Call me on\n01712345678,80\n5,6,Vase,7\n",
+        "lat,lon,text,price,note\n5,6,Vase,7,\n52.5,13.4,Boots in size\n42,30,new\n",
+        "id,text,lat,lon\n2,Sofa\nblue, like new,52.6,13.5\n9,Vase,5,6\n",
         "lat\tlon\ttext\n1\t2\t\"Old bike\n1\t2\tSofa\n1\t2\tScreen 27\"\n5\t6\tVase\n",
         "text\tlat\tlon\n\"Old bike\t1\t2\nScreen 27\"\t3\t4\nVase\t5\t6\n",
       })

@@ -123,11 +123,11 @@ final class EventReader {
       if (answer.statusCode() == 202) {
         upload.heard(Json.orMissing(String.valueOf(lines.next(silence))));
         return false;
-      } else if (answer.statusCode() == 429 && upload.isUnderWay()) {
-        return false;
       } else if (answer.statusCode() != 200) {
         String problem = String.valueOf(lines.next(silence));
-        throw NearwatchException.of(answer.statusCode(), Json.orMissing(problem));
+        var refusal = NearwatchException.of(answer.statusCode(), Json.orMissing(problem));
+        upload.refused(refusal, answer.headers().firstValue("Nearwatch-Whole").isPresent());
+        return false;
       }
       String event = "";
       String id = "";

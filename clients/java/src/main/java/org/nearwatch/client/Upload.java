@@ -25,12 +25,16 @@ final class Upload {
   /** 64 kbit/s. A piece then takes the two minutes that a gateway allows a request. */
   private static final int LEAST_BYTES_A_MILLI = 8;
 
+  /** How long after a piece was last taken 429s are passed over. A gateway then lets others in. */
+  private static final Duration BUSY = Duration.ofSeconds(5);
+
   private EventReader.Request whole = new EventReader.Request("", "", new byte[0]);
   private String name = "";
   private int count;
   private int sent;
   private int fewestLacking;
   private int next;
+  private Patience busy = new Patience(BUSY);
 
   /** Of the requests that began the last stream, and of all since. */
   private long slowestMillis;
@@ -79,13 +83,20 @@ final class Upload {
     slowestMillis = slowestOfThisTry;
   }
 
-  /** A busy gateway then ends no try, since the next piece may reach the one that has some. */
-  boolean isUnderWay() {
-    return fewestLacking < count;
+  /**
+   * Throws the refusal, or waits a little if it is only a busy gateway's, of one piece. The next
+   * piece may reach the gateway that has some.
+   */
+  void refused(NearwatchException refusal, boolean wasWhole) throws InterruptedException {
+    if (refusal.status() != 429 || wasWhole || fewestLacking == count) {
+      throw refusal;
+    }
+    busy.waitOut(refusal);
   }
 
   /** Takes the answer to a piece that did not complete the body. */
   void heard(JsonNode answer) {
+    busy = new Patience(BUSY);
     JsonNode lacks = answer.path("lacks");
     int first = lacks.path(0).asInt(-1);
     if (first < 0 || first >= count) {

@@ -107,6 +107,46 @@ class UploadTest {
     assertThat(upload.waitFor(wide, usual)).isEqualTo(usual);
   }
 
+  @Test
+  void aRefusalOfTheWholeWatchEndsTheTry() throws Exception {
+    List<String> ids = IntStream.range(0, 30_000).mapToObj("%044d"::formatted).toList();
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            boolean isWhole = ++requests == 2;
+            if (isWhole) {
+              exchange.getResponseHeaders().set("Nearwatch-Whole", "true");
+            }
+            exchange.sendResponseHeaders(isWhole ? 429 : 202, 0);
+            exchange.getResponseBody().write("{\"lacks\":[1]}".getBytes(UTF_8));
+          }
+        });
+    server.start();
+    var told = new CompletableFuture<NearwatchException>();
+    var listener =
+        new WatchListener() {
+          @Override
+          public void onResult(Result result) {}
+
+          @Override
+          public void onInterruption(NearwatchException cause) {
+            told.complete(cause);
+          }
+        };
+    try (Nearwatch client =
+        Nearwatch.at("http://127.0.0.1:" + server.getAddress().getPort()).connect()) {
+      Watch watch = client.watch(ids, listener);
+      try (watch) {
+        assertThat(told.get().status()).isEqualTo(429);
+      }
+    } finally {
+      server.stop(0);
+    }
+  }
+
   private void answer(HttpExchange exchange, int gateway) throws IOException {
     try (exchange) {
       byte[] body = exchange.getRequestBody().readAllBytes();

@@ -110,6 +110,7 @@ final class ReadCalls {
       Exchange exchange, WatchPieces.Piece piece, WireWriter bytes, Consumer<WireWriter> begin) {
     switch (pieces.add(piece, bytes.toBytes(), exchange.channel().eventLoop())) {
       case WatchPieces.Whole(WireWriter body) -> {
+        exchange.headers.set(WatchPieces.WHOLE_HEADER, "true");
         exchange.charge(body.size());
         begin.accept(body);
       }

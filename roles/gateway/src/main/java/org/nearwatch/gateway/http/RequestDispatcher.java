@@ -92,7 +92,8 @@ final class RequestDispatcher {
     String origin = exchange.request.headers().get(ORIGIN);
     if (origins.admit(exchange.request.headers().get(HOST), origin)) {
       exchange.headers.set(ACCESS_CONTROL_ALLOW_ORIGIN, origin).set(VARY, "Origin");
-      exchange.headers.set(ACCESS_CONTROL_EXPOSE_HEADERS, "Location, Retry-After");
+      exchange.headers.set(
+          ACCESS_CONTROL_EXPOSE_HEADERS, "Location, Retry-After, " + WatchPieces.WHOLE_HEADER);
     }
   }
 

@@ -23,6 +23,9 @@ import org.nearwatch.gateway.json.Limits;
 final class WatchPieces {
   static final int PIECE_BYTES = 1 << 20;
 
+  /** Tells a refusal of the watch, whose pieces are then gone, from a refusal of one piece. */
+  static final String WHOLE_HEADER = "Nearwatch-Whole";
+
   /** The widest watch takes five, and the smallest gateway has room for ten. */
   private static final int MOST_PIECES = 8;
 

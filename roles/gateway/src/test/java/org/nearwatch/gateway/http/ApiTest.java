@@ -61,6 +61,10 @@ class ApiTest {
       assertThat(stream.next("result").get("id").asText()).isEqualTo(id);
     }
     client.post(path + 2, body).expect(400);
+    assertThat(client.post(path + 0, "{").expect(202).headers().firstValue("Nearwatch-Whole"))
+        .isEmpty();
+    assertThat(client.post(path + 1, "]").expect(400).headers().firstValue("Nearwatch-Whole"))
+        .hasValue("true");
     client.post("/v1/watch?upload=u", body).expect(400);
   }
 

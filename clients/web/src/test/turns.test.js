@@ -1,0 +1,58 @@
+// A browser's watches that have no stream of their own, and take turns.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { delta, event, hanging, scripted } from "./scripted.js";
+
+const LIMIT = { timeout: 60_000 };
+const PROGRESS = event("progress", { position: 5 });
+
+/** Starts a watch, and waits for this many of its turns. */
+function turns(t, client, id, count, listener = {}) {
+  return new Promise((resolve) => {
+    let left = count;
+    t.after(client.watch(id, { onResult: () => {}, onProgress: () => --left || resolve(), ...listener }).close);
+  });
+}
+
+test("listeners that are slow keep no other watch waiting", LIMIT, async (t) => {
+  const { client } = await scripted(t, [hanging(delta(5, [5], [5]), PROGRESS)], { streams: 0, silenceMs: 100_000 });
+  const stuck = (tell) => t.after(client.watch("s", { onResult: () => new Promise(tell) }).close);
+  await assert.doesNotReject(Promise.all(Array.from({ length: 3 }, () => new Promise(stuck))));
+});
+
+test("turns that bring results but no progress keep no other watch waiting", LIMIT, async (t) => {
+  let position = 0;
+  const serve = (response, body) => {
+    if (body.includes("sound")) return response.write(PROGRESS);
+    const timer = setInterval(() => response.write(delta(++position, [position], [position])), 50);
+    response.on("close", () => clearInterval(timer));
+  };
+  const { client } = await scripted(t, [serve], { streams: 0, silenceMs: 100_000 });
+  const heard = [];
+  for (let i = 0; i < 2; i++) turns(t, client, "held", 1, { onResult: (result) => heard.push(result) });
+  await Promise.all(Array.from({ length: 4 }, () => turns(t, client, "sound", 2)));
+  assert.ok(heard.length > 0, "a turn that fails still gives its results");
+});
+
+test("watches that wait for a turn do not each try a gateway that is silent", LIMIT, async (t) => {
+  const isAtFirst = ({ url }) => url.startsWith(requests[0].url.slice(0, 3));
+  const serve = (response) => isAtFirst(response.req) || response.write(PROGRESS);
+  const { client, requests } = await scripted(t, [serve], { streams: 0, silenceMs: 3000 });
+  await Promise.all(Array.from({ length: 12 }, () => turns(t, client, "s", 1)));
+  const tries = requests.filter(isAtFirst).length;
+  assert.ok(tries < 6, `${tries} tries`);
+});
+
+// Each answer takes 200 ms, as a new connection over a link with a round trip of 100 ms does.
+test("thirty watches on a distant link are all served in 2 s", {
+  ...LIMIT,
+  todo: "turns go two at a time",
+}, async (t) => {
+  const distant = (response) => setTimeout(() => response.write(PROGRESS), 200);
+  const { client } = await scripted(t, [distant], { streams: 3 });
+  const began = performance.now();
+  await Promise.all(Array.from({ length: 30 }, (_, i) => turns(t, client, `s${i}`, 1)));
+  const ms = performance.now() - began;
+  assert.ok(ms < 2000, `a round took ${ms} ms`);
+});
