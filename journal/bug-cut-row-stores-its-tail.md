@@ -43,12 +43,19 @@ a text, keywords, or another column's value with a letter. So an id, a location 
 
 **Cost.** A row is rejected if its text touches a bare heading, a footer or a line of rubbish. On a pipe, a row that ends in a text is up to 0.25 s later.
 
+Of 2,000 made-up rows without quoting, a tenth of them with line breaks, 192 to 353 were stored in part before, and none now. No good row was lost, except where both outer
+columns were texts: there 286 of 1,647 were rejected with a cut neighbour.
+
+A model testing the clients then showed the same in a middle column, when the text's last line is a number or has a comma. A scrap now joins a short row whatever the sum, a
+whole row joins a scrap that ends in a text, and two short rows that add up are one if a whole row stands above them, or if the second has only two numbers.
+
 **Still open**, each with a test in `RowsTest` that is expected to fail:
 
 | bytes under `lat,lon,text` | read as | but may be |
 |---|---|---|
 | `1,2,Desk`, `wide, low, oiled` | a row and a bad row | one row, whose second line has enough commas |
 | `1,2,Desk,12`, `Main Street`, with a fourth column | a row and a footer | one row, whose address begins with a number |
+| `1,2,Boots in size`, `42,30,new`, with five columns, and no whole row just above | two short rows | one row |
 | `1,2,Oak`, a pause of the pipe, `desk` | a row of a live feed | one row |
 | `1,2,desk`, `Furniture` | a cut row | a row and a heading |
 | `1,2,"Old bike`, and no closing quote | a file that is cut inside a quote | a table without quoting |

@@ -19,3 +19,24 @@ and a silent one ends after 2 s.
 
 **Cost.** From the fourth on, a watch is up to half a second later, and makes two requests a second. A round takes half a round trip for each such watch, which passes 2 s at
 about 30 of them and 100 ms. A page that uses `EventSource` itself still has the browser's limit.
+
+## Turns that blocked each other
+
+**Found by** a model testing the clients in Chromium.
+
+| what happened | cause | now |
+|---|---|---|
+| One slow listener stopped all turns | A turn held its lane while the listener ran, and each turn drew a lane at random, so all ended up behind it | The listener is called after the turn, and a turn takes whichever lane is free |
+| So did a watch with results but no progress | Only silence ended a turn | A turn has 2 s past its first results, which doubles for a watch that needs it. After a turn that was long or failed, a watch keeps to the second lane |
+| The last of 20 watches left a silent gateway after 80 s, with no warning | Each waited in line to spend its own 8 s there | A watch skips a gateway that its client has left, and 8 s without a turn are an interruption |
+
+**Tests.** `turns.test.js`. On real processes the last of the 20 now has its result after 8 s.
+
+**Cost.** A turn's events are held in memory until it ends.
+
+## Thirty watches on a distant link (open)
+
+A turn needs a connection of its own, since only closing it ends a stream, and six are all that there are. So a round grows with the number of watches, whatever the
+order. Plain reads in place of streams would save the handshakes, but only move the limit. A cure needs one request for many watches. The client could merge those of one
+tab that have a bearer token, but a public page has a read token for each, and the API takes only one. That is a new call, and was not built. The last test of
+`turns.test.js` shows the delay, and is expected to fail.
