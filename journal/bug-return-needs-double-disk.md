@@ -21,4 +21,11 @@ a second had vouched for, and nobody vouches for a node that is far behind. It n
 It trimmed nothing, for three reasons. Opening the feed wrote the checkpoint again. The feed was not used before Ratis started, which needs 8 MiB. And with all three full, nobody vouched for anybody.
 Now an unchanged checkpoint is not written, a node that the gate would let resume hands its feed to the keeper at once, and one that is short of room trims by its own feed's end.
 
-`KeepingTest.nodesThatAreStartedOnDisksWhichTheirFeedHasFilledTrimIt` and `ReturnTest.aNodeThatCannotStartPassesOnWhatOnlyItHas` show it. A full node that must rejoin as a new peer still needs 8 MiB to be freed.
+`KeepingTest.nodesThatAreStartedOnDisksWhichTheirFeedHasFilledTrimIt` and `ReturnTest.aNodeThatCannotStartPassesOnWhatOnlyItHas` show it.
+
+## A full node that must rejoin
+
+It stayed at the gate, since only a feed that the gate had vouched for was trimmed, and one that is to be given up may be of a lost history. It now deletes, spares included, the ticks that the other log nodes have trimmed, and serves nothing meanwhile.
+To give the peer up first, and free the Raft log, was dropped: a disk that fails looks the same to the probe, and must not be erased.
+
+`ReturnTest.aFullNodeThatMustRejoinFirstDeletesWhatTheOthersHaveTrimmed` shows it. If the others have trimmed none of it, the disk is too small for the feed, and the node waits for room.

@@ -17,3 +17,24 @@ setting does not fit stops before it changes anything, and names the range.
 and must not refuse the latter. It takes a retry of an age between the two, in the last second before the stop. `OldWindowTest` has a case that is expected to fail.
 
 **Cost.** A window that was raised under 0.1.0, and has not filled since, must be set into the named range for the first start. A model testing the log met that. Such a folder is like one whose window is raised with the upgrade, so the message says what to do: after a stop at rest, nothing is replayed.
+
+## The refusal was a bug too, and the files hold more
+
+**Cause.** A window that 0.1.0 had raised and not yet filled leaves the same checkpoint as one that is raised with the upgrade. No bound from the checkpoint can tell them apart.
+
+**Fix.** The replay does not need the window, only what it decided. 0.1.0 appended each record's key to its files ten times a second, past the checkpoint, and an upgrade used to cut that off unread. `OldVerdicts` reads it first.
+A write is now stored just if the next of those keys is its own. Past the last of them the setting decides, but a key that was stored again has shown an age from which keys were forgotten, and that still holds.
+The upper bound is gone. A window far below the files' is still refused, since that is certain to be a change.
+
+| Option | Why it lost |
+|---|---|
+| The nodes agree on the retry state | They would agree with each other, and not with the answers, as above |
+| Load all keys on the disk, and decide by age | A full default window would need 110 MB more heap in every upgrade |
+| Stop at the first retry whose age leaves doubt | That is mid-way, with no way back, and it stops the cluster that changed nothing too |
+
+**Tests.** `OldWindowTest.withAnyOtherTheLastWritesKeepTheirPositions`, `soTheyDoWithAWindowThatTheOldReleaseHadRaisedAndNotFilled` and `aKeyThatWasStoredAgainShowsTheWindow…`.
+
+**What is left.** The window is changed with the upgrade, against its steps, and 0.1.0 answered a retry of an age between the two after its last append: in its last 100 ms, or its last second before a power cut. Both histories leave the same bytes.
+That now includes a large raise, which used to be refused; only keys up to a tenth past the old window are on the disk, so it does what a small one does. `aChangedWindowMovesNoWriteWhoseKeyWasNotWrittenYet` is expected to fail.
+
+**Cost.** After a raise, the nodes may hold different oldest keys until the window has filled. The audit then has one of them fetch the feed.

@@ -8,12 +8,21 @@ import org.nearwatch.log.LogPoint;
  * The fault may pass, and the disk may have writes that only one other has. Confined to the loop.
  */
 final class Absence {
+  /** The first of them may have been under way when the read failed. */
+  private static final int PROBES_BETWEEN_READS = 2;
+
   private final String name;
 
   /** A leader's log ended here after this node's last promise. */
   private LogPoint needed = LogPoint.NONE;
 
   private boolean readFailed;
+
+  /** The probes that have passed since a read failed; -1 if none has since the last bad probe. */
+  private int passedProbes = -1;
+
+  private boolean readConfirms;
+  private boolean damaged;
   private boolean othersHaveLogs;
   private boolean replaceable;
   private boolean wasReplaceable;
@@ -34,8 +43,22 @@ final class Absence {
     othersHaveLogs = fromAll && answers.stream().noneMatch(each -> each.standing().isBlank());
   }
 
+  /** A read that failed while the whole disk was away says nothing of the disk that is back. */
+  void noteProbe(boolean passed) {
+    passedProbes = passed && passedProbes >= 0 ? passedProbes + 1 : -1;
+    readConfirms &= passed;
+    damaged &= passed;
+  }
+
+  void noteReadBegun() {
+    readConfirms = passedProbes >= PROBES_BETWEEN_READS;
+  }
+
+  /** It is damage only if reads fail both before and after the disk has taken a write. */
   void noteFailedRead() {
     readFailed = true;
+    passedProbes = Math.max(0, passedProbes);
+    damaged = readConfirms;
   }
 
   private boolean otherMembersHaveTheLog(List<Peer> members, List<Answer> answers) {
@@ -63,6 +86,6 @@ final class Absence {
   }
 
   private boolean isDamaged(boolean takesWrites) {
-    return readFailed && takesWrites;
+    return damaged && takesWrites;
   }
 }

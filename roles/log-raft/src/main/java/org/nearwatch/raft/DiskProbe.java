@@ -1,10 +1,12 @@
 package org.nearwatch.raft;
 
 import java.io.IOException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.log.LogHeap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,15 +25,18 @@ final class DiskProbe {
   private static final long STALLED_MILLIS = 5000;
 
   /** Ratis cannot start with less, since its newest segment is first written again. */
-  private static final long LEAST_FREE_BYTES = RatisSettings.LARGEST_SEGMENT_BYTES;
+  private static final long LEAST_FREE_BYTES = LogHeap.LARGEST_RAFT_SEGMENT_BYTES;
 
   private final Env env;
+  private final Consumer<Boolean> passed;
   private @Nullable String fault;
   private boolean hasPassed;
   private long dueAtMillis;
 
-  DiskProbe(Env env) {
+  /** {@code passed} hears how each try has ended. */
+  DiskProbe(Env env, Consumer<Boolean> passed) {
     this.env = env;
+    this.passed = passed;
     dueAtMillis = env.loop().nowMillis();
     probe();
   }
@@ -73,5 +78,6 @@ final class DiskProbe {
     hasPassed |= found == null;
     dueAtMillis = env.loop().nowMillis() + EVERY_MILLIS;
     env.loop().schedule(EVERY_MILLIS, this::probe);
+    passed.accept(found == null);
   }
 }

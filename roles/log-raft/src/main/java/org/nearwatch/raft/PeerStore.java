@@ -97,8 +97,9 @@ final class PeerStore {
       RatisFiles.Log log = ratis.mend(released, mayGiveUp);
       LogPoint feed = LogNode.checkpointed(disk);
       if (log.end().isBefore(feed)) {
-        // The feed has only committed entries, which may be the last of their kind. Nothing is
-        // written yet, since a full disk must answer at the gate too.
+        // The feed has only committed entries, which may be the last of their kind. Nothing else
+        // is written yet, since a full disk must answer at the gate too.
+        keepMembers(log, feed);
         LOG.warn("the Raft log lacks entries through {}, and now begins after them", feed.index());
         released = feed;
         log = ratis.mend(released, mayGiveUp);
@@ -111,6 +112,14 @@ final class PeerStore {
       giveUp("the record of the log's members", e, mayGiveUp);
       cluster = ClusterId.UNKNOWN;
       return Standing.EMPTY;
+    }
+  }
+
+  /** The log that is about to go may alone name the members, if their record was lost too. */
+  private void keepMembers(RatisFiles.Log log, LogPoint feed) throws IOException {
+    LogEntryProto newest = log.configuration();
+    if (newest != null && !newest.equals(log.applied()) && newest.getIndex() <= feed.index()) {
+      ratis.renewMembers(newest);
     }
   }
 

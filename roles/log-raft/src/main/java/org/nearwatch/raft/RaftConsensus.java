@@ -117,7 +117,7 @@ final class RaftConsensus implements Consensus {
         new PeerStore(self.name(), env.disk(), folder, logs.stream().map(Peer::founder).toList());
     gate = new StartGate(self, others);
     members = new Members(env, others, new Conversation());
-    probe = new DiskProbe(env);
+    probe = new DiskProbe(env, this::noteProbe);
     Loans.serve(network, this::lend);
     loop.every(POLL_MILLIS, this::poll);
     inspect();
@@ -223,6 +223,7 @@ final class RaftConsensus implements Consensus {
       absence = new Absence(self.name());
       members.forget();
     }
+    absence.noteReadBegun();
     boolean mayGiveUp = absence.mayGiveUp(probe.isSound());
     offLoop(
         () -> new Inspected(store.inspect(mayGiveUp), store.hasOrder(!ordered.isEmpty())),
@@ -241,6 +242,12 @@ final class RaftConsensus implements Consensus {
         });
   }
 
+  private void noteProbe(boolean passed) {
+    if (absence != null) {
+      absence.noteProbe(passed);
+    }
+  }
+
   private record Inspected(Standing standing, boolean ordered) {}
 
   private void poll() {
@@ -250,7 +257,7 @@ final class RaftConsensus implements Consensus {
       tryGate(atGate);
     }
     if (atGate != null && probe.isFailing() && !vouchedAtGate) {
-      vouchIfOurs(atGate);
+      trimIfOurs(atGate);
     }
     if (absence != null) {
       absence.hear(members.recentAnswers(_ -> true), members.allAnswer());
@@ -270,11 +277,14 @@ final class RaftConsensus implements Consensus {
     members.ask(new Members.Question(own, floorToHold, starved, self.address()));
   }
 
-  /** The replica may then trim the feed, which may be what has filled the disk. */
-  private void vouchIfOurs(Standing own) {
-    if (gate.decide(own, store.cluster(), members.answers(), without) instanceof StartGate.Resume) {
+  /** The feed may be what has filled the disk. One that is to be given up is not vouched for. */
+  private void trimIfOurs(Standing own) {
+    StartGate.Verdict verdict = gate.decide(own, store.cluster(), members.answers(), without);
+    if (verdict instanceof StartGate.Resume) {
       vouchedAtGate = true;
       replica.reach(store.released().index(), _ -> {});
+    } else if (verdict instanceof StartGate.Rejoin) {
+      replica.makeRoom();
     }
   }
 
@@ -312,6 +322,10 @@ final class RaftConsensus implements Consensus {
         } else {
           resume(Objects.requireNonNull(own.peer()), resume);
         }
+      }
+      case StartGate.Borrow(NodeSpec lender) -> {
+        complain("this disk has one member, and lacks entries of " + lender.name());
+        borrow(lender, own.end());
       }
       case StartGate.GoOnAlone(long term) -> goOnAlone(own, term);
     }

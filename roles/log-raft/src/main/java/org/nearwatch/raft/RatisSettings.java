@@ -16,15 +16,13 @@ import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.log.LogHeap;
 
 /** Where Ratis's defaults do not suit the feed, and why. */
 final class RatisSettings {
   static final RaftGroupId GROUP =
       RaftGroupId.valueOf(UUID.fromString("6e656172-7761-7463-682d-666565642d31"));
   static final SizeInBytes MAX_ENTRY = SizeInBytes.valueOf("4MB");
-
-  /** The open segment and the last stay in the heap, where each young collection copies them. */
-  static final long LARGEST_SEGMENT_BYTES = 8 << 20;
 
   private RatisSettings() {}
 
@@ -54,7 +52,7 @@ final class RatisSettings {
     Log.setPurgeUptoSnapshotIndex(properties, true);
     Log.setPurgeGap(properties, 1);
     long segmentBytes =
-        Math.clamp(settings.get(Setting.RETENTION_BYTES) / 8, 16 << 10, LARGEST_SEGMENT_BYTES);
+        Math.clamp(settings.get(Setting.RETENTION_BYTES) / 8, 16 << 10, LogHeap.RAFT_SEGMENT_BYTES);
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
     Log.setSegmentCacheNumMax(properties, 1);
     Log.Appender.setBufferByteLimit(properties, MAX_ENTRY);

@@ -12,6 +12,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.log.LogHeap;
 
 /**
  * Stands between the transport and a Ratis server, and keeps a follower's promise: a success leaves
@@ -30,10 +31,10 @@ final class Receiver implements Reach.Around {
    */
 
   /**
-   * Half of the queue of Ratis's log. When that is full, an append waits with the log's lock held,
-   * and the node's loop would wait behind it.
+   * At most half of the queue of Ratis's log. When that is full, an append waits with the log's
+   * lock held, and the node's loop would wait behind it.
    */
-  private static final int MOST_UNSYNCED_BYTES = 32 << 20;
+  private static final int MOST_UNSYNCED_BYTES = LogHeap.UNSYNCED_BYTES;
 
   /** As long as a leader waits for an answer. A refusal has it open a new stream. */
   private static final long PATIENCE_MILLIS = 3000;

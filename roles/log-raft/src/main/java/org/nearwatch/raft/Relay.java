@@ -25,6 +25,7 @@ import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.log.Consensus;
+import org.nearwatch.log.LogHeap;
 import org.nearwatch.log.LogPoint;
 
 /**
@@ -34,7 +35,7 @@ import org.nearwatch.log.LogPoint;
  */
 final class Relay extends BaseStateMachine {
   /** Keeps the loop busy while a node catches up, and bounds the unpacked entries in the heap. */
-  private static final int QUEUE_ENTRIES = 16;
+  private static final int QUEUE_ENTRIES = LogHeap.RELAYED_ENTRIES;
 
   /** One tick. */
   private static final long RETRY_MILLIS = 20;

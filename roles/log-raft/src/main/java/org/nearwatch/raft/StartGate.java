@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -27,7 +28,8 @@ final class StartGate {
    *
    * A forgotten entry that was committed is on another node too. So the best log of all is the
    * floor, and nobody votes for a candidate below the floor. The node hands the floor to the others
-   * before it starts, since Ratis cannot be kept from standing and counting its own vote.
+   * before it starts, since Ratis cannot be kept from standing and counting its own vote. A sole
+   * member needs no other vote, so it does not start below the floor at all.
    *
    * A disk that is empty, or is seen to have forgotten, gives up its peer: a leader goes on counting
    * what a peer has once acknowledged, and does not refill it reliably.
@@ -55,6 +57,9 @@ final class StartGate {
 
   /** Start as the same peer, once the nodes in {@code mustHoldFloor} hold the floor. */
   record Resume(long term, LogPoint floor, List<String> mustHoldFloor) implements Verdict {}
+
+  /** Take the next entries of that node, and ask again. */
+  record Borrow(NodeSpec lender) implements Verdict {}
 
   /** Become the only member, and leap. */
   record GoOnAlone(long term) implements Verdict {}
@@ -131,9 +136,19 @@ final class StartGate {
     if (!best.members().contains(own.peer())) {
       return new Rejoin("this disk's peer is not a member", common, known, best.countedEnd());
     }
-    if (answers.values().stream().anyMatch(answer -> provesForgetting(answer, own, term))) {
+    boolean wouldElectItself =
+        own.members().equals(List.of(own.peer())) && own.end().isBefore(best.countedEnd());
+    if (answers.values().stream()
+        .filter(answer -> answer.leading() && answer.standing().term() == term)
+        .anyMatch(leader -> wouldElectItself || leader.askerAcknowledged() > own.end().index())) {
       return new Rejoin(
           "the disk lacks entries that it acknowledged", common, known, best.countedEnd());
+    }
+    if (wouldElectItself) {
+      // It keeps its peer, since the others may need that to elect anyone.
+      String ahead = Objects.requireNonNull(best.peer()).name();
+      return new Borrow(
+          others.stream().filter(other -> other.name().equals(ahead)).findAny().orElseThrow());
     }
     return new Resume(term, best.countedEnd(), List.copyOf(answers.keySet()));
   }
@@ -196,12 +211,6 @@ final class StartGate {
     return !answers.isEmpty()
         && best.isMember()
         && best.members().stream().noneMatch(peer -> peer.name().equals(node.name()));
-  }
-
-  private static boolean provesForgetting(Answer answer, Standing own, long highestTerm) {
-    return answer.leading()
-        && answer.standing().term() == highestTerm
-        && answer.askerAcknowledged() > own.end().index();
   }
 
   /**

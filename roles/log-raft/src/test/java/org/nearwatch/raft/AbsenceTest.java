@@ -20,7 +20,7 @@ class AbsenceTest {
     assertThat(absence.isExcused(false)).as("slow").isFalse();
     assertThat(absence.isExcused(true)).as("still being read").isFalse();
 
-    absence.noteFailedRead();
+    failReadsBetweenProbes();
     assertThat(absence.isExcused(false)).as("away").isFalse();
     assertThat(absence.isExcused(true)).as("damaged").isTrue();
     assertThat(absence.mayGiveUp(true)).isFalse();
@@ -28,7 +28,7 @@ class AbsenceTest {
 
   @Test
   void aDiskIsDoneWithoutOnceBothOthersHaveWhatTheLeaderHad() {
-    absence.noteFailedRead();
+    failReadsBetweenProbes();
     absence.hear(List.of(running(1, 50, true), running(2, 49, false)), true);
     assertThat(absence.isExcused(false)).isFalse();
     assertThat(absence.mayGiveUp(true)).isFalse();
@@ -40,6 +40,37 @@ class AbsenceTest {
     absence.hear(List.of(resting(2)), false);
     assertThat(absence.isExcused(false)).isTrue();
     assertThat(absence.mayGiveUp(true)).isFalse();
+  }
+
+  @Test
+  void norOneThatHasJustGoneOrJustComeBack() {
+    absence.hear(List.of(resting(1), resting(2)), true);
+    absence.noteProbe(true);
+    failRead();
+    absence.noteProbe(true);
+    failRead();
+    assertThat(absence.isExcused(true)).as("gone, and no probe has shown it yet").isFalse();
+
+    absence.noteProbe(false);
+    failRead();
+    absence.noteReadBegun();
+    absence.noteProbe(true);
+    assertThat(absence.isExcused(true)).as("back, and not read yet").isFalse();
+    absence.noteProbe(true);
+    absence.noteFailedRead();
+    assertThat(absence.isExcused(true)).as("back, and an old read has timed out").isFalse();
+  }
+
+  private void failReadsBetweenProbes() {
+    failRead();
+    absence.noteProbe(true);
+    absence.noteProbe(true);
+    failRead();
+  }
+
+  private void failRead() {
+    absence.noteReadBegun();
+    absence.noteFailedRead();
   }
 
   private Answer resting(int node) {

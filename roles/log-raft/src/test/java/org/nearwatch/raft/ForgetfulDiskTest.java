@@ -7,11 +7,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.feed.Outcome;
+import org.nearwatch.log.Forks;
 import org.nearwatch.log.Samples;
 
 /** The histories in which plain Raft loses acknowledged writes. */
@@ -110,6 +114,62 @@ class ForgetfulDiskTest {
 
       assertThat(log.write(1)).isGreaterThan(kept + (1L << 40));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void anImageOfASoleSurvivorDoesNotElectItself(int replacements) throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      goOnWithAAlone(log);
+      log.stop(A);
+      Path image = log.copyDisk(A);
+      int[] members = IntStream.rangeClosed(A, replacements).toArray();
+      log.start(members);
+      log.awaitReady(members);
+      log.write(100);
+      log.stop(members);
+      log.restore(A, image);
+      log.start(members);
+
+      log.awaitReady(members);
+      log.assertNothingLost(0, members);
+    }
+  }
+
+  /** As a power cut can leave a folder of 0.1.0, which synced no names in Ratis's folder. */
+  @Test
+  void aSurvivorThatLostItsLastSegmentAndItsRecordOfTheMembersStillLeadsAlone() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      byte[] oldMembers = goOnWithAAlone(log);
+      long end = log.write(10);
+      Path checkpoint = log.folder(A).resolve("files/feed.checkpoint");
+      log.await(
+          "a checkpoint",
+          () -> Files.exists(checkpoint) && Forks.checkpointedPosition(checkpoint) >= end);
+      log.stop(A);
+      Files.delete(log.segments(A).getLast());
+      Files.delete(log.ratisFolder(A).resolve("members"));
+      Files.write(log.ratisFolder(A).resolve("raft-meta.conf"), oldMembers);
+      log.start(A, B, C);
+
+      log.awaitReady(A, B, C);
+      log.assertNothingLost(0, A, B, C);
+    }
+  }
+
+  /** Empties the other two, and returns A's record of the members from before. */
+  private static byte[] goOnWithAAlone(RealLog log) throws IOException {
+    log.start(A, B, C);
+    log.awaitReady(A, B, C);
+    log.write(10);
+    log.assertNothingLost(0, A);
+    log.stop(A, B, C);
+    byte[] members = Files.readAllBytes(log.ratisFolder(A).resolve("raft-meta.conf"));
+    log.wipe(B);
+    log.wipe(C);
+    log.startWithout(A, Set.of("log-1", "log-2"));
+    log.awaitReady(A);
+    return members;
   }
 
   /** Stops all with 200 writes on C and 300 on A and B. Returns B's disk as it was at 100. */

@@ -10,8 +10,10 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.log.Forks;
 import org.nearwatch.log.LogPoint;
@@ -62,6 +65,39 @@ class ReturnTest {
       setCanStart(log, 0, true);
       log.assertNothingLost(0, 0);
     }
+  }
+
+  @Test
+  void aFullNodeThatMustRejoinFirstDeletesWhatTheOthersHaveTrimmed() throws IOException {
+    try (RealLog log = new RealLog(root, 64 << 10, Setting.TICK_MILLIS.defaultValue(), null)) {
+      log.start(0, 1, 2);
+      log.awaitReady(0, 1, 2);
+      for (int batch = 0; batch < 3; batch++) {
+        log.write(500);
+      }
+      long held = log.write(1);
+      Path checkpoint = log.folder(2).resolve("files/feed.checkpoint");
+      log.await("a checkpoint", () -> Forks.checkpointedPosition(checkpoint) >= held);
+      log.stop(0, 1, 2);
+      log.wipe(1);
+      log.startWithout(0, Set.of("log-1", "log-2"));
+      log.start(1);
+      log.awaitReady(0, 1);
+      assertThat(tickFiles(log, 2)).isGreaterThan(1);
+
+      setCanStart(log, 2, false);
+      log.start(2);
+      log.await("room", () -> log.write(500) > 0 && tickFiles(log, 2) == 1);
+      setCanStart(log, 2, true);
+
+      log.awaitReady(0, 1, 2);
+      log.assertNothingLost(log.write(1), 0, 1, 2);
+    }
+  }
+
+  private static long tickFiles(RealLog log, int node) {
+    String[] names = log.folder(node).resolve("files").toFile().list();
+    return Stream.of(names).filter(name -> name.startsWith("ticks-")).count();
   }
 
   @Test

@@ -48,6 +48,20 @@ class StartGateTest {
   }
 
   @Test
+  void aSoleMemberThatIsBehindNeverStartsAndIsEmptiedOnlyUnderALeader() {
+    Standing sole = new Standing(peers.getFirst(), 1, new LogPoint(1, 10), peers.subList(0, 1));
+    assertThat(decide(sole, Set.of(), Standing.EMPTY)).isInstanceOf(StartGate.Resume.class);
+    assertThat(decide(sole, Set.of(), member(1, 1, 1, 11), member(2, 1, 1, 12)))
+        .isEqualTo(new StartGate.Borrow(nodes.get(2)));
+
+    Answer leader =
+        new Answer(member(1, 2, 2, 30), LogPoint.NONE, true, -1, 30, 1, true, OURS, false);
+    Answer other = Answer.resting(member(2, 2, 2, 30), LogPoint.NONE, OURS, false);
+    assertThat(gate.decide(sole, OURS, Map.of("log-1", leader, "log-2", other), Set.of()))
+        .isInstanceOf(StartGate.Rejoin.class);
+  }
+
+  @Test
   void aNewcomerThatAloneHasTheEntryWhichAdmitsItLendsThoughItRuns() {
     Peer fresh = Peer.successor(nodes.get(2), peers, 7);
     LogPoint floor = new LogPoint(1, 11);

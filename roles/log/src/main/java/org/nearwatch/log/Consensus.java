@@ -30,6 +30,12 @@ public interface Consensus {
      */
     void reach(long index, Consumer<LogPoint> done);
 
+    /**
+     * Deletes of the disk's feed what the other nodes have trimmed, though it is not vouched for.
+     * It needs no room, and may be called again and again.
+     */
+    void makeRoom();
+
     /** Forgets all state, durably. Calls to {@link #reach} that are unanswered stay so. */
     void reset(Runnable done);
 

@@ -50,14 +50,8 @@ final class EntryBatcher {
   private static final int ENTRY_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 4096, 1 << 20, 3 << 19);
 
-  /** 160 ms at 360,000 posts a second, which is several round trips with their syncs. */
-  private static final long MAX_PROPOSED_BYTES = 8 << 20;
-
   /** Over a second of ticks. It bounds what a deposed leader leaves to be truncated. */
   private static final int MAX_PROPOSED_ENTRIES = 64;
-
-  /** A second at 360,000 posts, so what is taken is answered before its writer gives up. */
-  private static final long MAX_WAITING_BYTES = 48 << 20;
 
   /** About the heap of a request's objects, so that barriers count too. */
   private static final int REQUEST_OVERHEAD_BYTES = 128;
@@ -220,7 +214,7 @@ final class EntryBatcher {
   }
 
   private boolean hasRoom() {
-    return proposedBytes < MAX_PROPOSED_BYTES && proposed.size() < MAX_PROPOSED_ENTRIES;
+    return proposedBytes < LogHeap.PROPOSED_BYTES && proposed.size() < MAX_PROPOSED_ENTRIES;
   }
 
   /** A tick is counted from the last entry, so a write that finds the log idle does not wait. */
@@ -336,7 +330,7 @@ final class EntryBatcher {
       if (users && diskIsFull.getAsBoolean()) {
         refusedFull++;
         link.send(new WireWriter().u8(Reply.DISK_FULL.ordinal()).varint(id));
-      } else if (waitingBytes >= MAX_WAITING_BYTES) {
+      } else if (waitingBytes >= LogHeap.WAITING_BYTES) {
         refusedBusy++;
         link.send(new WireWriter().u8(Reply.BUSY.ordinal()).varint(id));
       } else {

@@ -41,7 +41,7 @@ final class Escrow {
    * More than a leader's own proposals can come to, so no answer is ever dropped. A node that is
    * catching up drops the oldest, and its readers get those ticks from the files.
    */
-  private static final long MOST_HELD_BYTES = 16 << 20;
+  private static final long MOST_HELD_BYTES = LogHeap.ESCROW_BYTES;
 
   /** Keeps the number of empty entries that are held to about a thousand. */
   private static final int ENTRY_OVERHEAD_BYTES = 16 << 10;

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
@@ -40,7 +41,7 @@ final class Keeper {
    * Appends can wait for a slow disk's journal, so they queue off the loop; see
    * journal/log-faults.md.
    */
-  private static final long MOST_UNWRITTEN_BYTES = 16 << 20;
+  private static final long MOST_UNWRITTEN_BYTES = LogHeap.UNWRITTEN_BYTES;
 
   /** The rest of the node. */
   interface Owner {
@@ -184,6 +185,18 @@ final class Keeper {
     startOver();
     resets.add(done);
     env.loop().execute(this::step);
+  }
+
+  /** Once the disk has been vouched for, checkpoints and fetches make room by themselves. */
+  void makeRoom(long trimmedElsewhere) {
+    long now = env.loop().nowMillis();
+    if (busy || !triedDisk || toldWhatIsNeeded || now - trimmedAtMillis < CHECKPOINT_MILLIS) {
+      return;
+    }
+    busy = true;
+    trimmedAtMillis = now;
+    Loop.Work<?> work = Leftovers.trim(env.disk(), ledger, trimmedElsewhere);
+    env.loop().offload(work, _ -> busy = false, this::failed);
   }
 
   private void startOver() {
@@ -393,7 +406,9 @@ final class Keeper {
     }
     busy = true;
     trimmedAtMillis = now;
-    env.loop().offload(open.trim(owner.unneededPosition(open)), _ -> busy = false, this::failed);
+    Loop.Work<?> work =
+        open.trim(owner.unneededPosition(open), settings.get(Setting.RETENTION_BYTES));
+    env.loop().offload(work, _ -> busy = false, this::failed);
   }
 
   private void checkpointIfDue() {

@@ -173,6 +173,7 @@ final class Ledger {
     }
     if (checkpoint.version() == 1) {
       oldWindow.require(state.rules().retryWindow(), checkpoint, state.ordinal());
+      state.replayAs(OldVerdicts.read(disk, checkpoint, state.ordinal()));
     }
     for (Segment segment : segments()) {
       segment.sync();
@@ -354,11 +355,9 @@ final class Ledger {
    * Trims the ticks that nobody needs from the last checkpoint, and returns the blocking work that
    * deletes them. It needs no room.
    */
-  Loop.Work<Ledger> trim(long unneededPosition) {
+  Loop.Work<Ledger> trim(long unneededPosition, long keepBytes) {
     List<Segment> dropped =
-        ticks.trim(
-            Math.min(unneededPosition, synced.position() - 1),
-            settings.get(Setting.RETENTION_BYTES));
+        ticks.trim(Math.min(unneededPosition, synced.position() - 1), keepBytes);
     String first =
         ticks.segments().isEmpty() ? Checkpoint.TICKS : ticks.segments().getFirst().name();
     return () -> {

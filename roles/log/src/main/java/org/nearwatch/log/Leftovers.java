@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
+import org.nearwatch.core.io.Loop;
 import org.nearwatch.log.Checkpoint.Listed;
 
 /** Deletes segments that a checkpoint would trim, for a node that has no room to wait for one. */
@@ -35,6 +37,34 @@ final class Leftovers {
     for (String name : keys) {
       disk.delete(name);
     }
+  }
+
+  /**
+   * The blocking work that deletes the ticks through a position, spares too.
+   *
+   * @param open the disk's ledger, if it could be opened, since an open file keeps its room
+   */
+  static Loop.Work<Disk> trim(Disk disk, @Nullable Ledger open, long position) {
+    Loop.Work<Ledger> own = open == null ? null : open.trim(position, 0);
+    return () -> {
+      if (own != null) {
+        var _ = own.call();
+      } else {
+        deleteOldest(disk, endingBy(disk.list(), Checkpoint.TICKS, position));
+      }
+      for (String mark : Spares.marks(disk)) {
+        for (String spare : endingBy(disk.list(), mark + Checkpoint.TICKS, position)) {
+          disk.delete(spare);
+        }
+      }
+      return disk;
+    };
+  }
+
+  /** The segments of a series that another follows by this position. */
+  private static List<String> endingBy(List<String> names, String series, long position) {
+    List<String> begun = before(names, series, series + Checkpoint.digits(position + 1));
+    return begun.subList(0, Math.max(0, begun.size() - 1));
   }
 
   /** Deletes the segments of ticks before this one. */

@@ -280,6 +280,11 @@ public final class LogNode implements Node {
     }
 
     @Override
+    public void makeRoom() {
+      keeper.makeRoom(trimming.trimmedBy(otherLogs));
+    }
+
+    @Override
     public void reset(Runnable done) {
       backlog.clear();
       readers.dismissReaders();

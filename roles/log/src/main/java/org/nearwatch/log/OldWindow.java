@@ -10,7 +10,7 @@ final class OldWindow {
   /** That release closed a file of keys at 2 bytes for each record of the window, or at a page. */
   private static final int PAGE_BYTES = 4096;
 
-  private static final int ROW_BYTES = 22;
+  static final int ROW_BYTES = 22;
 
   private long lastFrameStart;
 
@@ -19,7 +19,10 @@ final class OldWindow {
     lastFrameStart = start;
   }
 
-  /** Throws, which stops the node, if the files cannot have been made with this window. */
+  /**
+   * Throws, which stops the node, if the files were made with a wider window. A narrower one leaves
+   * the same files as this one does until it has filled, and {@link OldVerdicts} tells them apart.
+   */
   void require(int window, Checkpoint checkpoint, long ordinal) {
     List<Long> starts =
         checkpoint.files().stream()
@@ -36,14 +39,12 @@ final class OldWindow {
     if (leftOpenAt >= PAGE_BYTES) {
       least = Math.min(most, Math.max(least, leftOpenAt / 2));
     }
-    if (window < least || window > most) {
+    if (window < least) {
       throw new IllegalStateException(
-          ("retry_window_positions is %d, but release 0.1.0 wrote this folder with a value from %d"
-                  + " to %d, and its last writes must be replayed with that. Set it as it was, and"
-                  + " change it once the cluster is healthy. If you raised it under 0.1.0, let that"
-                  + " release rest for 15 s before you stop it, and start once with the highest of"
-                  + " these")
-              .formatted(window, least, most));
+          ("retry_window_positions is %d, but release 0.1.0 wrote this folder with %d or more,"
+                  + " and its last writes must be replayed with that. Set it as it was, and change"
+                  + " it once the cluster is healthy")
+              .formatted(window, least));
     }
   }
 }

@@ -197,7 +197,7 @@ final class RetryKeys {
     } else if (ordinal != last + 1) {
       throw new IllegalStateException("retry key " + ordinal + " follows " + last);
     }
-    if (last - first >= buckets.length && buckets.length < window) {
+    if (last - first >= buckets.length && buckets.length < Math.min(window, LogHeap.MOST_BUCKETS)) {
       relink();
     }
     int at = offset(ordinal);
@@ -289,7 +289,7 @@ final class RetryKeys {
 
   /** In one early step: relinking a million rows would stop all log nodes at the same entry. */
   private void relink() {
-    buckets = new int[2 * Integer.highestOneBit(window)];
+    buckets = new int[Math.min(2 * Integer.highestOneBit(window), LogHeap.MOST_BUCKETS)];
     for (long ordinal = oldest(), end = last; ordinal <= end; ordinal++) {
       byte[] rows = chunk(ordinal);
       link(ordinal, Bytes.getLong(rows, offset(ordinal)), rows, offset(ordinal));

@@ -80,12 +80,13 @@ final class Spares {
     }
   }
 
+  /** How the names begin of each feed that was given up. */
+  static List<String> marks(Disk disk) throws IOException {
+    return all(disk).stream().map(name -> name.substring(0, MARK_LENGTH)).distinct().toList();
+  }
+
   static Found find(Disk disk, FrameSearch.Wanted wanted) throws IOException {
-    for (String mark :
-        all(disk).reversed().stream()
-            .map(name -> name.substring(0, MARK_LENGTH))
-            .distinct()
-            .toList()) {
+    for (String mark : marks(disk).reversed()) {
       byte[] frames = FrameSearch.find(disk, mark, wanted);
       if (frames.length > 0) {
         return new Found(Checkpoint.startOf(mark.substring(0, MARK_LENGTH - 1)), frames);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,12 +24,16 @@ import org.nearwatch.testkit.SimDisk;
 class OldWindowTest implements FeedState.Effects {
   private static final List<byte[]> STORY = Story.entries();
 
+  /** An entry after the story's leap. */
+  private static final int BEFORE_STOP = 150;
+
+  private final List<Integer> ticks = new ArrayList<>();
   private final SimDisk disk = new SimDisk();
   private Ledger ledger;
 
   @ParameterizedTest
-  @CsvSource({"500, 7", "500, 200", "500, 1000", "16000000, 7", "16000000, 500"})
-  void anotherWindowIsRefusedUntilItIsSetBack(int old, int changed) throws IOException {
+  @CsvSource({"500, 7", "500, 200", "16000000, 7", "16000000, 500"})
+  void aFarNarrowerWindowIsRefusedUntilItIsSetBack(int old, int changed) throws IOException {
     ledger = Ledger.create(disk, settings(old), 0);
     STORY.subList(0, 100).forEach(this::apply);
     Checkpoint stored = checkpointOfFirstVersion();
@@ -43,10 +48,49 @@ class OldWindowTest implements FeedState.Effects {
     assertThat(ledger.state().ordinal()).isEqualTo(answeredThrough);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {480, 499, 501, 540, 1000, 16_000_000})
+  void withAnyOtherTheLastWritesKeepTheirPositions(int changed) throws IOException {
+    assertReplaysAsAnswered(Story.WINDOW, changed, STORY.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 16_000_000})
+  void soTheyDoWithAWindowThatTheOldReleaseHadRaisedAndNotFilled(int raised) throws IOException {
+    assertReplaysAsAnswered(raised, raised, BEFORE_STOP);
+  }
+
   @Test
-  @KnownBug("files of 0.1.0 show their window only to within one file, so a small change passes")
-  void soIsOneThatDiffersOnlyALittle() throws IOException {
-    anotherWindowIsRefusedUntilItIsSetBack(500, 501);
+  void aKeyThatWasStoredAgainShowsTheWindowForEntriesWhoseKeysWereNotWritten() throws IOException {
+    assertReplaysAsAnswered(Story.WINDOW, 16_000_000, STORY.size() - 1);
+  }
+
+  @Test
+  @KnownBug("nothing shows the window of the retries that 0.1.0 answered in its last 100 ms")
+  void aChangedWindowMovesNoWriteWhoseKeyWasNotWrittenYet() throws IOException {
+    assertReplaysAsAnswered(Story.WINDOW, 540, BEFORE_STOP);
+  }
+
+  /**
+   * The old release runs with the story's window, restarts with {@code last} at its last
+   * checkpoint, and has appended to its files through the entry {@code written} when it stops.
+   */
+  private void assertReplaysAsAnswered(int last, int upgraded, int written) throws IOException {
+    ledger = Ledger.create(disk, settings(Story.WINDOW), 0);
+    STORY.subList(0, BEFORE_STOP).forEach(this::apply);
+    Checkpoint stored = checkpointOfFirstVersion();
+    ledger = Ledger.open(disk, settings(last), 0, stored);
+    ticks.clear();
+    STORY.subList(BEFORE_STOP, written).forEach(this::apply);
+    var _ = ledger.writeOut().call();
+    STORY.subList(written, STORY.size()).forEach(this::apply);
+    List<Integer> answered = List.copyOf(ticks);
+
+    ticks.clear();
+    ledger = Ledger.open(disk, settings(upgraded), 0, stored);
+    STORY.subList(BEFORE_STOP, STORY.size()).forEach(this::apply);
+
+    assertThat(ticks).isEqualTo(answered);
   }
 
   @ParameterizedTest
@@ -89,5 +133,6 @@ class OldWindowTest implements FeedState.Effects {
   @Override
   public void tick(Tick tick, WireWriter keyRows, Plan plan) {
     ledger.add(tick, keyRows);
+    ticks.add(tick.chainedTo(0).checksumAfter());
   }
 }

@@ -14,6 +14,7 @@ import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.feed.Outcome;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimNode;
 import org.nearwatch.testkit.SimWorld;
@@ -110,6 +111,19 @@ class RotTest {
     machine(replaced).disk().flipBit(TICKS, offset, 3);
     awaitNoTrouble();
     assertWhole(TICKS);
+  }
+
+  @Test
+  @KnownBug("a reader of a tick that is damaged on every log disk waits, and is told nothing")
+  void aReaderOfATickThatNobodyHasGetsAnAnswer() throws IOException {
+    fill(TICKS);
+    log.specs().forEach(node -> machine(node).disk().flipBit(TICKS, sound.length / 16, 3));
+    awaitDamageSeenBy(log.specs());
+    log.awaitReady();
+
+    Tail tail = new Tail(client, log.addresses(), 0);
+    world.await(
+        "the feed, or where it goes on", 60_000, () -> tail.position >= end || tail.trimmedTo > 0);
   }
 
   @Test

@@ -1,0 +1,14 @@
+# A survivor of 0.1.0 forgot that it was alone, and the log never started
+
+**Found by** a model that was tracing another report: a cluster of 0.1.0 had `--without` and a power cut, was upgraded, and acknowledged 100 positions twice.
+
+**How it showed.** With those steps, on disks that lose every name that was not synced, the upgraded survivor never led, and the empty nodes waited for it.
+
+**Cause.** 0.1.0 synced no names in Ratis's folder, so the cut took the open segment and the new record of the members. The feed was then ahead of the Raft log, which the node therefore
+[dropped](bug-feed-ahead-of-raft-log.md), with the only entry that made it the sole member. It went back to three members, of which two were gone.
+
+**Fix.** Before such a log is dropped, its newest members are written to the record.
+
+**Test.** `ForgetfulDiskTest.aSurvivorThatLostItsLastSegmentAndItsRecordOfTheMembersStillLeadsAlone`.
+
+**Cost.** A node in that state needs room for one small file before it answers at the gate.
