@@ -6,11 +6,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.testkit.KnownBug;
 
 /** The position that a gateway's proof of freshness rests on. */
 class ServedTest {
@@ -134,7 +135,6 @@ class ServedTest {
 
   /** The late group has no news, so every result is fresh, but it must catch up for progress. */
   @Test
-  @KnownBug("progress comes up to twice a group's lag late, and only results count as served")
   void progressIsWithinTwoSecondsWhileResultsAreProvenFresh() {
     Rig four = new Rig(4, 4);
     CheckedSink sink = four.watch(List.of(four.subscribe(1, 1), four.subscribe(3, 1)));
@@ -149,6 +149,34 @@ class ServedTest {
         assertThat(sink.progress)
             .as("at %d00 ms", tenth)
             .isGreaterThanOrEqualTo(ends.get(tenth - 19));
+      }
+    }
+  }
+
+  /** The other group has news in every tick, or so seldom that each would run far ahead. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 150})
+  void aGroupThatStaysLateDelaysProgressByLittleMoreThanItsLag(int ticksAPost) {
+    Rig four = new Rig(4, 4);
+    CheckedSink sink = four.watch(List.of(four.subscribe(1, 1), four.subscribe(3, 1)));
+    four.awaitFresh(sink, 200);
+    four.matchers.subList(0, 2).forEach(matcher -> matcher.lagTicks = 1400 / Rig.TICK_MILLIS);
+    four.traffic =
+        () -> {
+          four.feed.post(0, 0, "unwatched", 1);
+          if (four.feed.ticks.size() % ticksAPost == 0) {
+            List.of(1, 3).forEach(four::postNearer);
+          }
+        };
+    four.world.runFor(6000);
+    List<Long> ends = new ArrayList<>();
+    for (int tenth = 0; tenth < 100; tenth++) {
+      ends.add(four.feed.position());
+      four.world.runFor(100);
+      if (tenth >= 17) {
+        assertThat(Math.min(sink.progress, four.client.served()))
+            .as("at %d00 ms", tenth)
+            .isGreaterThanOrEqualTo(ends.get(tenth - 17));
       }
     }
   }

@@ -24,6 +24,9 @@ final class ProgressClock {
   private long sentMillis;
   private long dueMillis;
 
+  /** What a due progress would have said, had no result run ahead; or the greatest long. */
+  private long withheld = Long.MAX_VALUE;
+
   ProgressClock(int periodMillis, Directory directory, long nowMillis) {
     this.periodMillis = periodMillis;
     this.directory = directory;
@@ -61,6 +64,20 @@ final class ProgressClock {
   boolean isNews(long position, long nowMillis) {
     return position > last
         || (nowMillis - sentMillis >= RESTING_MILLIS && directory.feedRestsAt(position, nowMillis));
+  }
+
+  /** Notes whether a due progress must wait, though the last group has reached a position. */
+  void waits(boolean does, long reached) {
+    if (!does) {
+      withheld = Long.MAX_VALUE;
+    } else if (withheld == Long.MAX_VALUE) {
+      withheld = Math.max(last, reached);
+    }
+  }
+
+  /** The position at which the reader is left by an overdue progress, or the greatest long. */
+  long servedThrough(long nowMillis) {
+    return isOverdue(nowMillis) ? withheld : Long.MAX_VALUE;
   }
 
   void sent(long position, long nowMillis) {

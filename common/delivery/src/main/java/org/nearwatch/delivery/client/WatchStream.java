@@ -167,7 +167,7 @@ public final class WatchStream {
       served = Math.min(served, watch.servedThrough());
     }
     boolean overdue = served == 0 && now() - excusedMillis >= FIRST_RESULT_MILLIS;
-    return overdue ? 0 : Math.max(served, excusedThrough);
+    return overdue ? 0 : Math.max(Math.min(served, progress.servedThrough(now())), excusedThrough);
   }
 
   void shed(Shedding what) {
@@ -214,7 +214,8 @@ public final class WatchStream {
     if (!done && sink.isWritable()) {
       wake();
     }
-    if (unsettled != (!done || !slots.isEmpty() || !hasEveryAnswer())) {
+    boolean owesProgress = progress.servedThrough(now()) < Long.MAX_VALUE;
+    if (unsettled != (!done || !slots.isEmpty() || !hasEveryAnswer() || owesProgress)) {
       unsettled = !unsettled;
       streams.setUnsettled(this, unsettled);
     }
@@ -334,6 +335,7 @@ public final class WatchStream {
     Source last = lastGroup();
     long reached = last == null ? directory.highest() : last.sentThrough();
     long through = Math.min(reached, Math.min(slots.sentThrough(), unanswered.exactThrough()));
+    progress.waits(through < position && progress.isDue(now), reached);
     if (through < position || !progress.isNews(through, now) || !mayGoOn()) {
       return progress.isDue(now) ? last : null;
     }
