@@ -26,3 +26,16 @@ sent after they have changed. So they must be kept beside the present ones, with
 `HistoriesTest.anAimThatOutgrowsTheRoomBorrowsSpareHeapAndGivesItBack` shows the loan, and `aSlowReaderGetsProgressHoweverManyResultsChange` what is open. The first case now gets `progress` after each 10,000 changes.
 
 **Cost.** The link `nearwatch-changes` is version 2. Each aim that outlasts the history costs a pass over a matcher's insertions, for at most 64 aims, and the recent history may shrink to half. Not measured.
+
+## A second attempt, which failed
+
+Two ways to send a `progress` when an aim is lost were run against `aSlowReaderGetsProgressHoweverManyResultsChange`, whose reader checks every event.
+
+| `progress` at | what the reader found |
+|---|---|
+| the position that all groups have passed | It is below a change that was already sent |
+| the aim that was lost | Subscriptions lack the match that was in their result there |
+
+Giving each change a lower position does not help, as [all-changes.md](all-changes.md) found. Letting the gateway fetch a round ahead of its reader moves the same bytes to a node that has less room and no disk.
+What is left is to write the held entries to the matcher's disk, indexed by hash, and to keep their posts from compaction. That is bounded by one more copy of the results for each aim, so it is possible.
+It was not built: it needs a new file, and a change to what decides that a post may be deleted, where a mistake loses data. The reader misses nothing meanwhile, and resumes from `id:`.

@@ -25,6 +25,9 @@ class ChaosTest {
   private final List<CheckedSink> sinks = new ArrayList<>();
   private int readsFound;
 
+  /** How many ticks the first two matchers stay behind, whatever else happens to them. */
+  private int lastingLag;
+
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("delivery.seeds", 24));
   }
@@ -42,6 +45,14 @@ class ChaosTest {
     run(seed, 17);
   }
 
+  /** Streams then line up several cuts. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theSameHoldsBehindGroupsThatStayLate(long seed) {
+    lastingLag = (800 + (int) (seed % 5) * 200) / Rig.TICK_MILLIS;
+    run(seed, 4);
+  }
+
   private void run(long seed, int matchers) {
     long bytes = seed % 2 == 0 ? 2000 : 1 << 30;
     rig = new Rig(seed, matchers, GROUPS, new Limits(100_000, 1000, bytes, bytes));
@@ -57,6 +68,9 @@ class ChaosTest {
       use();
       disturb(rig.matchers.get(random.nextInt(rig.matchers.size())));
       replan();
+      rig.matchers
+          .subList(0, 2)
+          .forEach(late -> late.lagTicks = Math.max(late.lagTicks, lastingLag));
       rig.world.runFor(random.nextInt(200));
     }
     rig.world.network().heal();
@@ -142,6 +156,10 @@ class ChaosTest {
   }
 
   private void disturb(TestMatcher matcher) {
+    if (lastingLag > 0 && random.nextInt(4) > 0) {
+      restore(matcher);
+      return;
+    }
     switch (random.nextInt(20)) {
       case 0 -> matcher.node.kill();
       case 1 -> matcher.node.setPaused(true);

@@ -43,6 +43,9 @@ final class Directory implements Source.Attention {
   /** Healthy copies lie a frame and a tick apart. One that is this far behind is late. */
   private static final int PATIENCE_PASSES = 50 / PASS_MILLIS;
 
+  private static final int HALF_LATE_PASSES = 700 / PASS_MILLIS;
+  private static final int LATE_PASSES = 2000 / PASS_MILLIS;
+
   /** Most pauses of a matcher are over by then, and are not worth a change of copy. */
   private static final int HURRY_PASSES = 75 / PASS_MILLIS;
 
@@ -169,6 +172,12 @@ final class Directory implements Source.Attention {
   /** The position through which every group of the plan had been served at the last review. */
   long served() {
     return served;
+  }
+
+  /** Whether a group here is within the promised 2 s, but would not be if its lag were doubled. */
+  boolean isHalfLate(long position) {
+    return position < passes.endBefore(HALF_LATE_PASSES)
+        && position >= passes.endBefore(LATE_PASSES);
   }
 
   /** To be called every {@link #PASS_MILLIS}. */

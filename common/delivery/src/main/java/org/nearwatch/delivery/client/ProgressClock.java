@@ -34,6 +34,10 @@ final class ProgressClock {
     dueMillis = nowMillis;
   }
 
+  boolean isFrequent() {
+    return periodMillis <= Slots.CUT_MILLIS;
+  }
+
   boolean hasBegun() {
     return last > 0;
   }

@@ -7,13 +7,18 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The watches of one stream that have something unsent, and the cut at which the stream stands.
+ * The watches of one stream that have something unsent, and the cuts at which the stream stands.
  *
  * <p>Due versions are sent in <em>passes</em>, oldest first. One that is not known to hold at the
  * stream's position has been <em>overtaken</em>, and stays for a later pass.
  */
 final class Slots {
-  private static final long NO_CUT = Long.MAX_VALUE;
+  /** The time between cuts that are lined up. It adds itself to a late group's lag. */
+  static final int CUT_MILLIS = 200;
+
+  /** They cover the 2 s that a result may be behind. */
+  private static final int MOST_CUTS = 10;
+
   private static final Comparator<Watch> OLDEST_FIRST =
       Comparator.comparingLong(watch -> Objects.requireNonNull(watch.due).from);
 
@@ -23,14 +28,29 @@ final class Slots {
   private List<Watch> waiting = new ArrayList<>(0);
   private int cursor;
 
-  /** The watches that have had a version from beyond the cut. */
-  private final List<Watch> later = new ArrayList<>(0);
+  /** A cut, and the watches that have had a version from between it and the next. */
+  private static final class Stop {
+    final long tick;
 
-  private long laterBefore = Long.MAX_VALUE;
-  private long cutTick = NO_CUT;
+    /** The feed had come at least so far when it was chosen. */
+    final long position;
+
+    final long chosenMillis;
+    List<Watch> later = new ArrayList<>(0);
+    long laterBefore = Long.MAX_VALUE;
+
+    Stop(long tick, long position, long chosenMillis) {
+      this.tick = tick;
+      this.position = position;
+      this.chosenMillis = chosenMillis;
+    }
+  }
+
+  /** The stream stands at the first. Others are lined up only behind a group that stays late. */
+  private final List<Stop> stops = new ArrayList<>(0);
 
   boolean isEmpty() {
-    return !hasDue() && later.isEmpty();
+    return !hasDue() && laterBefore() == Long.MAX_VALUE;
   }
 
   boolean hasDue() {
@@ -50,9 +70,30 @@ final class Slots {
     waiting.add(watch);
   }
 
-  void addLater(Watch watch, long before) {
-    later.add(watch);
-    laterBefore = Math.min(laterBefore, before);
+  void addLater(Watch watch, Version version) {
+    Stop stop = stopBefore(version);
+    stop.later.add(watch);
+    stop.laterBefore = Math.min(stop.laterBefore, version.before);
+  }
+
+  long cutBefore(Version version) {
+    return stopBefore(version).tick;
+  }
+
+  private Stop stopBefore(Version version) {
+    int index = stops.size() - 1;
+    while (index > 0 && stops.get(index).tick >= version.tick) {
+      index--;
+    }
+    return stops.get(index);
+  }
+
+  private long laterBefore() {
+    long least = Long.MAX_VALUE;
+    for (Stop stop : stops) {
+      least = Math.min(least, stop.laterBefore);
+    }
+    return least;
   }
 
   void beginPass() {
@@ -92,7 +133,7 @@ final class Slots {
 
   /** The last position at which no unsent version is news to the reader. */
   long sentThrough() {
-    long through = laterBefore;
+    long through = laterBefore();
     for (Watch watch : waiting) {
       through = Math.min(through, watch.servedThrough());
     }
@@ -103,38 +144,66 @@ final class Slots {
   }
 
   boolean standsAtCut() {
-    return cutTick != NO_CUT;
+    return !stops.isEmpty();
   }
 
-  void standAt(long tick) {
-    cutTick = tick;
+  /** Stands at a cut, or lines it up behind the others. No version may lie beyond it yet. */
+  void standAt(long tick, long position, long nowMillis) {
+    if (stops.isEmpty() || tick > stops.getLast().tick) {
+      stops.add(new Stop(tick, position, nowMillis));
+    }
+  }
+
+  boolean wantsAnotherCut(long nowMillis) {
+    return stops.isEmpty()
+        || (stops.size() < MOST_CUTS && nowMillis - stops.getLast().chosenMillis >= CUT_MILLIS);
+  }
+
+  /** Whether a group at this position has come to about the cut that the stream stands at. */
+  boolean isCutReached(long position) {
+    return standsAtCut() && position >= stops.getFirst().position;
   }
 
   boolean isBeyondCut(Version version) {
-    return version.tick > cutTick;
+    return standsAtCut() && version.tick > stops.getFirst().tick;
   }
 
   /** Whether a copy has passed over a position, so that some result there will never be known. */
   boolean hasMissed(long position) {
-    return laterBefore < position;
+    return laterBefore() < position;
   }
 
-  /** Makes every version due, and adds to {@code asleep} the watches that had dropped theirs. */
+  /** Goes on to the next cut, and adds to {@code asleep} the watches that had dropped versions. */
   void leaveCut(List<Watch> asleep) {
-    for (Watch watch : later) {
+    Stop left = stops.removeFirst();
+    for (Watch watch : left.later) {
       if (watch.later == null) {
         asleep.add(watch);
       }
-      watch.promote();
+      watch.promote(stops.isEmpty() ? Long.MAX_VALUE : stops.getFirst().tick);
     }
-    later.clear();
-    laterBefore = Long.MAX_VALUE;
-    cutTick = NO_CUT;
+  }
+
+  /** The same for all cuts, so that every version is due. */
+  void leaveCuts(List<Watch> asleep) {
+    while (standsAtCut()) {
+      leaveCut(asleep);
+    }
   }
 
   /** Drops the versions from beyond the cut. Their watches sleep until the stream leaves it. */
   void dropLater() {
-    for (Watch watch : later) {
+    if (stops.isEmpty()) {
+      return;
+    }
+    Stop first = stops.getFirst();
+    if (stops.size() > 1) {
+      first.laterBefore = laterBefore();
+      first.later =
+          new ArrayList<>(stops.stream().flatMap(stop -> stop.later.stream()).distinct().toList());
+      stops.subList(1, stops.size()).clear();
+    }
+    for (Watch watch : first.later) {
       if (watch.later != null && watch.state() != Watch.State.ENDED) {
         watch.sleep(/* all= */ false);
       }
@@ -143,7 +212,7 @@ final class Slots {
 
   /** Drops every result, and adds to {@code asleep} the watches that had one. */
   void dropAll(List<Watch> asleep) {
-    leaveCut(asleep);
+    leaveCuts(asleep);
     waiting.addAll(pass.subList(cursor, pass.size()));
     List<Watch> ended = new ArrayList<>(0);
     for (Watch watch : waiting) {

@@ -26,6 +26,11 @@ final class Version {
   /** The version before it was exact through this position. Between the two nothing is known. */
   long before;
 
+  /** While it waits beyond a cut: that cut's tick, and the watch's version beyond a further one. */
+  long cutTick;
+
+  @Nullable Version next;
+
   /** The length of its bodies. */
   int bytes;
 

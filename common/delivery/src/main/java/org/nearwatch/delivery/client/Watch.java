@@ -20,7 +20,7 @@ import org.nearwatch.delivery.Protocol;
  *
  * <p>Only while it is CURRENT does its copy's position count for it. A new version overwrites the
  * {@link #due} one. But while the stream stands at a cut, versions from beyond that cut overwrite
- * {@link #later} instead.
+ * {@link #later} instead. If further cuts are lined up, one more version is kept beyond each.
  */
 final class Watch extends Interest {
   enum State {
@@ -45,8 +45,11 @@ final class Watch extends Interest {
     /** A watch has a {@link #due} version, and had none. */
     void hasDue(Watch watch);
 
-    /** A watch has a {@link #later} version, and had none. */
-    void hasLater(Watch watch, long before);
+    /** The tick of the last cut that a version lies beyond, or else of the first. */
+    long cutBefore(Version version);
+
+    /** A watch has a version beyond a cut, and had none there. */
+    void hasLater(Watch watch, Version version);
 
     /** A watch that is exact through a position begins (1) or ceases (-1) to be ASKING. */
     void asks(long exactThrough, int change);
@@ -120,18 +123,20 @@ final class Watch extends Interest {
    */
   void sleep(boolean all) {
     long through = all ? servedThrough() : dueThrough();
-    later = release(later);
+    releaseLater();
     due = all ? release(due) : due;
     detach();
     become(State.ASLEEP, through);
   }
 
-  /** The stream has left its cut, so the later version takes the place of any that is due. */
-  void promote() {
-    Version next = later;
-    if (next != null) {
-      later = null;
-      putDue(next);
+  /**
+   * The stream has gone on to this cut, so versions before it take the place of any that is due.
+   */
+  void promote(long cutTick) {
+    for (Version first = later; first != null && first.cutTick < cutTick; first = later) {
+      later = first.next;
+      first.next = null;
+      putDue(first);
     }
   }
 
@@ -152,7 +157,7 @@ final class Watch extends Interest {
 
   void close() {
     due = release(due);
-    later = release(later);
+    releaseLater();
     tally.keptBytes -= kept == null ? 0 : kept.bytes;
     kept = null;
     detach();
@@ -160,7 +165,7 @@ final class Watch extends Interest {
 
   @Override
   void ask(RemoteCopy copy) {
-    Version newest = later != null ? later : due;
+    Version newest = newestUnsent();
     int flags = answered ? Protocol.RESUMES : 0;
     flags |= copy.source.lacksACopy() ? Protocol.STANDS_IN : 0;
     if (keepsNone) {
@@ -195,7 +200,8 @@ final class Watch extends Interest {
   @Override
   void result(Cut cut, byte @Nullable [] subscribe, long[] order, @Nullable Post[] posts) {
     Version version = Version.result(cut.tick(), order, posts);
-    Version base = later != null ? later : due != null ? due : kept;
+    Version unsent = newestUnsent();
+    Version base = unsent != null ? unsent : kept;
     if (version.from <= (base == null ? known : base.from)
         || !version.inherit(base, owner.isDelta() ? known : 0)) {
       owner.refuse("a result does not follow from the last, so this stream must begin again");
@@ -244,15 +250,43 @@ final class Watch extends Interest {
   private void put(Version version, Cut cut) {
     version.before = state == State.CURRENT ? Math.max(exactThrough, cut.before()) : exactThrough;
     tally.unsentBytes += version.bytes;
-    if (later != null) {
-      version.before = later.before;
-      release(later);
-      later = version;
-    } else if (owner.isBeyondCut(version)) {
-      later = version;
-      owner.hasLater(this, version.before);
-    } else {
+    if (later == null && !owner.isBeyondCut(version)) {
       putDue(version);
+      return;
+    }
+    version.cutTick = owner.cutBefore(version);
+    Version ahead = null;
+    Version overwritten = later;
+    while (overwritten != null
+        && (overwritten.next != null || overwritten.cutTick < version.cutTick)) {
+      ahead = overwritten;
+      overwritten = overwritten.next;
+    }
+    if (ahead == null) {
+      later = version;
+    } else {
+      ahead.next = version;
+    }
+    if (overwritten == null) {
+      owner.hasLater(this, version);
+    } else {
+      version.before = overwritten.before;
+      version.cutTick = overwritten.cutTick;
+      release(overwritten);
+    }
+  }
+
+  private @Nullable Version newestUnsent() {
+    Version newest = due;
+    for (Version each = later; each != null; each = each.next) {
+      newest = each;
+    }
+    return newest;
+  }
+
+  private void releaseLater() {
+    for (; later != null; later = later.next) {
+      release(later);
     }
   }
 

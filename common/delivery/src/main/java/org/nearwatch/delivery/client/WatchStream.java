@@ -19,6 +19,9 @@ import org.nearwatch.delivery.Watching;
  * results can be sent, and every group must before {@code progress} can. To let them, the stream
  * <em>stands at a cut</em>: it sends nothing from beyond that tick until they have come. It does
  * not stand for a group that has stopped, though it waits longer once progress is overdue.
+ *
+ * <p>If it then ran ahead again, a group that stays late would have to cover its lag twice. So
+ * behind such a group it lines up further cuts, and goes from one to the next as the group does.
  */
 public final class WatchStream {
   /** What a stream gives up for want of memory, in the order in which it is asked to. */
@@ -61,6 +64,9 @@ public final class WatchStream {
 
   /** The group that progress last waited for. While it is behind, no other need be looked at. */
   private @Nullable Source lastGroup;
+
+  /** The group that was furthest behind when progress was last looked at. */
+  private @Nullable Source trailing;
 
   private long position;
   private long knownAt;
@@ -244,7 +250,12 @@ public final class WatchStream {
       if (hasNewsLeft()) {
         continue;
       }
-      if (awaitLateGroups()) {
+      boolean waits = awaitLateGroups();
+      Source pacer = pacer();
+      if (pacer != null && slots.wantsAnotherCut(now())) {
+        addCut();
+      }
+      if (waits || (pacer != null && !slots.isCutReached(pacer.sentThrough()))) {
         standAtCut();
         return mayGoOn();
       }
@@ -254,8 +265,27 @@ public final class WatchStream {
       if (slots.hasMissed(position)) {
         stride = Math.min(2 * stride, Tick.LONGEST_STRIDE);
       }
-      slots.leaveCut(asleep);
+      if (pacer == null) {
+        slots.leaveCuts(asleep);
+      }
+      while (pacer != null && slots.isCutReached(pacer.sentThrough())) {
+        slots.leaveCut(asleep);
+      }
     }
+  }
+
+  /** The late group that the stream keeps step with, if any. It is woken when that moves. */
+  private @Nullable Source pacer() {
+    Source last = trailing;
+    if (last == null
+        || sources.size() < 2
+        || !directory.isHalfLate(last.sentThrough())
+        || !progress.isFrequent()
+        || !knowsEveryWatch()
+        || tally.unsentBytes > tally.limits.unsentBytes() / 2) {
+      return null;
+    }
+    return await(last, now(), /* mustWait= */ false) ? last : null;
   }
 
   private boolean mayGoOn() {
@@ -273,9 +303,13 @@ public final class WatchStream {
 
   private void standAtCut() {
     if (!slots.standsAtCut()) {
-      int round = Math.max(stride, progress.leastStride(now()));
-      slots.standAt(Math.ceilDiv(directory.highestTick(), round) * round);
+      addCut();
     }
+  }
+
+  private void addCut() {
+    int round = Math.max(stride, progress.leastStride(now()));
+    slots.standAt(Math.ceilDiv(directory.highestTick(), round) * round, directory.highest(), now());
   }
 
   /**
@@ -288,12 +322,12 @@ public final class WatchStream {
     for (Watch overtaken : slots.waiting()) {
       Source source = overtaken.source;
       if (source != null && overtaken.later == null && overtaken.state() == Watch.State.CURRENT) {
-        worthIt |= await(source, now);
+        worthIt |= await(source, now, progress.isOverdue(now));
       }
     }
     Source last = sendProgress();
     if (last != null) {
-      boolean moving = await(last, now);
+      boolean moving = await(last, now, progress.isOverdue(now));
       boolean coming = last.sentThrough() < position ? moving : awaitAnswers(now);
       worthIt |= coming && !slots.hasMissed(position);
     }
@@ -303,9 +337,9 @@ public final class WatchStream {
     return worthIt;
   }
 
-  private boolean await(Source source, long now) {
+  private boolean await(Source source, long now, boolean mustWait) {
     source.whenMoved(waker);
-    long stoppedAt = source.stoppedAtMillis(progress.isOverdue(now));
+    long stoppedAt = source.stoppedAtMillis(mustWait);
     if (now < stoppedAt) {
       alarm.set(stoppedAt);
     }
@@ -333,6 +367,7 @@ public final class WatchStream {
       return null;
     }
     Source last = lastGroup();
+    trailing = last;
     long reached = last == null ? directory.highest() : last.sentThrough();
     long through = Math.min(reached, Math.min(slots.sentThrough(), unanswered.exactThrough()));
     progress.waits(through < position && progress.isDue(now), reached);
@@ -484,8 +519,13 @@ public final class WatchStream {
     }
 
     @Override
-    public void hasLater(Watch watch, long before) {
-      slots.addLater(watch, before);
+    public long cutBefore(Version version) {
+      return slots.cutBefore(version);
+    }
+
+    @Override
+    public void hasLater(Watch watch, Version version) {
+      slots.addLater(watch, version);
     }
 
     @Override
@@ -507,6 +547,7 @@ public final class WatchStream {
       if (sources.addTo(source, change) + change == 0) {
         sources.removeInt(source);
         lastGroup = null;
+        trailing = null;
       }
     }
 
