@@ -25,7 +25,7 @@ A comma after an inner model parts two numbers, unless one digit stands before i
 | No joint before a decimal | Built. The generator showed that a stored `2m x 2,5m e-bike` lost "2m x 2,5m ebike" |
 | Any `x` after a word with a digit is a times sign | `x4` lost "128GB X-4" and "2019, X 4" |
 
-**Tests.** 30 rows of `SpellingsTest`, its `aStoredKeywordFindsASizeThatItSpellsAsAModel`, and `TermsTest.noTermBeginsAtABarredWordButAPhraseGoesThroughIt`. In 60,000 generated
+**Tests.** 30 rows of `SpellingsTest`, of which 17 failed first, its `aStoredKeywordFindsASizeThatItSpellsAsAModel`, and `TermsTest.noTermBeginsAtABarredWordButAPhraseGoesThroughIt`. In 60,000 generated
 pairs, no keyword as 8cd0e2e or the build before stored it lost a match. In 300,000 pairs of random fragments 45 did, and the six that were read are wrong matches such as these, or have digits of another script beside a hyphen.
 
 **Left.** "2m x4m" is still found by `x4`, as "2019 X4M" must be. Only a Latin letter stays on its number: stored keywords hold a Cyrillic "А4" as two words.
