@@ -24,3 +24,5 @@ A node's `feed_oldest_position` lies past its holes, so that a group which needs
 **No fix for retry keys.** Take two histories that differ only in the key of one write, whose frame is then lost on all disks. The disks are the same, as ticks hold no keys. A write with one of the two keys must be dropped in
 one history and stored in the other. To store it may put a post twice into a result, and to drop it loses a write. Nor can the log wait for the key to expire, since only writes move the window.
 `SharedDamageTest.retryKeysThatNobodyHasStopNoWrite` is expected to fail. A node that is still running has the keys in memory, and could write them again; that is not built.
+
+**The reader that waits.** `RotTest.aReaderOfATickThatNobodyHasGetsAnAnswer` is expected to fail. The only answer would be "trimmed", which lost above.

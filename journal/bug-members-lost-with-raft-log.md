@@ -12,3 +12,10 @@
 **Test.** `ForgetfulDiskTest.aSurvivorThatLostItsLastSegmentAndItsRecordOfTheMembersStillLeadsAlone`.
 
 **Cost.** A node in that state needs room for one small file before it answers at the gate.
+
+## The 100 positions
+
+They are 0.1.0's own loss. If the cut comes within a second of the writes, they are in no checkpoint, and the open segment that had them has no name on the disk. The same steps with no upgrade, on 0.1.0 alone, gave out the same 100 positions
+twice. With the cut 2 s later, the upgraded cluster keeps all. This release syncs that name before it acknowledges.
+
+An upgrade cannot repair it: such a folder is in every byte what an earlier stop leaves, as with [two old disks](bug-two-old-logs.md), where a leap at every start was tried and lost.

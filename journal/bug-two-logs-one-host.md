@@ -28,3 +28,5 @@ the third one's. A forced recovery without the third ends that, since it is then
 **What cannot be fixed.** With all three log nodes on one host, no other has a log to write to.
 
 **Cost.** In that layout, writes, default reads and results stop while the third log node is down, as in its restart. Other layouts are as before.
+
+**That stop is no bug.** A write that two nodes of one host acknowledge is lost with that host, and an acknowledged write must survive any one machine. While the third is down no other machine can take it, so only refusing keeps the promise.

@@ -373,7 +373,10 @@ public final class FeedWriter {
   }
 
   private void fail(Batch batch, Status status) {
-    Outcome outcome = new Outcome(status, 0, null);
+    fail(batch, new Outcome(status, 0, null));
+  }
+
+  private void fail(Batch batch, Outcome outcome) {
     while (batch.outcomes.size() < batch.writes.size()) {
       batch.outcomes.add(outcome);
     }
@@ -428,9 +431,13 @@ public final class FeedWriter {
           }
         }
         case DISK_FULL -> {
-          Request request = take(in.varlong());
-          if (request != null) {
-            fail(request.batch, request.sends > 1 ? Status.UNKNOWN : Status.DISK_FULL);
+          long id = in.varlong();
+          String nodes = in.string();
+          Request request = take(id);
+          if (request != null && request.sends > 1) {
+            fail(request.batch, Status.UNKNOWN);
+          } else if (request != null) {
+            fail(request.batch, new Outcome(Status.DISK_FULL, 0, null, nodes));
           }
         }
       }

@@ -14,7 +14,7 @@ import org.nearwatch.core.wire.Format;
  *   DONE           the feed's end, then for each of the writer's requests in one entry: id, length,
  *                  and for each write: verdict, position[, anchor, lane]
  *   BUSY           id
- *   DISK_FULL      id
+ *   DISK_FULL      id, the names of the log nodes that are short of room
  *   ALIVE          four times a second: the id of the link's last request, or -1
  * </pre>
  *

@@ -1,6 +1,8 @@
 package org.nearwatch.log;
 
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
@@ -28,15 +30,17 @@ final class DiskSpace {
 
   private final Env env;
   private final PresenceBoard board;
+  private final String name;
   private final List<NodeSpec> others;
   private final long reserveBytes;
   private long freeBytes = Long.MAX_VALUE;
-  private boolean majorityShort;
+  private List<String> shortOnes = List.of();
   private boolean majorityHasRoom;
 
   DiskSpace(Env env, ClusterSpec spec, NodeSpec self, PresenceBoard board) {
     this.env = env;
     this.board = board;
+    name = self.name();
     others =
         spec.withRole(Role.LOG).stream().filter(log -> !log.name().equals(self.name())).toList();
     reserveBytes = spec.settings().get(Setting.DISK_RESERVE_BYTES);
@@ -44,7 +48,12 @@ final class DiskSpace {
   }
 
   boolean isShort() {
-    return majorityShort || (isShortHere() && !majorityHasRoom);
+    return isMajority(shortOnes) || (isShortHere() && !majorityHasRoom);
+  }
+
+  /** The names of the log nodes that are short of room, for a refusal. */
+  String shortNodes() {
+    return String.join(", ", shortOnes);
   }
 
   void report(NodeStatus.Builder status) {
@@ -82,21 +91,26 @@ final class DiskSpace {
     } else if (was && !isShortHere()) {
       LOG.info("the disk has room again");
     }
-    majorityShort = mostSay(board::last, 1);
-    majorityHasRoom = mostSay(board::current, 0);
+    shortOnes = thoseThatSay(board::last, 1);
+    majorityHasRoom = isMajority(thoseThatSay(board::current, 0));
     env.loop().schedule(MEASURE_MILLIS, this::measure);
   }
 
   /** This node counts as it is now, since its own status is older. */
-  private boolean mostSay(Function<String, @Nullable NodeStatus> statuses, double figure) {
-    long count = figure() == figure ? 1 : 0;
+  private List<String> thoseThatSay(
+      Function<String, @Nullable NodeStatus> statuses, double figure) {
+    SortedSet<String> names = new TreeSet<>(figure() == figure ? List.of(name) : List.of());
     for (NodeSpec other : others) {
       NodeStatus status = statuses.apply(other.name());
       if (status != null && status.figures().getOrDefault(SHORT_FIGURE, 0.0) == figure) {
-        count++;
+        names.add(other.name());
       }
     }
-    return 2 * count > others.size() + 1;
+    return List.copyOf(names);
+  }
+
+  private boolean isMajority(List<String> names) {
+    return 2 * names.size() > others.size() + 1;
   }
 
   private int figure() {

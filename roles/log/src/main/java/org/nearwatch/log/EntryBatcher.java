@@ -83,7 +83,7 @@ final class EntryBatcher {
   private final long tickMillis;
   private final Rules rules;
   private final BooleanSupplier needsSealKey;
-  private final BooleanSupplier diskIsFull;
+  private final DiskSpace space;
   private final LongSupplier feedEnd;
   private final Shortfall shortfall;
 
@@ -107,7 +107,7 @@ final class EntryBatcher {
       Consensus consensus,
       Settings settings,
       BooleanSupplier needsSealKey,
-      BooleanSupplier diskIsFull,
+      DiskSpace space,
       LongSupplier feedEnd,
       Shortfall shortfall) {
     this.feedEnd = feedEnd;
@@ -117,7 +117,7 @@ final class EntryBatcher {
     tickMillis = settings.get(Setting.TICK_MILLIS);
     rules = Rules.proposed(settings);
     this.needsSealKey = needsSealKey;
-    this.diskIsFull = diskIsFull;
+    this.space = space;
     pace = new Pace(loop.nowMillis());
     nextId = loop.random().nextLong();
     proposedAtMillis = loop.nowMillis() - HEARTBEAT_MILLIS;
@@ -327,9 +327,10 @@ final class EntryBatcher {
       int to = in.offset();
       byte[] head = readHead(in);
       // Plan records pass a full disk: dropping a dead matcher is what lets the feed be trimmed.
-      if (users && diskIsFull.getAsBoolean()) {
+      if (users && space.isShort()) {
         refusedFull++;
-        link.send(new WireWriter().u8(Reply.DISK_FULL.ordinal()).varint(id));
+        link.send(
+            new WireWriter().u8(Reply.DISK_FULL.ordinal()).varint(id).string(space.shortNodes()));
       } else if (waitingBytes >= LogHeap.WAITING_BYTES) {
         refusedBusy++;
         link.send(new WireWriter().u8(Reply.BUSY.ordinal()).varint(id));

@@ -34,7 +34,7 @@ public final class LogNode implements Node {
   private final Rules rules;
   private final PresenceBoard board;
   private final List<String> otherLogs;
-  private final List<NodeSpec> logsElsewhere;
+  private final Hosts hosts;
   private final DiskSpace space;
   private final RaftRetention backlog;
   private final Trimming trimming;
@@ -71,8 +71,7 @@ public final class LogNode implements Node {
             .map(NodeSpec::name)
             .filter(name -> !name.equals(self.name()))
             .toList();
-    logsElsewhere =
-        spec.withRole(Role.LOG).stream().filter(log -> !log.host().equals(self.host())).toList();
+    hosts = new Hosts(spec, self, board);
     space = new DiskSpace(env, spec, self, board);
     backlog = new RaftRetention(spec.settings());
     trimming = new Trimming(board);
@@ -91,7 +90,7 @@ public final class LogNode implements Node {
             consensus,
             spec.settings(),
             this::needsSealKey,
-            space::isShort,
+            space,
             this::appliedPosition,
             shortfall);
     copies = new FetchServer(env, keeper, escrow, () -> consensus.leadingTerm() > 0);
@@ -164,9 +163,8 @@ public final class LogNode implements Node {
   }
 
   private @Nullable NodeSpec farNode() {
-    return logsElsewhere.size() == 1 && consensus.hasMember(logsElsewhere.getFirst().name())
-        ? logsElsewhere.getFirst()
-        : null;
+    NodeSpec far = hosts.onlyOneElsewhere();
+    return far != null && consensus.hasMember(far.name()) ? far : null;
   }
 
   private void noteCommitted(LogPoint point) {

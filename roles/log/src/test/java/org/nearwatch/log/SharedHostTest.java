@@ -6,6 +6,8 @@ import static org.nearwatch.log.Samples.posts;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
@@ -61,6 +63,23 @@ class SharedHostTest {
     world.node(log.addresses().getLast()).kill();
 
     assertThat(takesAWrite()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, b, true", "b, a, false"})
+  void aNodeThatHasMovedCountsForItsNewHost(String from, String to, boolean takesWrites) {
+    start("a", from, "c");
+    NodeSpec leader = log.awaitReady();
+    assertThat(leader).isEqualTo(log.specs().getFirst());
+    NodeSpec moving = log.specs().get(1);
+    world.node(moving.address()).kill();
+    log.startOn(moving, to);
+    log.awaitReady();
+    // Its first report.
+    world.runFor(600);
+    world.node(log.addresses().getLast()).kill();
+
+    assertThat(takesAWrite()).isEqualTo(takesWrites);
   }
 
   private boolean takesAWrite() {

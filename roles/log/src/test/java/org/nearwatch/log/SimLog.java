@@ -102,11 +102,23 @@ public final class SimLog {
 
   /** Starts a node that is down, with settings of its own. */
   public LogNode start(NodeSpec node, Settings settings) {
-    ClusterSpec own = new ClusterSpec(spec.nodes(), settings);
+    LogNode started = boot(node, new ClusterSpec(spec.nodes(), settings));
+    nodes.put(node, started);
+    return started;
+  }
+
+  /** Starts a node that is down under another host label, which only its own cluster file has. */
+  void startOn(NodeSpec node, String host) {
+    NodeSpec moved = new NodeSpec(node.name(), node.role(), host, node.address(), 0);
+    List<NodeSpec> all =
+        spec.nodes().stream().map(each -> each.equals(node) ? moved : each).toList();
+    nodes.put(node, boot(moved, new ClusterSpec(all, spec.settings())));
+  }
+
+  private LogNode boot(NodeSpec node, ClusterSpec own) {
     Env env = world.node(node.address()).boot();
     LogNode started = new LogNode(env, own, node, consensus.factory(env, node.address()));
     PresenceReporter.start(env, spec, node, started);
-    nodes.put(node, started);
     return started;
   }
 

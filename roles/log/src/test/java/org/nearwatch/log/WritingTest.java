@@ -235,7 +235,9 @@ class WritingTest {
 
     world.node(heir.address()).disk().setCapacityBytes(1 << 20);
     world.runFor(2000);
-    assertThat(log.append(posts("q", 1)).getFirst().status()).isEqualTo(DISK_FULL);
+    Outcome refused = log.append(posts("q", 1)).getFirst();
+    assertThat(refused.status()).isEqualTo(DISK_FULL);
+    assertThat(refused.reason().split(", ")).containsExactlyInAnyOrder(leader.name(), heir.name());
   }
 
   @Test
