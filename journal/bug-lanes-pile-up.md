@@ -10,9 +10,28 @@
 
 **Wrong guess.** I first moved only empty lanes. But a few subscriptions stay in the lanes after any surge, so that would have helped only a cluster that never had one.
 
-**Not done.** Keeping `Balance` from moving a lane beside another. While lanes have load, their load should decide, and a change there needs runs at full size. So a surge that follows others within seconds, or while
-the planner is paused, can still find the lanes where that load put them.
-
 **Test.** `RepairTest.aMatcherThatReturnsGetsItsShareOfTheLanesAgain`, which failed first. `theLanesAreEvenWhileThePlannerIsPaused`, a known bug, shows what is left.
 
 **Cost.** A move for each lane that was displaced. It counts in `moves`.
+
+## Moves for load piled them up again
+
+A surge right after five others still gave one of four matchers 47%, and one nothing. The plan's events showed why: during the crowds `Balance` moved lanes beside others, and `LaneSpread` moved them back some seconds later. A surge in between met the pile.
+
+**Fix.** `Balance` moves an unsplit lane only to a matcher with fewer lanes, unless the giver is drowning or short of memory. Other groups even out the work, and a lane with over a quarter of a share is split as before.
+A stuck matcher no longer chips a smaller lane either: its parts would never be parted again.
+
+**Test.** `RepairTest.movesForLoadBringNoLanesTogether`, which failed first. My first version heated some blocks at home, and passed on the old code, since those were split and moved in the lanes' stead. A slow matcher shows it.
+
+**Cost.** None that showed. The settled balance by counted work, as median and worst, from `bench placement --strategies nearwatch --matchers 16 --subscriptions 500000 --post-rate 5000 --surge 100000 --surge-crowds 3 --surge-at 40 --seconds 150 --warm-up 30`:
+
+| seed | before | after |
+|--:|--:|--:|
+| 1 | 1.13, 1.76 | 1.13, 1.76 |
+| 2 | 1.12, 1.15 | 1.13, 1.14 |
+| 3 | 1.30, 1.69 | 1.22, 1.49 |
+
+It was not run at full size.
+
+**Left.** A repair must put a lost matcher's lane beside another, and only a running planner undoes that. Parting them during a pause would break what a pause promises. The log could instead deal less to lanes that share a matcher,
+but that is a new version of the feed's rules for the sake of a delay, and I did not build it.

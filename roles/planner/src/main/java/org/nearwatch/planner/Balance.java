@@ -131,8 +131,14 @@ final class Balance {
   /** The lightest, up to the first that has no drawback, and the holders of the neighbours. */
   private static List<PlannedMatcher> receivers(
       Layout layout, PlannedGroup group, PlannedMatcher from, boolean parting) {
+    // Other groups can even out the work, but only lanes can take the next surge.
+    boolean urgent = from.drowning || Score.memory(layout, from, 0) > 0;
     Predicate<PlannedMatcher> willDo =
-        to -> to.tolerates() && group.mayMove(from, to) && !layout.moves.hasLeft(group, to);
+        to ->
+            to.tolerates()
+                && group.mayMove(from, to)
+                && !layout.moves.hasLeft(group, to)
+                && (urgent || !LaneSpread.piles(layout, group, from, to));
     List<PlannedMatcher> receivers = new ArrayList<>();
     for (PlannedMatcher to : layout.receiving) {
       if (willDo.test(to)) {

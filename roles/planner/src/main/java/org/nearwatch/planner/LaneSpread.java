@@ -7,8 +7,9 @@ import java.util.Map;
 import org.nearwatch.core.plan.Branch;
 
 /**
- * Parts lanes that repairs and moves have brought together. Between surges they have little load,
- * so {@link Balance} leaves them where they are, but the next surge is dealt to every lane alike.
+ * Parts lanes that repairs and urgent moves have brought together. Between surges they have little
+ * load, so {@link Balance} leaves them where they are, but the next surge is dealt to every lane
+ * alike.
  */
 final class LaneSpread {
   private LaneSpread() {}
@@ -16,7 +17,7 @@ final class LaneSpread {
   /** Starts at most one move, to a matcher that has at least two lanes fewer. */
   static void run(Layout layout) {
     List<PlannedGroup> lanes =
-        layout.groups.stream().filter(group -> group.lane > 0 && isWhole(layout, group)).toList();
+        layout.groups.stream().filter(group -> isWhole(layout, group)).toList();
     if (!layout.steps.isEmpty() || !lanes.stream().allMatch(PlannedGroup::isSettled)) {
       return;
     }
@@ -47,6 +48,15 @@ final class LaneSpread {
     }
   }
 
+  /** Whether the move would bring lanes together, and so have to be undone. */
+  static boolean piles(Layout layout, PlannedGroup group, PlannedMatcher from, PlannedMatcher to) {
+    return isWhole(layout, group) && held(layout, to) >= held(layout, from);
+  }
+
+  private static long held(Layout layout, PlannedMatcher matcher) {
+    return matcher.groups.stream().filter(group -> isWhole(layout, group)).count();
+  }
+
   /**
    * A lane that would overload its new matcher is left to {@link Balance}, or both would move it.
    */
@@ -58,6 +68,6 @@ final class LaneSpread {
 
   /** The parts of a lane that has been split share its newcomers, and are merged once empty. */
   private static boolean isWhole(Layout layout, PlannedGroup group) {
-    return layout.plan.lanes().contains(new Branch.Leaf(group.id()));
+    return group.lane > 0 && layout.plan.lanes().contains(new Branch.Leaf(group.id()));
   }
 }

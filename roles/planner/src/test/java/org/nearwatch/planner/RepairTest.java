@@ -73,8 +73,27 @@ class RepairTest {
     assertThat(rig.isAtRest()).isTrue();
   }
 
+  /** The next surge may come at any moment, and would find them where the moves had put them. */
   @Test
-  @KnownBug("lanes that have come together stay so until the planner has had a quiet round")
+  void movesForLoadBringNoLanesTogether() {
+    Rig rig = Rig.settled(6);
+    rig.loadOfDealt = 0.1;
+    for (int lane = 1; lane <= 3; lane++) {
+      rig.deal(lane, lane);
+    }
+    rig.run(30);
+    rig.slowness.put("m0", 1.6);
+
+    for (int round = 0; round < 120; round++) {
+      rig.run(0.5);
+      assertOneLaneEach(rig);
+    }
+    assertThat(1.6 * rig.load("m0")).isLessThan(1.2 * rig.load("m1"));
+  }
+
+  @Test
+  @KnownBug(
+      "lanes that a repair has brought together stay so until the planner has had a quiet round")
   void theLanesAreEvenWhileThePlannerIsPaused() {
     Rig rig = Rig.settled(6);
     rig.down.add("m0");

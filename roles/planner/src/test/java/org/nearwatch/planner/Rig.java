@@ -65,11 +65,12 @@ final class Rig {
   final Map<String, Double> uses = new HashMap<>();
   final List<Step> steps = new ArrayList<>();
 
-  /** Blocks in the lanes, which have no load. They are numbered on from those at home. */
+  /** Blocks in the lanes. They are numbered on from those at home. */
   final List<SubscriptionKey> dealt = new ArrayList<>();
 
   final int blocks;
   IntToDoubleFunction loadOfBlock = _ -> 0;
+  double loadOfDealt;
   ToDoubleFunction<Group> receipts = _ -> 0;
   boolean crowding;
 
@@ -329,8 +330,7 @@ final class Rig {
 
   private double load(List<Integer> some) {
     return some.stream()
-        .filter(block -> block < blocks)
-        .mapToDouble(loadOfBlock::applyAsDouble)
+        .mapToDouble(block -> block < blocks ? loadOfBlock.applyAsDouble(block) : loadOfDealt)
         .sum();
   }
 
