@@ -20,6 +20,9 @@ A copy can get past a resting summary through other routers, so a copy's own tic
 
 **Test.** `LongReplayTest`, where the router held 487 MB without the fix. The real case now takes 17 s on a loaded machine, and the router keeps 12 MB of room.
 
-**Cost.** A small router reads parts of the outline twice in such a replay. With 4 GiB, nothing changes below 1.8 million waiting keywords.
+**Cost.** A small router reads parts of the outline twice in such a replay. With 4 GiB, nothing changes below 8 million waiting words.
+I first weighed a word at what it will cost in the table, which made passes four times as short for no gain.
+
+To try the rests hard, the limit was set to 300 bytes. 40 seeds of the simulation passed. Some of the matcher's tests ran out of time, since each pass then took one tick, and they passed with 6,000 bytes.
 
 **Left, by reading.** The router also notes where each tick of a pass ends, at about 150 bytes a tick, and forgets those only after the pass. That follows the number of retained ticks, and was not run.

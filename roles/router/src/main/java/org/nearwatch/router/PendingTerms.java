@@ -84,6 +84,11 @@ final class PendingTerms {
     return (long) Long.BYTES * pairs.length + (long) Room.TERM_ON_ROUTER * size() + phraseBytes;
   }
 
+  /** About what the terms themselves take while they wait, in an array that has just doubled. */
+  long waitingBytes() {
+    return 4L * Long.BYTES * size() + phraseBytes;
+  }
+
   int size() {
     return (tail - head) / 2;
   }

@@ -27,7 +27,7 @@ record RouterHeap(long bytes) {
     return (int) Long.highestOneBit(Math.min(Integer.MAX_VALUE, bytes / 16 / 32));
   }
 
-  /** For the keywords that passes have read ahead of the copies, at what they will cost. */
+  /** For the keywords that passes have read ahead of the copies. */
   long readAheadBytes() {
     return bytes / 16;
   }

@@ -97,7 +97,7 @@ final class Summary {
   }
 
   long waitingBytes() {
-    return arrivals.size() == 0 ? 0 : arrivals.bytes();
+    return arrivals.waitingBytes();
   }
 
   private byte @Nullable [] removeArrival() {
