@@ -198,12 +198,12 @@ class WritesTest {
   }
 
   @Test
-  void aPostThatIsOvertakenStillRunsOutOfPatience() throws InterruptedException {
+  void aPostThatIsOvertakenStillRunsOutOfPatience() throws Exception {
     refusesPosts = () -> true;
     try (Nearwatch client = connect(Duration.ofSeconds(1))) {
       CompletableFuture<Receipt> post = client.post(post("p"));
       while (!post.isDone()) {
-        client.unsubscribe("s").exceptionally(outOfPatience -> null).join();
+        client.unsubscribe("s").exceptionally(outOfPatience -> null).get();
       }
       assertThat(failureOf(post).status()).isEqualTo(429);
     }
