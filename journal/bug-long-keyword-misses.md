@@ -19,7 +19,8 @@ A post whose long stretches pass 448 KiB gets the short ones that it got before.
 Of some 55,000 generated keywords of one to eight items such as "205/55R16" or "USB-C 65W", with at most three hyphens, 24,769 missed before and 34 miss now. None of the 34 has fewer than five items.
 
 **Left.** A keyword that leaves out four hyphens or more misses if it begins or ends inside a chain (`aKeywordMayLeaveOutFourHyphensAndBeginInsideAChain`, a known bug).
-A keyword with five sizes and models or more may need over 16 spellings, or a mix of gaps that the post lacks. That is the likely cause of the 34.
+A keyword with five sizes and models or more may need over 16 spellings, or a mix of gaps that the post lacks. That is the likely cause of the 34 (`aKeywordOfManySizesAndModelsFindsAnyMixOfTheirGaps`).
+A post that got the short stretches is missed as before (`aLongKeywordFindsAnotherSpellingInAPostThatIsFullOfHyphensAndSizes`).
 
 **Cost.** Posts without digits on letters and without hyphens are as before. For others, of made-up words, on a busy machine:
 
@@ -32,4 +33,5 @@ A keyword with five sizes and models or more may need over 16 spellings, or a mi
 | 16,000 bytes of part numbers | 259,000, as before | 5 to 6 ms |
 | the worst tried, which is spelled twice | 287,000, as before | 9 to 36 ms |
 
-The feed, the routers and the matchers' bodies carry those bytes. What that costs them was not measured.
+The feed, the routers and the matchers' bodies carry those bytes. With a whole cluster on three cores, in one run each, a batch of 10,000 such posts of 1,300 bytes took 6.6 s where it took 2.1 s, and one of 300 bytes
+1.4 s where it took 0.4 s. Posts and subscribes that the build before had stored were duplicates when retried, and its subscriptions gave the mended answers.

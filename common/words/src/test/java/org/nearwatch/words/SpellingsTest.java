@@ -158,6 +158,26 @@ class SpellingsTest {
     assertThat(Stored.mentions(post, Stored.keywords("tshirt ebike hifi usbc"))).isTrue();
   }
 
+  @Test
+  @KnownBug("past three joints, a keyword closes the gaps after all its single letters or none")
+  void aKeywordOfManySizesAndModelsFindsAnyMixOfTheirGaps() {
+    String post = Stored.post("2 m x 4 m, 2,5kg, S21, S22");
+    assertThat(Stored.mentions(post, Stored.keywords("2 m x 4 m 2,5kg s 21 s 22"))).isTrue();
+  }
+
+  @Test
+  @KnownBug("a post whose long stretches do not fit gets stretches of five words")
+  void aLongKeywordFindsAnotherSpellingInAPostThatIsFullOfHyphensAndSizes() {
+    var text = new StringBuilder();
+    for (int n = 0; text.length() < 15_000; n++) {
+      text.append("ab-cd-a%db%d ".formatted(n % 9, n));
+    }
+    text.append("oo ".repeat(9)).append("64GB as new and never used at all");
+    byte[] stored = new Spellings().ofPost(Stored.words(text.toString()), 448 << 10);
+    String keyword = Stored.keywords("64 gb as new and never used at all");
+    assertThat(Stored.mentions(new String(stored, UTF_8), keyword)).isTrue();
+  }
+
   /** The spellings that earlier versions stored for these keywords. */
   @Test
   void aStoredKeywordFindsASizeThatItSpellsAsAModel() {
