@@ -129,19 +129,24 @@ tests:
         exp_samples:
           - { labels: '{alertname="NearwatchCertificateEnding",node="g"}', value: 1 }
 
-  - name: a log node forks, and is mended at once
+  - name: log nodes fork, and are mended at once
     interval: 1m
     input_series:
-      - { series: nearwatch_cluster_healthy, values: 1x60 }
-      - *logLeads
-      - *plannerLeads
-      - { series: 'nearwatch_node_feed_forks_total{node="l1"}', values: 0x40 1x20 }
-      - { series: 'nearwatch_node_feed_forks_total{node="l2"}', values: 1x60 }
+      - { series: nearwatch_cluster_healthy, values: 1x120 }
+      - { series: 'nearwatch_node_leader{node="l1",role="log"}', values: 1x120 }
+      - { series: 'nearwatch_node_leader{node="p",role="planner"}', values: 1x120 }
+      # l1 had forked before its restart too, and l2 forks before its first scrape.
+      - { series: 'nearwatch_node_feed_forks_total{node="l1"}', values: 1x120 }
+      - { series: 'nearwatch_node_feed_last_fork_seconds{node="l1"}', values: 1x99 6000x20 }
+      - { series: 'nearwatch_node_feed_forks_total{node="l2"}', values: _x100 1x20 }
+      - { series: 'nearwatch_node_feed_last_fork_seconds{node="l2"}', values: _x100 6000x20 }
+      - { series: 'nearwatch_node_feed_last_fork_seconds{node="l3"}', values: 1x120 }
     promql_expr_test:
       - expr: *firing
-        eval_time: 1h
+        eval_time: 2h
         exp_samples:
           - { labels: '{alertname="NearwatchFeedForked",node="l1"}', value: 1 }
+          - { labels: '{alertname="NearwatchFeedForked",node="l2"}', value: 1 }
 
   - name: a lost group stops trimming, and disks fill
     interval: 1m

@@ -67,7 +67,7 @@ groups:
         annotations: { summary: "The feed on {{ $labels.node }} grows and is not trimmed." }
 
       - alert: NearwatchFeedForked
-        expr: max by (node) (increase(nearwatch_node_feed_forks_total[1h])) > 0
+        expr: time() - max by (node) (max_over_time(nearwatch_node_feed_last_fork_seconds[1h]) > 0) < 3600
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.node }} had another feed than the other log nodes." }
 

@@ -12,6 +12,7 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.Format;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +56,7 @@ final class Escrow {
 
   private record Held(long index, long position, int bytes, Runnable release) {}
 
+  private final Loop loop;
   private final Keeper keeper;
   private final BooleanSupplier alone;
   private final Supplier<@Nullable NodeSpec> farNode;
@@ -68,6 +70,7 @@ final class Escrow {
   private long heldForFarMillis;
   private boolean mending;
   private long forks;
+  private long lastForkMillis;
 
   /**
    * @param alone says whether this node is the log's only member
@@ -81,6 +84,7 @@ final class Escrow {
       BooleanSupplier alone,
       Supplier<@Nullable NodeSpec> farNode,
       Consumer<LogPoint> appliedElsewhere) {
+    loop = env.loop();
     this.keeper = keeper;
     this.alone = alone;
     this.farNode = farNode;
@@ -153,6 +157,7 @@ final class Escrow {
     }
     status.figure("feed_differs", mending || deadlocked ? 1 : 0);
     status.figure("feed_forks_total", forks);
+    status.figure("feed_last_fork_seconds", lastForkMillis / 1000.0);
   }
 
   private void add(FeedState state, int entryBytes, Runnable release) {
@@ -199,6 +204,7 @@ final class Escrow {
     if (witnesses.isOutvoted() || audit.isOutvoted()) {
       LOG.error("this node has forked, by entry {}: {}", ledger.state().applied().index(), FORK);
       forks++;
+      lastForkMillis = loop.wallMillis();
       mending = true;
       keeper.forked(position);
       followLedger();

@@ -216,6 +216,7 @@ class ForkTest {
     log.awaitReady();
     for (NodeSpec node : log.specs()) {
       assertThat(log.figure(node, "feed_forks_total")).isEqualTo(node.equals(victim) ? 1 : 0);
+      assertThat(log.figure(node, "feed_last_fork_seconds") > 0).isEqualTo(node.equals(victim));
     }
     assertSameTicks();
     log.specs().forEach(node -> assertThat(log.status(node).troubles()).isEmpty());
