@@ -87,6 +87,8 @@ public final class NodeCommand implements Callable<Integer> {
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> stop(cause));
     new Wiring(cluster, self, dir, keys(keysDir, self), file.allowedOrigins(), without)
         .start(NodeCommand::stop, null);
+    // Every other end halts, and has given its reason.
+    Runtime.getRuntime().addShutdownHook(new Thread(NodeCommand::saySignalled));
     new CountDownLatch(1).await();
     return 0;
   }
@@ -135,6 +137,10 @@ public final class NodeCommand implements Callable<Integer> {
               .formatted(node.name(), node.address().host()));
     }
     return null;
+  }
+
+  private static void saySignalled() {
+    LoggerFactory.getLogger(NodeCommand.class).info("stopping: the process got TERM, INT or HUP");
   }
 
   /** Late results are allowed and wrong ones are not, so nothing runs on after a surprise. */
