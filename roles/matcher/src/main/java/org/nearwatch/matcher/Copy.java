@@ -121,6 +121,8 @@ final class Copy {
   /** If it was unloaded for want of heap, how much it needed then. */
   long unloadedBytes;
 
+  long unloadedAtMillis;
+
   /** A snapshot of it would not fit in the heap. */
   boolean tooLargeToSave;
 

@@ -3,13 +3,14 @@ package org.nearwatch.matcher;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 
 /**
- * Finds the retired copies that are out of service, and need not be waited for. The plan does not
- * say what a retired group has become, so every group that was born after the copy's position
- * counts as an heir.
+ * Finds the retired copies that are out of service or too large to replay, and need not be waited
+ * for. The plan does not say what a retired group has become, so every group that was born after
+ * the copy's position counts as an heir.
  *
  * <p>Such a copy may go when each heir has a checkpoint here or, if it is given to others only, is
  * safe with one of them. Replaying to the end would drop the heirs on just those grounds.
@@ -20,11 +21,13 @@ import org.nearwatch.core.plan.Plan;
 final class Forebears {
   private final String self;
   private final Copies copies;
+  private final Predicate<Copy> isOverdue;
   private final Set<Integer> safeElsewhere = new HashSet<>();
   private final Set<Integer> onceSafe = new HashSet<>();
   private Plan plan = Plan.EMPTY;
 
-  Forebears(String self, Copies copies) {
+  Forebears(String self, Copies copies, Predicate<Copy> isOverdue) {
+    this.isOverdue = isOverdue;
     this.self = self;
     this.copies = copies;
   }
@@ -65,7 +68,7 @@ final class Forebears {
 
   private List<Copy> all() {
     return copies.all().stream()
-        .filter(Copy::isBroken)
+        .filter(isOverdue.or(Copy::isBroken))
         .filter(copy -> copy.group < plan.nextGroupId() && !plan.groups().containsKey(copy.group))
         .toList();
   }
@@ -74,7 +77,7 @@ final class Forebears {
     if (group.id() < copy.group || group.bornAt() < copy.position) {
       return false;
     }
-    return !isSafe(group) && (copy.mayReturn() || !onceSafe.contains(group.id()));
+    return !isSafe(group) && (copy.needsFeed() || !onceSafe.contains(group.id()));
   }
 
   private boolean isSafe(Group group) {

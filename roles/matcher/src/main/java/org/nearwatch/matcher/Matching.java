@@ -106,7 +106,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
             env, mender, bodies::readInBulk, room.heap().historyBytes(), room::idleBytes);
     meter = new LoadMeter(env, this, room::engineRoomBytes);
     lineage = new Lineage(loop, copies, this::start);
-    unloader = new Unloader(self, copies, room, this::stop);
+    unloader = new Unloader(loop, self, copies, room, this::stop);
     loop.every(REVIEW_MILLIS, this::review);
   }
 
@@ -349,6 +349,10 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
 
   boolean fits(Copy stored) {
     return unloader.fits(stored);
+  }
+
+  boolean isOverdue(Copy copy) {
+    return unloader.isOverdue(copy);
   }
 
   /** Whether the feed is arriving, and no live copy has fallen far behind it. */

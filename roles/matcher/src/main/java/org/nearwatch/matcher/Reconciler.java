@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
  *   usable    retired, or too new     it runs, and the feed says what becomes of it
  *   usable    given to others only    it runs until one of them says that it has the group
  *   broken    not given to this one   its files stay as long, or see Forebears, and lend their bodies
+ *   too large given to this matcher   it waits on the disk, and after a while is fetched too
  *   nothing   given to this matcher   wait for an ancestor, else fetch, else rebuild from the feed
  * </pre>
  */
@@ -79,7 +80,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
     this.matching = matching;
     fetcher = new Fetcher(env, logs, self.name(), storage, this);
     rebuilder = new Rebuilder(env, logs, matching, this::onRebuilt);
-    forebears = new Forebears(self.name(), copies);
+    forebears = new Forebears(self.name(), copies, matching::isOverdue);
     remnants = new Remnants(storage, copies);
     seeds = new Seeds(remnants, new RemnantFetcher(env, logs, self.name(), storage));
     handover = new Handover(env, self, this);
@@ -194,7 +195,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
       boolean known = copy.group < plan.nextGroupId();
       boolean mine = group != null && group.holder(self) != null;
       if (copy.isHalf() && known) {
-        boolean alone = !hasAncestor(copy.group, copy.position);
+        boolean alone = ancestors(copy.group, copy.position).isEmpty();
         copy.state = alone ? Copy.State.STRANDED : Copy.State.HALF;
         if (alone && group == null) {
           matching.abandon(copy, "the other parent of its merge is not here");
@@ -215,14 +216,31 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
       nextOfferAtMillis = loop.nowMillis() + PASS_MILLIS / 2;
       handover.offer(plan, spares);
     }
-    List<Integer> wanted =
-        lacking().stream()
-            .filter(group -> group.parents().isEmpty() || !hasAncestor(group.id(), group.bornAt()))
-            .map(Group::id)
-            .toList();
-    rebuilder.keepOnly(plan, wanted);
+    seekCopies();
+  }
 
-    fetcher.want(plan, wanted);
+  /** A rebuild would pass through the sizes that keep an overdue copy from replaying. */
+  private void seekCopies() {
+    List<Integer> fetched = new ArrayList<>();
+    List<Integer> rebuilt = new ArrayList<>();
+    for (Group group : lacking()) {
+      List<Copy> ancestors =
+          group.parents().isEmpty() ? List.of() : ancestors(group.id(), group.bornAt());
+      if (ancestors.stream().allMatch(matching::isOverdue)) {
+        fetched.add(group.id());
+      }
+      if (ancestors.isEmpty()) {
+        rebuilt.add(group.id());
+      }
+    }
+    for (Copy copy : copies.all()) {
+      Group group = plan.groups().get(copy.group);
+      if (group != null && group.holder(self) != null && matching.isOverdue(copy)) {
+        fetched.add(copy.group);
+      }
+    }
+    rebuilder.keepOnly(plan, rebuilt);
+    fetcher.want(plan, fetched);
   }
 
   private boolean isInGrace() {
@@ -238,17 +256,18 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
   }
 
   /**
-   * Whether a copy here may yet turn into the group. The plan names only a group's parents, so any
+   * The copies here that may yet turn into the group. The plan names only a group's parents, so any
    * retired copy that has not come as far as the group's birth is taken for an ancestor.
    */
-  private boolean hasAncestor(int group, long bornAt) {
+  private List<Copy> ancestors(int group, long bornAt) {
     return copies.all().stream()
-        .anyMatch(
+        .filter(
             copy ->
                 copy.group < group
                     && copy.position < bornAt
                     && !copy.isBroken()
-                    && !plan.groups().containsKey(copy.group));
+                    && !plan.groups().containsKey(copy.group))
+        .toList();
   }
 
   private void load(Copy copy) {
@@ -277,7 +296,11 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
 
   @Override
   public void onFetched(Engine engine, Checkpoint checkpoint) {
-    if (copies.hasUsable(checkpoint.group()) || copies.halfFrom(checkpoint.group()) != null) {
+    Copy present = copies.get(checkpoint.group());
+    boolean relieves =
+        present != null && matching.isOverdue(present) && checkpoint.position() >= present.position;
+    if ((copies.hasUsable(checkpoint.group()) && !relieves)
+        || copies.halfFrom(checkpoint.group()) != null) {
       storage.delete(checkpoint);
       return;
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
+import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 import org.slf4j.Logger;
@@ -24,6 +25,10 @@ final class Unloader {
   /** Far more than a subscribe takes, since engines grow by leaps and watches come meanwhile. */
   private static final long MOST_BYTES_A_RECORD = 32 << 10;
 
+  /** Time for other copies to shrink or go. A fetch that does not fit either is tried no sooner. */
+  private static final long PATIENCE_MILLIS = 30_000;
+
+  private final Loop loop;
   private final String self;
   private final Copies copies;
   private final RoomMeter room;
@@ -33,7 +38,8 @@ final class Unloader {
   private long unloaded;
   private long unloadedLive;
 
-  Unloader(String self, Copies copies, RoomMeter room, Consumer<Copy> stop) {
+  Unloader(Loop loop, String self, Copies copies, RoomMeter room, Consumer<Copy> stop) {
+    this.loop = loop;
     this.self = self;
     this.copies = copies;
     this.room = room;
@@ -82,12 +88,22 @@ final class Unloader {
     unloadedLive += copy.isLive() && !isSpare(copy) ? 1 : 0;
     long bytes = RoomMeter.heapBytes(copy.weight());
     stop.accept(copy);
-    copies.revert(copy).forEach(stored -> stored.unloadedBytes = bytes);
+    for (Copy stored : copies.revert(copy)) {
+      stored.unloadedBytes = bytes;
+      stored.unloadedAtMillis = loop.nowMillis();
+    }
   }
 
   /** Whether a stored copy may be loaded. One that did not fit waits until it would. */
   boolean fits(Copy copy) {
     return copy.unloadedBytes == 0 || copy.unloadedBytes <= room.spareBytes();
+  }
+
+  /** Its group may have shrunk since the time that its replay would have to pass through. */
+  boolean isOverdue(Copy copy) {
+    return copy.state == Copy.State.STORED
+        && !fits(copy)
+        && loop.nowMillis() - copy.unloadedAtMillis >= PATIENCE_MILLIS;
   }
 
   void report(NodeStatus.Builder status) {

@@ -429,16 +429,21 @@ final class BackEnd {
     return answers.getFirst();
   }
 
-  /** Holds the stream, and every copy on a running matcher, to the brute force. */
-  void assertExact() {
-    awaitCopies();
+  /** Waits until the stream has passed all writes, of which no more may be coming. */
+  void awaitProgress() {
     if (!watching) {
       watchFrom(0);
     }
-    boolean wasLoaded = loaded;
-    loaded = false;
     await("the writes", history::isQuiet);
     await("the watcher", () -> watcher.hasReached(history.position()));
+  }
+
+  /** Holds the stream, and every copy on a running matcher, to the brute force. */
+  void assertExact() {
+    awaitCopies();
+    boolean wasLoaded = loaded;
+    loaded = false;
+    awaitProgress();
     watcher.assertExact(history);
     for (String name : MATCHERS) {
       if (node(name).isRunning()) {

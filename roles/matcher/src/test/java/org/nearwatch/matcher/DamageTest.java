@@ -15,7 +15,9 @@ import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** Disks that fail their reads, hang or rot, when the feed can no longer rebuild a group. */
@@ -161,6 +163,25 @@ class DamageTest {
     cluster.assertExact();
     assertThat(cluster.read("m2", others.subList(0, 2)).values())
         .allMatch(ReadOutcome.Gone.class::isInstance);
+  }
+
+  @Test
+  @KnownBug("a subscription that names a body which no node has holds up its stream's progress")
+  void aStreamGoesOnBesideABodyThatNoNodeHas() throws IOException {
+    restartAtRest();
+    long post = oldestPostInAResult();
+    restartAtRest();
+    rotBody("m1", post);
+    rotBody("m2", post);
+    cluster.awaitProgress();
+  }
+
+  private long oldestPostInAResult() {
+    return cluster.read("m1", cluster.history.standing()).values().stream()
+        .flatMap(outcome -> ((ReadOutcome.Found) outcome).matches().stream())
+        .mapToLong(Post::position)
+        .min()
+        .orElseThrow();
   }
 
   @Test
@@ -371,6 +392,11 @@ class DamageTest {
   /** Flips a bit in a standing subscribe, wherever the matcher has it. */
   private SubscriptionKey rot(String name, int index) throws IOException {
     SubscriptionKey key = cluster.history.standing().get(index);
+    rotBody(name, key.position());
+    return key;
+  }
+
+  private void rotBody(String name, long body) throws IOException {
     int flipped = 0;
     for (String file : cluster.files(name, "bodies")) {
       WireReader head = new WireReader(disk(name).readAll(file));
@@ -381,7 +407,7 @@ class DamageTest {
       long position = 0;
       for (WireReader gaps = new WireReader(head.bytes()); gaps.hasMore(); ) {
         position += gaps.varlong();
-        if (position == key.position()) {
+        if (position == body) {
           disk(name).flipBit(file, offset, 0);
           flipped++;
         }
@@ -389,7 +415,6 @@ class DamageTest {
       }
     }
     assertThat(flipped).isPositive();
-    return key;
   }
 
   private SimDisk disk(String name) {

@@ -9,6 +9,10 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.wire.Bytes;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.testkit.KnownBug;
+import org.nearwatch.testkit.SimDisk;
 
 /** All nodes start again, and the log has forgotten writes that the matchers have checkpointed. */
 class ForgottenWritesTest {
@@ -92,6 +96,34 @@ class ForgottenWritesTest {
     assertThat(cluster.status("m3").troubles())
         .extracting(Trouble::harm)
         .containsExactly(Trouble.Harm.LOST);
+  }
+
+  @Test
+  @KnownBug("a checkpoint of an earlier release holds nothing to compare with the log's feed")
+  void aFolderOfAnEarlierReleaseServesNothingOnceItsPositionsAreUsedAgain() throws IOException {
+    forget();
+    SimDisk disk = cluster.node("m3").disk();
+    disk.delete("feed-mark");
+    for (String file : cluster.files("m3", "checkpoint")) {
+      makeVersion2(disk, file);
+    }
+    usePositionsAgain();
+    OTHERS.forEach(cluster::start);
+    cluster.world.runFor(10_000);
+    assertThat(cluster.liveGroups("m3")).isEmpty();
+  }
+
+  /** Its head is that of the present version, less the last fields, which are then not read. */
+  private static void makeVersion2(SimDisk disk, String checkpoint) throws IOException {
+    byte[] data = disk.readAll(checkpoint);
+    WireReader head = new WireReader(data);
+    int length = head.i32();
+    head.i32();
+    int start = head.offset();
+    head.string();
+    data[head.offset()] = 2;
+    Bytes.setInt(data, Integer.BYTES, Bytes.checksum(data, start, length));
+    disk.writeAtomically(checkpoint, data, data.length);
   }
 
   @Test

@@ -9,6 +9,7 @@ import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.testkit.KnownBug;
 
 /** A matcher that returns to more than its heap can hold. */
 class FullHeapTest {
@@ -43,6 +44,43 @@ class FullHeapTest {
     cluster.assertExact();
     assertThat(cluster.figure("m1", "copies_fetched_total")).isZero();
     assertThat(cluster.status("m1").troubles()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyThatWasOnceTooLargeToReplayIsFetched(boolean split) {
+    BackEnd cluster = missAHoard();
+    if (split) {
+      cluster.split(1, 2);
+    }
+    cluster.start("m1");
+    cluster.assertExact();
+    assertThat(cluster.figure("m1", "copies_unloaded_total")).isPositive();
+    assertThat(cluster.status("m1").troubles()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("a copy that only its own replay can give needs the heap that its group once took")
+  void aCopyThatWasOnceTooLargeToReplayComesBackWithNoPeer() {
+    BackEnd cluster = missAHoard();
+    cluster.node("m2").kill();
+    cluster.start("m1");
+    cluster.assertExact();
+  }
+
+  /** m1 is down while its groups grow and shrink, and will have room only for what is left. */
+  private static BackEnd missAHoard() {
+    BackEnd cluster = new BackEnd(1, BackEnd.PATIENT);
+    cluster.setLoaded(false);
+    cluster.node("m1").kill();
+    cluster.setHeapRoom(5 * cluster.figure("m2", NEED));
+    for (int i = 0; i < 2000; i++) {
+      cluster.history.hoard(2000);
+    }
+    cluster.world.runFor(1000);
+    cluster.history.release(0);
+    cluster.world.runFor(1000);
+    return cluster;
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +15,7 @@ import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** Routers, matchers and a stream, when an operator forces the log on and positions leap. */
@@ -146,6 +148,40 @@ class LeapTest {
     cluster.assertExact();
   }
 
+  @Test
+  @KnownBug("a remnant that is from before positions were used again passes for one of this feed")
+  void aRescueIsExactThoughTheLogUsedPositionsAgainBeforeItsLeap() {
+    BackEnd cluster =
+        loseHistory(
+            lost -> {
+              long before = lost.history.position();
+              post(lost, 40);
+              LongStream.rangeClosed(before + 1, lost.history.position())
+                  .forEach(lost.history::forget);
+              lost.world.runFor(3000);
+            },
+            again -> post(again, 30));
+    cluster.stopWatching();
+    rescue(cluster, 1);
+    rescue(cluster, 2);
+    cluster.awaitCopies();
+    cluster
+        .readAll("m1")
+        .forEach(
+            (key, outcome) -> {
+              if (outcome instanceof ReadOutcome.Found found) {
+                cluster.history.assertExact(key, found.position(), found.matches());
+              }
+            });
+  }
+
+  private static void post(BackEnd cluster, int count) {
+    for (int i = 0; i < count; i++) {
+      cluster.history.post();
+    }
+    cluster.await("the posts", cluster.history::isQuiet);
+  }
+
   /** Gives a group up, and expects all its subscriptions to go on. */
   private static void rescue(BackEnd cluster, int group) {
     Rescue rescue = new Rescue(cluster.oldestPosition(), remnants(cluster, group));
@@ -161,6 +197,10 @@ class LeapTest {
   }
 
   private static BackEnd loseHistory(Consumer<BackEnd> lost) {
+    return loseHistory(lost, _ -> {});
+  }
+
+  private static BackEnd loseHistory(Consumer<BackEnd> lost, Consumer<BackEnd> beforeTheLeap) {
     BackEnd cluster = new BackEnd(6, BackEnd.FORGETFUL.with(Setting.RETENTION_BYTES, 64 << 10));
     cluster.awaitTrimmed(cluster.history.position());
     cluster.setLoaded(false);
@@ -175,6 +215,7 @@ class LeapTest {
     others.forEach(name -> cluster.node(name).kill());
 
     cluster.loseAfter(kept, survivor, disks);
+    beforeTheLeap.accept(cluster);
     cluster.leap();
     others.forEach(cluster::start);
     cluster.cutWatcher(false);

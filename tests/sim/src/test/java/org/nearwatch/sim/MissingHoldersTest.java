@@ -120,17 +120,7 @@ class MissingHoldersTest {
     machine(holder).kill();
     SimDisk late = machine(holder).disk();
     wipeHolders();
-    long reserve = cluster.settings().get(Setting.DISK_RESERVE_BYTES);
-    for (Address each : log.addresses()) {
-      SimDisk disk = world.node(each).disk();
-      disk.setCapacityBytes(disk.usedBytes() + reserve + (200 << 10));
-    }
-    for (int i = 0; !problems().contains("no two log nodes that are up have more"); i++) {
-      assertThat(i).as("batches until the disks are full").isLessThan(500);
-      gateway.write(Samples.posts("filling " + i, 100), _ -> {});
-      world.runFor(500);
-    }
-    world.runFor(10_000);
+    fillLogDisks();
     assertThat(takesPosts()).isFalse();
     assertThat(gateway.view().problems().getFirst()).contains("are lost", "the log trims nothing");
 
@@ -145,6 +135,30 @@ class MissingHoldersTest {
     assertThat(takesPosts()).isTrue();
     assertThat(read(first))
         .isInstanceOf(diskTurnsUp ? ReadOutcome.Found.class : ReadOutcome.Lost.class);
+  }
+
+  @Test
+  @KnownBug(
+      "the log keeps all its feed for a lost group, and refuses writes once its disks are full")
+  void aLostGroupThatNobodyAttendsToStopsNoPosts() {
+    beginWithATrimmedFeed();
+    wipeHolders();
+    fillLogDisks();
+    assertThat(takesPosts()).isTrue();
+  }
+
+  private void fillLogDisks() {
+    long reserve = cluster.settings().get(Setting.DISK_RESERVE_BYTES);
+    for (Address each : log.addresses()) {
+      SimDisk disk = world.node(each).disk();
+      disk.setCapacityBytes(disk.usedBytes() + reserve + (200 << 10));
+    }
+    for (int i = 0; !problems().contains("no two log nodes that are up have more"); i++) {
+      assertThat(i).as("batches until the disks are full").isLessThan(500);
+      gateway.write(Samples.posts("filling " + i, 100), _ -> {});
+      world.runFor(500);
+    }
+    world.runFor(10_000);
   }
 
   private String problems() {
