@@ -193,6 +193,7 @@ final class LostGroups {
     /** Some log node has the feed after this. While none is heard, nothing is held against it. */
     final long oldestPosition;
 
+    private final long trimmedPosition;
     private final IntSet live = new IntOpenHashSet();
     private final IntSet coming = new IntOpenHashSet();
     private final Set<Remnant> remnants = new HashSet<>();
@@ -202,6 +203,8 @@ final class LostGroups {
     private long earliestAncestor = Long.MAX_VALUE;
 
     Survey(Plan plan, Roster roster, Map<String, int[]> offers) {
+      oldestPosition = roster.oldestPosition().orElse(0);
+      trimmedPosition = roster.trimmedPosition().orElse(oldestPosition);
       offers.values().forEach(groups -> live.addAll(new IntOpenHashSet(groups)));
 
       for (Member member : plan.members().values()) {
@@ -222,7 +225,6 @@ final class LostGroups {
           hear(plan, status);
         }
       }
-      oldestPosition = roster.oldestPosition().orElse(0);
     }
 
     private void hear(Plan plan, NodeStatus matcher) {
@@ -233,7 +235,13 @@ final class LostGroups {
           earliestAncestor = Math.min(earliestAncestor, matcher.position());
         }
       }
-      for (int group : matcher.comingGroups()) {
+      for (int i = 0; i < matcher.comingGroups().length; i++) {
+        int group = matcher.comingGroups()[i];
+        long position = matcher.comingPositions()[i];
+        if (position >= trimmedPosition && position < oldestPosition) {
+          // It waits at a hole in the feed, which no log node can fill.
+          continue;
+        }
         coming.add(group);
         if (!plan.groups().containsKey(group)) {
           earliestAncestor = Math.min(earliestAncestor, matcher.durablePosition());

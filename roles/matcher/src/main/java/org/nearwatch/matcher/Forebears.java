@@ -8,7 +8,7 @@ import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 
 /**
- * Finds the retired copies that are out of service or too large to replay, and need not be waited
+ * Finds the retired copies that are out of service or stuck in their replay, and need not be waited
  * for. The plan does not say what a retired group has become, so every group that was born after
  * the copy's position counts as an heir.
  *
@@ -21,13 +21,13 @@ import org.nearwatch.core.plan.Plan;
 final class Forebears {
   private final String self;
   private final Copies copies;
-  private final Predicate<Copy> isOverdue;
+  private final Predicate<Copy> isStuck;
   private final Set<Integer> safeElsewhere = new HashSet<>();
   private final Set<Integer> onceSafe = new HashSet<>();
   private Plan plan = Plan.EMPTY;
 
-  Forebears(String self, Copies copies, Predicate<Copy> isOverdue) {
-    this.isOverdue = isOverdue;
+  Forebears(String self, Copies copies, Predicate<Copy> isStuck) {
+    this.isStuck = isStuck;
     this.self = self;
     this.copies = copies;
   }
@@ -68,7 +68,7 @@ final class Forebears {
 
   private List<Copy> all() {
     return copies.all().stream()
-        .filter(isOverdue.or(Copy::isBroken))
+        .filter(isStuck.or(Copy::isBroken))
         .filter(copy -> copy.group < plan.nextGroupId() && !plan.groups().containsKey(copy.group))
         .toList();
   }

@@ -133,6 +133,7 @@ public final class MatcherNode implements Node {
         return;
       }
       reconciler.remnants().report(status);
+      reconciler.reportComing(status);
       long planPosition = reconciler.plan().position();
       List<Group> lacking = reconciler.lacking();
       List<Copy> live = copies.all().stream().filter(Copy::isLive).toList();
@@ -144,7 +145,6 @@ public final class MatcherNode implements Node {
               live.stream().mapToInt(copy -> copy.group).toArray(),
               room.heapShares(live),
               room.diskShares(live))
-          .comingGroups(reconciler.comingGroups())
           .figure("copies_lacking", lacking.size())
           .figure("copies_lending", reconciler.lending())
           .figure("copies_rebuilt_total", reconciler.rebuilder().rebuiltCount())

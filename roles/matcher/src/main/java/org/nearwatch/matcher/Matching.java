@@ -41,6 +41,9 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   /** A live copy whose route has been behind for this long makes the matcher not ready. */
   private static final long LAG_MILLIS = 2000;
 
+  /** Longer than most replays, which are left to turn retired copies into their heirs. */
+  private static final long LINGER_MILLIS = 30_000;
+
   private final Loop loop;
   private final BodyStore bodies;
   private final Mender mender;
@@ -353,6 +356,13 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
 
   boolean isOverdue(Copy copy) {
     return unloader.isOverdue(copy);
+  }
+
+  /** Whether a copy has been replaying for long, as it does for good at a hole in the feed. */
+  boolean lingers(Copy copy) {
+    return copy.isRunning()
+        && !copy.caughtUp
+        && loop.nowMillis() - copy.currentAtMillis >= LINGER_MILLIS;
   }
 
   /** Whether the feed is arriving, and no live copy has fallen far behind it. */

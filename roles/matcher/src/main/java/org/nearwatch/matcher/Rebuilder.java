@@ -97,7 +97,7 @@ final class Rebuilder {
     retryAtMillisByOrigin.values().removeIf(at -> at <= env.loop().nowMillis());
     return wanted.contains(group.id())
         && !retryAtMillisByOrigin.containsKey(origin)
-        && !underWay().contains(group.id())
+        && !underWay().containsKey(group.id())
         && !(waiting.containsKey(group.id()) && passesByOrigin.containsKey(origin));
   }
 
@@ -107,9 +107,13 @@ final class Rebuilder {
     return rescue == null ? plan.origin(group) : rescue.after();
   }
 
-  /** The groups for which the log has begun to give the feed. */
-  List<Integer> underWay() {
-    return passesByOrigin.values().stream().flatMap(pass -> pass.parts.keySet().stream()).toList();
+  /** The groups for which the log has begun to give the feed, and how far each has come. */
+  SortedMap<Integer, Long> underWay() {
+    SortedMap<Integer, Long> positions = new TreeMap<>();
+    for (Pass pass : passesByOrigin.values()) {
+      pass.parts.keySet().forEach(group -> positions.put(group, pass.position));
+    }
+    return positions;
   }
 
   /** The position after which it needs the feed; the greatest long if none. */

@@ -2,8 +2,9 @@ package org.nearwatch.matcher;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.SortedMap;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
@@ -80,7 +81,9 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
     this.matching = matching;
     fetcher = new Fetcher(env, logs, self.name(), storage, this);
     rebuilder = new Rebuilder(env, logs, matching, this::onRebuilt);
-    forebears = new Forebears(self.name(), copies, matching::isOverdue);
+    forebears =
+        new Forebears(
+            self.name(), copies, copy -> matching.isOverdue(copy) || matching.lingers(copy));
     remnants = new Remnants(storage, copies);
     seeds = new Seeds(remnants, new RemnantFetcher(env, logs, self.name(), storage));
     handover = new Handover(env, self, this);
@@ -138,13 +141,17 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
     return Math.min(copies.durablePosition(), rebuilder.floor());
   }
 
-  /** The groups that are not live here, but of which there is state that may yet serve. */
-  int[] comingGroups() {
-    Stream<Integer> here =
-        copies.all().stream()
-            .filter(copy -> copy.needsFeed() && !copy.isLive())
-            .map(copy -> copy.group);
-    return Stream.concat(here, rebuilder.underWay().stream()).mapToInt(id -> id).toArray();
+  /** Names the groups that are not live here, but of which there is state that may yet serve. */
+  void reportComing(NodeStatus.Builder status) {
+    SortedMap<Integer, Long> positions = rebuilder.underWay();
+    for (Copy copy : copies.all()) {
+      if (copy.needsFeed() && !copy.isLive()) {
+        positions.merge(copy.group, copy.group < 1 ? Long.MAX_VALUE : copy.position, Math::max);
+      }
+    }
+    status.comingGroups(
+        positions.keySet().stream().mapToInt(id -> id).toArray(),
+        positions.values().stream().mapToLong(position -> position).toArray());
   }
 
   /** How many copies are out of service and no longer its own, and may have what no holder has. */

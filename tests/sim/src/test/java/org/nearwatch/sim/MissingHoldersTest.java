@@ -147,6 +147,41 @@ class MissingHoldersTest {
     assertThat(takesPosts()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGroupThatWaitsAtAHoleInTheFeedCanBeGivenUp(boolean wiped) {
+    begin(Settings.DEFAULTS.with(Setting.RETENTION_BYTES, 64 << 10));
+    MATCHERS.forEach(name -> machine(name).kill());
+    for (int batch = 0; batch < 8; batch++) {
+      log.append(Samples.posts(batch + " ", 1000));
+    }
+    SubscriptionKey later = log.append(SUBSCRIBE).getFirst().key();
+    world.runFor(135_000);
+    for (NodeSpec node : log.specs()) {
+      world.node(node.address()).cutPower();
+    }
+    for (NodeSpec node : log.specs()) {
+      SimDisk disk = world.node(node.address()).disk();
+      List<String> files = disk.list().stream().filter(name -> name.startsWith("ticks-")).toList();
+      disk.flipBit(files.get(1), 50, 3);
+      log.start(node);
+    }
+    log.restartWriter();
+    for (NodeSpec node : others) {
+      machine(node.name()).kill();
+      if (wiped) {
+        machine(node.name()).replaceDisk(new SimDisk());
+      }
+      start(node);
+    }
+    world.runFor(30_000);
+    giveUp();
+    assertThat(read(later)).isInstanceOf(ReadOutcome.Found.class);
+    world.runFor(30_000);
+    awaitTrimmed(later.position());
+    world.await("health", LIMIT_MILLIS, () -> gateway.view().problems().isEmpty());
+  }
+
   private void fillLogDisks() {
     long reserve = cluster.settings().get(Setting.DISK_RESERVE_BYTES);
     for (Address each : log.addresses()) {

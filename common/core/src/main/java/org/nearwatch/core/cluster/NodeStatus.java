@@ -1,6 +1,7 @@
 package org.nearwatch.core.cluster;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -19,6 +20,7 @@ import org.nearwatch.core.wire.WireWriter;
  * @param liveBytes the part of its heap that each of those needs, rounded up to KiB when sent
  * @param liveDiskBytes the same for its disk
  * @param comingGroups the groups of which a matcher has state that is not live, but may become so
+ * @param comingPositions where each of those stands; the greatest long if that is not known
  * @param damagedGroups those of its live groups that name a body which it can get from nowhere
  * @param missingBodies the first of those that it lacks, once every other matcher has said that it
  *     lacks them too
@@ -36,6 +38,7 @@ public record NodeStatus(
     int[] liveBytes,
     int[] liveDiskBytes,
     int[] comingGroups,
+    long[] comingPositions,
     int[] damagedGroups,
     List<Long> missingBodies,
     List<Remnant> remnants,
@@ -66,7 +69,9 @@ public record NodeStatus(
       out.varint(liveGroups[i]).varint(Math.ceilDiv(liveBytes[i], KIB));
       out.varint(Math.ceilDiv(liveDiskBytes[i], KIB));
     }
-    out.ints(comingGroups, comingGroups.length).ints(damagedGroups, damagedGroups.length);
+    out.ints(comingGroups, comingGroups.length);
+    Arrays.stream(comingPositions).forEach(out::varint);
+    out.ints(damagedGroups, damagedGroups.length);
     out.list(missingBodies, (body, _) -> out.varint(body));
     out.list(remnants, Remnant::write).list(troubles, Trouble::write);
   }
@@ -82,7 +87,11 @@ public record NodeStatus(
       bytes[i] = readKib(in);
       diskBytes[i] = readKib(in);
     }
-    status.liveGroups(groups, bytes, diskBytes).comingGroups(in.ints()).damagedGroups(in.ints());
+    int[] coming = in.ints();
+    long[] positions = new long[coming.length];
+    Arrays.setAll(positions, _ -> in.varlong());
+    status.liveGroups(groups, bytes, diskBytes).comingGroups(coming, positions);
+    status.damagedGroups(in.ints());
     status.missingBodies(in.list(WireReader::varlong)).remnants(in.list(Remnant::read));
     status.troubles.addAll(in.list(Trouble::read));
     return status;
@@ -103,6 +112,7 @@ public record NodeStatus(
         liveBytes,
         liveDiskBytes,
         comingGroups,
+        comingPositions,
         damagedGroups,
         missingBodies,
         remnants,
@@ -123,6 +133,7 @@ public record NodeStatus(
     private int[] liveBytes = new int[0];
     private int[] liveDiskBytes = new int[0];
     private int[] comingGroups = new int[0];
+    private long[] comingPositions = new long[0];
     private int[] damagedGroups = new int[0];
     private List<Long> missingBodies = List.of();
     private List<Remnant> remnants = List.of();
@@ -163,8 +174,9 @@ public record NodeStatus(
       return this;
     }
 
-    public Builder comingGroups(int[] value) {
-      comingGroups = value;
+    public Builder comingGroups(int[] groups, long[] positions) {
+      comingGroups = groups;
+      comingPositions = positions;
       return this;
     }
 
@@ -213,6 +225,7 @@ public record NodeStatus(
           liveBytes,
           liveDiskBytes,
           comingGroups,
+          comingPositions,
           damagedGroups,
           missingBodies,
           remnants,

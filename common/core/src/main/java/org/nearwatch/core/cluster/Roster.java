@@ -35,9 +35,18 @@ public record Roster(SortedMap<String, Sighting> sightings) {
 
   /** The least position after which a log node that is up and ready says that it has the feed. */
   public OptionalLong oldestPosition() {
+    return least("feed_oldest_position");
+  }
+
+  /** The same, if holes in the feed are left out of account. */
+  public OptionalLong trimmedPosition() {
+    return least("feed_trimmed_position");
+  }
+
+  private OptionalLong least(String figure) {
     return sightings.values().stream()
         .filter(each -> each.up() && each.status().ready())
-        .map(each -> each.status().figures().get("feed_oldest_position"))
+        .map(each -> each.status().figures().get(figure))
         .filter(Objects::nonNull)
         .mapToLong(Double::longValue)
         .min();
