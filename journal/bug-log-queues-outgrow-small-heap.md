@@ -19,6 +19,8 @@
 
 **Fix.** `LogHeap` has all these shares. From 768 MiB on nothing changes.
 
+**Test.** `SmallHeapTest`. The first flood also ran for 50 s on the new build, with a node frozen now and then.
+
 **Cost.** A small log node answers "busy" sooner, and has more Raft segments. No speed was measured.
 
 **Left.** The rows of retry keys take 30 bytes for each position of the window, on any heap, as the manual says. Every node must remember the same keys, so no node can size them by itself.

@@ -18,4 +18,6 @@
 They are 0.1.0's own loss. If the cut comes within a second of the writes, they are in no checkpoint, and the open segment that had them has no name on the disk. The same steps with no upgrade, on 0.1.0 alone, gave out the same 100 positions
 twice. With the cut 2 s later, the upgraded cluster keeps all. This release syncs that name before it acknowledges.
 
+A model testing upgrades saw 5 such positions with three log nodes and no `--without`; two Raft logs there had lost their ends in the cut under 0.1.0.
+
 An upgrade cannot repair it: such a folder is in every byte what an earlier stop leaves, as with [two old disks](bug-two-old-logs.md), where a leap at every start was tried and lost.

@@ -24,7 +24,7 @@ and must not refuse the latter. It takes a retry of an age between the two, in t
 
 **Fix.** The replay does not need the window, only what it decided. 0.1.0 appended each record's key to its files ten times a second, past the checkpoint, and an upgrade used to cut that off unread. `OldVerdicts` reads it first.
 A write is now stored just if the next of those keys is its own. Past the last of them the setting decides, but a key that was stored again has shown an age from which keys were forgotten, and that still holds.
-The upper bound is gone. A window far below the files' is still refused, since that is certain to be a change.
+The upper bound is gone. A window below the least that the files allow is still refused, since that is certain to be a change.
 
 | Option | Why it lost |
 |---|---|
@@ -33,6 +33,8 @@ The upper bound is gone. A window far below the files' is still refused, since t
 | Stop at the first retry whose age leaves doubt | That is mid-way, with no way back, and it stops the cluster that changed nothing too |
 
 **Tests.** `OldWindowTest.withAnyOtherTheLastWritesKeepTheirPositions`, `soTheyDoWithAWindowThatTheOldReleaseHadRaisedAndNotFilled` and `aKeyThatWasStoredAgainShowsTheWindow…`.
+
+On real processes, with retries on both sides of a window of 5,000 in the last second of 0.1.0, every position held after a raise under 0.1.0, and after a change to 4,900, 5,200 or a million with the upgrade. One more try with 4,900 stopped two nodes at their start, as the lower bound may.
 
 **What is left.** The window is changed with the upgrade, against its steps, and 0.1.0 answered a retry of an age between the two after its last append: in its last 100 ms, or its last second before a power cut. Both histories leave the same bytes.
 That now includes a large raise, which used to be refused; only keys up to a tenth past the old window are on the disk, so it does what a small one does. `aChangedWindowMovesNoWriteWhoseKeyWasNotWrittenYet` is expected to fail.
