@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  *
  * <p>Writes are sent in batches, in the order of the calls, and a call blocks while 20,000 wait.
- * Their futures fail with a {@link NearwatchException}.
+ * Only refused writes can lose their place. The futures fail with a {@link NearwatchException}.
  */
 public final class Nearwatch implements AutoCloseable {
   private final Gateways gateways;
