@@ -38,6 +38,17 @@ public final class ChangeStream {
    */
   private static final long COLD_MILLIS = 2000;
 
+  /**
+   * A position to resume from that is no progress rests on results as of later aims. If that
+   * history is lost, a match that it pushed out unseen may be back. A reader keeps only the number,
+   * so such a position is rounded down to one that leaves {@link #ROUGH_REMAINDER} when divided by
+   * this.
+   */
+  private static final int ROUGH_STEP = 1024;
+
+  /** Far from the round numbers that people type. */
+  private static final int ROUGH_REMAINDER = 677;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final ChangeClient client;
@@ -61,6 +72,9 @@ public final class ChangeStream {
 
   /** The reader has, or does not want, the matches up to here of all groups. */
   private long known;
+
+  /** The last progress, or where the stream began. */
+  private long settled;
 
   private long aim = -1;
   private boolean reached;
@@ -90,7 +104,9 @@ public final class ChangeStream {
     List<Losses.Gap> gaps = plan.losses().gaps();
     floor = Math.max(after, gaps.isEmpty() ? 0 : gaps.getLast().before());
     // In a lost history, a post of any age may have been pushed out unseen, and now be back.
-    known = plan.losses().isLost(after) ? 0 : after;
+    boolean mayRestOnALoss = rough(after) == after && after < floor;
+    known = plan.losses().isLost(after) || mayRestOnALoss ? 0 : after;
+    settled = known;
     follow(plan);
   }
 
@@ -105,7 +121,11 @@ public final class ChangeStream {
    * match up to there that is still in a result. It moves on even if no round comes to its end.
    */
   public long known() {
-    return known;
+    return Math.max(settled, rough(known));
+  }
+
+  private static long rough(long position) {
+    return position - Math.floorMod(position - ROUGH_REMAINDER, ROUGH_STEP);
   }
 
   long aim() {
@@ -221,6 +241,7 @@ public final class ChangeStream {
         && client.planCompleteThrough() >= aim) {
       reached = true;
       known = aim;
+      settled = aim;
       announce(aim);
     }
   }

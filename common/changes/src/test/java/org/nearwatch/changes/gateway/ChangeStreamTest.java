@@ -116,6 +116,25 @@ class ChangeStreamTest {
     assertThat(rig.matchers).allMatch(matcher -> matcher.hasSentAfter(rig.stream.known() - 1));
   }
 
+  /** Its results were read at later aims, where a lost post may have pushed out an unsent match. */
+  @Test
+  void aPositionFromAnUnfinishedRoundIsNotTrustedAfterALoss() throws RejectedException {
+    Rig rig = slow(TOO_LITTLE_FOR_THE_RESULTS);
+    long end = rig.end;
+    rig.world.await("a later position", 120_000, () -> rig.stream.known() > end);
+
+    assertThat(rig.resumesAfterALoss(rig.stream.known())).isZero();
+  }
+
+  @Test
+  void aProgressFromBeforeALossIsStillTrusted() throws RejectedException {
+    Rig rig = small();
+    rig.world.runFor(200);
+    long progress = rig.progress.getLast();
+
+    assertThat(rig.resumesAfterALoss(progress)).isEqualTo(progress);
+  }
+
   @Test
   @KnownBug("a slow reader gets no progress if the results that change in a round fill the history")
   void aSlowReaderGetsProgressHoweverManyResultsChange() throws RejectedException {

@@ -61,6 +61,7 @@ final class Rig implements ChangeSink {
   private final Env gateway = world.node(new Address("gateway", 1)).boot();
   private final ChangeClient client = new ChangeClient(gateway, new AtomicInteger(), 16 << 20);
   private final long start;
+  private final Plan plan;
   private long shown;
   private long readerFreeAtMillis;
 
@@ -128,7 +129,8 @@ final class Rig implements ChangeSink {
     }
     start = end;
     matchers.forEach(each -> each.server.copies().add(each.group, each.engine, start));
-    client.follow(Plan.EMPTY.apply(new PlanChange(0, steps), 1));
+    plan = Plan.EMPTY.apply(new PlanChange(0, steps), 1);
+    client.follow(plan);
     client.proveRestBy(position -> logAnswers && position == end);
     open();
     tick();
@@ -136,6 +138,15 @@ final class Rig implements ChangeSink {
 
   void open() {
     client.open(start, false, Part.WHOLE, 1000, this);
+  }
+
+  /** From where a reader is served that names a position, once the feed has lost its last post. */
+  long resumesAfterALoss(long after) throws Plan.RejectedException {
+    var leap = new PlanChange(plan.position(), List.of(new Step.Leapt(end - 1)));
+    stream.close();
+    client.follow(plan.apply(leap, end + 1_000_000));
+    client.open(after, false, Part.WHOLE, 1000, this);
+    return stream.known();
   }
 
   private void tick() {
