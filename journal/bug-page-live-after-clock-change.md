@@ -9,3 +9,6 @@
 **Test.** "says that it is held up though the clock has been set back" in `page-faults.test.js`, which failed first.
 
 **Cost.** The page says "held up" for up to a second after such a change.
+
+**What that left.** A model testing the clients saw that a clock set back by 15 s passes the last proof again, so a held-up page said "live" for 7 s. A proof now has the
+time of both clocks, and is old if either says so. The test is "says that it is held up though the clock shows no time passing".

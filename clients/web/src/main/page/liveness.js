@@ -12,14 +12,24 @@ const LIVE_MS = 3500;
 /** Short beside the seconds after which a list is stale, so that the label is never far behind. */
 const LOOK_MS = 250;
 
+/**
+ * A moment by two clocks. The wall clock can be set back, and the steady one may stop while the machine sleeps.
+ * @typedef {{wallMs: number, steadyMs: number}} Moment
+ * @returns {Moment}
+ */
+const now = () => ({ wallMs: Date.now(), steadyMs: performance.now() });
+
+/** @param {Moment} moment */
+const isOld = ({ wallMs, steadyMs }) => Math.max(Math.abs(Date.now() - wallMs), performance.now() - steadyMs) > LIVE_MS;
+
 export class Liveness {
   #session;
   #id = "";
   #position = 0;
-  /** @type {{position: number, atMs: number}[]} Reads that the stream has yet to catch up with. */
+  /** @type {{position: number, at: Moment}[]} Reads that the stream has yet to catch up with. */
   #ahead = [];
   /** When the list last held all that there was, or else when it was asked for. */
-  #currentAtMs = 0;
+  #currentAt = now();
   #proven = false;
   /** @type {{state: string, cause: string} | undefined} */
   #broken;
@@ -70,12 +80,12 @@ export class Liveness {
   async refresh() {
     const id = this.#id;
     if (!id || this.#broken?.state === "stopped") return;
-    const atMs = Date.now();
+    const at = now();
     try {
       const { position } = await this.#session.impatientClient().read(id);
       if (id !== this.#id) return;
       // The oldest and the newest are enough, however long the stream stands still.
-      this.#ahead = [...this.#ahead.slice(0, 1), { position, atMs }];
+      this.#ahead = [...this.#ahead.slice(0, 1), { position, at }];
       this.#readFailure = "";
       this.#settle();
     } catch (failure) {
@@ -90,15 +100,15 @@ export class Liveness {
   #doubt() {
     this.#ahead = [];
     this.#readFailure = "";
-    this.#currentAtMs = Date.now();
+    this.#currentAt = now();
     this.#proven = false;
     this.#show();
     this.refresh();
   }
 
   #settle() {
-    for (const { atMs } of this.#ahead.filter(({ position }) => position <= this.#position)) {
-      this.#currentAtMs = atMs;
+    for (const { at } of this.#ahead.filter(({ position }) => position <= this.#position)) {
+      this.#currentAt = at;
       this.#proven = true;
     }
     this.#ahead = this.#ahead.filter(({ position }) => position > this.#position);
@@ -106,12 +116,11 @@ export class Liveness {
   }
 
   #show() {
-    // The wall clock, since it also runs while the machine sleeps. One that was set back proves nothing.
-    const isStale = Boolean(this.#id && (this.#broken || Math.abs(Date.now() - this.#currentAtMs) > LIVE_MS));
+    const isStale = Boolean(this.#id && (this.#broken || isOld(this.#currentAt)));
     byId("matches").classList.toggle("stale", isStale);
     if (isStale) {
       const cause = this.#broken?.cause || this.clusterProblem || this.#readFailure || "the cluster is behind";
-      const since = this.#proven ? ` since ${clockTime(this.#currentAtMs)}` : "";
+      const since = this.#proven ? ` since ${clockTime(this.#currentAt.wallMs)}` : "";
       badge("link", this.#broken?.state ?? "held up", "bad");
       say("stale", `${cause}. The list may lack posts${since}.`);
     } else {

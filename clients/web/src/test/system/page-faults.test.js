@@ -56,6 +56,23 @@ test("the page under faults", async (t) => {
       await shows("#link", "live");
     });
 
+    // A clock that was set back passes the time of the last proof again. This one stays there.
+    await first.test("says that it is held up though the clock shows no time passing", async () => {
+      await page.evaluate(() => {
+        const now = Date.now();
+        globalThis.runningNow = Date.now;
+        Date.now = () => now;
+      });
+      await watch("0.6, 0.6");
+      await page.route(/\/v1\/subscriptions\/[^/]+$/, (route) => route.abort());
+      await shows("#link", "held up");
+      await page.unrouteAll({ behavior: "wait" });
+      await page.evaluate(() => {
+        Date.now = globalThis.runningNow;
+      });
+      await shows("#link", "live");
+    });
+
     await first.test("keeps a subscription that Stop could not end", async () => {
       const id = await watch("1, 1");
       await refuseUnsubscribes();
