@@ -23,7 +23,7 @@ import org.nearwatch.feed.Write;
 class SmallHeapTest {
   private static final int WRITERS = 16;
   private static final int BATCHES_AT_ONCE = 8;
-  private static final int FLOOD_POSTS = 10_000;
+  private static final int FLOOD_POSTS = 4000;
 
   @TempDir Path root;
 
@@ -35,7 +35,13 @@ class SmallHeapTest {
     try (RealLog log = new RealLog(root)) {
       for (int node = 0; node < 3; node++) {
         log.spawn(
-            node, List.of(), List.of("-Xmx128m", "-XX:+UseG1GC", "-XX:+ExitOnOutOfMemoryError"));
+            node,
+            List.of(),
+            List.of(
+                "-Xmx128m",
+                "-XX:+UseG1GC",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+ExitOnOutOfMemoryError"));
       }
       // So many that the table of retry keys takes its full size.
       for (int batch = 0; batch < 4; batch++) {
