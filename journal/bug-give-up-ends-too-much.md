@@ -28,11 +28,10 @@ displaced by a later, and so lost, one.
 checkpoint now says which leap its matcher knew of. Those of earlier releases do not, and are not used across a gap. A history that two log disks forgot with no leap, and that `--without` later
 leapt over, still cannot be told from a lost tail.
 
-**Left open.** If the lost history split or merged the group, its checkpoints are of groups that the plan never had, under ids that it gives out again, and a matcher keeps one checkpoint to an id. They would have to be kept apart, and
-several joined into one seed (`LeapTest.aGroupThatWasSplitInALostHistoryHasARemnant`, a known bug).
+**Later.** A group that the lost history had split or merged [is rescued too](bug-lost-split-ends-all.md).
 
 **Found by reading the first version.** It looked for remnants only on the holders, and a matcher to which a lost move had taken the group deleted its checkpoint. A copy from a lost history could also sit on the new group's id, and
-the remnant was then dropped (`LeapTest.aRemnantIsKeptOnTheMatcherToWhichALostMoveTookIt`).
+the remnant was then dropped (`LeapTest.subscriptionsOutliveALostMoveAndSplitWhereverTheyWereTaken`).
 
 **Wrong guess.** I had the plan reject a rescue that begins after the change. Gateways try a change at the plan's own position first, so every give-up was refused.
 
@@ -40,4 +39,4 @@ the remnant was then dropped (`LeapTest.aRemnantIsKeptOnTheMatcherToWhichALostMo
 `SalvageTest`; `LossesTest`. The seeds now check exactly who is spared. The three tests that had asked for service with no operator now give the group up first.
 
 **Cost.** After `give-up`, an area is served only once its holders have read the retained feed, where it used to be at once. The formats `nearwatch-checkpoint`, `plan`, `presence`, `roster` and `names` rise. A subscription that a remnant kept, and that is
-then unsubscribed, reads as lost, except on a stream that was watching it.
+then unsubscribed, read as lost until [that was mended](bug-unsubscribed-reads-lost.md).

@@ -33,3 +33,13 @@ wrong bodies are in the store by then.
 So if a log uses positions again and then leaps from before a matcher's newest checkpoint, the bodies that this names in between are not checked.
 
 **Cost.** `nearwatch-checkpoint` 3, with 1 and 2 read, and `nearwatch-copies` 3. A fetch needs a log node, whose answer comes while the snapshot does.
+
+**Thought through again, and not built.** Both are expected failures: `ForgottenWritesTest.aFolderOfAnEarlierRelease…` and `LeapTest.aRescueIsExactThoughTheLogUsedPositionsAgainBeforeItsLeap`. Each needs a log that has already used positions twice.
+
+| idea | why not |
+|---|---|
+| Compare the bodies that a checkpoint names with the feed | It finds a kept post, but not one that is lacking, nor a lost unsubscribe. A false alarm would stop an ordinary upgrade |
+| Keep old points in the mark, thinned out | It finds a long reuse and misses a short one, which is the likely kind |
+| Trust a remnant only up to a point that the log confirms | Sound, but every ordinary rescue would end the results that changed between that point and the gap |
+| Strip a remnant of its posts in the feed, and replay those | It mends a lacking post, but not one that a false post had pushed out |
+| Let the log put a random name into the plan at each start of all its nodes, and each checkpoint note the last | This would settle the remnant, since reuse takes such a start. It changes what the log stores, and does nothing for old checkpoints |

@@ -17,5 +17,18 @@ sound subscriptions. It took an empty list for "too many to list", and then ende
 Now a holder lists bodies only while every other matcher's last answer was a full one, and a matcher that may not lend yet gives none. One holder's list is then enough, and no list means no give-up
 (`DamageTest.aBodyIsReportedAsMissingOnlyWhileEveryOtherMatcherHasSaidThatItLacksIt`).
 
-**Cost.** A status lists at most 4,096 bodies. More take another order. An old subscription that goes on, and is then unsubscribed,
-reads as lost, except on a stream that was watching it.
+**Cost.** A status lists at most 4,096 bodies. More take another order.
+
+**A suspected loss that was none.** A model testing this let a post rot on both holders while a third matcher with a spare copy was down, started that one, and repeated `give-up` meanwhile. The first round
+always held, and a second round on the same cluster ended the subscription in 2 of 3 runs. Rebuilt on real processes, with an order every 10 ms:
+
+| the third matcher, when it was stopped | rounds | orders accepted |
+|---|--:|--:|
+| had the post, and still had it after its start | 18 | 0 |
+| had handed its spare copy back, and the post was garbage in a file that no checkpoint named | 1 | 1 |
+| had compacted that file away | 5 | 5 |
+
+The first round makes the holders whole, so the third drops its spare. Its file shows the post until the next compaction, or until a start deletes it, which comes before it lends anything. So a script that looks for the
+post before the start takes it to be there, by the luck of compaction. In no round did a running matcher have the post of a subscription that was ended. The first script is gone, so that it made this mistake is an inference.
+
+**Still open.** The stream's `progress` waits until the give-up (`DamageTest.aStreamGoesOnBesideABodyThatNoNodeHas`, a known bug).
