@@ -21,6 +21,9 @@ That replaces the step that made the remnant's matcher a holder, and the copy th
 **Traps found by reading.** A start kept one checkpoint to an id, and so deleted a stray once its id had been used again; it now keeps one for each history. A copy that stood in the gap counted as safe
 until it had been loaded. A group that was born after the gap takes nothing from a stray, or an id that had been called lost could come back.
 
+**Found on real processes.** In 3 of 4 runs a matcher ended with one checkpoint too many, and it was empty. A read had opened a file that had just been deleted, which makes it anew. I first suspected a stray that was never let go.
+A failed read of a deleted checkpoint now deletes it again (`StorageTest.readingACheckpointThatHasBeenDeletedLeavesNoFile`).
+
 **A rescued group was named lost again** if its rebuild took over 4 s to begin, as when a fetch, a slow read or a full heap came first. A second `give-up` could then end what the first had kept. It now counts as
 lost only if a remnant, or the feed for it, is gone.
 

@@ -212,7 +212,9 @@ final class Remnants {
           done.accept(decoded);
         },
         failure -> {
-          if (failure.damaged()) {
+          if (!storage.checkpoints().contains(checkpoint)) {
+            unreadable.remove(checkpoint.file());
+          } else if (failure.damaged()) {
             LOG.warn("no subscription can be rescued from this file: {}", failure.words());
             unreadable.remove(checkpoint.file());
             damaged.add(checkpoint.file());

@@ -299,6 +299,10 @@ public final class Storage {
             },
             done,
             e -> {
+              if (!checkpoints.containsKey(checkpoint.file())) {
+                // Opening a file that has been deleted meanwhile makes an empty one.
+                deleteFile(checkpoint.file());
+              }
               boolean damaged = e.getCause() instanceof MalformedException;
               String what = damaged ? " is damaged: " : " cannot be read: ";
               failed.accept(new LoadFailure(damaged, checkpoint.file() + what + e.getMessage()));

@@ -488,6 +488,18 @@ class StorageTest {
   }
 
   @Test
+  void readingACheckpointThatHasBeenDeletedLeavesNoFile() {
+    put(1, 3);
+    save(1, 3, 1, 2, 3);
+    Checkpoint gone = storage.checkpoints().getFirst();
+    storage.delete(gone);
+    world.runFor(100);
+    storage.load(gone, _ -> true, _ -> {}, _ -> {});
+    world.runFor(100);
+    assertThat(node.disk().list()).doesNotContain(gone.file());
+  }
+
+  @Test
   void aTornFileIsDetected() throws IOException {
     put(1, 3);
     save(1, 3, 1, 2, 3);
