@@ -314,14 +314,7 @@ public final class Engine {
    * no order and has repeats, so that the caller can sort it on another thread.
    */
   public long[] referencedPositions() {
-    long[] positions = new long[store.subscriptions.referenceLimit()];
-    int[] count = {0};
-    store.subscriptions.forEach(
-        record -> {
-          positions[count[0]++] = Subscriptions.position(page(record), Arena.at(record));
-          count[0] += Subscriptions.copyResult(page(record), Arena.at(record), positions, count[0]);
-        });
-    return count[0] == positions.length ? positions : Arrays.copyOf(positions, count[0]);
+    return store.referencedPositions();
   }
 
   /**
@@ -401,18 +394,7 @@ public final class Engine {
    * @throws IllegalStateException if they share a subscription
    */
   public static Engine merge(Engine one, Engine other) {
-    Dictionary dictionary = Dictionary.of(one.store.index, other.store.index);
-    Loader loader = new Loader(dictionary, one.size() + other.size());
-    one.store.subscriptions.forEach(record -> loader.copy(one.store, record, 0));
-    other.store.subscriptions.forEach(
-        record -> {
-          long position = Subscriptions.position(other.page(record), Arena.at(record));
-          if (one.contains(position)) {
-            throw new IllegalStateException("subscription " + position + " is in two groups");
-          }
-          loader.copy(other.store, record, 0);
-        });
-    Store merged = loader.finish(one.tuning.scan());
+    Store merged = Store.merge(one.store, other.store, one.tuning.scan());
     long last = Math.max(one.lastPosition, other.lastPosition);
     return new Engine(one.tuning, merged, last, Fates.merge(one.fates, other.fates));
   }

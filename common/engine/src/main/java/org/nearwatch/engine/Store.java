@@ -147,4 +147,31 @@ final class Store {
     }
     return out.truncate(out.size() - 1).toBytes();
   }
+
+  long[] referencedPositions() {
+    long[] positions = new long[subscriptions.referenceLimit()];
+    int[] count = {0};
+    subscriptions.forEach(
+        record -> {
+          byte[] page = subscriptions.arena.page(record);
+          positions[count[0]++] = Subscriptions.position(page, Arena.at(record));
+          count[0] += Subscriptions.copyResult(page, Arena.at(record), positions, count[0]);
+        });
+    return count[0] == positions.length ? positions : Arrays.copyOf(positions, count[0]);
+  }
+
+  static Store merge(Store one, Store other, Scan scan) {
+    Loader loader = new Loader(Dictionary.of(one.index, other.index), one.size() + other.size());
+    one.subscriptions.forEach(record -> loader.copy(one, record, 0));
+    other.subscriptions.forEach(
+        record -> {
+          long position =
+              Subscriptions.position(other.subscriptions.arena.page(record), Arena.at(record));
+          if (one.subscriptions.find(position) != Blocks.NONE) {
+            throw new IllegalStateException("subscription " + position + " is in two groups");
+          }
+          loader.copy(other, record, 0);
+        });
+    return loader.finish(scan);
+  }
 }

@@ -14,6 +14,7 @@ import org.nearwatch.feed.FeedCheck;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.matcher.store.Checkpoint;
 import org.nearwatch.matcher.store.FeedMark;
+import org.nearwatch.matcher.store.LoadFailure;
 import org.nearwatch.matcher.store.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,7 +69,7 @@ final class Revival {
       return;
     }
     Checkpoint first = copy.basis.getFirst();
-    Consumer<Storage.LoadFailure> failed =
+    Consumer<LoadFailure> failed =
         failure -> settle(copy, failure.damaged() ? null : Copy.Setback.UNREADABLE);
     if (first.isUnknown()) {
       storage.readHead(first, found -> identify(copy, found), failed);

@@ -266,13 +266,6 @@ public final class Storage {
             });
   }
 
-  /**
-   * Why a checkpoint was not loaded.
-   *
-   * @param damaged its bytes were read, and are wrong. Otherwise a later try may succeed.
-   */
-  public record LoadFailure(boolean damaged, String words) {}
-
   /** Reads and decodes a checkpoint's state off the loop, or says why it could not. */
   public <T> void load(
       Checkpoint checkpoint,
