@@ -175,10 +175,9 @@ public final class GatewayNode implements Node {
     RoomGate.Price price = RoomGate.Price.of(writes);
     RoomGate.Refusal noRoom = room.refusal(price);
     boolean admits = noRoom == null || noRoom.groups() != null;
-    if (noRoom != null
-        && !admits
-        && subscribes == writes.size()
-        && writes.stream().noneMatch(Write::isKeyed)) {
+    boolean allNew = subscribes == writes.size() && writes.stream().noneMatch(Write::isKeyed);
+    // A subscribe that is refused singly loses its place in the order, which a start must not cost.
+    if (noRoom != null && !admits && (allNew || room.isStarting())) {
       return Problem.busy(noRoom.reason());
     }
     Problem refusal = longPosts.refusal(LongPosts.excessBytes(writes));
