@@ -21,3 +21,17 @@ size all pass. With builds and fault tests on those cores too, the router manage
 each once the window has room, and other writes get in between. It waits at most 5 s in all, since clients leave a gateway that is silent for 10 s. The test is `LongPostsTest.oneBatchOfDearPostsDelaysNobody`, and the cost is that such a batch is answered later.
 
 **Left.** Posts under 1 KiB, and posts that are dear for some matchers only, meet just the [throttle](bug-slow-steps-never-throttled.md), which lets results get 10 s late first. What such a post costs depends on the results that it meets, which no gateway knows.
+
+## It still fails on a slow router
+
+The first case failed in two runs of three on a loaded machine. The product is at fault, and not the script. The window is never under 2 MiB, so results are as late as the router takes for that much:
+
+| cores for all eight nodes | dear posts matched a second | the other user's results |
+|---|--:|---|
+| 4 | 150 to 175 | 1.1 to 1.3 s late most of the time; the worst of four runs 1.6 to 2.0 s |
+| 2 | 63 | 2 to 4 s late, the worst 5.1 s |
+| 2, with cheap posts of the same size | 370 | the worst 1.1 s |
+
+**Not fixed.** The floor is what keeps a few long posts from being refused for a lag that others cause. The gateway sees only how fast its own long posts are matched, and that is just their offered rate in such a lag.
+So a floor that followed this speed would refuse innocent posts, and a lower fixed one only moves the limit. Routers would have to report their time for each gateway's posts.
+`LongPostsTest.postsThatASlowRouterMatchesAreSlowedToItsSpeedToo` is the known bug.

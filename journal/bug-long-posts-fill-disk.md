@@ -14,4 +14,7 @@ This replaces going back to the checkpoints and fetching all groups anew, of [th
 
 **What went wrong on the way.** The first version stayed full in the test: the old checkpoint kept a disk of dead bodies, and the new one did not fit beside them. A replay reads no body and drops the same ones again, so compaction now frees those that the running engine has dropped.
 
-**Cost.** Posts are refused only some seconds after the disks are full, and the log holds the excess. Reads of shed bodies go to the log, and are slower; not measured. One full matcher beside a sound one still holds the feed.
+**Cost.** Posts are refused only some seconds after the disks are full, and the log holds the excess. Reads of shed bodies go to the log, and are slower; not measured. One full matcher beside a sound one holds the feed until the log is short of room.
+
+**Looked at again**, since the manual's caveat had only been moved to another promise. `SmallDisksTest` runs whole simulated clusters of 2 to 4 matchers with disks of 2 MiB. It posts until that is refused, cuts the matchers' power, and goes on posting.
+Every acknowledged post is in its result, no disk overflows, unsubscribes are taken, and the cluster becomes healthy and takes posts again. It found nothing. What is left is a limit that is refused with its cause: results that name more than the disks hold.

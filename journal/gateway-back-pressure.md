@@ -62,3 +62,8 @@ median of 1 s at only 40,000 positions behind. It also wants the backlog to grow
 ## Not covered
 
 A copy whose single steps take over 2.5 s looks like one that stands still, and never causes posts to be refused.
+
+## Why posts are not slowed at 2 s
+
+`ThrottleTest` has a known bug that asks for it, and beside it a test that a hotspot's jump refuses nothing. Both begin with the same load and the same fall in capacity. Results are over 4 s late before the second one's capacity returns.
+A throttle that sees only lag cannot tell them apart until then, so it can pass only one. Refusing everybody's posts for a few groups' passing lag was judged the worse, and `healthy` is false meanwhile. A fix needs more capacity, or refusals by area.

@@ -12,6 +12,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Outcome.Status;
 import org.nearwatch.feed.Write;
+import org.nearwatch.testkit.KnownBug;
 
 /** Long posts go through a queue of a given speed, in steps of 10 ms. */
 class LongPostsTest {
@@ -23,6 +24,7 @@ class LongPostsTest {
   private long taken;
   private long refused;
   private long worstMillis;
+  private int stepsAMatch = 1;
   private boolean paused;
   private final LongPosts pace = new LongPosts(() -> end, _ -> paused);
   private final List<Runnable> answers = new ArrayList<>();
@@ -42,6 +44,17 @@ class LongPostsTest {
     assertThat(pace.refusal(LongPosts.excessBytes(List.of(post(1000)))))
         .as("for a short post")
         .isNull();
+  }
+
+  @Test
+  @KnownBug("2 MiB of words may always wait, which a slow router takes over 2 s to get through")
+  void postsThatASlowRouterMatchesAreSlowedToItsSpeedToo() {
+    stepsAMatch = 2;
+    run(1, 0, 1);
+    run(10, 6, 1);
+    worstMillis = 0;
+    run(10, 6, 1);
+    assertThat(worstMillis).isLessThan(2000);
   }
 
   @Test
@@ -123,7 +136,8 @@ class LongPostsTest {
       List<Runnable> due = List.copyOf(answers);
       answers.clear();
       due.forEach(Runnable::run);
-      for (int i = 0; i < matchedAStep && !takenAtMillis.isEmpty(); i++) {
+      int matched = step % stepsAMatch == 0 ? matchedAStep : 0;
+      for (int i = 0; i < matched && !takenAtMillis.isEmpty(); i++) {
         worstMillis = Math.max(worstMillis, nowMillis - takenAtMillis.removeFirst());
       }
       if (nowMillis % 50 == 0) {
