@@ -15,9 +15,14 @@ and waited for the alert to fire and then to clear. The rules were the shipped o
 | `RoomLow` | 40,000 subscriptions on matchers of 96 MB | yes |
 | `DiskLow`, `HeapHigh`, `MatcherBusy` | none; a copy of each rule had a threshold that the nodes passed | fired, and named the nodes |
 
-No alert with its real threshold fired on the calm cluster, and no bug was found.
+No alert with its real threshold fired on the calm cluster.
 
 With all three log nodes down `LogNodeMissing` is silent, and `NodeDown` names every node, since the gateway then knows nothing. `NoLogLeader` pages, so that was left.
 
-**Not shown.** `NodeLagging`: a matcher that was stopped for 95% of the time reported a lag of 21 s, but the script looked for this alert only together with `MatcherBusy`, which did not come, since the matcher
-reported a load of 0.05. Why it reported so little was not followed up. `FeedForked` needs a planted fork; its figure is exported as 0. `CertificateEnding` has only its rule test.
+**The last three** came in a later trial, with keys and the manual's scrape settings.
+
+| alert | cause | fired, and cleared after the cure |
+|---|---|---|
+| `NodeLagging` | a matcher stopped for 98% of the time, under 2,000 posts a second | yes. A first script let it run for 0.3 s in every 2.4, which was enough to catch up |
+| `CertificateEnding` | an API certificate of ten days | yes |
+| `FeedForked` | a log node made to forget its retry keys | for one fork of three: [a bug](bug-fork-alert-misses.md) |
