@@ -179,6 +179,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-buffers-outgrow-small-heap](bug-buffers-outgrow-small-heap.md): Long posts ended matchers whose copies took a seventh of the heap.
 - [bug-bulk-load-kills-router](bug-bulk-load-kills-router.md): A bulk load ended a router that still reported room.
 - [bug-busy-stream-keeps-cut-gateway](bug-busy-stream-keeps-cut-gateway.md): A busy watch stayed on a gateway that could not serve all of it.
+- [bug-changes-id-before-a-loss](bug-changes-id-before-a-loss.md): A reader of changes could miss a match after a restore.
 - [bug-changes-last-event-id](bug-changes-last-event-id.md): A generic client that reconnected to the changes skipped matches.
 - [bug-changes-progress-without-copy](bug-changes-progress-without-copy.md): A resting stream of changes repeated `progress` while groups had no copy.
 - [bug-changes-slow-reader](bug-changes-slow-reader.md): A slow reader of changes had no position to resume from.
@@ -187,6 +188,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-copied-fork-outvotes](bug-copied-fork-outvotes.md): A fork that an emptied node had copied outvoted the sound node.
 - [bug-costly-posts-delay-all](bug-costly-posts-delay-all.md): One client's long posts made everybody's results late.
 - [bug-cut-gateway-misses-splits](bug-cut-gateway-misses-splits.md): A gateway that reached no log node could not read a group that had since been split.
+- [bug-cut-gzip-passes](bug-cut-gzip-passes.md): A gzip file that was cut in a later member's header imported with status 0.
 - [bug-cut-off-changes](bug-cut-off-changes.md): A stream of changes on a machine that was cut off looked idle.
 - [bug-cut-off-gateway-keeps-writers](bug-cut-off-gateway-keeps-writers.md): Writers never left a gateway that was cut off from the log.
 - [bug-cut-row-stores-its-tail](bug-cut-row-stores-its-tail.md): An import stored the tail of a cut row at a wrong place.
@@ -206,7 +208,9 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-feed-ahead-of-raft-log](bug-feed-ahead-of-raft-log.md): A survivor whose feed was ahead of its Raft log counted for less than it had.
 - [bug-feed-inside-a-leap](bug-feed-inside-a-leap.md): `/v1/feed` inside a leap named the wrong cause, and a spent `--without` said nothing.
 - [bug-finished-streams](bug-finished-streams.md): Stuck streams that had finished were never closed.
+- [bug-fork-alert-misses](bug-fork-alert-misses.md): The alert for a forked feed misses a fork soon after a start.
 - [bug-frame-damaged-on-all](bug-frame-damaged-on-all.md): One old frame that was damaged on every log disk kept the whole log down.
+- [bug-full-disk-refusal-names-no-node](bug-full-disk-refusal-names-no-node.md): A refusal for a full log disk did not say whose.
 - [bug-full-trim-destroys-log](bug-full-trim-destroys-log.md): Trimming full log disks could leave a log that never started.
 - [bug-give-up-ends-too-much](bug-give-up-ends-too-much.md): Giving a group up ended subscriptions that could have been kept.
 - [bug-gone-after-restore](bug-gone-after-restore.md): A 410 no longer said whether an id was unsubscribed or lost.
@@ -227,7 +231,9 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-leap-by-slow-clock](bug-leap-by-slow-clock.md): A leap by a clock that was set back landed below an earlier one.
 - [bug-listeners](bug-listeners.md): Three faults in how watches call their listeners.
 - [bug-live-page](bug-live-page.md): The live page claimed what had not happened, and lost subscriptions.
+- [bug-log-queues-outgrow-small-heap](bug-log-queues-outgrow-small-heap.md): Long posts ended a log node of 128 MiB.
 - [bug-long-batch-reordered](bug-long-batch-reordered.md): A 429 inside a long batch let later writes go ahead.
+- [bug-long-keyword-misses](bug-long-keyword-misses.md): A keyword missed another spelling if either had more than six words.
 - [bug-long-keywords](bug-long-keywords.md): Keywords of many words filled the routers before any subscribe was refused.
 - [bug-long-posts-fill-disk](bug-long-posts-fill-disk.md): Long posts filled the matchers' disks, and unsubscribes did not free them.
 - [bug-long-watch-id](bug-long-watch-id.md): One watch with an overlong id killed a gateway of 128 MiB.
@@ -236,9 +242,11 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-lost-plan-holds-matcher](bug-lost-plan-holds-matcher.md): After a forced recovery, a matcher could wait for ever for a plan that was lost.
 - [bug-many-headers](bug-many-headers.md): About 230 connections with no token killed a gateway.
 - [bug-matcher-history-holes](bug-matcher-history-holes.md): A matcher could load a checkpoint from a history that the log had forgotten.
+- [bug-members-lost-with-raft-log](bug-members-lost-with-raft-log.md): A survivor of 0.1.0 forgot that it was alone, and the log never started.
 - [bug-mended-matcher-never-used](bug-mended-matcher-never-used.md): A matcher that was drained with a bad disk was never used again.
 - [bug-moved-log-disks](bug-moved-log-disks.md): A log disk of another restore was taken for this log, and nodes outlived their log.
 - [bug-moved-log-node](bug-moved-log-node.md): A log node that was moved with its folder never started.
+- [bug-moved-log-stale-hosts](bug-moved-log-stale-hosts.md): Running log nodes kept the host labels of before a move.
 - [bug-newcomer-sets-the-floor](bug-newcomer-sets-the-floor.md): The log elected nobody if the old nodes crashed just as a replacement joined.
 - [bug-old-restores-share-a-name](bug-old-restores-share-a-name.md): Clusters that an earlier release restored had the original's name.
 - [bug-old-resume-name-shifts-rows](bug-old-resume-name-shifts-rows.md): Resuming an earlier release's run stored a row twice.
@@ -255,6 +263,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-paused-planner-kills-matchers](bug-paused-planner-kills-matchers.md): Subscribes with the planner paused ended both holders.
 - [bug-poison-tick](bug-poison-tick.md): One legal batch stopped every router.
 - [bug-post-damaged-everywhere](bug-post-damaged-everywhere.md): A post that no node had held up streams and backups, and the remedy ended its whole group.
+- [bug-progress-late-while-healthy](bug-progress-late-while-healthy.md): `progress` was over 2 s late while `healthy` was true.
 - [bug-read-error-at-load-loses-group](bug-read-error-at-load-loses-group.md): A read error while loading checkpoints lost their groups.
 - [bug-rebuild-stalls-survivors](bug-rebuild-stalls-survivors.md): A short pause during a repair stalled the surviving matchers.
 - [bug-refusal-hides-stored-write](bug-refusal-hides-stored-write.md): The clients reported a stored write as finally refused.
@@ -266,6 +275,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-replace-beside-rot](bug-replace-beside-rot.md): A replaced log node fetched for ever from a rotten follower.
 - [bug-replaced-node-wins](bug-replaced-node-wins.md): A replaced node that woke stopped its replacement.
 - [bug-replacement-restarted](bug-replacement-restarted.md): A log node that was restarted while it was being filled never joined.
+- [bug-replay-fills-router](bug-replay-fills-router.md): A replay of a long feed of subscribes ran a router out of heap.
 - [bug-resident-memory](bug-resident-memory.md): Resident memory rises to the heap's limit.
 - [bug-restart-undoes-repair](bug-restart-undoes-repair.md): A matcher's start deleted the mended copy of a post, and kept the damaged one.
 - [bug-restore-after-forced](bug-restore-after-forced.md): Positions went back between two restores.
@@ -281,6 +291,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-resume-swaps-users-ids](bug-resume-swaps-users-ids.md): A resumed import gave one user another user's subscription.
 - [bug-retried-long-posts-stall](bug-retried-long-posts-stall.md): A retry of stored long posts waited for a feed that rested.
 - [bug-return-needs-double-disk](bug-return-needs-double-disk.md): A log node that returned needed room for two feeds.
+- [bug-returning-disk-answers-empty](bug-returning-disk-answers-empty.md): A log disk that came back whole answered as empty.
 - [bug-returning-matcher-deletes-last-posts](bug-returning-matcher-deletes-last-posts.md): A matcher that returned deleted the last copy of posts while the holders were borrowing them.
 - [bug-router-room](bug-router-room.md): The routers' room was lost with them, and blamed on the matchers.
 - [bug-scan-never-returns](bug-scan-never-returns.md): The log's background scan followed the tail for ever.
@@ -290,11 +301,13 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-seventh-browser-watch](bug-seventh-browser-watch.md): A browser's seventh watch never started.
 - [bug-shed-restart-advises-give-up](bug-shed-restart-advises-give-up.md): After a restart on full disks, `problems` advised giving up sound groups.
 - [bug-short-keyword-counted-as-long](bug-short-keyword-counted-as-long.md): A keyword of four words was treated as one of more than six.
+- [bug-size-read-as-model](bug-size-read-as-model.md): `x4` found "2m x 4m", and `r17` missed "225/45R17,91W".
 - [bug-slow-disk-answers-as-empty](bug-slow-disk-answers-as-empty.md): A whole but slow log disk answered as empty, and writes were lost.
 - [bug-slow-link](bug-slow-link.md): On a slow link, imports failed and a Java watch never showed its result.
 - [bug-slow-progress-keeps-dead-gateway](bug-slow-progress-keeps-dead-gateway.md): A long progressMs kept a JavaScript watch on a dead gateway.
 - [bug-slow-readers](bug-slow-readers.md): Slow readers of large results killed the gateway.
 - [bug-slow-steps-never-throttled](bug-slow-steps-never-throttled.md): Posts that were dear enough were never slowed.
+- [bug-sole-survivor-image](bug-sole-survivor-image.md): An old image of a sole survivor made two sound log nodes erase themselves.
 - [bug-sorted-batch-kills-matchers](bug-sorted-batch-kills-matchers.md): One sorted batch ended the matchers while `/v1/changes` was open.
 - [bug-spellings-cut](bug-spellings-cut.md): Posts full of hyphens lost spellings, or were refused.
 - [bug-stalled-readers-delay-new-stream](bug-stalled-readers-delay-new-stream.md): A stream that opens amid 10,000 stalled readers waits over 2 s (open).
@@ -313,13 +326,15 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-unreadable-checkpoint-stops-matcher](bug-unreadable-checkpoint-stops-matcher.md): A matcher did not start while the head of one checkpoint could not be read.
 - [bug-unreadable-sector](bug-unreadable-sector.md): One unreadable sector took a log node out for good.
 - [bug-unsubscribed-reads-lost](bug-unsubscribed-reads-lost.md): After `give-up`, ids that had been unsubscribed were told to subscribe again.
+- [bug-unsubscribes-behind-posts](bug-unsubscribes-behind-posts.md): A client's unsubscribes waited behind its refused posts.
 - [bug-unsubscribes-under-changes](bug-unsubscribes-under-changes.md): A bulk unsubscribe during a catch-up of `/v1/changes` ended both holders.
 - [bug-up-after-power-cut](bug-up-after-power-cut.md): After a power cut, `up` no longer started on its folder.
 - [bug-up-with-drained-gateway](bug-up-with-drained-gateway.md): `up` never said `ready` beside a drained gateway or an absent node.
+- [bug-up-with-own-settings](bug-up-with-own-settings.md): `up` failed with a certificate or a heap of the user's choice.
 - [bug-waiting-reads](bug-waiting-reads.md): Reads that were answered together killed the gateway.
 - [bug-watch-failover](bug-watch-failover.md): After one matcher's loss, the survivor refused every read and new stream.
 - [bug-wide-watch-behind-nginx](bug-wide-watch-behind-nginx.md): A wide watch failed behind a default nginx.
-- [bug-wide-watch-on-slow-link](bug-wide-watch-on-slow-link.md): A wide watch never begins on a slow uplink (open).
+- [bug-wide-watch-on-slow-link](bug-wide-watch-on-slow-link.md): A wide watch never begins on a slow uplink.
 - [bug-window-changed-at-upgrade](bug-window-changed-at-upgrade.md): A retry window that changed with the upgrade from 0.1.0 forked the feed.
 - [bug-without-known-at](bug-without-known-at.md): After a forced recovery, a resumed stream kept a lost post.
 - [bug-without-on-both](bug-without-on-both.md): `--without` on both survivors started two logs.
