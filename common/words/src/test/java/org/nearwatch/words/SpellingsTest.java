@@ -159,6 +159,13 @@ class SpellingsTest {
   }
 
   @Test
+  @KnownBug("only a Latin letter stays on its number, and an x does so even after a size")
+  void aNumberOrAModelIsNotFoundInsideAnother() {
+    assertThat(Stored.mentions(Stored.post("бумага А4"), Stored.keywords("4"))).isFalse();
+    assertThat(Stored.mentions(Stored.post("2m x4m"), Stored.keywords("x4"))).isFalse();
+  }
+
+  @Test
   @KnownBug("past three joints, a keyword closes the gaps after all its single letters or none")
   void aKeywordOfManySizesAndModelsFindsAnyMixOfTheirGaps() {
     String post = Stored.post("2 m x 4 m, 2,5kg, S21, S22");
