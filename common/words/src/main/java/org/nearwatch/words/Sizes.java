@@ -31,8 +31,10 @@ final class Sizes {
       unit--;
     }
     String name = new String(words, unit, at - 1 - unit, UTF_8);
+    // An engine's size, as in "2.0T X 3", has one digit on each side of its point.
+    boolean engine = unit - start == 3 && !Words.isDigit(words[start + 1]);
     return unit > start
-        ? name.isEmpty() || LENGTHS.contains(name) || SIDES.contains(name)
+        ? name.isEmpty() || LENGTHS.contains(name) || (SIDES.contains(name) && !engine)
         : LENGTHS.contains(name)
             && start > 0
             && words[start - 1] == ' '

@@ -166,6 +166,21 @@ class SpellingsTest {
   }
 
   @Test
+  void aModelIsFoundAfterAnEnginesSize() {
+    assertThat(Stored.mentions(Stored.post("BMW 2.0T X 3"), Stored.keywords("x3"))).isTrue();
+    assertThat(Stored.mentions(Stored.post("BMW 3,0L X 5"), Stored.keywords("x5"))).isTrue();
+    assertThat(Stored.mentions(Stored.post("30L x 5H"), Stored.keywords("x5"))).isFalse();
+  }
+
+  @Test
+  @KnownBug("a model that is typed with a space is taken for part of a size if it stands like one")
+  void aModelWithASpaceIsFoundAfterALength() {
+    assertThat(Stored.mentions(Stored.post("14 inch X 1 Carbon"), Stored.keywords("x1"))).isTrue();
+    assertThat(Stored.mentions(Stored.post("Bj. 2019. X 6"), Stored.keywords("x6"))).isTrue();
+    assertThat(Stored.mentions(Stored.post("S 9,2 Jahre"), Stored.keywords("2 jahre"))).isTrue();
+  }
+
+  @Test
   @KnownBug("past three joints, a keyword closes the gaps after all its single letters or none")
   void aKeywordOfManySizesAndModelsFindsAnyMixOfTheirGaps() {
     String post = Stored.post("2 m x 4 m, 2,5kg, S21, S22");

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.testkit.KnownBug;
 
 class PauseTest {
   private static final String SEEN = "Nearwatch-Seen";
@@ -74,6 +75,24 @@ class PauseTest {
       assertThat(refusal.get("position").asLong()).isEqualTo(end);
       assertThat(client.postAt(0, "car", SEEN, Long.toString(end))).isEqualTo(end + 1);
       assertThat(client.post("/v1/batch", post, SEEN, "soon").expect(400).body()).contains(SEEN);
+    }
+  }
+
+  @Test
+  @KnownBug("a held try that says nothing of its age has the same bytes as a new write")
+  void anUndatedTryThatAProxyHeldIsNotStoredAgain() throws Exception {
+    Settings settings = Settings.DEFAULTS.with(Setting.RETRY_WINDOW_POSITIONS, 1000);
+    String post = "{\"op\":\"post\",\"lat\":0,\"lon\":0,\"text\":\"bike\"}\n";
+    String held = post.replace("}", ",\"id\":\"held\"}");
+    try (var cluster = new TestCluster(null, TestCluster.ROOMY, settings);
+        var client = new Client(cluster, null)) {
+      client.post("/v1/batch", held).expect(200);
+      long end =
+          client.post("/v1/batch", post.repeat(1100)).lines().getLast().get("position").asLong();
+
+      var _ = client.post("/v1/batch", held);
+
+      assertThat(client.postAt(0, "car")).isEqualTo(end + 1);
     }
   }
 
