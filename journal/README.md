@@ -159,6 +159,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [alerts-on-a-real-cluster](alerts-on-a-real-cluster.md): Every alert, with a real Prometheus.
 - [cluster-names-on-links](cluster-names-on-links.md): A cluster's name on every link.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the correctness fixes cost.
+- [cost-of-the-last-fixes](cost-of-the-last-fixes.md): What all the fixes cost, and the last ones beside.
 - [cost-of-the-later-fixes](cost-of-the-later-fixes.md): What the later fixes cost.
 - [leaps-by-the-clock](leaps-by-the-clock.md): One kind of leap, and one way to know of it.
 - [log-mending](log-mending.md): Mending the feed's files frame by frame.
@@ -217,6 +218,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-gone-folder-blocks-gate](bug-gone-folder-blocks-gate.md): A log node whose folder was gone kept the others from starting.
 - [bug-hanging-name-server](bug-hanging-name-server.md): A name server that hung stopped a node's disk.
 - [bug-healthy-flaps-for-log-node](bug-healthy-flaps-for-log-node.md): `healthy` could be false for half a second with no fault.
+- [bug-hole-blocks-give-up](bug-hole-blocks-give-up.md): A group that waited at a hole in the feed could not be given up.
 - [bug-hung-matcher-disk-stops-reads](bug-hung-matcher-disk-stops-reads.md): One matcher's hanging disk stopped half of all reads.
 - [bug-hung-sync-floor](bug-hung-sync-floor.md): A follower whose sync hung could set a floor that no other node met.
 - [bug-hyphen-chain](bug-hyphen-chain.md): Keywords missed chains of hyphens, sizes, and spellings past 64 KiB.
@@ -240,6 +242,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-lost-history-leftovers](bug-lost-history-leftovers.md): Four ways in which a lost history outlived its leap.
 - [bug-lost-narrowing](bug-lost-narrowing.md): After a forced recovery, a router kept boxes from the lost history.
 - [bug-lost-plan-holds-matcher](bug-lost-plan-holds-matcher.md): After a forced recovery, a matcher could wait for ever for a plan that was lost.
+- [bug-lost-split-ends-all](bug-lost-split-ends-all.md): After `--without`, a lost split or merge ended all of a group's old subscriptions.
 - [bug-many-headers](bug-many-headers.md): About 230 connections with no token killed a gateway.
 - [bug-matcher-history-holes](bug-matcher-history-holes.md): A matcher could load a checkpoint from a history that the log had forgotten.
 - [bug-members-lost-with-raft-log](bug-members-lost-with-raft-log.md): A survivor of 0.1.0 forgot that it was alone, and the log never started.
@@ -265,6 +268,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-post-damaged-everywhere](bug-post-damaged-everywhere.md): A post that no node had held up streams and backups, and the remedy ended its whole group.
 - [bug-progress-late-while-healthy](bug-progress-late-while-healthy.md): `progress` was over 2 s late while `healthy` was true.
 - [bug-read-error-at-load-loses-group](bug-read-error-at-load-loses-group.md): A read error while loading checkpoints lost their groups.
+- [bug-read-error-deletes-bodies](bug-read-error-deletes-bodies.md): A passing read error at a matcher's start deleted a sound file of bodies.
 - [bug-rebuild-stalls-survivors](bug-rebuild-stalls-survivors.md): A short pause during a repair stalled the surviving matchers.
 - [bug-refusal-hides-stored-write](bug-refusal-hides-stored-write.md): The clients reported a stored write as finally refused.
 - [bug-refused-subscribe-blocks-writes](bug-refused-subscribe-blocks-writes.md): One refused subscribe held up all of a client's writes.
@@ -276,6 +280,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-replaced-node-wins](bug-replaced-node-wins.md): A replaced node that woke stopped its replacement.
 - [bug-replacement-restarted](bug-replacement-restarted.md): A log node that was restarted while it was being filled never joined.
 - [bug-replay-fills-router](bug-replay-fills-router.md): A replay of a long feed of subscribes ran a router out of heap.
+- [bug-replay-outgrows-heap](bug-replay-outgrows-heap.md): A copy stayed unloaded, since its group had once been larger than the heap.
 - [bug-resident-memory](bug-resident-memory.md): Resident memory rises to the heap's limit.
 - [bug-restart-undoes-repair](bug-restart-undoes-repair.md): A matcher's start deleted the mended copy of a post, and kept the damaged one.
 - [bug-restore-after-forced](bug-restore-after-forced.md): Positions went back between two restores.
@@ -301,6 +306,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-seventh-browser-watch](bug-seventh-browser-watch.md): A browser's seventh watch never started.
 - [bug-shed-restart-advises-give-up](bug-shed-restart-advises-give-up.md): After a restart on full disks, `problems` advised giving up sound groups.
 - [bug-short-keyword-counted-as-long](bug-short-keyword-counted-as-long.md): A keyword of four words was treated as one of more than six.
+- [bug-silent-exit](bug-silent-exit.md): A thawed matcher exited with no message.
 - [bug-size-read-as-model](bug-size-read-as-model.md): `x4` found "2m x 4m", and `r17` missed "225/45R17,91W".
 - [bug-slow-disk-answers-as-empty](bug-slow-disk-answers-as-empty.md): A whole but slow log disk answered as empty, and writes were lost.
 - [bug-slow-link](bug-slow-link.md): On a slow link, imports failed and a Java watch never showed its result.
@@ -309,8 +315,10 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-slow-steps-never-throttled](bug-slow-steps-never-throttled.md): Posts that were dear enough were never slowed.
 - [bug-sole-survivor-image](bug-sole-survivor-image.md): An old image of a sole survivor made two sound log nodes erase themselves.
 - [bug-sorted-batch-kills-matchers](bug-sorted-batch-kills-matchers.md): One sorted batch ended the matchers while `/v1/changes` was open.
+- [bug-spaced-model-barred](bug-spaced-model-barred.md): `x3` missed "BMW 2.0T X 3".
 - [bug-spellings-cut](bug-spellings-cut.md): Posts full of hyphens lost spellings, or were refused.
 - [bug-stalled-readers-delay-new-stream](bug-stalled-readers-delay-new-stream.md): A stream that opens amid 10,000 stalled readers waits over 2 s (open).
+- [bug-starting-gateway-reorders](bug-starting-gateway-reorders.md): A gateway that had just started let posts overtake a subscribe.
 - [bug-stuck-token-files](bug-stuck-token-files.md): One unreadable token file stopped all revocation.
 - [bug-surge-after-allowance](bug-surge-after-allowance.md): After a million newcomers, a surge landed on one matcher.
 - [bug-thawed-gateway-stores-again](bug-thawed-gateway-stores-again.md): A gateway that woke from a long pause stored abandoned writes again.

@@ -20,3 +20,6 @@ a watch beyond each. Under 0.7 s the doubled lag fits the promise, and waiting w
 
 **Cost.** In that range of lags, the prompt groups' results on the stream are all about `t` late, where they were from 0 to `t`. A watch may hold eleven unsent versions in place of two, within the same limit of memory.
 `healthy` is false in more cases.
+
+**On real processes,** a model testing this fix delayed both copies of one group by 1.2 s. With the delay between router and matcher, `progress` was 1.4 s old at the median, and 2.6 s at worst. With it between matcher and gateway,
+`progress` was 4 to 8 s old, and up to 10 s with splits, much as before the fix. `healthy` was then almost always false, and none of about 300,000 events was wrong.
