@@ -270,6 +270,14 @@ class RowsTest {
     assertThat(read(WriteKind.POST, table)).first(STRING).startsWith("2 {'lat':1");
   }
 
+  @Test
+  @KnownBug("a row below a heading has the same bytes as one that is cut in its first column")
+  void aRowBelowAHeadingIsRead() throws Exception {
+    assertThat(read(WriteKind.POST, "text,lat,lon\na,1,2\nFurniture\nb,3,4\n"))
+        .filteredOn(row -> row.contains("'lat':"))
+        .hasSize(2);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

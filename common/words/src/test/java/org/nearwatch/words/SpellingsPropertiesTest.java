@@ -20,6 +20,9 @@ class SpellingsPropertiesTest {
   /** Where "90 x200" and "45r17,91w" have readings with yet other gaps. */
   private static final Pattern SIZE = Pattern.compile(" x\\d|[a-z]\\d++,");
 
+  /** The only gaps in which those readings may differ. */
+  private static final Pattern GAP_AT_DIGIT = Pattern.compile("(\\p{Nd})[ ,]|[ ,](?=\\p{Nd})");
+
   /** So a subscription stored by the release finds all that it found, and a retry is known. */
   @Property(tries = 20_000)
   void aPostStillStartsWithTheWordsThatTheReleaseGaveIt(
@@ -58,13 +61,14 @@ class SpellingsPropertiesTest {
     }
     String parted = PlainSpelling.of(INNER_MODEL.matcher(Words.of(typed)).replaceAll("$1 "));
     boolean hasSize = SIZE.matcher(Words.of(typed)).find();
-    String letters = plain.replaceAll("[ ,]", "");
+    String closed = GAP_AT_DIGIT.matcher(plain).replaceAll("$1");
     assertThat(post.lines().skip(1).filter(field -> !field.endsWith("!")))
         .allMatch(
             stretch ->
                 Stored.mentions(plain, stretch)
                     || Stored.mentions(parted, stretch)
-                    || (hasSize && letters.contains(stretch.replaceAll("[ ,]", ""))));
+                    || (hasSize
+                        && closed.contains(GAP_AT_DIGIT.matcher(stretch).replaceAll("$1"))));
   }
 
   @Property(tries = 5_000)

@@ -118,7 +118,7 @@ final class BackEnd {
     return cluster;
   }
 
-  private void watchFrom(long position) {
+  void watchFrom(long position) {
     watching = true;
     watcher = new Watcher(history.standing());
     stream = gateway.watch(new Watching(history.standing(), position, 0, false, 50), watcher);

@@ -148,9 +148,13 @@ class DamageTest {
         key ->
             key.equals(victim)
                 || !cluster.plan().locate(key).equals(cluster.plan().locate(victim)));
+    cluster.stopWatching();
     cluster.history.end(others.get(0));
     cluster.await("the unsubscribe", cluster.history::isQuiet);
+    cluster.watchFrom(0);
+    cluster.world.runFor(1000);
     cluster.giveUp(cluster.plan().locate(victim).id(), rescue, key -> !key.equals(victim));
+    cluster.assertExact();
     cluster.history.end(others.get(1));
     cluster.stopWatching();
     cluster.setLoaded(true);

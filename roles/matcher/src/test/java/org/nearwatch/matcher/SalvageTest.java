@@ -39,6 +39,8 @@ class SalvageTest {
     cluster.stopWatching();
     cluster.history.end(ended);
     cluster.world.runFor(1000);
+    cluster.watchFrom(0);
+    cluster.world.runFor(1000);
 
     cluster.giveUp(3, rescue, SalvageTest::isWest);
     assertThat(cluster.read(west)).isInstanceOf(ReadOutcome.Found.class);
