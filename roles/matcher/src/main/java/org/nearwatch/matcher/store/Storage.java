@@ -91,7 +91,8 @@ public final class Storage {
           useless.add(name);
         }
       } catch (IOException | MalformedException e) {
-        LOG.warn("{} cannot be read, and is kept until it is replaced: {}", name, e.toString());
+        String what = e instanceof MalformedException ? "is damaged" : "cannot be read";
+        LOG.warn("{} {}, and is kept until it is replaced: {}", name, what, e.toString());
         Checkpoint unknown = Checkpoint.unknown(name, -newest.size());
         newest.put(new Slot(unknown.group(), 0), unknown);
       }
