@@ -193,6 +193,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-cut-off-changes](bug-cut-off-changes.md): A stream of changes on a machine that was cut off looked idle.
 - [bug-cut-off-gateway-keeps-writers](bug-cut-off-gateway-keeps-writers.md): Writers never left a gateway that was cut off from the log.
 - [bug-cut-row-stores-its-tail](bug-cut-row-stores-its-tail.md): An import stored the tail of a cut row at a wrong place.
+- [bug-damaged-head-called-unreadable](bug-damaged-head-called-unreadable.md): A matcher did not call a checkpoint with a damaged head damaged.
 - [bug-damaged-index-deletes-bodies](bug-damaged-index-deletes-bodies.md): One flipped bit in an index deleted a whole file of bodies.
 - [bug-damaged-members-file](bug-damaged-members-file.md): One flipped bit in the record of the members stopped a log node, or spread.
 - [bug-data-keys](bug-data-keys.md): The names in earlier posts' data made valid posts fail.
@@ -313,6 +314,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-slow-progress-keeps-dead-gateway](bug-slow-progress-keeps-dead-gateway.md): A long progressMs kept a JavaScript watch on a dead gateway.
 - [bug-slow-readers](bug-slow-readers.md): Slow readers of large results killed the gateway.
 - [bug-slow-steps-never-throttled](bug-slow-steps-never-throttled.md): Posts that were dear enough were never slowed.
+- [bug-slow-upload-gets-412](bug-slow-upload-gets-412.md): A slow upload got 412 until its patience ended.
 - [bug-sole-survivor-image](bug-sole-survivor-image.md): An old image of a sole survivor made two sound log nodes erase themselves.
 - [bug-sorted-batch-kills-matchers](bug-sorted-batch-kills-matchers.md): One sorted batch ended the matchers while `/v1/changes` was open.
 - [bug-spaced-model-barred](bug-spaced-model-barred.md): `x3` missed "BMW 2.0T X 3".

@@ -48,6 +48,14 @@ test("each try names the last position that the client was told", LIMIT, async (
   );
 });
 
+test("a batch whose position grows old during its upload is made smaller", LIMIT, async (t) => {
+  const stored = byLine(() => 200);
+  const slowLink = (response, body) => (body.length > 1e5 ? answer(412, { position: 70 }) : stored)(response, body);
+  const { client } = await scripted(t, [slowLink]);
+  const posts = Array.from({ length: 20 }, () => client.post({ ...POST, text: "bike ".repeat(2000) }));
+  assert.equal((await Promise.all(posts)).length, 20);
+});
+
 test("a full batch of lines that get 503 holds up no other", LIMIT, async (t) => {
   let isLost = true;
   const { client } = await scripted(t, [byLine((id) => (id || !isLost ? 200 : { status: 503, singly: true }))]);

@@ -119,7 +119,7 @@ export class WriteQueue {
       this.#gateways.blame(gateway, failure);
     } catch (cause) {
       failure = this.#gateways.blame(gateway, cause);
-      if ([0, 408].includes(failure.status) && !wasNeverSent(cause)) this.#batchBytes = LEAST_BATCH_BYTES;
+      if ([0, 408, 412].includes(failure.status) && !wasNeverSent(cause)) this.#batchBytes = LEAST_BATCH_BYTES;
       for (const line of lines) line.inDoubt ||= isInDoubt(failure) && !wasNeverSent(cause);
       if (!failure.passing) {
         for (const line of lines) giveUp(line, failure);

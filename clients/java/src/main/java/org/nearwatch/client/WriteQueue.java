@@ -143,7 +143,8 @@ final class WriteQueue {
     try {
       failure = settle(batch, ask(gateway, batch));
     } catch (NearwatchException whole) {
-      if (whole.isInDoubt() && (whole.status() == 0 || whole.status() == 408)) {
+      int status = whole.status();
+      if (status == 408 || status == 412 || (status == 0 && whole.isInDoubt())) {
         batchBytes = LEAST_BATCH_BYTES;
       }
       for (PendingWrite write : batch) {

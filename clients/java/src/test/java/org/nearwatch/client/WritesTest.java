@@ -226,6 +226,20 @@ class WritesTest {
   }
 
   @Test
+  void aBatchWhosePositionGrowsOldDuringItsUploadIsMadeSmaller() throws InterruptedException {
+    var queued = new CompletableFuture<Integer>();
+    batchStatus = request -> request == 1 ? queued.join() : request <= 3 ? 412 : 200;
+    try (Nearwatch client = connect()) {
+      for (int i = 0; i < 200; i++) {
+        client.post(Post.of(1, 2, "bike ".repeat(2000)));
+      }
+      queued.complete(200);
+    }
+    assertThat(stored).hasSize(200);
+    assertThat(batchLines.get(3)).isEqualTo(4);
+  }
+
+  @Test
   void eachTryNamesTheLastPositionThatTheClientWasTold() throws InterruptedException {
     batchStatus = request -> request == 1 ? 412 : 200;
     try (Nearwatch client = connect(Duration.ZERO)) {
