@@ -13,6 +13,8 @@
   <properties>
     <!-- Nodes log the faults that they meet, which are the point here. -->
     <test.log>off</test.log>
+    <!-- Time is simulated, so tests side by side cannot disturb each other. At least one JVM. -->
+    <forkCount>0.125C</forkCount>
     <jar.skipIfEmpty>true</jar.skipIfEmpty>
   </properties>
 
