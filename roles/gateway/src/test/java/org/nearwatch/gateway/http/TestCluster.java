@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -70,7 +72,11 @@ final class TestCluster implements AutoCloseable {
   private final Path folder = Files.createTempDirectory("gateway");
   private final NodeRuntime runtime;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final List<Executor> eventLoops = new CopyOnWriteArrayList<>();
   private volatile boolean serving;
+
+  /** Confined to the clock's thread. */
+  private boolean waitsForEventLoops;
 
   TestCluster(Keys keys, Capacity capacity) throws IOException {
     this(keys, capacity, Settings.DEFAULTS);
@@ -105,6 +111,7 @@ final class TestCluster implements AutoCloseable {
         new HttpFront(
             node,
             thread -> {
+              eventLoops.add(thread);
               Loop own = runtime.envOn(thread).loop();
               return new Env(own, new BridgedNetwork(own, node.loop(), env.network()), env.disk());
             },
@@ -164,6 +171,11 @@ final class TestCluster implements AutoCloseable {
     CompletableFuture.runAsync(() -> world.runFor(millis), tasks::add).join();
   }
 
+  /** From now on the server's own work takes no simulated time, however slow the machine. */
+  void stopClockWhileServerWorks() {
+    CompletableFuture.runAsync(() -> waitsForEventLoops = true, tasks::add).join();
+  }
+
   boolean isAwake() {
     return CompletableFuture.supplyAsync(() -> node.lateWrites().refusal(0) == null, tasks::add)
         .join();
@@ -184,6 +196,9 @@ final class TestCluster implements AutoCloseable {
 
   @Override
   public void close() {
+    CompletableFuture.anyOf(
+            driver, CompletableFuture.runAsync(() -> waitsForEventLoops = false, tasks::add))
+        .join();
     front.close();
     serving = false;
     driver.join();
@@ -208,6 +223,9 @@ final class TestCluster implements AutoCloseable {
           task.run();
         }
         world.runFor(4);
+        if (waitsForEventLoops) {
+          eventLoops.forEach(loop -> CompletableFuture.runAsync(() -> {}, loop).join());
+        }
       }
     } catch (InterruptedException e) {
       throw new AssertionError(e);
