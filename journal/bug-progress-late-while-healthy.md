@@ -23,3 +23,19 @@ a watch beyond each. Under 0.7 s the doubled lag fits the promise, and waiting w
 
 **On real processes,** a model testing this fix delayed both copies of one group by 1.2 s. With the delay between router and matcher, `progress` was 1.4 s old at the median, and 2.6 s at worst. With it between matcher and gateway,
 `progress` was 4 to 8 s old, and up to 10 s with splits, much as before the fix. `healthy` was then almost always false, and none of about 300,000 events was wrong.
+
+## Behind a slow link it is still late (open)
+
+**Cause.** Credit comes back one round trip late, and a matcher takes late credit for a busy gateway. Behind 1.2 s it sends changes only at every 32nd tick. The stream's cuts lie between those, so it misses
+them and runs ahead again. Ticks are cut only when somebody writes, so 32 of them took over a second in the real run, and a missed cut cost that much more.
+
+| tried, in simulation with ticks of 15 ms | age of `progress` |
+|---|---|
+| Today's code | a saw from 1.2 to 2.6 s, at worst 3.1 |
+| The matcher ignores the age of its credit | 1.2 to 1.4 s, which proves the cause. But a gateway that is really busy then gets three times the events, and `OverloadTest.aGatewayThatIsSlowToGiveCredit…` fails |
+| The stream keeps its round cuts while a group is late | no change |
+
+**Not fixed.** A matcher cannot tell a long link from a busy gateway or a narrow link, and those need the fewer cuts. Taking off the shortest recent round trip would also excuse a gateway that stays overloaded. No change to the
+stream alone can do, since the lag and 32 sparse ticks are over 2 s already. It takes a fault, `healthy` is false, and nothing is wrong, so I did not risk the protection against overload.
+
+**Test.** `ServedTest.aGroupBehindASlowLinkDelaysProgressByLittleMoreThanItsLag`, a known bug.

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.testkit.KnownBug;
 
 class LagTest {
   private static final int TICKS_A_SECOND = 1000 / Rig.TICK_MILLIS;
@@ -77,6 +78,27 @@ class LagTest {
     rig.matchers.forEach(matcher -> matcher.stalled = true);
     rig.world.runFor(10_000);
     assertThat(rig.client.slowestGroup()).as("once it has stopped").isEqualTo(CopyLag.NONE);
+  }
+
+  /** A matcher says nothing during a step. In each 8 s these get through 2 s of the feed. */
+  @Test
+  @KnownBug("a step of over 5 s closes a matcher's links, so it counts as a fault and not as load")
+  void aGroupWhoseStepsOutlastItsLinksIsOverloaded() {
+    Rig rig = busyRig(2, 1);
+    int unnoticed = 0;
+    for (int step = 1; step <= 8; step++) {
+      rig.matchers.forEach(matcher -> matcher.node.setPaused(true));
+      for (int second = 0; second < 7; second++) {
+        rig.world.runFor(1000);
+        unnoticed += step > 4 && rig.client.slowestGroup().ageMillis() < 10_000 ? 1 : 0;
+      }
+      for (TestMatcher matcher : rig.matchers) {
+        matcher.lagTicks = (6 * step + 1) * TICKS_A_SECOND;
+        matcher.node.setPaused(false);
+      }
+      rig.world.runFor(1000);
+    }
+    assertThat(unnoticed).as("seconds of over 20 s of lag in which posts pass freely").isZero();
   }
 
   @Test

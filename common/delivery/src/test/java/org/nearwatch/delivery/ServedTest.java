@@ -12,6 +12,7 @@ import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.testkit.KnownBug;
 
 /** The position that a gateway's proof of freshness rests on. */
 class ServedTest {
@@ -177,6 +178,35 @@ class ServedTest {
         assertThat(Math.min(sink.progress, four.client.served()))
             .as("at %d00 ms", tenth)
             .isGreaterThanOrEqualTo(ends.get(tenth - 17));
+      }
+    }
+  }
+
+  /** The same lag, but on the way from the group's matchers to the gateway. */
+  @Test
+  @KnownBug("late credit makes a matcher send at few cuts, so the stream cannot keep step with it")
+  void aGroupBehindASlowLinkDelaysProgressByLittleMoreThanItsLag() {
+    Rig four = new Rig(4, 4);
+    List<SubscriptionKey> both = four.subscribeMany(20, 1, 3);
+    both.addAll(four.subscribeMany(20, 3, 3));
+    CheckedSink sink = four.watch(both);
+    four.awaitFresh(sink, 200);
+    four.traffic = () -> List.of(1, 3).forEach(four::postNearer);
+    for (int millis = 300; millis <= 1200; millis += 300) {
+      for (TestMatcher far : four.matchers.subList(0, 2)) {
+        four.world.network().delayOneWay(far.spec.address(), Rig.GATEWAY.address(), millis);
+      }
+      four.world.runFor(700);
+    }
+    four.world.runFor(6000);
+    List<Long> ends = new ArrayList<>();
+    for (int tenth = 0; tenth < 100; tenth++) {
+      ends.add(four.feed.position());
+      four.world.runFor(100);
+      if (tenth >= 19) {
+        assertThat(sink.progress)
+            .as("at %d00 ms", tenth)
+            .isGreaterThanOrEqualTo(ends.get(tenth - 19));
       }
     }
   }
