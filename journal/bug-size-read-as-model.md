@@ -28,6 +28,11 @@ A comma after an inner model parts two numbers, unless one digit stands before i
 **Tests.** 30 rows of `SpellingsTest`, of which 17 failed first, its `aStoredKeywordFindsASizeThatItSpellsAsAModel`, and `TermsTest.noTermBeginsAtABarredWordButAPhraseGoesThroughIt`. In 60,000 generated
 pairs, no keyword as 8cd0e2e or the build before stored it lost a match. In 300,000 pairs of random fragments 45 did, and the six that were read are wrong matches such as these, or have digits of another script beside a hyphen.
 
-**Left.** "2m x4m" is still found by `x4`, as "2019 X4M" must be. Only a Latin letter stays on its number: stored keywords hold a Cyrillic "А4" as two words.
+These bars made keywords miss posts, and [were narrowed](bug-spaced-model-barred.md).
+
+**Left.** `x4` finds "2m x4m", and `4` a Cyrillic "А4". A bar would mend each, and make a stored keyword miss a post that it rightly finds:
+
+- `x4m` is stored as `x4 m`, and must find "2m x4m", which has that very word. A bar on `x4` stops both.
+- In other scripts one letter on a number is often a word, as in the Arabic "ب500" or the Russian "с10 до 18", where `500` and `10` are right. A list of the letters that begin models would be a guess.
 
 **Cost.** One more byte is read for each post, and one bit for each word. That was not measured. For the longer records, see [bug-long-keyword-misses](bug-long-keyword-misses.md).

@@ -26,24 +26,28 @@ final class Bars {
 
   private Bars() {}
 
-  /** The post's words, with a mark in place of each letter that only looks like a model's. */
+  /**
+   * The post's words, with a mark in place of each letter that only looks like a model's. A bar can
+   * make a keyword miss a post, so a letter that may well be a model's gets none.
+   */
   static Reading withDoubtsMarked(Words post) {
     Reading typed = post.reading();
     byte[] words = Arrays.copyOf(typed.words, typed.length);
-    for (int number : typed.where(at -> Sizes.isOnTimes(typed, at))) {
-      words[number - 1] = TIMES_OR_MODEL;
-    }
-    for (int number : typed.where(at -> Sizes.isLengthOnLetter(typed, at))) {
-      words[number - 1] = mark(words[number - 1], Sizes.isTimes(typed, number - 1), true);
+    for (int number : typed.where(at -> Sizes.isOnOneLetter(typed, at))) {
+      if (Sizes.isInMetres(typed, number)) {
+        words[number - 1] = mark(words[number - 1], false, true);
+      } else if (Sizes.isOnTimes(typed, number) && !Sizes.isLengthOnLetter(typed, number)) {
+        words[number - 1] = TIMES_OR_MODEL;
+      }
     }
     for (int i = 0; i < typed.joints.length; i++) {
       int joint = typed.joints[i];
       if (Sizes.isAfterModelLetter(typed, joint)) {
-        boolean isTimes = post.isAfterSpacedX(i) && Sizes.isTimes(typed, joint - 1);
+        boolean isTimes = post.isAfterTimesSign(i);
         boolean hasDecimals =
             isTimes
                 ? PlainSpelling.isDecimal(typed.words, joint + 1, typed.length)
-                : Sizes.hasDecimals(typed, joint + 1);
+                : Sizes.isInMetres(typed, joint + 1);
         words[joint - 1] = mark(words[joint - 1], isTimes, hasDecimals);
       }
     }

@@ -125,6 +125,7 @@ final class PlainSpelling {
   static boolean isDecimal(byte[] word, int from, int limit) {
     int to = partEnd(word, from, limit, true);
     return DECIMAL.matcher(new String(word, from, to - from, US_ASCII)).matches()
+        && !(to < limit && Buffer.isDigitAt(word, to))
         && !isList(word, from, to, limit, false);
   }
 

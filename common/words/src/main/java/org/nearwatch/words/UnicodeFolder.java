@@ -110,6 +110,7 @@ final class UnicodeFolder {
       case '＋' -> '+';
       case '\u2010', '\u2011', '－' -> '-';
       case '＆' -> '&';
+      case '”', '″' -> '"';
       case '．' -> '.';
       case '，' -> ',';
       case '゛' -> '\u3099';

@@ -40,8 +40,8 @@ public final class Words {
 
   private int jointCount;
 
-  /** By their indexes, the joints that are a space after an "x" in the middle of a clause. */
-  private final BitSet spacedXs = new BitSet();
+  /** By their indexes, the joints that are the space after the "x" of "2m x 4m". */
+  private final BitSet timesSigns = new BitSet();
 
   /** The words of one text, joined by spaces. For occasional use: it builds a splitter. */
   public static String of(String text) {
@@ -72,7 +72,7 @@ public final class Words {
     }
     length = 0;
     jointCount = 0;
-    spacedXs.clear();
+    timesSigns.clear();
   }
 
   /** Adds a field, and tells whether it had a word. */
@@ -159,7 +159,7 @@ public final class Words {
         words[length++] = '\n';
       }
       for (int i = 0; i < other.jointCount; i++) {
-        spacedXs.set(jointCount, other.spacedXs.get(i));
+        timesSigns.set(jointCount, other.timesSigns.get(i));
         addJoint(length + other.joints[i]);
       }
       System.arraycopy(other.words, 0, words, length, other.length);
@@ -189,8 +189,8 @@ public final class Words {
     return jointCount;
   }
 
-  boolean isAfterSpacedX(int joint) {
-    return spacedXs.get(joint);
+  boolean isAfterTimesSign(int joint) {
+    return timesSigns.get(joint);
   }
 
   /** Valid until the next change. */
@@ -216,7 +216,6 @@ public final class Words {
     reserve(2 * limit + 1);
     int before = length;
     int at = 0;
-    int lastEnd = 0;
     while (at < limit) {
       if (!isWordByte(text[at])) {
         at++;
@@ -230,22 +229,14 @@ public final class Words {
       System.arraycopy(text, at, words, length, end - at);
       length += end - at;
       if (end + 1 < limit && (text[end] == '-' || end == at + 1) && isJoint(text, at, end)) {
-        spacedXs.set(jointCount, text[at] == 'x' && text[end] == ' ' && goesOn(text, lastEnd, at));
+        timesSigns.set(
+            jointCount,
+            end == at + 1 && text[at] == 'x' && Sizes.isBetweenLengths(text, at, limit));
         addJoint(length);
       }
       at = end;
-      lastEnd = end;
     }
     return length > before;
-  }
-
-  /** Whether a gap has only spaces and what may end a unit, such as the sign for inches. */
-  private static boolean goesOn(byte[] text, int from, int to) {
-    int at = from;
-    while (at < to && " .'\"".indexOf(text[at]) >= 0) {
-      at++;
-    }
-    return at == to;
   }
 
   /**
@@ -271,7 +262,13 @@ public final class Words {
     return text[end] == '-'
         || (text[end] == ' '
             && "aeiouy".indexOf(last) < 0
-            && !(last == 'x' && start > 1 && Buffer.isDigitAt(text, start - 2)));
+            && !(last == 'x' && followsNumber(text, start)));
+  }
+
+  /** A stored "x5" has always found "٢٠١٩,X 5", so other digits count only before a space. */
+  private static boolean followsNumber(byte[] text, int at) {
+    return at > 1
+        && (isDigit(text[at - 2]) || (text[at - 1] == ' ' && Buffer.isDigitAt(text, at - 2)));
   }
 
   private static int wordEnd(byte[] text, int start, int limit) {

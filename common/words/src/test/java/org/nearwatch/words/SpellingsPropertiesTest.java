@@ -2,7 +2,9 @@ package org.nearwatch.words;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -14,14 +16,32 @@ import net.jqwik.api.constraints.IntRange;
 import org.nearwatch.words.released.ReleasedWords;
 
 class SpellingsPropertiesTest {
-  /** Where "55r16" is also read as "55 r16". */
-  private static final Pattern INNER_MODEL = Pattern.compile("(\\p{Nd})(?=[a-wyz]\\p{Nd})");
+  private static final String METRES = "(?:[mcd]?m|mtr?|мм|см|м)";
+  private static final String LENGTH = "(?:" + METRES + "|km|in|ft|yd)";
+  private static final String ENDS = "(?![^ \\d])";
 
-  /** Where "90 x200" and "45r17,91w" have readings with yet other gaps. */
-  private static final Pattern SIZE = Pattern.compile(" x\\d|[a-z]\\d++,");
+  /** The whole of a number with a decimal comma, which is no memory size after a model. */
+  private static final String DECIMAL =
+      "(?![1-9][\\d.]*+,(?:16|32|64)gb)(?:(?:\\d++|\\d{1,3}(?:\\.\\d{3})++),\\d\\d?|0,\\d++)"
+          + "(?![\\p{Nd}.,])";
 
-  /** The only gaps in which those readings may differ. */
-  private static final Pattern GAP_AT_DIGIT = Pattern.compile("(\\p{Nd})[ ,]|[ ,](?=\\p{Nd})");
+  /** The letter of "h1,80m", in which "80 m" must not be found. */
+  private static final Pattern SIDE =
+      Pattern.compile("(?<![^ ])[a-z](?=%s ?%s%s)".formatted(DECIMAL, METRES, ENDS));
+
+  /** Each ends where one more reading has a gap that the readings before it lack. */
+  private static final List<List<String>> GAPS =
+      List.of(
+          // "55r16" is also "55 r16".
+          List.of("\\p{Nd}(?=[a-wyz](?!\\d*+,)\\p{Nd})"),
+          // So is "45zr17,91w", but not "3g1,5" or "3b12,5cm".
+          List.of(
+              "\\p{Nd}(?=[a-z]?[a-wyz](?=\\d++,)(?!(?=\\d,)%1$s|%1$s ?%2$s%3$s))"
+                  .formatted(DECIMAL, METRES, ENDS)),
+          // "90 x200" is also "90 x 200", and "h1,80m" is also "h 1,80m".
+          List.of(
+              "\\p{Nd}(?: ?%s|[whlbt])? x(?=\\d)".formatted(LENGTH),
+              "(?<![^ ])[a-z](?=%s ?%s%s)".formatted(DECIMAL, LENGTH, ENDS)));
 
   /** So a subscription stored by the release finds all that it found, and a retry is known. */
   @Property(tries = 20_000)
@@ -36,7 +56,7 @@ class SpellingsPropertiesTest {
 
   @Property(tries = 20_000)
   void aKeywordOldOrNewFindsAllThatTheReleaseFound(
-      @ForAll("pieces") List<String> pieces,
+      @ForAll("piecesOrSizes") List<String> pieces,
       @ForAll @IntRange(max = 30) int from,
       @ForAll @IntRange(min = 1, max = 30) int count) {
     String text = String.join("", pieces);
@@ -49,26 +69,42 @@ class SpellingsPropertiesTest {
 
   /** The stretches stand for the whole field in its plain spelling, and add nothing to it. */
   @Property(tries = 5_000)
-  void stretchesHoldEveryShortRunOfThePlainSpelling(@ForAll("pieces") List<String> pieces) {
+  void stretchesHoldEveryShortRunOfThePlainSpelling(@ForAll("piecesOrSizes") List<String> pieces) {
     // Without joints, there is no closed-up spelling.
     String typed = Words.of(String.join("", pieces)).replace(" ", " / ");
     String plain = Stored.keywords(typed).lines().findFirst().orElse("");
     String post = Stored.post(typed);
     List<String> words = plain.isEmpty() ? List.of() : List.of(plain.split(" "));
+    String asTyped = Words.of(typed);
+    List<Integer> sides =
+        SIDE.matcher(asTyped)
+            .results()
+            .map(side -> PlainSpelling.of(asTyped.substring(0, side.end())).split(" ").length - 1)
+            .toList();
     for (int from = 0; from < words.size(); from++) {
+      if (sides.contains(from - 1) && !words.get(from - 1).contains(",")) {
+        continue;
+      }
       int to = Math.min(words.size(), from + Stretches.LEAST_WORDS + 1);
       assertThat(Stored.mentions(post, String.join(" ", words.subList(from, to)))).isTrue();
     }
-    String parted = PlainSpelling.of(INNER_MODEL.matcher(Words.of(typed)).replaceAll("$1 "));
-    boolean hasSize = SIZE.matcher(Words.of(typed)).find();
-    String closed = GAP_AT_DIGIT.matcher(plain).replaceAll("$1");
-    assertThat(post.lines().skip(1).filter(field -> !field.endsWith("!")))
-        .allMatch(
-            stretch ->
-                Stored.mentions(plain, stretch)
-                    || Stored.mentions(parted, stretch)
-                    || (hasSize
-                        && closed.contains(GAP_AT_DIGIT.matcher(stretch).replaceAll("$1"))));
+    List<String> readings = readings(asTyped);
+    assertThat(post.lines().skip(1).filter(field -> !field.matches("[\\d,]++!")))
+        .allMatch(stretch -> readings.stream().anyMatch(one -> Stored.mentions(one, stretch)));
+  }
+
+  private static List<String> readings(String words) {
+    List<String> readings = new ArrayList<>(List.of(PlainSpelling.of(words)));
+    var gaps = new TreeSet<Integer>();
+    for (List<String> patterns : GAPS) {
+      for (String pattern : patterns) {
+        Pattern.compile(pattern).matcher(words).results().forEach(gap -> gaps.add(gap.end()));
+      }
+      var parted = new StringBuilder(words);
+      gaps.descendingSet().forEach(gap -> parted.insert(gap.intValue(), ' '));
+      readings.add(PlainSpelling.of(parted.toString()));
+    }
+    return readings;
   }
 
   @Property(tries = 5_000)
@@ -84,7 +120,13 @@ class SpellingsPropertiesTest {
 
   @Provide
   Arbitrary<String> text() {
-    return pieces().map(parts -> String.join("", parts));
+    return piecesOrSizes().map(parts -> String.join("", parts));
+  }
+
+  @Provide
+  Arbitrary<List<String>> piecesOrSizes() {
+    String sizes = " x| x|x| | |r|zr|h|m|cm|in|gb|0|2|17|64|2,5|17,91|,|.|٢|”|″";
+    return Arbitraries.oneOf(pieces(), Arbitraries.of(sizes.split("\\|")).list().ofMaxSize(20));
   }
 
   @Provide

@@ -76,6 +76,8 @@ class SpellingsTest {
           pixel8 pro xl 128gb bay blue | Pixel8 Pro XL 128 GB Bay Blue
           r17                   | 225/45R17,91W
           zr17                  | 225/45ZR17,91W
+          r16                   | 205/55R16,16 Zoll
+          2,5 zoll              | 2 x2,5 Zoll
           91w                   | 225/45R17,91W
           225/45r17,91w         | 225/45 R17 91W
           r17 91w runflat       | 225/45R17 91W Run-Flat
@@ -137,7 +139,16 @@ class SpellingsTest {
           x4          | Rug 2m x 4m
           x4          | Rug 2 m x 4 m
           x4          | Plank 2" x 4"
+          x4          | Plank 2” x 4”
+          x4          | Plank 2 in. x 4 in.
+          x4          | Plank 2ft x 4in
+          x4          | Ковёр 2м x 4м
+          x40         | Foil 2m x 40cm x 1mm
+          x5          | 30L x 5H
+          x3          | 2.5W x 3H
+          5           | Plank 2" x 2,5"
           x4          | ٢ x ٤
+          x4          | ٢m x ٤m
           x5 m        | Rug 3m x 5m
           5 m         | Rug 2m x 2,5m
           5 m         | Rug 2m x2,5m
@@ -165,19 +176,35 @@ class SpellingsTest {
     assertThat(Stored.mentions(Stored.post("2m x4m"), Stored.keywords("x4"))).isFalse();
   }
 
-  @Test
-  void aModelIsFoundAfterAnEnginesSize() {
-    assertThat(Stored.mentions(Stored.post("BMW 2.0T X 3"), Stored.keywords("x3"))).isTrue();
-    assertThat(Stored.mentions(Stored.post("BMW 3,0L X 5"), Stored.keywords("x5"))).isTrue();
-    assertThat(Stored.mentions(Stored.post("30L x 5H"), Stored.keywords("x5"))).isFalse();
-  }
-
-  @Test
-  @KnownBug("a model that is typed with a space is taken for part of a size if it stands like one")
-  void aModelWithASpaceIsFoundAfterALength() {
-    assertThat(Stored.mentions(Stored.post("14 inch X 1 Carbon"), Stored.keywords("x1"))).isTrue();
-    assertThat(Stored.mentions(Stored.post("Bj. 2019. X 6"), Stored.keywords("x6"))).isTrue();
-    assertThat(Stored.mentions(Stored.post("S 9,2 Jahre"), Stored.keywords("2 jahre"))).isTrue();
+  /** The middle column is how 8cd0e2e stored the keyword. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          x3        | x3        | BMW 2.0T X 3
+          x5        | x5        | BMW 3,0L X 5
+          x5m       | x5 m      | BMW 3L X 5 M
+          x5m       | x5 m      | 20 Zoll X 5 M Felgen
+          x5        | x5        | 80000 km X 5 M
+          x1 carbon | x1 carbon | Lenovo 14 inch X 1 Carbon
+          x1        | x1        | Lenovo 14" X 1 Carbon
+          x1        | x1        | 14 inch X 1 in black
+          x6        | x6        | Bj. 2019. X 6
+          x6        | x6        | 2019 – X 6
+          x5        | x5        | ٢٠١٩,X 5
+          x5        | x5        | 2019 X5,20 Zoll
+          x2,5m     | x2 5 m    | Rug 2m x2,5m
+          2 jahre   | 2 jahre   | Galaxy S 9,2 Jahre alt
+          19 zoll   | 19 zoll   | Audi A4,19 Zoll
+          2 in box  | 2 in box  | S21,2 in box
+          1,5٢12,5  | 1 5212 5  | s 1,5٢12,5
+          1,5٢12,5m | 1 5212 5 m | 2m x 1,5٢12,5m
+          """)
+  void whatOnlyLooksLikeASizeIsFound(String keyword, String stored, String text) {
+    assertThat(Stored.mentions(Stored.post(text), Stored.keywords(keyword))).isTrue();
+    assertThat(Stored.mentions(Stored.post(text), stored)).isTrue();
   }
 
   @Test
