@@ -25,3 +25,9 @@ name, so a line whose two cells for the location hold the same word is now a row
 before the parser sees it, with no state and no effect on a valid file. It leaves a line alone if any cell ends in a quote, since `"27" wide, black"` comes from a program that
 quotes and does not escape. The parser's own `trailingData` would drop the quotes from the text. Test: `aValueMayBeginWithQuotedWordsInATableWithoutQuoting`. The case `"27" screen` of
 `aStrayQuoteNamesTheLineWhereItsRowBegins` asked for the bug, and gave way to two that are still broken.
+
+## A quote that is never closed
+
+This still ends the import, with the line and the cure, and `--resume` goes on once it is mended. Going on from the next line was weighed and not built. The same bytes are a file
+that was cut inside a quoted text, whose lines would then be stored as rows, such as `38,40,42` in a list of sizes. And if a later value has a quote, nothing says which of
+the two is the stray one. A post cannot be withdrawn, so the refusal stays.

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.cli.user.Header.Line;
 
 /**
@@ -49,7 +50,7 @@ final class CsvRows implements Rows {
           table.release();
         }
       }
-      table.release();
+      table.end();
     } catch (UncheckedIOException e) {
       if (e.getCause() instanceof CSVException) {
         table.endBefore(line);
@@ -79,6 +80,11 @@ final class CsvRows implements Rows {
     /** Whether the last line that was taken for a row by itself had all its cells. */
     private boolean followsWholeRow;
 
+    private RowCount count = new RowCount();
+
+    /** A line that gives the number of rows. It is a footer if the table ends with it. */
+    private @Nullable Line footer;
+
     Table(Header header, Sink sink) throws IOException {
       this.sink = sink;
       delimiter = header.format().getDelimiterString();
@@ -100,9 +106,38 @@ final class CsvRows implements Rows {
       if (line.isBlank()) {
         return;
       }
+      if (footer != null && isHeader(line)) {
+        end();
+      }
+      takeFooterAsRow();
+      if (!isCut && count.isGivenBy(line)) {
+        footer = line;
+      } else {
+        takeRow(line, isCut);
+      }
+    }
+
+    void end() throws IOException, InterruptedException {
+      release();
+      if (footer != null) {
+        columns.note("line " + footer.number() + " is taken for a footer, and skipped");
+        footer = null;
+      }
+    }
+
+    private void takeFooterAsRow() throws IOException, InterruptedException {
+      Line line = footer;
+      footer = null;
+      if (line != null) {
+        takeRow(line, false);
+      }
+    }
+
+    private void takeRow(Line line, boolean isCut) throws IOException, InterruptedException {
       int cells = line.cells().size();
       boolean isPlaced = degreesIn(line) == 2;
       hasRows |= isPlaced;
+      count.add(isPlaced);
       boolean goesOn = mayGoOnIn(line);
       if (!goesOn) {
         release();
@@ -170,11 +205,12 @@ final class CsvRows implements Rows {
     }
 
     boolean holdsWholeRow() {
-      return waiting.size() == 1 && waiting.getFirst().cells().size() == width();
+      return footer == null && waiting.size() == 1 && waiting.getFirst().cells().size() == width();
     }
 
     /** Gives every line above one that ends the import its outcome. */
     void endBefore(long unread) throws IOException, InterruptedException {
+      takeFooterAsRow();
       if (waiting.size() == 1 && !holdsWholeRow()) {
         sink.reject(
             waiting.removeFirst().number(),
@@ -233,8 +269,9 @@ final class CsvRows implements Rows {
         return false;
       }
       List<String> names = Header.names(line.cells());
-      if (columns.hasPlace(names) && degreesIn(line) == 0) {
+      if (isHeader(line)) {
         release();
+        count = new RowCount();
         layout = columns.ofTable(line.number(), names);
         return true;
       }
@@ -268,6 +305,10 @@ final class CsvRows implements Rows {
                 .formatted(line.number()));
       }
       return false;
+    }
+
+    private boolean isHeader(Line line) {
+      return degreesIn(line) == 0 && columns.hasPlace(Header.names(line.cells()));
     }
 
     /** What the cells for the location hold, unless one has degrees. */

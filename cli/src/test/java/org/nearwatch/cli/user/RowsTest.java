@@ -249,6 +249,54 @@ class RowsTest {
     assertThat(read(WriteKind.POST, file)).hasSize(2).last(STRING).startsWith("3 {'lat':1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(2 rows)\n",
+        "(2 Zeilen)",
+        "\r\n(2 rows affected)\r\n\r\n",
+        "\n2 rows selected.\n",
+        "  2 record(s) selected.\n",
+        "2 rows in set (0.00 sec)\n",
+        "Total: 2\n"
+      })
+  void aFooterThatCountsTheRowsIsSkipped(String footer) throws Exception {
+    String table = "lat,lon,text\n1,2,a\n3,4,b\n";
+    assertThat(read(WriteKind.POST, table + footer)).isEqualTo(read(WriteKind.POST, table));
+    var pipe = new ByteArrayInputStream((table + footer + "\n").getBytes(UTF_8));
+    assertThat(read(WriteKind.POST, pipe, true)).isEqualTo(read(WriteKind.POST, table));
+  }
+
+  @Test
+  void eachTableHasItsOwnFooterWhichCountsBadAndCutRowsToo() throws Exception {
+    String first = "text|lat|lon\na|1|2\n(1 row)\n";
+    String second = "lat|lon|text\n||b\n1|2|Oak\ndesk\n3|4|c\n(3 rows)\n";
+    assertThat(read(WriteKind.POST, first + second))
+        .hasSize(5)
+        .filteredOn(row -> row.contains("'lat':"))
+        .containsExactly("2 {'lat':1,'lon':2,'text':'a'}", "8 {'lat':3,'lon':4,'text':'c'}");
+  }
+
+  @Test
+  void aCountAboveALineThatCannotBeReadIsNoFooter() {
+    List<Long> rejected = new ArrayList<>();
+    var bytes = new ByteArrayInputStream("lat,lon,text\n1,2,a\n(1 row)\n\"b\n".getBytes(UTF_8));
+    var columns = new Columns(WriteKind.POST, List.of(), new PrintWriter(Writer.nullWriter()));
+    var sink =
+        new Rows.Sink() {
+          @Override
+          public void accept(Rows.Row row) {}
+
+          @Override
+          public void reject(long line, String cause) {
+            rejected.add(line);
+          }
+        };
+    assertThatThrownBy(() -> Rows.in(bytes, false, columns).readInto(sink))
+        .hasMessageStartingWith("line 4: a quote");
+    assertThat(rejected).containsExactly(2L, 3L);
+  }
+
   /** The same bytes are also one row whose price has a line break in it. */
   @Test
   void aShortRowAboveASubtotalIsRejectedWithBothCuresAndReadOnceThatIsDeleted() throws Exception {
@@ -284,6 +332,10 @@ class RowsTest {
         "lat,lon,text\n1,2,Oak\ndesk\n5,6,Vase\n",
         "lat,lon,text\n1,2,Oak\r\n\r\ndesk, oiled\r\ncheap\n5,6,Vase\n",
         "lat,lon,text\n5,6,Vase\n1,2,Call\n0301234",
+        "lat,lon,text\n5,6,Vase\n1,2,Cinema seats\n(3 rows)\n",
+        "lat,lon,text\n5,6,Vase\n1,2,Sofa\n(2 seats)\n",
+        "lat,lon,text\n1,2,Cinema seats\n(1 row)\n5,6,Vase\n",
+        "lat,lon,text\n5,6,Vase\n1,2,Cinema seats\n(2 rows)\nin red\n",
         "lat,lon,text,address\n1,2,Desk,Main Street\nBerlin\n5,6,Vase,\n",
         "text,lat,lon\nOak\ndesk,1,2\nVase,5,6\n",
         "text,lat,lon\nVase,5,6\nOak, oiled\n\nwide\ndesk,1,2\n",
