@@ -1,5 +1,6 @@
 package org.nearwatch.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Nearwatch;
 import org.nearwatch.client.NearwatchException;
@@ -26,6 +28,8 @@ import org.nearwatch.runtime.Durably;
 final class Machine {
   /** Longer than an ordinary start, which should print no complaint. */
   private static final Duration COMPLAIN_AFTER = Duration.ofSeconds(30);
+
+  private static final Pattern MANIFEST = Pattern.compile("\"gateways\"\\s*:");
 
   /** The content of {@code cluster.json}. */
   record Manifest(List<String> gateways, List<NodeProcesses.Listing> nodes) {}
@@ -91,9 +95,19 @@ final class Machine {
     NodeProcesses processes = new NodeProcesses(dir, description, keys);
     Runtime.getRuntime().addShutdownHook(new Thread(processes::stop));
     processes.start(nodes);
-    ClusterFile.writeJson(
-        dir.resolve("cluster.json"), new Manifest(urls(cluster, keys), processes.listings()));
+    list(dir, new Manifest(urls(cluster, keys), processes.listings()));
     return processes;
+  }
+
+  /** Operators give their cluster files the same name, so it replaces only a list of its own. */
+  static void list(Path dir, Manifest manifest) throws IOException {
+    Path file = dir.resolve("cluster.json");
+    String old = Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
+    if (old.isBlank() || MANIFEST.matcher(old).find()) {
+      ClusterFile.writeJson(file, manifest);
+    } else {
+      System.err.println(file + " is left as it is, so the nodes' processes are not listed there.");
+    }
   }
 
   private static List<String> urls(ClusterSpec cluster, @Nullable Path keys) {
