@@ -31,3 +31,10 @@ quotes and does not escape. The parser's own `trailingData` would drop the quote
 This still ends the import, with the line and the cure, and `--resume` goes on once it is mended. Going on from the next line was weighed and not built. The same bytes are a file
 that was cut inside a quoted text, whose lines would then be stored as rows, such as `38,40,42` in a list of sizes. And if a later value has a quote, nothing says which of
 the two is the stray one. A post cannot be withdrawn, so the refusal stays.
+
+## Quoted words beside inches
+
+**Found by** a model testing the clients. `"Like new" TV` ended the import if a value of its line ended in inches, as `32"` does, since any cell that ended in a quote made the line count as quoted.
+
+**Fix.** A quote after a digit does not count, if the quoted part reads as words: it ends in no digit or space, and a space follows. So `"27" wide, 12"` is still refused, as it may be one
+value, and would be cut at its comma. Test: `RowsTest.quotedWordsMayStandBesideInches`, which failed first.

@@ -14,6 +14,14 @@ final class TableText extends Reader {
   /** As in {@code "Like new" sofa}. A table with quoting has that nowhere, in or out of quotes. */
   private static final Pattern QUOTE_IS_TEXT = Pattern.compile("(?s)\"[^\"]++\"[^\"].*");
 
+  /**
+   * Beside inches, the quoted part must read as words: {@code "27" wide, 12"} may be one value of a
+   * program that quotes and does not escape.
+   */
+  private static final Pattern QUOTES_WORDS = Pattern.compile("(?s)\"[^\"]++(?<![\\d\\s])\"\\s.*");
+
+  private static final Pattern ENDS_IN_INCHES = Pattern.compile("(?s).*\\d\"");
+
   /** A program that is writing a row goes on sooner, and a live feed's rows are still fresh. */
   private static final Duration PAUSE = Duration.ofMillis(250);
 
@@ -77,13 +85,15 @@ final class TableText extends Reader {
       return text;
     }
     List<String> cells = List.of(text.split(Pattern.quote(delimiter), -1));
+    List<String> values = cells.stream().map(String::strip).toList();
+    Pattern isText =
+        values.stream().anyMatch(ENDS_IN_INCHES.asMatchPredicate()) ? QUOTES_WORDS : QUOTE_IS_TEXT;
     boolean mayBeQuoted =
-        cells.stream()
-            .map(String::strip)
+        values.stream()
             .anyMatch(
-                cell ->
-                    cell.endsWith("\"")
-                        || (cell.startsWith("\"") && !QUOTE_IS_TEXT.matcher(cell).matches()));
+                value ->
+                    (value.endsWith("\"") && !ENDS_IN_INCHES.matcher(value).matches())
+                        || (value.startsWith("\"") && !isText.matcher(value).matches()));
     return mayBeQuoted ? text : cells.stream().map(TableText::quoted).collect(joining(delimiter));
   }
 

@@ -121,7 +121,13 @@ class RowsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"1,2,\"27\" screen\"\n", "1,2,\"27\" wide, black\"\n", "1,2,\"bike\n1,2,lamp\n"})
+      strings = {
+        "1,2,\"27\" screen\"\n",
+        "1,2,\"27\" wide, black\"\n",
+        "1,2,\"bike\n1,2,lamp\n",
+        "1,2,\"27\" wide, 12\"\n",
+        "1,2,\"The \"Best\" TV, 32\"\n"
+      })
   void aStrayQuoteNamesTheLineWhereItsRowBegins(String rest) {
     assertThatThrownBy(() -> read(WriteKind.POST, "Sale\n\nlat,lon,text\n1,2,\"a\nb\"\n" + rest))
         .hasMessageStartingWith("line 6: a quote");
@@ -134,6 +140,17 @@ class RowsTest {
     assertThat(read(WriteKind.POST, table))
         .containsExactly(
             "2 {'lat':1,'lon':2,'text':'\\'Like new\\' sofa'}", "3 {'lat':3,'lon':4,'text':'b'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",", "\t"})
+  void quotedWordsMayStandBesideInches(String delimiter) throws Exception {
+    String rows = "1,2,\"Like new\" TV,32\"\n3,4,\"Like new\" TV 32\"\n5,6,\"TV\n32\"\n";
+    assertThat(read(WriteKind.POST, ("lat,lon,text,size\n" + rows).replace(",", delimiter)))
+        .containsExactly(
+            "2 {'lat':1,'lon':2,'text':'\\'Like new\\' TV','data':{'size':'32\\''}}",
+            "3 {'lat':3,'lon':4,'text':'\\'Like new\\' TV 32\\''}",
+            "4 {'lat':5,'lon':6,'text':'TV\\n32'}");
   }
 
   @Test
