@@ -40,3 +40,19 @@ A turn needs a connection of its own, since only closing it ends a stream, and s
 order. Plain reads in place of streams would save the handshakes, but only move the limit. A cure needs one request for many watches. The client could merge those of one
 tab that have a bearer token, but a public page has a read token for each, and the API takes only one. That is a new call, and was not built. The last test of
 `turns.test.js` shows the delay, and is expected to fail.
+
+## A token server or a dialog held the lanes
+
+**Found by** a model testing the clients in Chromium.
+
+| what happened | cause | now |
+|---|---|---|
+| Two watches whose token server hung stopped all turns | The token was fetched inside the turn | It is fetched before. A 401 ends the turn, and the next begins with a new token. The refusal of a new token is final only within 1 s, since it may expire in the queue |
+| `confirm()` in another window stopped all turns | That window's waiting requests were granted both locks, and its code did not run to free them | A tab that holds no lane after waiting 1 s uses a spare one of its own |
+
+Stealing the lock was not built: it goes to the next in line, who may be the same window again.
+
+**Tests.** `turns.test.js`: "a silent token server…" and "turns go on while another tab…", which failed first. The test of the silent gateway there ran on real time, so that a
+stall of the machine made a sound gateway seem silent too. It now moves a mocked clock, and asks for exactly two tries, where it had allowed nine.
+
+**Cost.** The spare lane takes the connection that is kept for calls, so a call may wait for a turn while other tabs hold both lanes.

@@ -2,10 +2,16 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { delta, event, hanging, scripted } from "./scripted.js";
+import { setImmediate as nextRound } from "node:timers/promises";
+import { answer, delta, event, hanging, scripted } from "./scripted.js";
 
 const LIMIT = { timeout: 60_000 };
 const PROGRESS = event("progress", { position: 5 });
+
+/** Waits without a timer, so it works while the clock stands still. */
+async function until(t, holds) {
+  while (!holds()) await nextRound(undefined, { signal: t.signal });
+}
 
 /** Starts a watch, and waits for this many of its turns. */
 function turns(t, client, id, count, listener = {}) {
@@ -39,9 +45,48 @@ test("watches that wait for a turn do not each try a gateway that is silent", LI
   const isAtFirst = ({ url }) => url.startsWith(requests[0].url.slice(0, 3));
   const serve = (response) => isAtFirst(response.req) || response.write(PROGRESS);
   const { client, requests } = await scripted(t, [serve], { streams: 0, silenceMs: 3000 });
-  await Promise.all(Array.from({ length: 12 }, () => turns(t, client, "s", 1)));
-  const tries = requests.filter(isAtFirst).length;
-  assert.ok(tries < 10, `${tries} tries`);
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let interrupted = 0;
+  const served = Array.from({ length: 12 }, () => turns(t, client, "s", 1, { onInterruption: () => interrupted++ }));
+  await until(t, () => requests.length === 2);
+  t.mock.timers.tick(3000);
+  await until(t, () => interrupted === 12);
+  // The first wait between tries is under 150 ms.
+  t.mock.timers.tick(150);
+  await Promise.all(served);
+  assert.equal(requests.filter(isAtFirst).length, 2);
+});
+
+test("a silent token server keeps no other watch waiting, at first or at a renewal", LIMIT, async (t) => {
+  const script = [hanging(PROGRESS), answer(401), hanging(PROGRESS)];
+  const { client } = await scripted(t, script, { streams: 0, silenceMs: 100_000 });
+  for (const tokens of [["expires"], [], []]) {
+    await new Promise((asked) => {
+      t.after(client.watch("s", {}, { readToken: () => tokens.pop() ?? new Promise(asked) }).close);
+    });
+  }
+  await assert.doesNotReject(turns(t, client, "s", 1));
+});
+
+test("a new token that expires while it waits for its turn is renewed", LIMIT, async (t) => {
+  let now = performance.now();
+  t.mock.method(performance, "now", () => now);
+  const late = (response) => {
+    now += 2000;
+    answer(401)(response);
+  };
+  const { client, requests } = await scripted(t, [late, answer(401)], { streams: 0, silenceMs: 100_000 });
+  await assert.rejects(client.watch("s", {}, { readToken: () => "word" }).done, { status: 401 });
+  assert.equal(requests.length, 2);
+});
+
+test("turns go on while another tab never frees the lanes", LIMIT, async (t) => {
+  const own = Object.getOwnPropertyDescriptor(globalThis, "navigator") ?? { value: undefined, configurable: true };
+  t.after(() => Object.defineProperty(globalThis, "navigator", own));
+  const locks = { request: () => new Promise(() => {}) };
+  Object.defineProperty(globalThis, "navigator", { value: { locks }, configurable: true });
+  const { client } = await scripted(t, [hanging(PROGRESS)], { streams: 0, silenceMs: 100_000 });
+  await assert.doesNotReject(Promise.all(Array.from({ length: 4 }, () => turns(t, client, "s", 1))));
 });
 
 // Each answer takes 200 ms, as a new connection over a link with a round trip of 100 ms does.

@@ -16,6 +16,9 @@ const TURN_PAUSE_MS = 500;
 /** A turn that is held up makes way for the others. */
 const TURN_MS = 2000;
 
+/** The refusal of a new token is final, unless it has waited so long for its turn that it may have expired. */
+const NEW_TOKEN_MS = 1000;
+
 /** A stream of results that outlives its connections. */
 export class ResultStream {
   /** @type {Map<string, readonly Match[]>} */
@@ -36,6 +39,8 @@ export class ResultStream {
   #wake = () => {};
   /** @type {string | undefined} */
   #token;
+  /** The last connection was refused for its token. */
+  #hasExpired = false;
   #upload = new Upload();
   /** The present connection has no slot, so it ends at its first progress. */
   #isTurn = false;
@@ -103,10 +108,20 @@ export class ResultStream {
     const gateway = this.gateways.current;
     const connection = new AbortController();
     this.#connection = connection;
-    const { silenceMs, streams } = this.options;
+    const { readToken, silenceMs, streams } = this.options;
+    const renews = typeof readToken === "function";
+    const fetches = renews && (this.#token === undefined || this.#hasExpired);
+    this.#hasExpired = false;
+    let fetchedAt = Infinity;
     const slot = await takeSlot(this.gateways.urls[gateway], streams);
     this.#isTurn = !slot;
     try {
+      if (this.#closed) return;
+      // Before the turn, so that a slow token server keeps no other watch waiting.
+      if (fetches) {
+        this.#token = await fetchToken(readToken, connection, silenceMs);
+        fetchedAt = performance.now();
+      }
       if (!slot) return yield* this.#turn(gateway);
       const stream = events((inTime) => this.#open(gateway, inTime), connection, this.#pulse, silenceMs, silenceMs);
       for await (const { name, data } of stream) {
@@ -115,6 +130,11 @@ export class ResultStream {
       }
     } catch (cause) {
       if (this.#closed) return;
+      const isNew = fetches && (slot || performance.now() - fetchedAt < NEW_TOKEN_MS);
+      if (renews && !isNew && cause instanceof NearwatchError && cause.status === 401) {
+        this.#hasExpired = true;
+        return;
+      }
       const failure = this.gateways.blame(gateway, cause);
       if (failure.passing) yield () => this.listener.onInterruption?.(failure);
       yield () => this.#patience.waitOut(failure);
@@ -198,7 +218,7 @@ export class ResultStream {
    */
   #open(gateway, inTime) {
     const { signal } = this.#connection;
-    if (this.options.readToken !== undefined) return inTime(this.#openOne(gateway, this.options.readToken));
+    if (this.#token !== undefined) return inTime(this.#openWith(this.#token, gateway));
     const { progressMs, minPosition } = this.#start;
     this.#asked = [...this.live];
     const whole = JSON.stringify({
@@ -213,24 +233,6 @@ export class ResultStream {
       const answer = await inTime(this.gateways.send(gateway, path + query, { method: "POST", body, signal }), waitMs);
       return answer.status === 202 ? new Response(await inTime(answer.text()), { status: 202 }) : answer;
     });
-  }
-
-  /**
-   * @param {number} gateway
-   * @param {ReadToken} readToken
-   */
-  async #openOne(gateway, readToken) {
-    const { signal } = this.#connection;
-    if (this.#token !== undefined) {
-      try {
-        return await this.#openWith(this.#token, gateway);
-      } catch (cause) {
-        if (!(cause instanceof NearwatchError && cause.status === 401)) throw cause;
-        if (typeof readToken === "string") throw cause;
-      }
-    }
-    this.#token = await fetchToken(/** @type {Exclude<ReadToken, string>} */ (readToken), signal);
-    return this.#openWith(this.#token, gateway);
   }
 
   /**
@@ -301,10 +303,14 @@ export class ResultStream {
 /**
  * The user's server may be down for a while, like a gateway. Only a `NearwatchError` can be final.
  * @param {Exclude<ReadToken, string>} source
- * @param {AbortSignal} signal
+ * @param {AbortController} connection
+ * @param {number} limitMs
  * @returns {Promise<string>}
  */
-async function fetchToken(source, signal) {
+async function fetchToken(source, connection, limitMs) {
+  const { signal } = connection;
+  const late = () => connection.abort(new NearwatchError(0, `no read token could be had in ${limitMs} ms`));
+  const timer = setTimeout(late, limitMs);
   const aborted = new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
   try {
     const token = await Promise.race([aborted, Promise.resolve().then(source)]);
@@ -314,6 +320,8 @@ async function fetchToken(source, signal) {
     return token.trim();
   } catch (cause) {
     throw cause instanceof NearwatchError ? cause : new NearwatchError(0, `no read token could be had: ${cause}`);
+  } finally {
+    clearTimeout(timer);
   }
 }
 
