@@ -55,4 +55,5 @@ Stealing the lock was not built: it goes to the next in line, who may be the sam
 **Tests.** `turns.test.js`: "a silent token server…" and "turns go on while another tab…", which failed first. The test of the silent gateway there ran on real time, so that a
 stall of the machine made a sound gateway seem silent too. It now moves a mocked clock, and asks for exactly two tries, where it had allowed nine.
 
-**Cost.** The spare lane takes the connection that is kept for calls, so a call may wait for a turn while other tabs hold both lanes.
+**Cost.** The spare lane takes the connection that is kept for calls, so a call may wait for a turn while other tabs hold both lanes. Beside a dialog, the turns of a tab in the background had their result after 2.6 s in
+one run; the browser slows such a tab's timers, which is the likely reason that it was not 1.5 s.
