@@ -16,7 +16,10 @@ public final class FeedCheck {
   public interface Listener {
     void onCompared(boolean same);
 
-    /** The position is trimmed or leapt over. The feed begins after {@code oldestPosition}. */
+    /**
+     * The position is trimmed, leapt over or in a hole. The feed has nothing up to {@code
+     * oldestPosition}.
+     */
     void onGone(long oldestPosition);
   }
 
@@ -41,6 +44,12 @@ public final class FeedCheck {
               @Override
               public void onTrimmed(long oldestPosition) {
                 listener.onGone(oldestPosition);
+              }
+
+              @Override
+              public void onHole() {
+                close();
+                listener.onGone(0);
               }
             });
   }

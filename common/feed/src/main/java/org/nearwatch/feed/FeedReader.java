@@ -1,7 +1,9 @@
 package org.nearwatch.feed;
 
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
@@ -62,6 +64,9 @@ public final class FeedReader {
      * closed. One that starts after {@code oldestPosition} could be served just now.
      */
     void onTrimmed(long oldestPosition);
+
+    /** Every source has a hole just after the reader's position. The reader goes on asking. */
+    default void onHole() {}
   }
 
   private final Env env;
@@ -70,6 +75,10 @@ public final class FeedReader {
   private final Format service;
   private final Loop.Timer watch;
   private final Dissent dissent = new Dissent();
+
+  /** The sources whose last answer, since the last tick, was of a hole. */
+  private final Set<Address> holed = new HashSet<>();
+
   private List<Address> sources;
   private @Nullable Stream current;
   private @Nullable Stream candidate;
@@ -298,8 +307,12 @@ public final class FeedReader {
         long oldest = in.varlong();
         trimmedTo = trimmedTo < 0 ? oldest : Math.min(trimmedTo, oldest);
       }
+      var _ = reply == Reply.HOLE ? holed.add(address) : holed.remove(address);
       if (reply != Reply.TICKS || (equals(candidate) && askedForNewest && position != NEWEST)) {
         fail(this);
+        if (!closed && current == null && holed.containsAll(sources)) {
+          listener.onHole();
+        }
         return;
       }
       checkTicks(new WireReader(in.array(), in.offset(), in.remaining()));
@@ -311,6 +324,7 @@ public final class FeedReader {
       heardAtMillis = loop.nowMillis();
       failures = 0;
       trimmedTo = -1;
+      holed.clear();
       waiting.addLast(in);
       deliver();
     }

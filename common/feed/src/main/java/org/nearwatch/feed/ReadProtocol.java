@@ -14,13 +14,14 @@ import org.nearwatch.core.wire.Format;
  *   TICKS          one or more ticks
  *   TRIMMED        the oldest position: the log no longer has what was asked for
  *   ELSEWHERE      this source cannot serve it, though another may
+ *   HOLE           this source has a hole there, and has found no sound copy of it
  * </pre>
  */
 public final class ReadProtocol {
-  public static final Format SERVICE = new Format("feed-read", 3);
+  public static final Format SERVICE = new Format("feed-read", 4);
 
   /** The same, with each tick's {@code outline} in its place. */
-  public static final Format OUTLINES = new Format("feed-outline", 1);
+  public static final Format OUTLINES = new Format("feed-outline", 2);
 
   /**
    * For a {@link TickFetcher}. It sends the end of the tick that it wants. The reply repeats that
@@ -34,7 +35,8 @@ public final class ReadProtocol {
   public enum Reply {
     TICKS,
     TRIMMED,
-    ELSEWHERE
+    ELSEWHERE,
+    HOLE
   }
 
   private ReadProtocol() {}

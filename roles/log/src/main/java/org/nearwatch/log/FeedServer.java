@@ -166,7 +166,7 @@ public final class FeedServer {
     private void sendRead(List<Tick> ticks) {
       reading = false;
       if (ticks.isEmpty()) {
-        refuse(Reply.ELSEWHERE);
+        refuse(source.hasHoleAfter(after) ? Reply.HOLE : Reply.ELSEWHERE);
         return;
       }
       int bytes =

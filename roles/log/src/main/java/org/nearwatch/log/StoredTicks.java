@@ -57,6 +57,15 @@ final class StoredTicks implements TickSource {
   }
 
   @Override
+  public boolean hasHoleAfter(long after) {
+    Ledger ledger = keeper.ledger();
+    return ledger != null
+        && holds(after)
+        && after < position()
+        && ledger.ticks().segmentAfter(after).holeAfter(after) != null;
+  }
+
+  @Override
   public void read(long after, int maxBytes, Consumer<List<Tick>> done) {
     Ledger ledger = keeper.ledger();
     if (ledger == null) {

@@ -17,6 +17,11 @@ public interface TickSource {
     return after >= oldestPosition();
   }
 
+  /** Whether the tick after a position that it {@link #holds} is damaged, with no sound copy. */
+  default boolean hasHoleAfter(long after) {
+    return false;
+  }
+
   /**
    * Gives consecutive ticks, from the one that holds the first record past {@code after}, until
    * they pass {@code maxBytes} or end. It may answer at once or later, on the loop. No ticks means
