@@ -181,6 +181,15 @@ public final class Engine {
     return Subscriptions.key(page(record), Arena.at(record));
   }
 
+  /**
+   * Lets the posts and unsubscribes be applied again that follow the last record which it names,
+   * and returns the position of that. Those that it has seen before change nothing.
+   */
+  public long rewind() {
+    lastPosition = Arrays.stream(referencedPositions()).max().orElse(0);
+    return lastPosition;
+  }
+
   /** Snapshots, splits and merges carry these. */
   public Fates fates() {
     return fates;

@@ -1,12 +1,22 @@
 package org.nearwatch.matcher;
 
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Losses;
 import org.nearwatch.feed.FeedCheck;
+import org.nearwatch.matcher.store.BodyStore;
+import org.nearwatch.matcher.store.Checkpoint;
+import org.nearwatch.matcher.store.Claims;
 import org.nearwatch.matcher.store.FeedMark;
+import org.nearwatch.matcher.store.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,8 +25,11 @@ import org.slf4j.LoggerFactory;
  * seen. It is not if two log disks forgot writes at once, or the folder is from a copy of the
  * cluster. The matcher then serves nothing and deletes nothing, since its disk may be the right
  * one.
+ *
+ * <p>The newest checksum that the log can judge speaks for all before it. What the disk has seen
+ * since is judged by a {@link BodyCheck}.
  */
-final class HistoryCheck implements FeedCheck.Listener {
+final class HistoryCheck {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryCheck.class);
 
   /** A log that has the position answers within a reader's round of all its nodes. */
@@ -28,54 +41,104 @@ final class HistoryCheck implements FeedCheck.Listener {
 
   private final Env env;
   private final List<Address> logs;
+  private final BodyStore bodies;
+  private final Supplier<Losses> losses;
   private final Runnable passed;
-  private List<FeedMark.Point> marks;
+  private final long reached;
   private final long askedAtMillis;
+  private final Deque<FeedMark.Point> marks;
   private boolean differs;
 
-  HistoryCheck(Env env, List<Address> logs, List<FeedMark.Point> marks, Runnable passed) {
+  HistoryCheck(
+      Env env, List<Address> logs, Storage storage, Supplier<Losses> losses, Runnable passed) {
     this.env = env;
-    this.marks = marks;
-    this.passed = passed;
-    askedAtMillis = env.loop().nowMillis();
     this.logs = logs;
-    ask();
-  }
-
-  private void ask() {
-    var _ = new FeedCheck(env, logs, marks.getLast().position(), marks.getLast().checksum(), this);
-  }
-
-  @Override
-  public void onCompared(boolean same) {
-    differs = !same;
-    if (differs) {
-      LOG.error(
-          "the log's feed differs from this folder's at position {}", marks.getLast().position());
+    this.losses = losses;
+    this.passed = passed;
+    bodies = storage.bodies();
+    marks = new ArrayDeque<>(storage.feedMark().atStart());
+    reached = reached(storage);
+    askedAtMillis = env.loop().nowMillis();
+    if (!marks.isEmpty() && marks.getLast().position() == reached) {
+      askNext(0);
     } else {
-      passed.run();
+      // A checkpoint of 0.1.0 has no checksum, but the log must at least have come as far.
+      ask(new FeedMark.Point(reached, 0), _ -> askNext(0));
     }
+  }
+
+  /** The last position that a checkpoint or a mark has, or 0 if there is none. */
+  static long reached(Storage storage) {
+    return LongStream.concat(
+            storage.checkpoints().stream().mapToLong(Checkpoint::position),
+            storage.feedMark().atStart().stream().mapToLong(FeedMark.Point::position))
+        .max()
+        .orElse(0);
   }
 
   /**
-   * Trimmed or leapt over. A route will say the same of each checkpoint that this concerns, but an
-   * older one may be from before the leap, and must be checked by its own point.
+   * A point may be trimmed or leapt over. A route will say the same of each checkpoint that this
+   * concerns, but an older one may be from before the leap, and must be checked by its own point.
    */
-  @Override
-  public void onGone(long oldestPosition) {
-    marks = marks.subList(0, marks.size() - 1);
-    if (marks.isEmpty() || marks.getLast().position() < oldestPosition) {
-      passed.run();
-    } else {
-      ask();
+  private void askNext(long oldestPosition) {
+    FeedMark.Point mark = marks.pollLast();
+    if (mark == null || mark.position() < oldestPosition) {
+      checkBodiesAfter(oldestPosition);
+      return;
     }
+    ask(
+        mark,
+        same -> {
+          if (same) {
+            checkBodiesAfter(mark.position());
+          } else {
+            LOG.error("the log's feed differs from this folder's at position {}", mark.position());
+            differs = true;
+          }
+        });
+  }
+
+  private void ask(FeedMark.Point point, BooleanConsumer compared) {
+    FeedCheck.Listener listener =
+        new FeedCheck.Listener() {
+          @Override
+          public void onCompared(boolean same) {
+            compared.accept(same);
+          }
+
+          @Override
+          public void onGone(long oldestPosition) {
+            askNext(oldestPosition);
+          }
+        };
+    var _ = new FeedCheck(env, logs, point.position(), point.checksum(), listener);
+  }
+
+  /** Bodies that are later still are not trusted in any case: see {@link BodyStore}. */
+  private void checkBodiesAfter(long position) {
+    if (position >= reached) {
+      passed.run();
+      return;
+    }
+    new BodyCheck(
+        env,
+        logs,
+        bodies,
+        new Claims.Span(position, reached),
+        losses.get(),
+        same -> {
+          differs = !same;
+          if (same) {
+            passed.run();
+          }
+        });
   }
 
   /**
    * Call it only until the check has passed. The position keeps a shorter log from using it again.
    */
   void report(NodeStatus.Builder status) {
-    status.position(marks.getLast().position());
+    status.position(reached);
     if (differs) {
       status.trouble(Trouble.Harm.LOST, "its folder has seen another feed than the log's" + REMEDY);
     } else if (env.loop().nowMillis() - askedAtMillis > ANSWER_MILLIS) {

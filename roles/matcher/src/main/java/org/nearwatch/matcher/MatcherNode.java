@@ -12,10 +12,11 @@ import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.feed.PlanRelay;
-import org.nearwatch.matcher.store.FeedMark;
+import org.nearwatch.matcher.store.Claims;
 import org.nearwatch.matcher.store.Storage;
 import org.nearwatch.matcher.transfer.TransferServer;
 
@@ -92,13 +93,39 @@ public final class MatcherNode implements Node {
     /** No checkpoint is loaded before the reconciler has a plan. */
     private void onPlan(Plan plan) {
       storage.mark().require(Objects.requireNonNull(plans.cluster()));
-      List<FeedMark.Point> marks = storage.feedMark().atStart();
-      if (marks.isEmpty() || vouched) {
+      vouched = vouched || HistoryCheck.reached(storage) == 0;
+      if (vouched) {
+        if (reconciler.hasPlan()
+            && plan.losses().leaptTo() > reconciler.plan().losses().leaptTo()) {
+          checkBodiesAtLeap(plan.losses());
+        }
         disk.follow(plan);
         reconciler.onPlan(plan);
       } else if (check == null) {
-        check = new HistoryCheck(env, logs, marks, this::onVouched);
+        check = new HistoryCheck(env, logs, storage, () -> plans.plan().losses(), this::onVouched);
       }
+    }
+
+    /** It may have slept while the log used positions again, and its checksums are in the gap. */
+    private void checkBodiesAtLeap(Losses losses) {
+      Claims.Span kept = new Claims.Span(0, losses.gaps().getLast().after());
+      Runnable compare =
+          () ->
+              new BodyCheck(
+                  env,
+                  logs,
+                  storage.bodies(),
+                  kept,
+                  losses,
+                  same -> {
+                    if (!same) {
+                      throw new IllegalStateException(
+                          "the log has lost acknowledged writes, and gave their positions out again"
+                              + " before it was forced on. Start this node again, on an empty"
+                              + " folder if it then serves nothing");
+                    }
+                  });
+      storage.bodies().whenSynced(compare, compare);
     }
 
     private void onVouched() {

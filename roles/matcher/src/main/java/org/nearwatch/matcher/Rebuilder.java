@@ -80,7 +80,10 @@ final class Rebuilder {
     }
   }
 
-  /** Subscriptions from before the origin, with their results as of a position at or after it. */
+  /**
+   * Subscriptions from before the origin, with their results as of a position, or of the origin if
+   * that is later.
+   */
   record Seed(Engine engine, long position) {}
 
   /** Tries to rebuild one of those groups. Ask again for as long as it has no other source. */

@@ -76,7 +76,13 @@ final class Seeds {
       long kept = plan.losses().lastKept(checkpoint.position());
       remnants.read(
           checkpoint,
-          in -> new Rebuilder.Seed(sift(Engine.read(in), kept), kept),
+          in -> {
+            Engine engine = sift(Engine.read(in), kept);
+            // The log may have used positions again before its leap. Only those up to the last
+            // body are known to be this feed's, by a BodyCheck.
+            return new Rebuilder.Seed(
+                engine, kept < checkpoint.position() ? engine.rewind() : kept);
+          },
           seed -> {
             seeds.add(seed);
             next();

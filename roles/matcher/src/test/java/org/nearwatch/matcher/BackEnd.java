@@ -465,6 +465,16 @@ final class BackEnd {
     loaded = wasLoaded;
   }
 
+  void assertExactIfServed(String matcher) {
+    readAll(matcher)
+        .forEach(
+            (key, outcome) -> {
+              if (outcome instanceof ReadOutcome.Found found) {
+                history.assertExact(key, found.position(), found.matches());
+              }
+            });
+  }
+
   ReadOutcome read(SubscriptionKey key) {
     List<ReadOutcome> outcomes = new ArrayList<>();
     gateway.read(key, plan.position(), 5_000_000_000L, outcomes::add);

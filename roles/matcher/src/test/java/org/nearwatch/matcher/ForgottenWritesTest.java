@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.plan.Plan;
@@ -99,18 +100,70 @@ class ForgottenWritesTest {
   }
 
   @Test
-  @KnownBug("a checkpoint of an earlier release holds nothing to compare with the log's feed")
   void aFolderOfAnEarlierReleaseServesNothingOnceItsPositionsAreUsedAgain() throws IOException {
     forget();
-    SimDisk disk = cluster.node("m3").disk();
-    disk.delete("feed-mark");
-    for (String file : cluster.files("m3", "checkpoint")) {
-      makeVersion2(disk, file);
-    }
+    makeOld("m3");
     usePositionsAgain();
     OTHERS.forEach(cluster::start);
     cluster.world.runFor(10_000);
     assertThat(cluster.liveGroups("m3")).isEmpty();
+    assertThat(cluster.status("m3").troubles())
+        .extracting(Trouble::harm)
+        .containsExactly(Trouble.Harm.LOST);
+  }
+
+  @Test
+  void aFolderOfAnEarlierReleaseKeepsTheLogFromUsingItsPositionsAgain() throws IOException {
+    forget();
+    makeOld("m3");
+    OTHERS.forEach(cluster::start);
+    cluster.world.runFor(10_000);
+    assertThat(cluster.takesWrites()).isFalse();
+
+    cluster.leap();
+    cluster.awaitCopies();
+    assertThat(cluster.status("m3").troubles()).isEmpty();
+  }
+
+  @Test
+  void aFolderOfAnEarlierReleaseIsUsedIfTheLogHasItsBodies() throws IOException {
+    cluster.change(new Step.AddCopy(1, "m3", "test"));
+    cluster.awaitCopies();
+    cluster.node("m3").kill();
+    makeOld("m3");
+    cluster.start("m3");
+    cluster.assertExact();
+    assertThat(cluster.figure("m3", "copies_fetched_total")).isZero();
+  }
+
+  @Test
+  @KnownBug("a checkpoint of 0.1.0 that names no forgotten write passes for one of this feed")
+  void aFolderOfAnEarlierReleaseLacksNoPostThoughItKeptNoForgottenWrite() throws IOException {
+    rest();
+    cluster.node("m3").kill();
+    cluster.change(new Step.AddCopy(1, "m3", "test"));
+    Plan survivor = cluster.plan();
+    long kept = cluster.entries();
+    cluster.history.postUnwanted(100);
+    rest();
+    cluster.start("m3");
+    cluster.awaitCopies();
+    OTHERS.forEach(name -> cluster.node(name).kill());
+    cluster.loseAfter(kept, survivor);
+    makeOld("m3");
+    IntStream.range(0, 100).forEach(_ -> cluster.history.post());
+    rest();
+    OTHERS.forEach(cluster::start);
+    cluster.world.runFor(10_000);
+    cluster.assertExactIfServed("m3");
+  }
+
+  private void makeOld(String matcher) throws IOException {
+    SimDisk disk = cluster.node(matcher).disk();
+    disk.delete("feed-mark");
+    for (String file : cluster.files(matcher, "checkpoint")) {
+      makeVersion2(disk, file);
+    }
   }
 
   /** Its head is that of the present version, less the last fields, which are then not read. */

@@ -58,6 +58,13 @@ final class History {
         record, at -> posts.put(at.position(), new Listing(at.position(), lat, lon, word, record)));
   }
 
+  /** Posts that enter no result. */
+  void postUnwanted(int count) {
+    for (int i = 0; i < count; i++) {
+      append(Records.post(0, 0, "unwanted".getBytes(UTF_8), new byte[8]), _ -> {});
+    }
+  }
+
   /** A standing subscription is never ended. */
   void subscribe(boolean stands) {
     subscribe(stands ? standing : passing, 8);

@@ -1,6 +1,7 @@
 package org.nearwatch.matcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,12 +11,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.Remnant;
 import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.ReadOutcome;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** Routers, matchers and a stream, when an operator forces the log on and positions leap. */
@@ -149,30 +150,59 @@ class LeapTest {
   }
 
   @Test
-  @KnownBug("a remnant that is from before positions were used again passes for one of this feed")
+  void aFolderThatKeptAForgottenPostGivesNoRemnantThoughALeapHidesItsMark() {
+    BackEnd cluster = loseHistory(LeapTest::postInVain, again -> post(again, 30));
+    for (String matcher : List.of("m1", "m2")) {
+      assertThat(cluster.status(matcher).remnants()).isEmpty();
+      assertThat(cluster.status(matcher).troubles())
+          .extracting(Trouble::harm)
+          .containsExactly(Trouble.Harm.LOST);
+    }
+  }
+
+  @Test
   void aRescueIsExactThoughTheLogUsedPositionsAgainBeforeItsLeap() {
     BackEnd cluster =
         loseHistory(
             lost -> {
-              long before = lost.history.position();
-              post(lost, 40);
-              LongStream.rangeClosed(before + 1, lost.history.position())
-                  .forEach(lost.history::forget);
+              lost.history.postUnwanted(40);
               lost.world.runFor(3000);
             },
             again -> post(again, 30));
-    cluster.stopWatching();
     rescue(cluster, 1);
     rescue(cluster, 2);
-    cluster.awaitCopies();
-    cluster
-        .readAll("m1")
-        .forEach(
-            (key, outcome) -> {
-              if (outcome instanceof ReadOutcome.Found found) {
-                cluster.history.assertExact(key, found.position(), found.matches());
-              }
-            });
+    cluster.assertExact();
+  }
+
+  @Test
+  void aMatcherThatSleptThroughTheUseOfItsPositionsAndALeapStops() {
+    BackEnd cluster = new BackEnd(6, BackEnd.PATIENT);
+    cluster.setLoaded(false);
+    cluster.world.runFor(3000);
+    Plan survivor = cluster.plan();
+    long kept = cluster.entries();
+    cluster.stopWatching();
+    postInVain(cluster);
+    List.of("r1", "r2", "m2", "m3").forEach(name -> cluster.node(name).kill());
+    cluster.cutFromLog("m1");
+    cluster.loseAfter(kept, survivor);
+    post(cluster, 30);
+    cluster.leap();
+    cluster.world.network().heal();
+
+    assertThatThrownBy(() -> cluster.world.runFor(10_000))
+        .hasStackTraceContaining("has lost acknowledged writes");
+    cluster.node("m1").kill();
+    List.of("r1", "r2", "m1", "m2", "m3").forEach(cluster::start);
+    cluster.assertExact();
+  }
+
+  /** Posts what the log will forget. */
+  private static void postInVain(BackEnd cluster) {
+    long before = cluster.history.position();
+    post(cluster, 40);
+    LongStream.rangeClosed(before + 1, cluster.history.position()).forEach(cluster.history::forget);
+    cluster.world.runFor(3000);
   }
 
   private static void post(BackEnd cluster, int count) {
