@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
@@ -80,7 +81,7 @@ final class Compactor {
       boolean thorough,
       long spreadMillis,
       Runnable ended) {
-    record Survey(Census census, List<PositionList> unread, List<Usage> victims, long freeBytes) {}
+    record Survey(Census census, List<PositionList> missed, List<Usage> victims, long freeBytes) {}
     done = ended;
     hurried = spreadMillis == 0;
     bodies.setSpared(claims);
@@ -94,7 +95,8 @@ final class Compactor {
               Census census = Census.take(segments, checkpoints, claims);
               return new Survey(
                   census,
-                  scrub(census, round),
+                  Stream.concat(absent(census, checkpoints), scrub(census, round).stream())
+                      .toList(),
                   choose(census, claims, leastNeeded, fileBytes),
                   env.disk().freeBytes());
             },
@@ -105,11 +107,15 @@ final class Compactor {
               restMillisAByte =
                   (double) spreadMillis / (double) Math.max(1, neededBytes(survey.victims()));
               bodies.missing().recount();
-              bodies.missing().addAll(survey.census().absent());
-              survey.unread().forEach(bodies.missing()::addAll);
+              survey.missed().forEach(bodies.missing()::addAll);
               rewriteNext();
             },
             this::giveUp);
+  }
+
+  /** A checkpoint's bodies must be in files. Those that a rebuild names may still be in memory. */
+  private static Stream<PositionList> absent(Census census, List<Checkpoint> checkpoints) {
+    return checkpoints.stream().map(each -> each.bodies().within(census.absent()));
   }
 
   /** Verifies the files whose turn it is, and those that have failed a read. */

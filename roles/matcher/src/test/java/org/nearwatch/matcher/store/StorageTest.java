@@ -285,6 +285,18 @@ class StorageTest {
   }
 
   @Test
+  void aBodyThatARebuildNamesIsNotMissedWhileItIsStillInMemory() {
+    put(1, 10);
+    save(1, 10, 3, 11);
+    put(20, 30);
+    Claims rebuild = new Claims(List.of(), new long[] {11, 25});
+    storage.compact(storage.checkpoints(), rebuild, false, 0, () -> {});
+    world.await("the round", 1000, () -> !storage.isCompacting());
+
+    assertThat(storage.bodies().missing().after(0, 10)).containsExactly(11);
+  }
+
+  @Test
   void compactionRemovesRepeats() {
     put(1, 100);
     save(1, 100, range(1, 100));
