@@ -1,9 +1,12 @@
 package org.nearwatch.cli.cluster;
 
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Keeps a node out of another's folder, whose data it would replace with its own. The owner is in
@@ -16,18 +19,19 @@ final class FolderOwner {
 
   /** Marks the folder as this node's, or throws if it is another's. */
   static void claim(Path folder, String node) throws IOException {
-    Path own = folder.resolve(PREFIX + node);
-    if (Files.exists(own)) {
-      return;
-    }
+    // Files.exists would take a disk's error for a no.
+    List<String> owners = new ArrayList<>();
     try (DirectoryStream<Path> marks = Files.newDirectoryStream(folder, PREFIX + "*")) {
-      var found = marks.iterator();
-      if (found.hasNext()) {
-        String owner = found.next().getFileName().toString().substring(PREFIX.length());
-        throw new IOException(
-            "%s holds the data of %s; give %s a --dir of its own".formatted(folder, owner, node));
-      }
+      marks.forEach(mark -> owners.add(mark.getFileName().toString().substring(PREFIX.length())));
+    } catch (DirectoryIteratorException e) {
+      throw e.getCause();
     }
-    Files.createFile(own);
+    if (owners.isEmpty()) {
+      Files.createFile(folder.resolve(PREFIX + node));
+    } else if (!owners.contains(node)) {
+      throw new IOException(
+          "%s holds the data of %s; give %s a --dir of its own"
+              .formatted(folder, owners.getFirst(), node));
+    }
   }
 }

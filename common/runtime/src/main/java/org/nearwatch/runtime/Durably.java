@@ -4,9 +4,11 @@ import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 
 /** Work on files outside a node's {@code Disk} that a power cut must not undo. */
@@ -24,7 +26,14 @@ public final class Durably {
   public static Path createDirectories(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       createDirectories(parent(folder));
-      Files.createDirectories(folder);
+      try {
+        Files.createDirectories(folder);
+      } catch (FileAlreadyExistsException e) {
+        // It says so too of a folder at which the disk fails to look. This names that failure.
+        if (!Files.readAttributes(folder, BasicFileAttributes.class).isDirectory()) {
+          throw e;
+        }
+      }
       sync(parent(folder));
     }
     return folder;
