@@ -252,7 +252,7 @@ final class Rebuilder {
           && batch.kind(record) == Records.UNSUBSCRIBE
           && at < owner.group().bornAt()) {
         SubscriptionKey key = Records.key(batch.array(record), batch.offset(record), at);
-        if (plan.losses().lostAt(key) > at) {
+        if (plan.losses().isLostAfter(key, at)) {
           owner.engine().fates().add(new Fates.Fate(key, at, /* lost= */ false));
         }
       }

@@ -1,9 +1,7 @@
 package org.nearwatch.sim;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,17 +9,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nearwatch.core.cluster.ClusterSpec;
-import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
-import org.nearwatch.core.cluster.PresenceReporter;
-import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
-import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Branch;
-import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
@@ -31,34 +23,14 @@ import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
-import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.log.Samples;
-import org.nearwatch.log.SimLog;
 import org.nearwatch.matcher.HeapShares;
-import org.nearwatch.matcher.MatcherNode;
-import org.nearwatch.planner.PlannerNode;
-import org.nearwatch.router.RouterNode;
 import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
-import org.nearwatch.testkit.SimNode;
-import org.nearwatch.testkit.SimWorld;
 
 /** What a gateway's users get while matchers are dead, empty, full or unknown to it. */
-class MissingHoldersTest {
-  private static final long LIMIT_MILLIS = 60_000;
-  private static final List<String> MATCHERS = List.of("m1", "m2", "m3", "m4");
-  private static final List<Write> SUBSCRIBE =
-      List.of(new Write(Records.subscribe(0, 0, 1, "bike".getBytes(UTF_8), new byte[8]), null));
-
-  private final SimWorld world = new SimWorld(1);
-  private final List<NodeSpec> others = new ArrayList<>();
-  private ClusterSpec cluster;
-  private HeapShares heap = HeapShares.of(2L << 30);
-  private SimLog log;
-  private GatewayNode gateway;
-  private SubscriptionKey first;
-
+class MissingHoldersTest extends FourMatchers {
   @Test
   void aSubscribeJustAfterItsGroupIsLostIsServedOnceThatIsGivenUp() {
     beginWithATrimmedFeed();
@@ -317,8 +289,55 @@ class MissingHoldersTest {
     long kept = post("sofa", 900);
     post("lamp", 900);
     awaitTrimmed(post("lamp", 800));
+    loseALampAndGiveUp();
+
+    assertThat(read(first)).isInstanceOf(ReadOutcome.Found.class);
+    assertThat(read(touched)).isInstanceOf(ReadOutcome.Lost.class);
+    assertThat(matches(spared)).containsExactly(kept);
+    long nearer = post("sofa", 500);
+    world.runFor(1000);
+    assertThat(matches(spared)).containsExactly(nearer);
+  }
+
+  @Test
+  @KnownBug("a result that took in a lost post cannot get back the trimmed one that it dropped")
+  void anOldSubscriptionOutlivesAForcedRecoveryThoughALostPostWasInItsResult() {
+    beginWithATrimmedFeed();
+    SubscriptionKey touched = subscribe("lamp");
+    long kept = post("lamp", 800);
+    awaitTrimmed(kept);
+    loseALampAndGiveUp();
+
+    assertThat(matches(touched)).containsExactly(kept);
+  }
+
+  @Test
+  void anIdThatWasRescuedAndThenUnsubscribedStaysSoThroughASecondLoss() {
+    beginWithATrimmedFeed();
+    loseALampAndGiveUp();
+    assertThat(read(first)).isInstanceOf(ReadOutcome.Found.class);
+    world.runFor(20_000);
+    awaitTrimmed(post("sofa", 900));
+    log.append(List.of(new Write(Records.unsubscribe(first), null)));
+    int group = plan().locate(first).id();
+    wipeHolders();
+    world.runFor(20_000);
+    giveUp();
+    world.await("the loss", LIMIT_MILLIS, () -> plan().locate(first).id() != group);
+
+    assertThat(read(first)).isInstanceOf(ReadOutcome.Gone.class);
+  }
+
+  private List<Long> matches(SubscriptionKey key) {
+    ReadOutcome outcome = read(key);
+    assertThat(outcome).isInstanceOf(ReadOutcome.Found.class);
+    return ((ReadOutcome.Found) outcome).matches().stream().map(Post::position).toList();
+  }
+
+  /** The log is forced on from before a post that all checkpoints have seen. */
+  private void loseALampAndGiveUp() {
     world.runFor(5000);
-    long entries = log.consensus().nextIndex();
+    var entries = log.consensus().image();
     List<SimDisk> old = log.addresses().stream().map(at -> world.node(at).disk().copy()).toList();
     log.append(SUBSCRIBE);
     post("lamp", 700);
@@ -327,122 +346,12 @@ class MissingHoldersTest {
     for (int i = 0; i < old.size(); i++) {
       world.node(log.addresses().get(i)).replaceDisk(old.get(i));
     }
-    log.consensus().loseFrom(entries);
+    log.consensus().goBackTo(entries);
     log.consensus().leap();
     log.specs().forEach(log::start);
     log.awaitReady();
     others.forEach(this::start);
     world.runFor(20_000);
     giveUp();
-
-    assertThat(read(first)).isInstanceOf(ReadOutcome.Found.class);
-    assertThat(read(touched)).isInstanceOf(ReadOutcome.Lost.class);
-    assertThat(((ReadOutcome.Found) read(spared)).matches())
-        .map(Post::position)
-        .containsExactly(kept);
-    long nearer = post("sofa", 500);
-    world.runFor(1000);
-    assertThat(((ReadOutcome.Found) read(spared)).matches())
-        .map(Post::position)
-        .containsExactly(nearer);
-  }
-
-  private void beginWithATrimmedFeed() {
-    begin(Settings.DEFAULTS.with(Setting.CHECKPOINT_MILLIS, 500).with(Setting.RETENTION_BYTES, 0));
-    awaitTrimmed(first.position());
-  }
-
-  private SubscriptionKey subscribe(String word) {
-    byte[] record = Records.subscribe(0, 0, 1, word.getBytes(UTF_8), new byte[8]);
-    return log.append(List.of(new Write(record, null))).getFirst().key();
-  }
-
-  private long post(String word, int latE7) {
-    byte[] record = Records.post(latE7, 0, word.getBytes(UTF_8), new byte[8]);
-    return log.append(List.of(new Write(record, null))).getFirst().position();
-  }
-
-  private void giveUp() {
-    gateway.giveUp(List.of(), (_, _) -> {}, problem -> fail(problem.getMessage()));
-    world.await("the loss", LIMIT_MILLIS, () -> plan().losses().lostAt(first) > 0);
-  }
-
-  private void awaitTrimmed(long position) {
-    for (int i = 0; !isTrimmed(position); i++) {
-      assertThat(i).as("batches until the feed is trimmed").isLessThan(200);
-      log.append(Samples.posts(position + " " + i + " ", 100));
-      world.runFor(500);
-    }
-  }
-
-  private boolean isTrimmed(long position) {
-    return log.specs().stream().allMatch(n -> log.node(n).oldestPosition() > position);
-  }
-
-  private void begin(Settings settings) {
-    add("gateway", Role.GATEWAY);
-    add("router", Role.ROUTER);
-    add("planner", Role.PLANNER);
-    MATCHERS.forEach(name -> add(name, Role.MATCHER));
-    List<NodeSpec> all = new ArrayList<>(SimLog.threeNodes());
-    all.addAll(others);
-    cluster = new ClusterSpec(all, settings);
-    log = new SimLog(world, cluster);
-    others.forEach(this::start);
-    world.runFor(10_000);
-    first = log.append(SUBSCRIBE).getFirst().key();
-    assertThat(read(first)).isInstanceOf(ReadOutcome.Found.class);
-  }
-
-  private void wipeHolders() {
-    for (NodeSpec node : others) {
-      if (holders().contains(node.name())) {
-        machine(node.name()).kill();
-        machine(node.name()).replaceDisk(new SimDisk());
-        start(node);
-      }
-    }
-  }
-
-  private List<String> holders() {
-    return plan().locate(first).matchers();
-  }
-
-  private Plan plan() {
-    return gateway.view().plan();
-  }
-
-  private ReadOutcome read(SubscriptionKey key) {
-    List<ReadOutcome> outcomes = new ArrayList<>();
-    gateway.read(key, key.position(), outcomes::add);
-    world.await("a read", LIMIT_MILLIS, () -> !outcomes.isEmpty());
-    return outcomes.getFirst();
-  }
-
-  private void add(String name, Role role) {
-    others.add(new NodeSpec(name, role, name, address(name), 0));
-  }
-
-  private SimNode machine(String name) {
-    return world.node(address(name));
-  }
-
-  private static Address address(String name) {
-    return new Address(name, 7000);
-  }
-
-  private void start(NodeSpec self) {
-    Env env = machine(self.name()).boot();
-    Node node =
-        switch (self.role()) {
-          case GATEWAY -> {
-            gateway = new GatewayNode(env, cluster, self);
-            yield gateway;
-          }
-          case ROUTER -> new RouterNode(env, cluster, self);
-          case MATCHER -> new MatcherNode(env, cluster, self, heap);
-          default -> new PlannerNode(env, cluster, self);
-        };
-    PresenceReporter.start(env, cluster, self, node);
   }
 }

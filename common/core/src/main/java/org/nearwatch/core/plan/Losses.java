@@ -86,6 +86,12 @@ public record Losses(
     return 0;
   }
 
+  /** Whether a subscription was given up after a position, for the first time or once more. */
+  public boolean isLostAfter(SubscriptionKey key, long position) {
+    return lostAt(key) > position
+        || areas.stream().anyMatch(area -> area.position() > position && area.covers(key));
+  }
+
   /** Whether a restore or a forced recovery has lost the history that had this position. */
   public boolean isLost(long position) {
     return lastKept(position) != position;
