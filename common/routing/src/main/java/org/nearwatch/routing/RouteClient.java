@@ -91,6 +91,11 @@ public final class RouteClient {
   /** Makes this matcher's ranks unlike the others', so that each narrows half its groups. */
   private final long salt;
 
+  /** How many ticks are owed to the routes that stood no further than the front's last start. */
+  private int owedTicks;
+
+  private long owedThroughTick;
+
   private boolean awake;
   private long recordsReceived;
   private long lagMillis;
@@ -241,23 +246,28 @@ public final class RouteClient {
 
   /** Takes one step for the copies that are furthest on, and enough for the others to gain. */
   private void takeSteps() {
+    letOthersGain();
     ClientRoute front = leader(Long.MAX_VALUE, /* front= */ true);
     if (front == null) {
       return;
     }
-    long frontTick = front.tick;
-    int owedTicks = CATCH_UP_PACE * takeStep(front);
+    owedThroughTick = front.tick;
+    owedTicks = CATCH_UP_PACE * takeStep(front);
     // While the foremost copies wait for a tick, the leader is one that replays.
     if (routes.values().stream().allMatch(route -> route.tick <= step.tick())) {
       lagMillis = loop.wallMillis() - step.wallMillis();
       steppedAtMillis = loop.nowMillis();
     }
-    while (owedTicks > 0) {
-      ClientRoute behind = leader(frontTick, /* front= */ false);
-      if (behind == null) {
-        break;
-      }
-      owedTicks -= takeStep(behind);
+    letOthersGain();
+  }
+
+  /**
+   * The debt outlasts a hold, or a matcher that is held after each step would move only its front.
+   */
+  private void letOthersGain() {
+    while (owedTicks > 0 && !listener.isHeld()) {
+      ClientRoute behind = leader(owedThroughTick, /* front= */ false);
+      owedTicks = behind == null ? 0 : owedTicks - takeStep(behind);
     }
   }
 

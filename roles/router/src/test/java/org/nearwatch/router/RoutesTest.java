@@ -94,6 +94,26 @@ class RoutesTest {
     assertThat(cluster.total("route_boxes")).isZero();
   }
 
+  @Test
+  void aCopyThatIsBehindGainsThoughEachStepHoldsItsMatcher() {
+    Matcher matcher = caughtUp(1, 2);
+    matcher.client.close(1);
+    playPosts(100, 0);
+    matcher.heldByEachStep = true;
+    matcher.held = true;
+    matcher.open(1);
+    for (int turn = 0; turn < 50; turn++) {
+      playPosts(10, 0);
+      matcher.held = false;
+      cluster.world.await("a step", 1000, () -> matcher.held);
+    }
+
+    assertThat(matcher.copy(1).tick).isGreaterThan(100);
+    matcher.heldByEachStep = false;
+    matcher.held = false;
+    matcher.awaitExact();
+  }
+
   private void playPosts(int ticks, int latE7) {
     for (int tick = 0; tick < ticks; tick++) {
       writes.post(latE7, 0, "bike");

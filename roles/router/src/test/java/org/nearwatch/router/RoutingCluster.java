@@ -217,6 +217,7 @@ final class RoutingCluster {
     final List<String> events = new ArrayList<>();
     int mostTermsInABatch;
     boolean held;
+    boolean heldByEachStep;
     private final Map<Integer, Copy> copies = new TreeMap<>();
 
     private Matcher(NodeSpec spec) {
@@ -250,6 +251,7 @@ final class RoutingCluster {
 
     @Override
     public void onStep(RouteStep step) {
+      held |= heldByEachStep;
       while (step.nextBatch()) {
         mostTermsInABatch =
             Math.max(mostTermsInABatch, step.batch().firstTerm(step.batch().size()));
