@@ -410,12 +410,14 @@ public final class Storage {
 
   /**
    * The free space in which a copy can be checkpointed with its last bodies, and any file
-   * rewritten.
+   * rewritten. Only the rewriting goes by a file that is larger than new ones are.
    */
   public long workingBytes() {
+    long largest = bodies.segments().stream().mapToLong(Segment::fileBytes).max().orElse(0);
     return checkpoints.values().stream().mapToLong(Checkpoint::fileBytes).max().orElse(0)
-        + BodyStore.FILES_TO_WORK_IN
-            * bodies.segments().stream().mapToLong(Segment::fileBytes).max().orElse(0);
+        + Compactor.FREE_PART * largest
+        + (BodyStore.FILES_TO_WORK_IN - Compactor.FREE_PART)
+            * Math.min(largest, bodies.fileBytes());
   }
 
   public long diskBytes() {

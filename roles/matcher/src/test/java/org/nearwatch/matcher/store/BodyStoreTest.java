@@ -15,7 +15,8 @@ class BodyStoreTest {
   private static final byte[] POST = new byte[16 << 10];
 
   private final SimWorld world = new SimWorld(1);
-  private final BodyStore bodies = open();
+  private final Storage storage = open();
+  private final BodyStore bodies = storage.bodies();
   private long position;
 
   @ParameterizedTest
@@ -41,14 +42,22 @@ class BodyStoreTest {
     assertThat(inMemory() * POST.length).isLessThan(5L * FILE_BYTES / 2);
   }
 
-  private BodyStore open() {
+  @Test
+  void oneOutsizedFileNeedsOnlyTheSpaceToBeRewrittenIn() {
+    put(FILE_BYTES / POST.length + 1);
+    bodies.limitFilesTo(FILE_BYTES / 32);
+
+    assertThat(storage.workingBytes()).isBetween(3L * FILE_BYTES, 7L * FILE_BYTES / 2);
+  }
+
+  private Storage open() {
     var opened = new AtomicReference<Storage>();
     Storage.open(world.node(new Address("matcher", 1)).boot(), opened::set);
     world.await("the disk", 1000, () -> opened.get() != null);
     BodyStore store = opened.get().bodies();
     store.limitFilesTo(FILE_BYTES);
     store.fitFilesTo(1L << 40);
-    return store;
+    return opened.get();
   }
 
   private void put(int count) {
