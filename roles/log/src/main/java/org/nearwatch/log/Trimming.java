@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceBoard;
@@ -20,8 +21,9 @@ final class Trimming {
    * A group with no live copy may have its last state on any disk, at any position, and its recent
    * subscriptions are in the feed alone. So it stops all trimming until it is back or given up.
    *
-   * A holder that is behind a live one is not the last of its kind, since it can fetch the group
-   * again. So the feed is kept for it only while there is room.
+   * A holder that is down or in trouble may never move on, and it can fetch the group again from a
+   * live one. So the feed is kept for it only while there is room. A sound holder is always waited
+   * for: its checkpoint is all that is left if the other machine is lost.
    */
 
   /** A log node's figure of the position through which it has trimmed the feed. */
@@ -63,7 +65,7 @@ final class Trimming {
         }
       }
       if (held) {
-        least = Math.min(least, tight ? neededByBestCopy(group).orElse(needed) : needed);
+        least = Math.min(least, tight ? neededBySoundHolders(group).orElse(needed) : needed);
       } else {
         least = 0;
         lostGroups += plan.origin(group) < oldest ? 1 : 0;
@@ -72,13 +74,20 @@ final class Trimming {
     return least;
   }
 
-  private OptionalLong neededByBestCopy(Group group) {
-    return group.matchers().stream()
-        .map(board::current)
-        .filter(Objects::nonNull)
-        .filter(status -> isLive(status, group.id()))
-        .mapToLong(NodeStatus::durablePosition)
-        .max();
+  /** The best live copy counts even if it is in trouble. Empty if no live copy is up. */
+  private OptionalLong neededBySoundHolders(Group group) {
+    List<NodeStatus> up =
+        group.matchers().stream().map(board::current).filter(Objects::nonNull).toList();
+    OptionalLong best =
+        up.stream()
+            .filter(status -> isLive(status, group.id()))
+            .mapToLong(NodeStatus::durablePosition)
+            .max();
+    LongStream sound =
+        up.stream()
+            .filter(status -> status.troubles().isEmpty())
+            .mapToLong(NodeStatus::durablePosition);
+    return best.isEmpty() ? best : LongStream.concat(best.stream(), sound).min();
   }
 
   /**

@@ -143,6 +143,35 @@ class SalvageTest {
   }
 
   @Test
+  void aSoundMatcherThatIsBehindHoldsTheFeedHoweverTightTheDisks() {
+    cluster.node("m2").kill();
+    long position = cluster.history.position();
+    for (String router : List.of("r1", "r2")) {
+      cluster.world.network().cut(BackEnd.address("m2"), BackEnd.address(router));
+    }
+    cluster.start("m2");
+    cluster.tightenLogDisks();
+    cluster.world.runFor(20_000);
+    assertThat(cluster.isTrimmed(position)).as("the feed is trimmed").isFalse();
+
+    cluster.wipe("m1");
+    cluster.world.network().heal();
+    cluster.assertExact();
+    cluster.awaitTrimmed(position);
+  }
+
+  @Test
+  void aMatcherWhoseDiskTakesNoWritesHoldsTheFeedOnlyWhileThereIsRoom() {
+    cluster.node("m2").disk().setCapacityBytes(0);
+    long position = cluster.history.position();
+    cluster.world.runFor(20_000);
+    assertThat(cluster.isTrimmed(position)).as("the feed is trimmed").isFalse();
+
+    cluster.tightenLogDisks();
+    cluster.awaitTrimmed(position);
+  }
+
+  @Test
   void theLastHolderToDieHoldsTheFeedHoweverTightTheDisks() {
     cluster.node("m2").kill();
     cluster.node("m1").kill();
