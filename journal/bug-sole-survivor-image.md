@@ -14,4 +14,20 @@
 
 **Cost.** With two members, an image that is older than the other's Raft log waits until the operator goes on with `--without` from the other.
 
-**Left.** Such an image starts alone if the only node that answers is empty. That is also how a survivor meets its first replacement.
+## It still started alone beside an outsider
+
+**Found by** a model reading the fix above.
+
+**How it showed.** The survivor and its first replacement took 100 writes. Then the survivor went back to its image, while that replacement was down and the second one started on an empty disk. The image led, and the
+writes were gone for good once the first replacement returned and rejoined. That takes one bad disk, and no more.
+
+**Cause.** The gate did not wait for a node that the best log did not name, if any other node answered. But an answer shows only what that node knows. Nobody joins two members without both knowing, so either vouches for the other.
+An empty, joining or left-behind node knows nothing of who has joined a sole member.
+
+**Fix.** A node whose log is the best and names it alone waits for both others.
+
+**A wrong guess.** It had been left as the price of letting a survivor meet its first replacement. A survivor that runs needs no gate for that.
+
+**Tests.** `ForgetfulDiskTest.norBesideTheSecondReplacementWhileTheFirstIsDown`, which lost the writes before, and `StartGateTest.onlyAnotherMemberCanShow…`.
+
+**Cost.** A survivor that restarts before any replacement has joined waits for both replacements, or for another `--without`. It has the same bytes and hears the same answers as the image.

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -108,7 +109,8 @@ final class StartGate {
 
     List<String> awaited = new ArrayList<>();
     for (NodeSpec other : others) {
-      boolean excused = forced ? gone.contains(other.name()) : wasDropped(other, best, answers);
+      boolean excused =
+          forced ? gone.contains(other.name()) : wasDropped(other, own, best, answers);
       if (!answers.containsKey(other.name()) && !excused) {
         awaited.add(other.name());
       }
@@ -206,10 +208,15 @@ final class StartGate {
     return answer == null || answer.standing().countedEnd().equals(LogPoint.NONE);
   }
 
-  /** A node that an operator has dropped is not awaited, if some other vouches for the members. */
-  private static boolean wasDropped(NodeSpec node, Standing best, Map<String, Answer> answers) {
+  /**
+   * A node that an operator has dropped is not awaited, if some other vouches for the members. None
+   * can for a sole member, which may be an image from before the silent node joined it.
+   */
+  private static boolean wasDropped(
+      NodeSpec node, Standing own, Standing best, Map<String, Answer> answers) {
     return !answers.isEmpty()
         && best.isMember()
+        && !best.members().equals(Collections.singletonList(own.peer()))
         && best.members().stream().noneMatch(peer -> peer.name().equals(node.name()));
   }
 

@@ -120,11 +120,9 @@ class ForgetfulDiskTest {
   @ValueSource(ints = {1, 2})
   void anImageOfASoleSurvivorDoesNotElectItself(int replacements) throws IOException {
     try (RealLog log = new RealLog(root)) {
-      goOnWithAAlone(log);
-      log.stop(A);
-      Path image = log.copyDisk(A);
+      Path image = imageAAlone(log);
       int[] members = IntStream.rangeClosed(A, replacements).toArray();
-      log.start(members);
+      log.start(IntStream.rangeClosed(B, replacements).toArray());
       log.awaitReady(members);
       log.write(100);
       log.stop(members);
@@ -133,6 +131,25 @@ class ForgetfulDiskTest {
 
       log.awaitReady(members);
       log.assertNothingLost(0, members);
+    }
+  }
+
+  @Test
+  void norBesideTheSecondReplacementWhileTheFirstIsDown() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      Path image = imageAAlone(log);
+      log.start(B);
+      log.awaitReady(A, B);
+      log.write(100);
+      log.stop(A, B);
+      log.restore(A, image);
+      log.start(A, C);
+      assertNoWriteIsTaken(log);
+      assertThat(log.figure(A, "raft_starts_total")).isZero();
+
+      log.start(B);
+      log.awaitReady(A, B, C);
+      log.assertNothingLost(0, A, B, C);
     }
   }
 
@@ -155,6 +172,17 @@ class ForgetfulDiskTest {
       log.awaitReady(A, B, C);
       log.assertNothingLost(0, A, B, C);
     }
+  }
+
+  /** Returns an image of A as the only member, and leaves it running so. */
+  private static Path imageAAlone(RealLog log) throws IOException {
+    goOnWithAAlone(log);
+    log.stop(A);
+    Path image = log.copyDisk(A);
+    Files.delete(log.folder(A).resolve("files/raft.order-spent"));
+    log.startWithout(A, Set.of("log-1", "log-2"));
+    log.awaitReady(A);
+    return image;
   }
 
   /** Empties the other two, and returns A's record of the members from before. */

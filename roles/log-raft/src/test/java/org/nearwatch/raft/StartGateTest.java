@@ -50,7 +50,8 @@ class StartGateTest {
   @Test
   void aSoleMemberThatIsBehindNeverStartsAndIsEmptiedOnlyUnderALeader() {
     Standing sole = new Standing(peers.getFirst(), 1, new LogPoint(1, 10), peers.subList(0, 1));
-    assertThat(decide(sole, Set.of(), Standing.EMPTY)).isInstanceOf(StartGate.Resume.class);
+    assertThat(decide(sole, Set.of(), Standing.EMPTY, Standing.EMPTY))
+        .isInstanceOf(StartGate.Resume.class);
     assertThat(decide(sole, Set.of(), member(1, 1, 1, 11), member(2, 1, 1, 12)))
         .isEqualTo(new StartGate.Borrow(nodes.get(2)));
 
@@ -59,6 +60,25 @@ class StartGateTest {
     Answer other = Answer.resting(member(2, 2, 2, 30), LogPoint.NONE, OURS, false);
     assertThat(gate.decide(sole, OURS, Map.of("log-1", leader, "log-2", other), Set.of()))
         .isInstanceOf(StartGate.Rejoin.class);
+  }
+
+  @Test
+  void onlyAnotherMemberCanShowThatASilentNodeHasNotJoined() {
+    Peer joined = Peer.successor(nodes.get(1), peers, 7);
+    Standing sole = new Standing(peers.getFirst(), 9, new LogPoint(9, 10), peers.subList(0, 1));
+    Standing joining = new Standing(joined, 9, new LogPoint(9, 10), sole.members());
+    for (Standing outsider : List.of(Standing.EMPTY, joining, member(1, 1, 1, 8))) {
+      assertThat(decide(sole, Set.of(), outsider))
+          .isEqualTo(new StartGate.Wait("waiting for an answer from log-2"));
+      assertThat(decide(sole, Set.of("log-2"), outsider)).isInstanceOf(StartGate.GoOnAlone.class);
+    }
+
+    List<Peer> two = List.of(peers.getFirst(), joined);
+    Standing own = new Standing(peers.getFirst(), 9, new LogPoint(9, 12), two);
+    assertThat(decide(own, Set.of(), new Standing(joined, 9, new LogPoint(9, 12), two)))
+        .isInstanceOf(StartGate.Resume.class);
+    Standing survivor = new Standing(peers.get(1), 9, new LogPoint(9, 10), peers.subList(1, 2));
+    assertThat(decide(Standing.EMPTY, Set.of(), survivor)).isInstanceOf(StartGate.Rejoin.class);
   }
 
   @Test
