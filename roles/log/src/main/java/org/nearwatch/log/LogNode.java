@@ -145,7 +145,7 @@ public final class LogNode implements Node {
     status.figure("feed_refused_disk_full_total", gatherer.refusedFull());
     status.figure("feed_copies_total", keeper.copies());
     status.figure("feed_damaged_files_total", keeper.damages());
-    status.figure("feed_lost_groups", trimming.lostGroups());
+    status.figure(Trimming.LOST_FIGURE, trimming.lostGroups());
     status.figure("feed_plan_sent_bytes_total", plans.bytesSent());
     status.figure("roster_sent_bytes_total", board.bytesSent());
     keeper.report(status);
@@ -331,7 +331,7 @@ public final class LogNode implements Node {
       long end = space.isShortHere() ? state.position() : position();
       long own =
           trimming.unneededPosition(state.plan(), ledger.ticks().start(), end, space.isTightHere());
-      return isReady() ? own : Math.max(own, trimming.trimmedBy(otherLogs));
+      return isReady() || !space.isTightHere() ? own : Math.max(own, trimming.trimmedBy(otherLogs));
     }
 
     @Override

@@ -29,6 +29,9 @@ final class Trimming {
   /** A log node's figure of the position through which it has trimmed the feed. */
   static final String TRIMMED_FIGURE = "feed_trimmed_position";
 
+  /** Its figure of {@link #lostGroups}. */
+  static final String LOST_FIGURE = "feed_lost_groups";
+
   private final PresenceBoard board;
   private int lostGroups;
 
@@ -91,16 +94,25 @@ final class Trimming {
   }
 
   /**
-   * How far all of these log nodes that are up have trimmed. A node that is catching up goes by
-   * that, since its own plan is old and nobody has vouched for its feed yet.
+   * How far all of these log nodes that are up have trimmed. A node that is catching up and needs
+   * room goes by that, since its own plan is old and nobody has vouched for its feed yet.
    */
   long trimmedBy(List<String> logs) {
     return logs.stream()
         .map(board::current)
         .filter(Objects::nonNull)
-        .mapToLong(status -> status.figures().getOrDefault(TRIMMED_FIGURE, 0.0).longValue())
+        .mapToLong(Trimming::unneededBy)
         .min()
         .orElse(0);
+  }
+
+  /**
+   * What another node has trimmed may be just what a group that was lost since then needs. Only a
+   * log that runs is believed: without one no copy is live, and it may need the room to start.
+   */
+  private static long unneededBy(NodeStatus log) {
+    boolean keeping = log.ready() && log.figures().getOrDefault(LOST_FIGURE, 0.0) > 0;
+    return keeping ? 0 : log.figures().getOrDefault(TRIMMED_FIGURE, 0.0).longValue();
   }
 
   private static boolean isLive(NodeStatus status, int group) {

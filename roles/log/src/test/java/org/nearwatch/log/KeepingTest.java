@@ -264,6 +264,38 @@ class KeepingTest {
     assertThat(log.node(behind).oldestPosition()).isEqualTo(log.node(victim).oldestPosition());
   }
 
+  /** It is the last to have the feed that an old checkpoint of the lost group goes on from. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotWhileAGroupIsLost(boolean tight) {
+    NodeSpec behind = log.specs().stream().filter(node -> !node.equals(victim)).findFirst().get();
+    SimNode slow = world.node(behind.address());
+    log.propose(Samples.firstPlan());
+    write(10_000);
+    slow.kill();
+    durablePosition = 5000;
+    report(
+        Samples.MATCHER, status -> status.durablePosition(durablePosition).liveGroups(liveGroups));
+    write(100);
+    liveGroups = new int[] {1};
+    world.runFor(30_000);
+    assertThat(log.figure(victim, "feed_lost_groups")).isOne();
+
+    if (tight) {
+      slow.disk().setCapacityBytes(2 * slow.disk().usedBytes());
+      log.consensus().holdBack(behind.address());
+      log.start(behind);
+    } else {
+      log.start(behind);
+      log.awaitReady();
+      world.runFor(2000);
+      log.addresses().forEach(log.consensus()::holdBack);
+    }
+    world.runFor(15_000);
+
+    assertThat(log.node(behind).oldestPosition()).isZero();
+  }
+
   @Test
   void rotInAnyFileIsMendedAtStartOrWhenFirstRead() {
     long end = write(4000);
