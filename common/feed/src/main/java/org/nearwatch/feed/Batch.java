@@ -49,7 +49,8 @@ final class Batch {
     return Records.kind(write.record(), 0) == Records.SUBSCRIBE;
   }
 
-  Outcome readOutcome(WireReader in, Write write, boolean resent) {
+  /** {@code seen} is how far the feed was known to go before the request was first sent. */
+  Outcome readOutcome(WireReader in, Write write, boolean resent, long seen) {
     Verdict verdict = in.oneOf(VERDICTS);
     Status status =
         switch (verdict) {
@@ -66,6 +67,11 @@ final class Batch {
     if (resent && (status == Status.CONFLICT || (status == Status.REJECTED && !isPlan))) {
       // Another sending may be on its way still, and would be stored if the key expired or the plan
       // changed first.
+      return new Outcome(Status.UNKNOWN, 0, null);
+    }
+    if (resent && verdict == Verdict.SAME_ATTEMPT && write.isKeyed() && at <= seen) {
+      // A retry has its first try's attempt bits by chance, or the log has lost writes. It is no
+      // proof of either, so it is neither confirmed nor held against the log.
       return new Outcome(Status.UNKNOWN, 0, null);
     }
     if (status == Status.REFUSED && refusal != null) {

@@ -349,7 +349,7 @@ public final class FeedWriter {
     Batch batch = request.batch;
     List<Outcome> outcomes = new ArrayList<>();
     for (Write write : batch.writes.subList(batch.outcomes.size(), request.to)) {
-      outcomes.add(batch.readOutcome(in, write, request.sends > 1));
+      outcomes.add(batch.readOutcome(in, write, request.sends > 1, request.seen));
     }
     take(id);
     arrivals.answered();

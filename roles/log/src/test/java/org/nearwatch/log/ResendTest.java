@@ -70,6 +70,20 @@ class ResendTest {
         .containsExactly(new Outcome(DUPLICATE, 1, null), stored(attempts + 1));
   }
 
+  @Test
+  void oneThatIsResentTooLeavesLaterRetriesDuplicates() {
+    int attempts = 1 << 16;
+    List<Outcome> outcomes = new ArrayList<>();
+    writer.append(posts("p", attempts), outcomes::addAll);
+    world.await("the first tries", 30_000, () -> outcomes.size() == attempts);
+    assertThat(resend(List.of(post("p0")), () -> {})).doesNotContain(stored(1));
+
+    outcomes.clear();
+    writer.append(List.of(post("p0"), post("new")), outcomes::addAll);
+    world.await("the next retry", 5000, () -> !outcomes.isEmpty());
+    assertThat(outcomes).containsExactly(new Outcome(DUPLICATE, 1, null), stored(attempts + 1));
+  }
+
   /** The caller gave up, and stored the write elsewhere, while its first try lay in the writer. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
