@@ -16,3 +16,11 @@ it does if its clock was far enough ahead. The node sees the same in both, so no
 When a node of the higher history returns, the log takes no writes, and the next forced recovery passes it.
 
 **Cost.** Version 7 of the feed's rules.
+
+**A last look.** Three more ways were worked through, and none was built.
+
+| Option | Why it lost |
+|---|---|
+| Refuse a clock that is before the disk's newest file | The earlier leap came after this disk's last write, so a clock between the two passes. And one file with a wrong date would block the last resort for a log that is down |
+| Leap to a random place | Positions would hardly ever be given twice, but would go back half the time, also with a right clock |
+| Record each leap on the other nodes' disks | The case is that none of them runs. One that runs already reports its position |

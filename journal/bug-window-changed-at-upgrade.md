@@ -40,3 +40,14 @@ On real processes, with retries on both sides of a window of 5,000 in the last s
 That now includes a large raise, which used to be refused; only keys up to a tenth past the old window are on the disk, so it does what a small one does. `aChangedWindowMovesNoWriteWhoseKeyWasNotWrittenYet` is expected to fail.
 
 **Cost.** After a raise, the nodes may hold different oldest keys until the window has filled. The audit then has one of them fetch the feed.
+
+## A last look at what is left
+
+| Option | Why it lost |
+|---|---|
+| Refuse a large raise again | The folder is the same as after a raise under 0.1.0. That user changed nothing with the upgrade, and is told to set a window that was not in force, which moves the same positions |
+| Refuse it only if the replay meets such a retry | The same two users meet it, and still neither setting is right for both |
+| Leap if the replay meets one | It hides the moved positions from clients, but the write is still stored twice or not at all, and it would end every stream of a cluster that changed nothing |
+| Ask the other log nodes for their keys | All three stop within the same 100 ms, so it narrows nothing for certain, and it needs a new exchange before the first entry |
+
+Only the operator knows which history it was, and the upgrade's steps say to leave the window alone.

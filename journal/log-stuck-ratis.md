@@ -68,3 +68,6 @@ with a node down, where the watchdog would not act. `Sender` has the other two. 
 
 One node in [the large runs](large-runs.md) had not caught up 34 s after a partition. The race in the sender, which strikes while a node catches up and makes it begin again, was mended only after that run, and would explain it.
 That cannot be shown now, and it has not been seen since.
+
+**Settled.** No case is known in which Ratis stalls and only the watchdog ends it, short of a test that reaches in and removes a sender. The example that was on the list of bugs, a vote that cannot be stored, is fixed and tested. So there is
+no open bug to show with a test: what remains is a safety net, and the manual states its 12 to 20 s.
