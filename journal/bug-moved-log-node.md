@@ -17,3 +17,16 @@ Found by a model testing the operator's procedures.
 **Test.** `ReturnTest.nodesThatHaveAllMovedWithTheirFoldersGoOn`, which keeps the old ports busy.
 
 **Cost.** One more private field of Ratis is used. `log-members` 4.
+
+## A node that had not moved called the wrong port
+
+Found by a model testing the operator's procedures, in a random run.
+
+**How it showed.** Two log nodes moved to other ports, all three started on the new file, and no leader was ever elected. With one moved, the log stopped when the third node died.
+
+**Cause.** A founder that has not moved gives Ratis the founders' addresses from the present file, and Ratis keeps those. `Whereabouts` knew a peer by its id and its stored address together, so it did not redirect
+such a call. The test above moved all three, and a node that has moved gives Ratis no founders.
+
+**Fix.** `Whereabouts` goes by the id alone, and takes the port from what the peer itself has stored.
+
+**Test.** `WhereaboutsTest`.

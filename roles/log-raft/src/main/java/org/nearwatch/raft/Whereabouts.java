@@ -22,8 +22,11 @@ final class Whereabouts {
     return !before.equals(find(peer));
   }
 
+  /** It goes by the id, since Ratis may have a founder's address from a later cluster file. */
   Peer find(Peer peer) {
     Sighting last = byName.get(peer.name());
-    return last != null && last.peer().equals(peer) ? peer.movedTo(last.node()) : peer;
+    return last != null && last.peer().id().equals(peer.id())
+        ? last.peer().movedTo(last.node())
+        : peer;
   }
 }
