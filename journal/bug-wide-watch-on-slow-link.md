@@ -18,6 +18,6 @@ leaves a silent gateway as soon as before, and a reconnect remembers the link. A
 Through a slow proxy to a real cluster, 16,000 ids at 512 kbit/s began after 24 s in JavaScript and 29 s in Java. 45,000 at 256 kbit/s took 193 s, since that proxy
 also delivers the megabyte of each abandoned try.
 
-**Left.** A gateway whose room for pieces is full drops a body that has rested for 5 s, so a crowd of slow uploads can still push each other out.
+A crowd of slow uploads could still [push each other out](bug-slow-uploads-push-each-other-out.md).
 
 **Cost.** A slow link loses the tries that were too short. A wide watch that meets several silent gateways in a row waits 8, 16 and 32 s for them, not 8 s each.

@@ -114,6 +114,12 @@ final class ReadCalls {
         exchange.charge(body.size());
         begin.accept(body);
       }
+      case WatchPieces.PushedOut() -> {
+        exchange.headers.set(WatchPieces.WHOLE_HEADER, "true");
+        exchange.fail(
+            Problem.busy(
+                "other watches needed the room of this one's earlier pieces; begin again"));
+      }
       case WatchPieces.Lacking(List<Integer> indexes) ->
           exchange.answer(
               202, Exchange.JSON, new JsonOut().raw("{\"lacks\":" + indexes + "}\n").toBytes());

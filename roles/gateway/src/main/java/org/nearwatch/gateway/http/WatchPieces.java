@@ -19,6 +19,10 @@ import org.nearwatch.gateway.json.Limits;
  * Puts together the bodies of watches that come in pieces, each short enough for a proxy. Behind a
  * balancer, several gateways gather the same body, and the first that has all of it serves the
  * watch. Safe on any thread.
+ *
+ * <p>So a body that rests may have been finished elsewhere, and is pushed out if another needs its
+ * room. But its next piece may just be slow, and a proxy shows nothing of a piece until it has all.
+ * A sender that comes back is therefore told to begin again, and its body is then <em>spared</em>.
  */
 final class WatchPieces {
   static final int PIECE_BYTES = 1 << 20;
@@ -63,15 +67,35 @@ final class WatchPieces {
 
   record Lacking(List<Integer> indexes) implements State {}
 
-  private record Key(String upload, int count) {}
+  /** The earlier pieces are gone. Unless told, the sender would wait to reach their gateway. */
+  record PushedOut() implements State {}
+
+  private record Key(String upload, int count) {
+    long bytes() {
+      return (long) count * PIECE_BYTES;
+    }
+  }
+
+  private enum Standing {
+    GATHERING,
+    SPARED,
+    PUSHED_OUT,
+    TOLD
+  }
 
   private static final class Upload {
+    /** Empty while it has no room. */
     final List<byte @Nullable []> pieces = new ArrayList<>();
+
+    Standing standing = Standing.GATHERING;
     @Nullable ScheduledFuture<?> expiry;
   }
 
   private final Budget requestBytes;
+
+  /** One that is pushed out has had its room for some seconds, which bounds their number. */
   private final Map<Key, Upload> uploads = new HashMap<>();
+
   private long reserved;
 
   /** Unfinished bodies count against the budget, and leave half of it to other requests. */
@@ -82,44 +106,65 @@ final class WatchPieces {
   /** Throws a problem if there is no room for the body. */
   synchronized State add(Piece piece, byte[] bytes, ScheduledExecutorService timer) {
     var key = new Key(piece.upload(), piece.count());
-    Upload upload = uploads.containsKey(key) ? uploads.get(key) : begin(key);
-    List<byte @Nullable []> pieces = upload.pieces;
-    pieces.set(piece.index(), bytes);
+    Upload upload = uploads.containsKey(key) ? uploads.get(key) : begin(key, new Upload());
     if (upload.expiry != null) {
       upload.expiry.cancel(false);
     }
+    upload.expiry = timer.schedule(() -> drop(key), KEPT_SECONDS, TimeUnit.SECONDS);
+    if (upload.standing == Standing.PUSHED_OUT) {
+      upload.standing = Standing.TOLD;
+      return new PushedOut();
+    } else if (upload.standing == Standing.TOLD) {
+      begin(key, upload).standing = maySpare(key) ? Standing.SPARED : Standing.GATHERING;
+    }
+    List<byte @Nullable []> pieces = upload.pieces;
+    pieces.set(piece.index(), bytes);
     List<Integer> lacking =
         IntStream.range(0, key.count()).filter(i -> pieces.get(i) == null).boxed().toList();
     if (!lacking.isEmpty()) {
-      upload.expiry = timer.schedule(() -> drop(key), KEPT_SECONDS, TimeUnit.SECONDS);
       return new Lacking(lacking);
     }
+    List<byte[]> all = pieces.stream().map(Objects::requireNonNull).toList();
+    var body = new WireWriter(all.stream().mapToInt(each -> each.length).sum());
+    all.forEach(each -> body.raw(each, 0, each.length));
     drop(key);
-    var body = new WireWriter(key.count() * PIECE_BYTES);
-    pieces.stream().filter(Objects::nonNull).forEach(each -> body.raw(each, 0, each.length));
     return new Whole(body);
   }
 
   /** It takes the room for all pieces, or a crowd of halves could leave room for no whole. */
-  private Upload begin(Key key) {
-    long bytes = (long) key.count() * PIECE_BYTES;
-    for (Key other : List.copyOf(uploads.keySet())) {
-      if (reserved + bytes > requestBytes.capacity() / 2 && isIdle(uploads.get(other))) {
-        drop(other);
-      }
-    }
-    if (reserved + bytes > requestBytes.capacity() / 2 || !requestBytes.tryTake(bytes)) {
+  private Upload begin(Key key, Upload upload) {
+    uploads.forEach(
+        (otherKey, other) -> {
+          if (reserved + key.bytes() > room() && givesWay(other)) {
+            release(otherKey, other);
+            other.standing = Standing.PUSHED_OUT;
+          }
+        });
+    if (reserved + key.bytes() > room() || !requestBytes.tryTake(key.bytes())) {
       throw Problem.busy("this gateway holds its limit of watches that are coming in pieces");
     }
-    reserved += bytes;
-    var upload = new Upload();
+    reserved += key.bytes();
     upload.pieces.addAll(Collections.nCopies(key.count(), null));
     uploads.put(key, upload);
     return upload;
   }
 
-  private static boolean isIdle(@Nullable Upload upload) {
-    return upload != null
+  private long room() {
+    return requestBytes.capacity() / 2;
+  }
+
+  /** One always may be. They too may be finished elsewhere, so they leave half of the room. */
+  private boolean maySpare(Key key) {
+    long spared =
+        uploads.entrySet().stream()
+            .filter(each -> each.getValue().standing == Standing.SPARED)
+            .mapToLong(each -> each.getKey().bytes())
+            .sum();
+    return spared == 0 || spared + key.bytes() <= room() / 2;
+  }
+
+  private static boolean givesWay(Upload upload) {
+    return upload.standing == Standing.GATHERING
         && upload.expiry != null
         && upload.expiry.getDelay(TimeUnit.SECONDS) < KEPT_SECONDS - IDLE_SECONDS;
   }
@@ -130,9 +175,15 @@ final class WatchPieces {
       if (upload.expiry != null) {
         upload.expiry.cancel(false);
       }
-      long bytes = (long) key.count() * PIECE_BYTES;
-      reserved -= bytes;
-      requestBytes.give(bytes);
+      release(key, upload);
+    }
+  }
+
+  private void release(Key key, Upload upload) {
+    if (!upload.pieces.isEmpty()) {
+      upload.pieces.clear();
+      reserved -= key.bytes();
+      requestBytes.give(key.bytes());
     }
   }
 }

@@ -5,10 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.gateway.Problem;
 
 class WatchPiecesTest {
   private final Budget budget = new Budget(20 << 20);
@@ -30,6 +36,13 @@ class WatchPiecesTest {
         .asString()
         .isEqualTo("a0a1a2");
     assertThat(budget.used()).isEqualTo(3 << 20);
+  }
+
+  /** A crowd of them waits to be parsed, and each is charged for its size alone. */
+  @Test
+  void aWholeBodyTakesNoMoreMemoryThanItsSize() {
+    add("a", 0, 2);
+    assertThat(((WatchPieces.Whole) add("a", 1, 2)).body().array().length).isEqualTo(4);
   }
 
   @Test
@@ -55,6 +68,62 @@ class WatchPiecesTest {
     add("c", 0, 5);
     assertThat(add("a", 2, 5)).isEqualTo(new WatchPieces.Lacking(List.of(3, 4)));
     assertThat(budget.used()).isEqualTo(10 << 20);
+  }
+
+  @Test
+  void aSenderWhosePiecesWerePushedOutIsToldOnceAndThenSpared() {
+    add("a", 0, 8);
+    pass(6);
+    add("b", 0, 8);
+    assertThat(add("a", 1, 8)).isEqualTo(new WatchPieces.PushedOut());
+    assertThatThrownBy(() -> add("a", 0, 8)).hasMessageContaining("its limit");
+    pass(6);
+    add("a", 0, 8);
+    pass(110);
+    assertThatThrownBy(() -> add("c", 0, 8)).hasMessageContaining("its limit");
+    pass(11);
+    assertThat(budget.used()).isZero();
+  }
+
+  @Test
+  void sparedBodiesThatWereFinishedElsewhereLeaveRoomForANewOne() {
+    List.of("a", "b").forEach(name -> add(name, 0, 5));
+    pass(6);
+    List.of("c", "d").forEach(name -> add(name, 0, 5));
+    pass(6);
+    List.of("a", "b", "a", "b").forEach(name -> add(name, 0, 5));
+    pass(6);
+    assertThat(add("e", 0, 5)).isInstanceOf(WatchPieces.Lacking.class);
+  }
+
+  /** Each piece takes 30 s. There is room for three bodies, and the senders act as clients do. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 6, 10})
+  void aCrowdOfSlowSendersGetsThrough(int senders) {
+    Map<Integer, List<Integer>> fewest = new HashMap<>();
+    List<Integer> all = List.of(0, 1, 2);
+    IntStream.range(0, senders).forEach(sender -> fewest.put(sender, all));
+    for (int second = 0; second < 30 * (3 + 3 * senders); second++) {
+      pass(1);
+      int sender = second % 30 / 3;
+      List<Integer> lacks = fewest.get(sender);
+      if (second % 3 > 0 || lacks == null) {
+        continue;
+      }
+      try {
+        switch (add("s" + sender, lacks.getFirst(), 3)) {
+          case WatchPieces.Whole _ -> fewest.remove(sender);
+          case WatchPieces.PushedOut _ -> fewest.put(sender, all);
+          case WatchPieces.Lacking(List<Integer> now) ->
+              fewest.put(sender, now.size() < lacks.size() ? now : lacks);
+        }
+      } catch (Problem full) {
+        assertThat(full.status()).isEqualTo(429);
+      }
+    }
+    assertThat(fewest).as("those that still lack pieces").isEmpty();
+    pass(121);
+    assertThat(budget.used()).isZero();
   }
 
   private WatchPieces.State add(String name, int index, int count) {
