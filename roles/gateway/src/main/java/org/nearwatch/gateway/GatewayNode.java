@@ -177,7 +177,7 @@ public final class GatewayNode implements Node {
     boolean admits = noRoom == null || noRoom.groups() != null;
     boolean allNew = subscribes == writes.size() && writes.stream().noneMatch(Write::isKeyed);
     // A subscribe that is refused singly loses its place in the order, which a start must not cost.
-    if (noRoom != null && !admits && (allNew || room.isStarting())) {
+    if (noRoom != null && !admits && (allNew || !room.isInformed())) {
       return Problem.busy(noRoom.reason());
     }
     Problem refusal = longPosts.refusal(LongPosts.excessBytes(writes));

@@ -174,8 +174,9 @@ final class RoomGate {
   }
 
   /**
-   * Whether it refuses subscribes only because it has just started. While the nodes that would
-   * inform it are down, it can still take posts, as the other gateways do.
+   * Whether it will be informed in a moment, and so is better left alone. While the nodes that
+   * would inform it are down, it is wanted for requests without subscribes, as the other gateways
+   * are.
    */
   boolean isStarting() {
     return !isInformed() && canHear;
