@@ -40,4 +40,9 @@ public record Outcome(Status status, long position, @Nullable SubscriptionKey ke
   public boolean isInFeed() {
     return status == Status.STORED || status == Status.DUPLICATE;
   }
+
+  /** Later writes must not overtake one that may yet be stored, or that is to be sent again. */
+  public boolean stopsLaterWrites() {
+    return status == Status.UNKNOWN || status == Status.DISK_FULL;
+  }
 }

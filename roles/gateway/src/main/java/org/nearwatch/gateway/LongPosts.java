@@ -192,8 +192,7 @@ final class LongPosts {
     }
     batch.outcomes().addAll(outcomes);
     Outcome last = outcomes.getLast();
-    // The rest must not overtake a write that may yet be stored, or that is to be sent again.
-    if (batch.left() == 0 || last.status() == Status.UNKNOWN || last.status() == Status.DISK_FULL) {
+    if (batch.left() == 0 || last.stopsLaterWrites()) {
       end(batch, last);
     } else {
       waiting.add(batch);

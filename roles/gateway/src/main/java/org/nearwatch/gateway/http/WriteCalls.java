@@ -31,7 +31,8 @@ final class WriteCalls {
   /** An event loop's own tools. A parser holds nothing between lines, so its batches share it. */
   private record Desk(WriteParser parser, byte[] piece) {}
 
-  private static final String IN_DOUBT = "an earlier line is in doubt, so this one was not stored";
+  private static final String STOPPED =
+      "an earlier line must be sent again, so this one was not stored";
 
   private final Shared shared;
   private final FastThreadLocal<Desk> desks;
@@ -168,8 +169,8 @@ final class WriteCalls {
           error(out, problem, false);
         }
       }
-      if (waiting.isEmpty() || outcomes.getLast().status() == Outcome.Status.UNKNOWN) {
-        answer(List.of(), Problem.unavailable(IN_DOUBT));
+      if (waiting.isEmpty() || outcomes.getLast().stopsLaterWrites()) {
+        answer(List.of(), Problem.unavailable(STOPPED));
       } else if (!exchange.isAnswered()) {
         storeRun();
       }

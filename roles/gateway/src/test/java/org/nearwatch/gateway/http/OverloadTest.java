@@ -145,6 +145,23 @@ class OverloadTest {
   }
 
   @Test
+  void aBatchThatSwellsIsSentNoFurtherOnceAFullLogHasRefusedSome() throws Exception {
+    start(TestCluster.ROOMY);
+    cluster.stopClockWhileServerWorks();
+    cluster.fillLogDisks();
+    String line = "{\"op\":\"post\",\"lat\":0,\"lon\":0,\"text\":\"" + "ﷺ".repeat(1900) + "\"}\n";
+
+    var answers = client.post("/v1/batch", line.repeat(60)).lines();
+
+    assertThat(answers)
+        .map(answer -> answer.at("/error/status").asInt())
+        .hasSize(60)
+        .containsOnly(503);
+    assertThat(answers.getFirst().at("/error/detail").asText()).contains("nearly full");
+    assertThat(answers.getLast().at("/error/detail").asText()).contains("an earlier line");
+  }
+
+  @Test
   void aConnectionPastTheLimitIsToldSoAndAnEventSourceToReturn() throws Exception {
     start(new Capacity(1, 1 << 20, 1 << 20));
     String id = client.subscribe("bike", 1);

@@ -28,6 +28,7 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceReporter;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Room;
+import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
@@ -187,6 +188,16 @@ final class TestCluster implements AutoCloseable {
             log.addresses()
                 .forEach(each -> world.network().delayOneWay(each, GATEWAY.address(), millis));
     CompletableFuture.runAsync(delay, tasks::add).join();
+  }
+
+  void fillLogDisks() {
+    long reserve = Settings.DEFAULTS.get(Setting.DISK_RESERVE_BYTES);
+    Runnable fill =
+        () -> {
+          log.addresses().forEach(each -> world.node(each).disk().setCapacityBytes(reserve));
+          world.runFor(2000);
+        };
+    CompletableFuture.runAsync(fill, tasks::add).join();
   }
 
   void setLogPaused(boolean paused) {
