@@ -414,8 +414,10 @@ final class RaftConsensus implements Consensus {
         store.released().index(),
         feed -> {
           byte[] leap = replica.leapEntry();
+          // Forced logs may know nothing of each other. If two meet, the later leap must win.
+          long highestTerm = Math.max(term, replica.leapTarget());
           offLoop(
-              () -> store.goOnAlone(peer, own.end(), feed, term, leap),
+              () -> store.goOnAlone(peer, own.end(), feed, highestTerm, leap),
               () -> offLoop(store::inspect, forced -> start(peer, forced.term(), forced.end())));
         });
   }

@@ -153,6 +153,31 @@ class ForgetfulDiskTest {
     }
   }
 
+  @Test
+  void aSurvivorThatTheOthersHaveGoneOnWithoutSinceRejoinsThem() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      log.start(A, B, C);
+      log.awaitReady(A, B, C);
+      log.stop(A, B, C);
+      log.startWithout(A, Set.of("log-1", "log-2"));
+      log.awaitReady(A);
+      // Twice, so that its log is the newer one by any count but the clock.
+      log.stop(A);
+      goOnAloneAgain(log);
+      log.stop(A);
+      log.wipe(C);
+      log.start(C);
+      log.startWithout(B, Set.of("log-0"));
+      log.awaitReady(B, C);
+      long end = log.write(100);
+
+      log.start(A);
+      log.awaitReady(A, B, C);
+      assertThat(log.figure(B, "raft_starts_total")).isOne();
+      log.assertNothingLost(end - 100, A, B, C);
+    }
+  }
+
   /** As a power cut can leave a folder of 0.1.0, which synced no names in Ratis's folder. */
   @Test
   void aSurvivorThatLostItsLastSegmentAndItsRecordOfTheMembersStillLeadsAlone() throws IOException {
@@ -179,10 +204,14 @@ class ForgetfulDiskTest {
     goOnWithAAlone(log);
     log.stop(A);
     Path image = log.copyDisk(A);
+    goOnAloneAgain(log);
+    return image;
+  }
+
+  private static void goOnAloneAgain(RealLog log) throws IOException {
     Files.delete(log.folder(A).resolve("files/raft.order-spent"));
     log.startWithout(A, Set.of("log-1", "log-2"));
     log.awaitReady(A);
-    return image;
   }
 
   /** Empties the other two, and returns A's record of the members from before. */

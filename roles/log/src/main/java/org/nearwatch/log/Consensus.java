@@ -51,6 +51,9 @@ public interface Consensus {
     /** The entry that must come next when the log is forced on, and entries may have been lost. */
     byte[] leapEntry();
 
+    /** About where that entry would take positions, which puts forced logs in order. */
+    long leapTarget();
+
     /** Whether an operator wants the log node of this name not to lead. */
     boolean isDraining(String node);
 

@@ -301,8 +301,17 @@ public final class LogNode implements Node {
 
     @Override
     public byte[] leapEntry() {
+      return Entry.leap(env.loop().wallMillis(), rules, seenPosition());
+    }
+
+    @Override
+    public long leapTarget() {
+      return Leaps.targetPast(seenPosition(), appliedPosition(), env.loop().wallMillis());
+    }
+
+    private long seenPosition() {
       NodeStatus furthest = board.furthest();
-      return Entry.leap(env.loop().wallMillis(), rules, furthest == null ? 0 : furthest.position());
+      return furthest == null ? 0 : furthest.position();
     }
 
     @Override
