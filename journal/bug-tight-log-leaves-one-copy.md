@@ -23,3 +23,4 @@ default of 1 GiB it takes a feed of some 12 MB a second, so that one period of c
 **Cost.** Log disks that cannot hold the feed since the slowest sound matcher's checkpoints now refuse writes until it has made new ones.
 
 **Left.** If one holder is down or in trouble while the log is tight, and the other's disk is lost before a repair has ended, the group is lost. That is two machines at once.
+`SalvageTest.aMatcherThatWasDownBesideATightLogSavesTheGroupsOfALostOne` shows it, and is expected to fail.

@@ -9,6 +9,7 @@ import org.nearwatch.core.cluster.Remnant;
 import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** What some disk still has should be served, when the feed can no longer rebuild a group. */
@@ -169,6 +170,18 @@ class SalvageTest {
 
     cluster.tightenLogDisks();
     cluster.awaitTrimmed(position);
+  }
+
+  @Test
+  @KnownBug("a tight log leaves a group on one disk while its other holder is down")
+  void aMatcherThatWasDownBesideATightLogSavesTheGroupsOfALostOne() {
+    cluster.node("m2").kill();
+    cluster.tightenLogDisks();
+    cluster.world.runFor(20_000);
+
+    cluster.wipe("m1");
+    cluster.start("m2");
+    cluster.assertExact();
   }
 
   @Test
