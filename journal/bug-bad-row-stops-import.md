@@ -38,3 +38,10 @@ the two is the stray one. A post cannot be withdrawn, so the refusal stays.
 
 **Fix.** A quote after a digit does not count, if the quoted part reads as words: it ends in no digit or space, and a space follows. So `"27" wide, 12"` is still refused, as it may be one
 value, and would be cut at its comma. Test: `RowsTest.quotedWordsMayStandBesideInches`, which failed first.
+
+## Two different words for no location
+
+**Found by** a model testing the clients. `unknown,n/a,desk,City` under `lat,lon,text,city` ended the import, since it has the shape of the header `x,y,name,city`.
+
+**Fix.** A line is a row if both cells for the location hold a usual word for a missing value. Other words still end the import: a header that is taken for a row would put the rows
+below it in wrong places. Test: one more case of `RowsTest.aRowWithoutALocationStopsNoOther`, which failed first.

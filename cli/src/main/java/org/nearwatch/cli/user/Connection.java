@@ -2,6 +2,7 @@ package org.nearwatch.cli.user;
 
 import java.io.IOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Nearwatch;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,11 +21,17 @@ final class Connection {
   @Option(
       names = "--patience",
       paramLabel = "SECONDS",
-      description = "How long to retry a call (${DEFAULT-VALUE}).")
-  int patienceSeconds = 15;
+      description = "How long to retry a call (15, and 10 more for each gateway past the second).")
+  @Nullable Integer patienceSeconds;
+
+  /** A silent gateway takes 10 s, and by default a call gets past all others to the last. */
+  Duration patience() {
+    return Duration.ofSeconds(
+        patienceSeconds != null ? patienceSeconds : 15 + 10L * Math.max(0, urls.length - 2));
+  }
 
   Nearwatch open() throws IOException {
-    Nearwatch.Builder client = Nearwatch.at(urls).patience(Duration.ofSeconds(patienceSeconds));
+    Nearwatch.Builder client = Nearwatch.at(urls).patience(patience());
     if (credentials.token != null) {
       client.token(credentials.token);
     }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
@@ -21,6 +22,9 @@ import org.nearwatch.cli.user.Header.Line;
 final class CsvRows implements Rows {
   /** A write has no room for more. It bounds memory on input that has no delimiters. */
   private static final int MOST_LINES_OF_A_ROW = 8192;
+
+  private static final Pattern NO_VALUE =
+      Pattern.compile("(?i)#?n/?a|nan|null|nil|none|unknown|missing|\\\\N|[-?]++");
 
   private final BufferedReader in;
   private final Columns columns;
@@ -263,9 +267,12 @@ final class CsvRows implements Rows {
     /** Says whether a line that is no row is a header, and throws if it is one that is no use. */
     private boolean takeAsHeader(Line line) throws IOException, InterruptedException {
       List<String> places = wordsForThePlace(line);
-      // A header does not give two columns one name, as a row with NA for its location does.
-      boolean isRepeated = places.size() == 2 && places.getFirst().equals(places.getLast());
-      if (isRepeated && line.cells().size() <= width()) {
+      // A header does not give two columns one name, or call them "unknown" and "n/a".
+      boolean lacksPlace =
+          places.size() == 2
+              && (places.getFirst().equals(places.getLast())
+                  || places.stream().allMatch(NO_VALUE.asMatchPredicate()));
+      if (lacksPlace && line.cells().size() <= width()) {
         return false;
       }
       List<String> names = Header.names(line.cells());
@@ -289,7 +296,7 @@ final class CsvRows implements Rows {
       // A row of units stands right under its header, and a subtotal has gaps or digits.
       boolean isAllNames =
           hasRows
-              && !isRepeated
+              && !lacksPlace
               && line.cells().size() > 2
               && line.cells().stream().allMatch(cell -> cell.matches("\\D+"));
       boolean endsInTheSame =

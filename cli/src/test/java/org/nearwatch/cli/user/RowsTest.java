@@ -254,7 +254,13 @@ class RowsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"NA,NA,Pool,NA", "NA,NA,Pool, heated,NA", "NA,NA,lat,long"})
+  @ValueSource(
+      strings = {
+        "NA,NA,Pool,NA",
+        "NA,NA,Pool, heated,NA",
+        "NA,NA,lat,long",
+        "unknown,n/a,desk,Pool"
+      })
   void aRowWithoutALocationStopsNoOther(String bad) throws Exception {
     String file = "lat,lon,text,Pool\n1,2,a,yes\n" + bad + "\n3,4,b,no\n";
     assertThat(read(WriteKind.POST, file)).hasSize(3).last(STRING).startsWith("4 {'lat':3");
