@@ -9,3 +9,8 @@
 **Test.** `watch.test.js`, "an error page in place of a read token".
 
 **Cost.** None.
+
+## A failing token server moved the whole client
+
+**Found by** a model reading the JavaScript client. Every failure of a watch was blamed on its gateway, so a `readToken` that failed sent all of the client's calls to the next one, which might be down.
+Such a failure now blames none. Test: `turns.test.js`, "a token server that fails…", which failed first.

@@ -68,6 +68,16 @@ test("a silent token server keeps no other watch waiting, at first or at a renew
   await assert.doesNotReject(turns(t, client, "s", 1));
 });
 
+test("a token server that fails does not move the client to another gateway", LIMIT, async (t) => {
+  const { client, requests } = await scripted(t, [hanging(PROGRESS)], { silenceMs: 100_000 });
+  await turns(t, client, "s", 1);
+  const tokens = ["word", "not a word"];
+  await new Promise((onProgress) =>
+    t.after(client.watch("s", { onProgress }, { readToken: () => tokens.pop() }).close),
+  );
+  assert.equal(requests[1].url.slice(0, 3), requests[0].url.slice(0, 3));
+});
+
 test("a new token that expires while it waits for its turn is renewed", LIMIT, async (t) => {
   let now = performance.now();
   t.mock.method(performance, "now", () => now);

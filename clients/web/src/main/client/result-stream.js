@@ -135,7 +135,9 @@ export class ResultStream {
         this.#hasExpired = true;
         return;
       }
-      const failure = this.gateways.blame(gateway, cause);
+      // A token that could not be had is no fault of the gateway, which the client's other calls are using.
+      const lacksToken = fetches && fetchedAt === Infinity && cause instanceof NearwatchError;
+      const failure = lacksToken ? cause : this.gateways.blame(gateway, cause);
       if (failure.passing) yield () => this.listener.onInterruption?.(failure);
       yield () => this.#patience.waitOut(failure);
     } finally {
