@@ -179,8 +179,11 @@ public final class ChangeStream {
     blocked.reversed().forEach(due::addFirst);
     blocked.clear();
     pump();
-    if (!closed && asking == 0 && unread < client.window() && isRoundOver()) {
-      takeAim();
+    if (!closed && asking == 0 && unread < client.window()) {
+      if (isRoundOver()) {
+        takeAim();
+      }
+      repeatAtRest();
       pump();
     }
   }
@@ -216,7 +219,11 @@ public final class ChangeStream {
       reached = false;
       aimedAtMillis = loop.nowMillis();
       answeredAtMillis = aimedAtMillis;
-    } else if (reached
+    }
+  }
+
+  private void repeatAtRest() {
+    if (reached
         && loop.nowMillis() - announcedAtMillis >= REPEAT_MILLIS
         && client.feedRestsAt(aim)
         && laps.keySet().stream().allMatch(group -> matchers.position(group) >= aim)) {

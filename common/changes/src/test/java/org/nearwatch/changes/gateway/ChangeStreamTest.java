@@ -60,6 +60,20 @@ class ChangeStreamTest {
   }
 
   @Test
+  void progressIsRepeatedAtRestHoweverSeldomChangesAreWanted() throws RejectedException {
+    Rig rig = resting();
+    rig.stream.close();
+    rig.open(60_000);
+    rig.world.await("its first progress", 5000, () -> rig.progressIn(10) > 0);
+
+    assertThat(rig.progressIn(9000)).isEqualTo(4);
+
+    rig.posting = true;
+    rig.world.runFor(100);
+    assertThat(rig.progressIn(30_000)).as("while changes are merged").isZero();
+  }
+
+  @Test
   void progressIsNotRepeatedWhileAGroupHasNoCopy() throws RejectedException {
     Rig rig = resting();
 

@@ -137,7 +137,11 @@ final class Rig implements ChangeSink {
   }
 
   void open() {
-    client.open(start, false, Part.WHOLE, 1000, this);
+    open(1000);
+  }
+
+  void open(int everyMillis) {
+    client.open(start, false, Part.WHOLE, everyMillis, this);
   }
 
   /** From where a reader is served that names a position, once the feed has lost its last post. */
