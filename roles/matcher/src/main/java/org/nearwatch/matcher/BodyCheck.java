@@ -10,6 +10,7 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.matcher.store.BodyStore;
@@ -103,11 +104,27 @@ final class BodyCheck implements FeedReader.Listener {
     }
   }
 
-  /** A long post is stored whole if it was mended from the feed. */
+  /**
+   * Compares only what a user is shown. A router leaves out the words that the body does not use,
+   * and a matcher those that make a post long.
+   */
   private static boolean isSame(byte[] body, byte[] record) {
-    return Arrays.equals(body, record)
-        || (Records.isLong(record, 0)
-            && Arrays.equals(body, Records.shortened(record, 0, record.length)));
+    return Records.kind(body, 0) == Records.kind(record, 0)
+        && Records.latE7(body, 0) == Records.latE7(record, 0)
+        && Records.lonE7(body, 0) == Records.lonE7(record, 0)
+        && Arrays.equals(afterWords(body), afterWords(record))
+        && (!Records.bodyUsesWords(record, 0, record.length)
+            || Arrays.equals(firstField(body), firstField(record)));
+  }
+
+  private static byte[] afterWords(byte[] record) {
+    return Arrays.copyOfRange(record, Records.wordsTo(record, 0), record.length);
+  }
+
+  private static byte[] firstField(byte[] record) {
+    int from = Records.wordsFrom(record, 0);
+    int to = Math.min(Records.wordsTo(record, 0), from + Records.MAX_WORDS_BYTES);
+    return Arrays.copyOfRange(record, from, Terms.fieldEnd(record, from, to));
   }
 
   @Override

@@ -58,6 +58,16 @@ final class History {
         record, at -> posts.put(at.position(), new Listing(at.position(), lat, lon, word, record)));
   }
 
+  /** Posts of which a router passes on only some words, or all since the body needs them. */
+  void postWordy() {
+    for (String word : WORDS) {
+      for (byte flags : new byte[] {0, Records.BODY_USES_WORDS}) {
+        byte[] words = ("a red " + word).getBytes(UTF_8);
+        append(Records.post(0, 0, words, new byte[] {flags, 1, 2}), _ -> {});
+      }
+    }
+  }
+
   /** Posts that enter no result. */
   void postUnwanted(int count) {
     for (int i = 0; i < count; i++) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -195,6 +196,22 @@ class LeapTest {
     cluster.node("m1").kill();
     List.of("r1", "r2", "m1", "m2", "m3").forEach(cluster::start);
     cluster.assertExact();
+  }
+
+  @Test
+  void aLeapStopsNoMatcherThatHasStoredPostsWithoutTheirOtherWords() {
+    BackEnd cluster = new BackEnd(6, BackEnd.PATIENT);
+    cluster.setLoaded(false);
+    cluster.stopWatching();
+    IntStream.range(0, 20).forEach(_ -> cluster.history.subscribe(false));
+    cluster.world.runFor(3000);
+    cluster.history.postWordy();
+    cluster.world.runFor(1000);
+    cluster.leap();
+    cluster.stopWatching();
+    cluster.world.runFor(5000);
+
+    assertThat(cluster.liveGroups("m1")).containsExactly(1, 2);
   }
 
   /** Posts what the log will forget. */
