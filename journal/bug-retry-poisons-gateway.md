@@ -14,3 +14,6 @@ position. `Doubts` took that for proof of a log that gives positions out again, 
 **Test.** `ResendTest.oneThatIsResentTooLeavesLaterRetriesDuplicates`.
 
 **Cost.** On a log that has lost writes and not yet heard so, a write whose first answer was lost leaves no doubt behind. That was already so for one that timed out.
+
+**The first fix had a bug of its own**, which a model found by reading it. It returned before a subscribe's anchor and lane had been read, so the later verdicts of that request were read from those bytes. A verdict is now read whole before
+it is judged. `ResendTest.aSubscribeThatIsRetriedSo…` shows it.

@@ -63,6 +63,7 @@ final class Batch {
           case PASSED_OVER -> Status.UNKNOWN;
         };
     long at = in.varlong();
+    SubscriptionKey key = verdict.isInFeed() && isSubscribe(write) ? readKey(in, write, at) : null;
     boolean isPlan = Records.kind(write.record(), 0) == Records.PLAN;
     if (resent && (status == Status.CONFLICT || (status == Status.REJECTED && !isPlan))) {
       // Another sending may be on its way still, and would be stored if the key expired or the plan
@@ -80,12 +81,13 @@ final class Batch {
     if (status == Status.REJECTED && isSubscribe(write) && !closed.groups().isEmpty()) {
       return new Outcome(closed.status(), 0, null, closed.reason());
     }
-    if (!verdict.isInFeed() || !isSubscribe(write)) {
-      return new Outcome(status, at, null);
-    }
+    return new Outcome(status, at, key);
+  }
+
+  private static SubscriptionKey readKey(WireReader in, Write write, long at) {
     byte[] record = write.record();
     int latE7 = Records.latE7(record, 0);
     int lonE7 = Records.lonE7(record, 0);
-    return new Outcome(status, at, new SubscriptionKey(at, latE7, lonE7, in.i32(), in.u16()));
+    return new SubscriptionKey(at, latE7, lonE7, in.i32(), in.u16());
   }
 }

@@ -84,6 +84,20 @@ class ResendTest {
     assertThat(outcomes).containsExactly(new Outcome(DUPLICATE, 1, null), stored(attempts + 1));
   }
 
+  @Test
+  void aSubscribeThatIsRetriedSoLeavesTheAnswersAfterItAsTheyAre() {
+    log.propose(Samples.firstPlan());
+    List<Outcome> outcomes = new ArrayList<>();
+    long elsewhere = log.append(List.of(post("other"))).getFirst().position();
+    List<Write> first = new ArrayList<>(List.of(subscribe("s", 5)));
+    first.addAll(posts("p", (1 << 16) - 1));
+    writer.append(first, outcomes::addAll);
+    world.await("the first tries", 30_000, () -> outcomes.size() == first.size());
+
+    assertThat(resend(List.of(subscribe("s", 5), post("other")), () -> {}))
+        .containsExactly(new Outcome(UNKNOWN, 0, null), new Outcome(DUPLICATE, elsewhere, null));
+  }
+
   /** The caller gave up, and stored the write elsewhere, while its first try lay in the writer. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
