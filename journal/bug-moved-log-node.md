@@ -30,3 +30,15 @@ such a call. The test above moved all three, and a node that has moved gives Rat
 **Fix.** `Whereabouts` goes by the id alone, and takes the port from what the peer itself has stored.
 
 **Test.** `WhereaboutsTest`.
+
+## Restored nodes that moved before their first election erased their folders
+
+Found by a model testing the fix above.
+
+**How it showed.** Restored log nodes were started, could not form a log yet, and were started again at corrected addresses. Each rejoined as a stranger and deleted the restored feed, so no leader was ever elected.
+
+**Cause.** Until a leader has written the members, they come from the cluster file, and the peer that was stored at the first start was not among them.
+
+**Fix.** A restored founder that has heard of no election takes its address from the file again. One that has must keep it, since a leader may have written it into the members.
+
+**Test.** `RestoredPeersTest.foundersThatMoveBeforeTheirFirstElectionKeepTheirFolders`.

@@ -107,7 +107,15 @@ final class PeerStore {
       LogEntryProto configuration = log.configuration();
       List<Peer> members = configuration == null ? firstMembers(peer) : peersOf(configuration);
       appliedMembers = log.applied();
-      return new Standing(peer, Math.max(ratis.term(), log.end().term()), log.end(), members);
+      long term = Math.max(ratis.term(), log.end().term());
+      Standing standing = new Standing(peer, term, log.end(), members);
+      Peer founder = standing.isJustRestored() ? restoredFounder(cluster) : peer;
+      if (founder.id().equals(peer.id()) && !founder.equals(peer)) {
+        // It has moved before any log named its members, which then come from the cluster file.
+        becomeRestored(cluster);
+        return new Standing(founder, term, log.end(), firstMembers(founder));
+      }
+      return standing;
     } catch (RatisFiles.MembersLostException e) {
       giveUp("the record of the log's members", e, mayGiveUp);
       cluster = ClusterId.UNKNOWN;
@@ -273,9 +281,15 @@ final class PeerStore {
   /** Only for a restored folder that has not been part of a log yet. */
   synchronized void becomeRestored(ClusterId of) throws IOException {
     cluster = of;
-    Peer founder =
-        founders.stream().filter(each -> each.name().equals(name)).findAny().orElseThrow();
-    write(founder.restoredIn(of), Restoration.POINT);
+    write(restoredFounder(of), Restoration.POINT);
+  }
+
+  private Peer restoredFounder(ClusterId of) {
+    return founders.stream()
+        .filter(each -> each.name().equals(name))
+        .findAny()
+        .orElseThrow()
+        .restoredIn(of);
   }
 
   private void readPeer(boolean mayGiveUp) throws IOException {

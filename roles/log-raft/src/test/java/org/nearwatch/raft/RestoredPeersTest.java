@@ -75,6 +75,28 @@ class RestoredPeersTest {
     assertThat(settle(stores)).noneMatch(StartGate.Resume.class::isInstance);
   }
 
+  @Test
+  void foundersThatMoveBeforeTheirFirstElectionKeepTheirFolders() throws IOException {
+    List<Peer> before = LogHost.spec(8000, 0, 10).nodes().stream().map(Peer::founder).toList();
+    List<PeerStore> moved = new ArrayList<>();
+    ClusterId agreed = ClusterId.UNKNOWN;
+    for (NodeSpec node : nodes) {
+      SimDisk disk = new SimDisk();
+      Seed.write(disk, new Random(1));
+      Path folder = Files.createTempDirectory(root, "log");
+      PeerStore first = new PeerStore(node.name(), disk, folder, before);
+      var _ = first.inspect();
+      agreed = agreed.isKnown() ? agreed : first.cluster();
+      first.becomeRestored(agreed);
+      moved.add(new PeerStore(node.name(), disk, folder, founders));
+    }
+
+    assertThat(settle(moved)).hasOnlyElementsOfType(StartGate.Resume.class);
+    for (PeerStore store : moved) {
+      assertThat(store.inspect().members()).isEqualTo(peers(moved));
+    }
+  }
+
   /** Gives each node the folder of the backup with that number. */
   private List<PeerStore> restore(int... backups) throws IOException {
     List<PeerStore> stores = new ArrayList<>();
