@@ -1,7 +1,6 @@
 package org.nearwatch.cli.cluster;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -51,7 +50,7 @@ record Wiring(
     NameClaim claim = claimName(runtime, logs, fatal);
     FolderOwner.claim(dir, self.name());
     Node node = runtime.start(env -> boot(logs.followedIn(env)));
-    runtime.listen(new InetSocketAddress(self.address().host(), self.address().port()));
+    runtime.listen(self);
     if (node instanceof GatewayNode gateway) {
       HttpFront front = new HttpFront(gateway, runtime::envOn, self, keys, origins, demo);
       Runtime.getRuntime().addShutdownHook(new Thread(front::close));

@@ -18,8 +18,8 @@ import org.nearwatch.core.wire.WireWriter;
  * election, so while no leader is heard, a quiet node is also dialled through one that speaks.
  */
 public final class LogLine implements LinkHandler {
-  /** Reaches a log node through another. The first message is its address. */
-  public static final Format DETOUR = new Format("feed-detour", 1);
+  /** Reaches a log node through another. The first message is its {@link Network#nameOf name}. */
+  public static final Format DETOUR = new Format("feed-detour", 2);
 
   /** Two signs of life have been missed. */
   static final long QUIET_MILLIS = 2 * WriteProtocol.ALIVE_MILLIS;
@@ -147,9 +147,7 @@ public final class LogLine implements LinkHandler {
 
     @Override
     public void onOpen(Link opened) {
-      WireWriter target = new WireWriter();
-      log.write(target);
-      opened.send(target);
+      opened.send(new WireWriter().string(network.nameOf(log)));
     }
 
     @Override

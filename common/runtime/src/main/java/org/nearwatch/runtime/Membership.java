@@ -41,6 +41,16 @@ final class Membership {
 
   private final Set<Address> strangeLogs = new LinkedHashSet<>();
   private volatile Badge own = new Badge(UNKNOWN, Kind.OTHER);
+  private volatile String logName = "";
+
+  /** Empty unless this is a log node. */
+  String logName() {
+    return logName;
+  }
+
+  void answerAs(String name) {
+    logName = name;
+  }
 
   Badge own() {
     return own;

@@ -9,6 +9,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Keys;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Env;
 
 /** The loop, network and disk of one node. */
@@ -47,6 +49,14 @@ public final class NodeRuntime implements AutoCloseable {
   /** Starts to accept links for the services that the logic has registered. */
   public void listen(InetSocketAddress address) throws IOException {
     network.listen(address);
+  }
+
+  /** The same at a node's address. A log node tells each caller its name. */
+  public void listen(NodeSpec self) throws IOException {
+    if (self.role() == Role.LOG) {
+      membership.answerAs(self.name());
+    }
+    listen(new InetSocketAddress(self.address().host(), self.address().port()));
   }
 
   @Override

@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One end of a link. The dialler's first frame names the service and its version. The answer is a
  * string: empty to accept, or the reason for refusing. Each is followed by its sender's {@link
- * Membership.Badge}. An empty frame only keeps the link alive.
+ * Membership.Badge}, and a log node that accepts adds its name. An empty frame only keeps the link
+ * alive.
  */
 final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link {
   /** Several fit in the silence that closes a link, so one late pulse is harmless. */
@@ -48,6 +49,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   private final @Nullable Call wanted;
   private Membership.@Nullable Badge shown;
   private long peersCluster;
+  private String answeredBy = "";
   private LinkHandler handler;
   private @Nullable Channel channel;
   private boolean open;
@@ -113,8 +115,13 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   }
 
   private void introduce(WireWriter greeting) {
+    introduce(greeting, "");
+  }
+
+  private void introduce(WireWriter greeting, String logName) {
     shown = membership.own();
-    write(shown.write(greeting));
+    shown.write(greeting);
+    write(logName.isEmpty() ? greeting : greeting.string(logName));
   }
 
   private void write(WireWriter frame) {
@@ -137,6 +144,11 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   @Override
   public boolean isOpen() {
     return open && !closed;
+  }
+
+  @Override
+  public String answeredBy() {
+    return answeredBy;
   }
 
   boolean isClosed() {
@@ -231,7 +243,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     }
     peersCluster = caller.cluster();
     open = true;
-    introduce(new WireWriter().string(""));
+    introduce(new WireWriter().string(""), membership.logName());
     LinkHandler accepted = acceptor.apply(this);
     if (!closed) {
       handler = accepted;
@@ -260,6 +272,7 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     }
     Membership.Badge called = Membership.Badge.read(answer);
     peersCluster = called.cluster();
+    answeredBy = answer.remaining() > 0 ? answer.string() : "";
     // A log node that answers where a node of another role was called says nothing of our log.
     boolean serves = refusal.isEmpty() || refusal.equals(STRANGER);
     if (serves && membership.meets(call.address(), called) && refusal.isEmpty()) {

@@ -7,6 +7,7 @@ import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Network;
 import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.Text;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.LogLine;
@@ -14,8 +15,8 @@ import org.nearwatch.feed.WriteProtocol;
 
 /**
  * Joins a {@link FeedWriter} to a log node that it cannot reach by itself. The writer's first
- * message is that node's address; all others, both ways, are {@link WriteProtocol}'s and pass
- * unread. A writer leaves only a few megabytes unanswered, which bounds what waits here.
+ * message is that node's name; all others, both ways, are {@link WriteProtocol}'s and pass unread.
+ * A writer leaves only a few megabytes unanswered, which bounds what waits here.
  */
 final class DetourServer implements LinkHandler {
   private final Network network;
@@ -38,11 +39,15 @@ final class DetourServer implements LinkHandler {
       onward.send(in.array(), in.offset(), in.remaining());
       return;
     }
-    Address target = Address.read(in);
-    if (!peers.contains(target)) {
-      throw new MalformedException("a detour must lead to one of " + peers + ", got " + target);
+    String target = in.string();
+    List<String> names = peers.stream().map(network::nameOf).toList();
+    if (!names.contains(target)) {
+      throw new MalformedException(
+          "a detour must lead to one of " + names + ", got " + Text.printable(target));
     }
-    onward = network.connect(target, WriteProtocol.SERVICE, new Answers(writer));
+    onward =
+        network.connect(
+            peers.get(names.indexOf(target)), WriteProtocol.SERVICE, new Answers(writer));
   }
 
   @Override

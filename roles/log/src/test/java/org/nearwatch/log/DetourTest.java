@@ -105,9 +105,7 @@ class DetourTest {
   void aDetourLeadsOnlyToAnotherLogNode() {
     Link link = env.network().connect(leader, LogLine.DETOUR, (_, _) -> {});
     world.await("a link", 1000, link::isOpen);
-    WireWriter target = new WireWriter();
-    GATEWAY.write(target);
-    link.send(target);
+    link.send(new WireWriter().string(env.network().nameOf(GATEWAY)));
 
     assertThatThrownBy(() -> world.runFor(100))
         .isInstanceOf(MalformedException.class)

@@ -34,8 +34,7 @@ final class DetourTarget implements Target {
 
   @Override
   public List<byte[]> seeds() {
-    WireWriter far = new WireWriter();
-    FAR.write(far);
+    WireWriter far = new WireWriter().string(FAR.toString());
     byte[] passed = {1, 0};
     byte[] closing = {};
     return List.of(

@@ -25,6 +25,11 @@ public interface Link {
 
   boolean isOpen();
 
+  /** The name of the log node that has accepted this link, and otherwise empty. */
+  default String answeredBy() {
+    return "";
+  }
+
   /** False while closed or congested; {@code onWritable} follows the end of congestion. */
   boolean isWritable();
 

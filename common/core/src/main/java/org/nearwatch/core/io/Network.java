@@ -17,6 +17,14 @@ public interface Network {
   void serve(Format service, Function<Link, LinkHandler> acceptor);
 
   /**
+   * How to tell another node which one this node calls at that address. Their cluster files may
+   * give different addresses for a log node that has moved.
+   */
+  default String nameOf(Address address) {
+    return address.toString();
+  }
+
+  /**
    * Says that this is a log node, and whose feed it has. Other nodes learn their cluster from the
    * log nodes, and links between two clusters are refused. A network that has only one cluster, as
    * a simulated one does, needs to do nothing.
