@@ -45,3 +45,8 @@ value, and would be cut at its comma. Test: `RowsTest.quotedWordsMayStandBesideI
 
 **Fix.** A line is a row if both cells for the location hold a usual word for a missing value. Other words still end the import: a header that is taken for a row would put the rows
 below it in wrong places. Test: one more case of `RowsTest.aRowWithoutALocationStopsNoOther`, which failed first.
+
+## A quote that a backslash escapes
+
+**Found by** a model testing the fix for inches, which caused it. MySQL's `"TV 32\" from 2019"` passed for quoted words, since the backslash was taken for a word's end, and was stored with its
+quotes. It is refused again. Test: one more case of `RowsTest.aStrayQuoteNamesTheLineWhereItsRowBegins`, which failed first.

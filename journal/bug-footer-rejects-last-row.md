@@ -9,6 +9,8 @@
 **Fix.** A footer is skipped with a note, like a title, if three things hold: it is worded as a count of rows, its number is right, and the input or another header follows. The number may lie
 between the lines with a location and all lines, since bad and cut rows count too.
 
+A model testing that showed that the next table's title, or psql's `Time: 0.4 ms`, undid it. Single cells between the count and a header are now skipped too, and so is that line at the end.
+
 | not built | why |
 |---|---|
 | Any single cell at the end | The last row may be cut like any other, as in `Call` above `0301234` |

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
-import org.jspecify.annotations.Nullable;
 import org.nearwatch.cli.user.Header.Line;
 
 /**
@@ -22,6 +21,8 @@ import org.nearwatch.cli.user.Header.Line;
 final class CsvRows implements Rows {
   /** A write has no room for more. It bounds memory on input that has no delimiters. */
   private static final int MOST_LINES_OF_A_ROW = 8192;
+
+  private static final int MOST_FOOTER_LINES = 8;
 
   private static final Pattern NO_VALUE =
       Pattern.compile("(?i)#?n/?a|nan|null|nil|none|unknown|missing|\\\\N|[-?]++");
@@ -86,8 +87,11 @@ final class CsvRows implements Rows {
 
     private RowCount count = new RowCount();
 
-    /** A line that gives the number of rows. It is a footer if the table ends with it. */
-    private @Nullable Line footer;
+    /**
+     * A line that gives the number of rows, and the single cells below it. They are a footer, and
+     * the next table's titles, if the table ends with them.
+     */
+    private final List<Line> footer = new ArrayList<>();
 
     Table(Header header, Sink sink) throws IOException {
       this.sink = sink;
@@ -110,29 +114,43 @@ final class CsvRows implements Rows {
       if (line.isBlank()) {
         return;
       }
-      if (footer != null && isHeader(line)) {
-        end();
+      if (!footer.isEmpty() && isHeader(line)) {
+        skipFooter();
       }
-      takeFooterAsRow();
+      if (!footer.isEmpty()
+          && footer.size() < MOST_FOOTER_LINES
+          && !isCut
+          && line.cells().size() == 1) {
+        footer.add(line);
+        return;
+      }
+      takeFooterAsRows();
       if (!isCut && count.isGivenBy(line)) {
-        footer = line;
+        footer.add(line);
       } else {
         takeRow(line, isCut);
       }
     }
 
     void end() throws IOException, InterruptedException {
-      release();
-      if (footer != null) {
-        columns.note("line " + footer.number() + " is taken for a footer, and skipped");
-        footer = null;
+      if (!footer.stream().skip(1).allMatch(RowCount::isTiming)) {
+        takeFooterAsRows();
       }
+      skipFooter();
     }
 
-    private void takeFooterAsRow() throws IOException, InterruptedException {
-      Line line = footer;
-      footer = null;
-      if (line != null) {
+    private void skipFooter() throws IOException, InterruptedException {
+      release();
+      for (Line line : footer) {
+        columns.note("line " + line.number() + " is taken for a footer or a title, and skipped");
+      }
+      footer.clear();
+    }
+
+    private void takeFooterAsRows() throws IOException, InterruptedException {
+      List<Line> lines = List.copyOf(footer);
+      footer.clear();
+      for (Line line : lines) {
         takeRow(line, false);
       }
     }
@@ -209,12 +227,14 @@ final class CsvRows implements Rows {
     }
 
     boolean holdsWholeRow() {
-      return footer == null && waiting.size() == 1 && waiting.getFirst().cells().size() == width();
+      return footer.isEmpty()
+          && waiting.size() == 1
+          && waiting.getFirst().cells().size() == width();
     }
 
     /** Gives every line above one that ends the import its outcome. */
     void endBefore(long unread) throws IOException, InterruptedException {
-      takeFooterAsRow();
+      takeFooterAsRows();
       if (waiting.size() == 1 && !holdsWholeRow()) {
         sink.reject(
             waiting.removeFirst().number(),

@@ -30,6 +30,11 @@ final class RowCount {
     most++;
   }
 
+  /** Whether this is what psql puts below the count when it times a query. */
+  static boolean isTiming(Line line) {
+    return line.cells().getFirst().matches("Time: [\\d.,]++ ms(?: \\([\\d:.]++\\))?");
+  }
+
   /** Whether the line says nothing but the number of rows above it. */
   boolean isGivenBy(Line line) {
     if (line.cells().size() != 1) {

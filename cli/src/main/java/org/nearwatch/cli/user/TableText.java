@@ -16,9 +16,10 @@ final class TableText extends Reader {
 
   /**
    * Beside inches, the quoted part must read as words: {@code "27" wide, 12"} may be one value of a
-   * program that quotes and does not escape.
+   * program that quotes and does not escape. Nor may a backslash escape its end.
    */
-  private static final Pattern QUOTES_WORDS = Pattern.compile("(?s)\"[^\"]++(?<![\\d\\s])\"\\s.*");
+  private static final Pattern QUOTES_WORDS =
+      Pattern.compile("(?s)\"[^\"]++(?<![\\d\\s\\\\])\"\\s.*");
 
   private static final Pattern ENDS_IN_INCHES = Pattern.compile("(?s).*\\d\"");
 

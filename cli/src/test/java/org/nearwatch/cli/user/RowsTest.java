@@ -126,6 +126,7 @@ class RowsTest {
         "1,2,\"27\" wide, black\"\n",
         "1,2,\"bike\n1,2,lamp\n",
         "1,2,\"27\" wide, 12\"\n",
+        "1,2,\"TV 32\\\" from 2019\"\n",
         "1,2,\"The \"Best\" TV, 32\"\n"
       })
   void aStrayQuoteNamesTheLineWhereItsRowBegins(String rest) {
@@ -276,6 +277,8 @@ class RowsTest {
   @ValueSource(
       strings = {
         "(2 rows)\n",
+        "(2 rows)\nTime: 0.412 ms\n",
+        "(2 rows)\n\nHamburg\nlat,lon,text\n(0 rows)\n",
         "(2 Zeilen)",
         "\r\n(2 rows affected)\r\n\r\n",
         "\n2 rows selected.\n",
