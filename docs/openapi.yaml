@@ -180,7 +180,7 @@ paths:
           description: The pieces that this gateway still lacks.
           content:
             application/json:
-              schema: { type: object, required: [lacks], additionalProperties: false, properties: { lacks: { type: array, items: { type: integer } } } }
+              schema: { type: object, required: [lacks, gateway], additionalProperties: false, properties: { lacks: { type: array, items: { type: integer } }, gateway: { type: string } } }
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/NoCredential" }
         "403": { $ref: "#/components/responses/Forbidden" }

@@ -21,3 +21,17 @@ also delivers the megabyte of each abandoned try.
 A crowd of slow uploads could still [push each other out](bug-slow-uploads-push-each-other-out.md).
 
 **Cost.** A slow link loses the tries that were too short. A wide watch that meets several silent gateways in a row waits 8, 16 and 32 s for them, not 8 s each.
+
+## A restart behind a proxy
+
+**Found by** a model testing the fixes. nginx holds a piece until it has all of it, so a gateway could restart meanwhile with no error for the client. The new process lacked the first piece,
+but its list was no shorter, and the client took it for another gateway's. It sent the same piece up to 50 times, which is 13 minutes at 500 kbit/s.
+
+**Fix.** The 202 names the gateway's process. A client that hears one name twice with no gain goes on with that list. That also covers the death of the gateway that was ahead.
+
+A limit on time, or on sends, was not built: the second gateway of a balancer gives the very same answers, so a slow link with many gateways would keep losing its way. In a model of 5 pieces,
+the rule adds no send when the balancer goes round, and at most one on average when it picks at random among 2, 3, 5 or 12 gateways.
+
+**Tests.** `UploadTest` and `upload.test.js`, "…heard twice with no gain…", which failed first.
+
+**Cost.** One more field in the answer, and two wasted pieces after a restart.

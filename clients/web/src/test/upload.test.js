@@ -15,7 +15,7 @@ for (const count of [1, 2, 3, 5]) {
       const pieces = gathered[requests.length % count];
       pieces[query.get("piece")] = body;
       const lacks = [...Array(Number(query.get("pieces"))).keys()].filter((piece) => !pieces[piece]);
-      if (lacks.length > 0) return answer(202, { lacks })(response);
+      if (lacks.length > 0) return answer(202, { lacks, gateway: `g${requests.length % count}` })(response);
       whole = pieces.join("");
       closing(end(1, ids[0]))(response);
     };
@@ -50,4 +50,14 @@ test("a refusal of the whole watch ends the try", { timeout: 60_000 }, async (t)
   const told = await new Promise((onInterruption) => t.after(client.watch(ids, { onInterruption }).close));
   assert.equal(told.status, 429);
   assert.equal(requests.length, 2);
+});
+
+test("a gateway that is heard twice with no gain takes the place of the one ahead", { timeout: 60_000 }, async (t) => {
+  const ids = Array.from({ length: 45_000 }, (_, i) => `${i}`.padStart(44, "A"));
+  const behind = ["b", "c", "b"].map((gateway) => answer(202, { lacks: [0, 2], gateway }));
+  const script = [answer(202, { lacks: [1, 2], gateway: "a" }), ...behind, closing(end(1, ids[0]))];
+  const { client, requests } = await scripted(t, script);
+  const watch = client.watch(ids, { onEnd: () => watch.close() });
+  await watch.done;
+  assert.equal(requests.map(({ url }) => url.match(/piece=(\d)/)[1]).join(""), "01110");
 });

@@ -21,7 +21,8 @@ const LEAST_BYTES_A_MS = 8;
 
 /**
  * A watch's request, in pieces if it is too long for a proxy. A balancer may send each piece to another gateway,
- * so it goes on with what the gateway that is furthest along still lacks.
+ * so it goes on with what the gateway that is furthest along still lacks. If a piece goes round to one gateway
+ * twice with no gain, the one that was ahead may be gone, and this one takes its place.
  *
  * A slow uplink cannot be told from a silent gateway. So a request may take twice as long as the slowest one lately,
  * as far as its size can explain that.
@@ -67,6 +68,7 @@ export class Upload {
     this.#body = body;
     let fewest = Array.from({ length: count }, (_, piece) => piece);
     let busy = new Patience(BUSY_MS);
+    const heardSinceGain = new Set();
     for (let sent = 0; sent < MOST_SENT; sent++) {
       const [piece] = fewest;
       const answer = await send(
@@ -80,9 +82,14 @@ export class Upload {
       if (!answer) continue;
       if (answer.status !== 202) return answer;
       busy = new Patience(BUSY_MS);
-      const lacks = jsonOrNothing(await answer.text())?.lacks;
+      const { lacks, gateway } = jsonOrNothing(await answer.text()) ?? {};
       if (!(lacks?.[0] < count)) throw new NearwatchError(502, "the answer to a piece of the watch was incomplete");
-      if (lacks.length < fewest.length) fewest = lacks;
+      if (lacks.length < fewest.length || heardSinceGain.has(gateway)) {
+        fewest = lacks;
+        heardSinceGain.clear();
+      } else if (gateway) {
+        heardSinceGain.add(gateway);
+      }
     }
     throw new NearwatchError(0, "no gateway has got all pieces of the watch");
   }

@@ -3,11 +3,15 @@ package org.nearwatch.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.UUID;
 
 /**
  * A stream's request, in pieces if it is too long for a proxy. A balancer may send each piece to
- * another gateway, so it goes on with what the gateway that is furthest along still lacks.
+ * another gateway, so it goes on with what the gateway that is furthest along still lacks. If a
+ * piece goes round to one gateway twice with no gain, the one that was ahead may be gone, and this
+ * one takes its place.
  *
  * <p>A slow uplink cannot be told from a silent gateway. So a request may take twice as long as the
  * slowest one lately, as far as its size can explain that.
@@ -34,6 +38,7 @@ final class Upload {
   private int sent;
   private int fewestLacking;
   private int next;
+  private final Set<String> heardSinceGain = new HashSet<>();
   private Patience busy = new Patience(BUSY);
 
   /** Of the requests that began the last stream, and of all since. */
@@ -52,6 +57,7 @@ final class Upload {
     slowestOfThisTry = 0;
     fewestLacking = count;
     next = 0;
+    heardSinceGain.clear();
   }
 
   EventReader.Request next() {
@@ -98,12 +104,16 @@ final class Upload {
   void heard(JsonNode answer) {
     busy = new Patience(BUSY);
     JsonNode lacks = answer.path("lacks");
+    String gateway = answer.path("gateway").asText();
     int first = lacks.path(0).asInt(-1);
     if (first < 0 || first >= count) {
       throw new NearwatchException(502, "the answer to a piece of the watch was incomplete");
-    } else if (lacks.size() < fewestLacking) {
+    } else if (lacks.size() < fewestLacking || heardSinceGain.contains(gateway)) {
       fewestLacking = lacks.size();
       next = first;
+      heardSinceGain.clear();
+    } else if (!gateway.isEmpty()) {
+      heardSinceGain.add(gateway);
     }
   }
 }

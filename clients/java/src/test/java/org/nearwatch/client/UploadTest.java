@@ -108,6 +108,18 @@ class UploadTest {
   }
 
   @Test
+  void aGatewayThatIsHeardTwiceWithNoGainTakesThePlaceOfTheOneThatWasAhead() {
+    var upload = new Upload();
+    upload.begin(new EventReader.Request("POST", "", new byte[2_500_000]));
+    upload.heard(Json.orMissing("{\"lacks\":[1,2],\"gateway\":\"a\"}"));
+    for (String gateway : List.of("b", "c", "b")) {
+      assertThat(upload.next().path()).contains("piece=1");
+      upload.heard(Json.orMissing("{\"lacks\":[0,2],\"gateway\":\"" + gateway + "\"}"));
+    }
+    assertThat(upload.next().path()).contains("piece=0");
+  }
+
+  @Test
   void aRefusalOfTheWholeWatchEndsTheTry() throws Exception {
     List<String> ids = IntStream.range(0, 30_000).mapToObj("%044d"::formatted).toList();
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

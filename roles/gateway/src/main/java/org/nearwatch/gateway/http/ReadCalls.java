@@ -120,9 +120,10 @@ final class ReadCalls {
             Problem.busy(
                 "other watches needed the room of this one's earlier pieces; begin again"));
       }
-      case WatchPieces.Lacking(List<Integer> indexes) ->
-          exchange.answer(
-              202, Exchange.JSON, new JsonOut().raw("{\"lacks\":" + indexes + "}\n").toBytes());
+      case WatchPieces.Lacking(List<Integer> indexes) -> {
+        JsonOut out = new JsonOut().raw("{\"lacks\":" + indexes + ",\"gateway\":");
+        exchange.answer(202, Exchange.JSON, out.string(pieces.name).raw("}\n").toBytes());
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
@@ -90,6 +91,9 @@ final class WatchPieces {
     Standing standing = Standing.GATHERING;
     @Nullable ScheduledFuture<?> expiry;
   }
+
+  /** Lets a client behind a balancer see that its pieces have gone round all gateways. */
+  final String name = UUID.randomUUID().toString();
 
   private final Budget requestBytes;
 

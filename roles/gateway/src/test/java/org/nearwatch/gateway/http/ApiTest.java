@@ -55,8 +55,9 @@ class ApiTest {
     String id = client.subscribe("stool", 1);
     String body = "{\"subscriptions\":[\"" + id + "\"]}";
     String path = "/v1/watch?upload=u&pieces=2&piece=";
-    assertThat(client.post(path + 1, body.substring(30)).expect(202).json())
-        .hasToString("{\"lacks\":[0]}");
+    String lacks = client.post(path + 1, body.substring(30)).expect(202).json().toString();
+    assertThat(lacks).matches("\\{\"lacks\":\\[0],\"gateway\":\"[-\\w]+\"}");
+    assertThat(client.post(path + 1, body.substring(30)).expect(202).json()).hasToString(lacks);
     try (Client.Stream stream = client.stream("POST", path + 0, body.substring(0, 30))) {
       assertThat(stream.next("result").get("id").asText()).isEqualTo(id);
     }
