@@ -48,12 +48,15 @@ tab that have a bearer token, but a public page has a read token for each, and t
 | what happened | cause | now |
 |---|---|---|
 | Two watches whose token server hung stopped all turns | The token was fetched inside the turn | It is fetched before. A 401 ends the turn, and the next begins with a new token. The refusal of a new token is final only within 1 s, since it may expire in the queue |
-| `confirm()` in another window stopped all turns | That window's waiting requests were granted both locks, and its code did not run to free them | A tab that holds no lane after waiting 1 s uses a spare one of its own |
+| `confirm()` in another window stopped all turns | That window's waiting requests were granted both locks, and its code did not run to free them | **Open.** The waiting watches report interruptions |
 
-Stealing the lock was not built: it goes to the next in line, who may be the same window again.
+| tried for the dialog | why it went |
+|---|---|
+| A tab that holds no lane after waiting 1 s uses a spare one of its own | Built, and it brought the result after 2.6 s. But a model testing it showed five tabs that watched a group which was down taking all six connections, so that sound watches were 7 s late |
+| The same, but not for slow turns | Built, and worse: sound watches had no turn for 15 s. Most likely the other tabs' first turns still filled the connections, so that sound turns were long, and then had to queue with the slow ones |
+| Steal the lock | Not built: it goes to the next in line, who may be the same window again |
 
-**Tests.** `turns.test.js`: "a silent token server…" and "turns go on while another tab…", which failed first. The test of the silent gateway there ran on real time, so that a
-stall of the machine made a sound gateway seem silent too. It now moves a mocked clock, and asks for exactly two tries, where it had allowed nine.
+The spare lane is gone again, since an outage of one group must not hold up the others.
 
-**Cost.** The spare lane takes the connection that is kept for calls, so a call may wait for a turn while other tabs hold both lanes. Beside a dialog, the turns of a tab in the background had their result after 2.6 s in
-one run; the browser slows such a tab's timers, which is the likely reason that it was not 1.5 s.
+**Tests.** `turns.test.js`: "a silent token server…" failed first, and "slow turns of several tabs…" failed with the spare lane. "turns go on while another tab shows a dialog" is expected to fail.
+The test of the silent gateway there ran on real time, so that a stall of the machine could make a sound gateway seem silent too. It now moves a mocked clock, and asks for exactly two tries, where it had allowed nine.

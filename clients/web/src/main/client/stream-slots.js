@@ -1,15 +1,6 @@
 /** A browser opens six connections to a host. Two more serve the watches that take turns, and the last serves calls. */
 export const DEFAULT_STREAMS = "document" in globalThis || "WorkerGlobalScope" in globalThis ? 3 : Infinity;
 
-/** How long a turn waits for lanes that other tabs hold. With the pause between turns, results are still within 2 s. */
-const OTHER_TABS_MS = 1000;
-
-/**
- * The lanes that this tab holds.
- * @type {Set<string>}
- */
-const heldHere = new Set();
-
 /**
  * The same as `taken`, for the end of each lane's queue.
  * @type {Map<string, Promise<unknown>>}
@@ -39,8 +30,6 @@ export async function takeSlot(url, slots) {
 
 /**
  * Waits for a turn at a gateway, in whichever lane is free first, and gives the function that ends it.
- *
- * A tab that shows a dialog, or is frozen, keeps its locks. So while other tabs hold the lanes, this one has a spare.
  * @param {string} url
  * @param {boolean} mayBeSlow Such turns keep to one lane, so that the other always moves.
  * @param {AbortSignal} signal Ends the wait.
@@ -48,32 +37,20 @@ export async function takeSlot(url, slots) {
  */
 export function takeTurn(url, mayBeSlow, signal) {
   return new Promise((resolve, reject) => {
-    const [first, second, spare] = [0, 1, "spare"].map((lane) => `nearwatch ${new URL(url).origin} lane ${lane}`);
     const waiting = new AbortController();
     signal.addEventListener("abort", () => {
       waiting.abort();
       reject(signal.reason);
     });
-    /** @param {string} lane */
-    const hold = async (lane) => {
+    const hold = () => {
       if (waiting.signal.aborted) return;
       waiting.abort();
-      heldHere.add(lane);
-      await new Promise((free) => resolve(() => free(undefined)));
-      heldHere.delete(lane);
+      return new Promise((free) => resolve(() => free(undefined)));
     };
-    /** @param {string} lane */
-    const inThisTab = (lane) =>
-      waiting.signal.aborted ||
-      queues.set(
-        lane,
-        Promise.resolve(queues.get(lane)).then(() => hold(lane)),
-      );
-    const timer = setInterval(() => heldHere.has(first) || heldHere.has(second) || inThisTab(spare), OTHER_TABS_MS);
-    waiting.signal.addEventListener("abort", () => clearInterval(timer));
-    for (const lane of mayBeSlow ? [second] : [first, second]) {
-      const asked = globalThis.navigator?.locks?.request(lane, { signal: waiting.signal }, () => hold(lane));
-      if (!asked?.catch(() => inThisTab(lane))) inThisTab(lane);
+    for (const lane of mayBeSlow ? [1] : [0, 1]) {
+      const name = `nearwatch ${new URL(url).origin} lane ${lane}`;
+      const inThisTab = () => waiting.signal.aborted || queues.set(name, Promise.resolve(queues.get(name)).then(hold));
+      if (!globalThis.navigator?.locks?.request(name, { signal: waiting.signal }, hold).catch(inThisTab)) inThisTab();
     }
   });
 }
