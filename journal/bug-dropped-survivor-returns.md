@@ -17,3 +17,13 @@ hold different entries under one term and index, which Raft takes to be impossib
 **Test.** `ForgetfulDiskTest.aSurvivorThatTheOthersHaveGoneOnWithoutSinceRejoinsThem`.
 
 **Cost.** `raft_term` has 15 digits after a forced recovery. No format changes. Two forced recoveries that were both made by earlier releases are still in no order, and a clock that is [set back](bug-leap-by-slow-clock.md) misleads this as it does the leap.
+
+## The other side, which is open
+
+A model testing this fix left `--without` in the unit of a node that did not come up, and went on from another. When the first booted while the other two were down, it forced a log from its stale disk. That was now the later one, so the
+two erased theirs, and the cluster turned healthy with 200 writes gone. Before the fix, that run stopped with "the log has lost acknowledged writes", and the two kept their log.
+
+The nodes see what they would see if the operator had meant it: an order that names two silent nodes, and later those two returning. That is the very case above, in which they must rejoin. The fix stays, since the old bug lost writes with
+no order left lying about. The manual now says to remove the option everywhere. `ForgetfulDiskTest.anOrderThatWasLeftOnADroppedNodeLosesNothing` is expected to fail.
+
+Not built, for lack of time to test it: a node could keep the feed that it gives up until an operator deletes it, or refuse to give up a forced log that the winner never knew of.

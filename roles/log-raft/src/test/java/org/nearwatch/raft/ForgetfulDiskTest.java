@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.log.Forks;
 import org.nearwatch.log.Samples;
+import org.nearwatch.testkit.KnownBug;
 
 /** The histories in which plain Raft loses acknowledged writes. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -175,6 +176,28 @@ class ForgetfulDiskTest {
       log.awaitReady(A, B, C);
       assertThat(log.figure(B, "raft_starts_total")).isOne();
       log.assertNothingLost(end - 100, A, B, C);
+    }
+  }
+
+  @Test
+  @KnownBug("a --without that was left on a dropped node acts late, and erases the log that serves")
+  void anOrderThatWasLeftOnADroppedNodeLosesNothing() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      log.start(A, B, C);
+      log.awaitReady(A, B, C);
+      log.stop(A, B, C);
+      log.wipe(C);
+      log.start(C);
+      log.startWithout(B, Set.of("log-0"));
+      log.awaitReady(B, C);
+      log.write(100);
+      log.stop(B, C);
+      log.startWithout(A, Set.of("log-1", "log-2"));
+      log.awaitReady(A);
+      log.start(B);
+
+      log.awaitReady(A, B);
+      log.assertNothingLost(0, B);
     }
   }
 
