@@ -6,6 +6,9 @@
 
 **Fix.** Each review repeats it, on the same proof as before: the log says that the feed rests at the last `progress`, and every group has a copy there.
 
-**Not done.** After a write, the next `progress` still waits for `every_ms`, as the changes that it covers do. Ending the round as soon as the feed rests would stop a quiet feed's changes from being merged at all.
+**That was half of it.** I had left the next round waiting for `every_ms` after a write, to keep a quiet feed's changes merged. A model testing the fix showed that one write then silences the stream as before. The promise has no such
+condition, and `every_ms` only allows merging. So a round now also begins once the feed has rested for 2 s.
 
-**Test.** `ChangeStreamTest.progressIsRepeatedAtRestHoweverSeldomChangesAreWanted`, which failed first. It costs nothing.
+**Test.** `ChangeStreamTest.progressIsRepeatedAtRestHoweverSeldomChangesAreWanted`, which failed before each half.
+
+**Cost.** In a cluster where writes are over 2 s apart, `every_ms` merges nothing.

@@ -81,6 +81,8 @@ public final class ChangeStream {
   private long aimedAtMillis;
   private long answeredAtMillis;
   private long announcedAtMillis;
+  private long lastMark = -1;
+  private long markMovedAtMillis;
   private long cutShortAtMillis = NEVER;
   private int asking;
   private int unread;
@@ -194,10 +196,23 @@ public final class ChangeStream {
       return now >= cutShortAtMillis;
     }
     if (blocked.isEmpty()) {
-      return aim < 0 || (reached && now - aimedAtMillis >= everyMillis);
+      return aim < 0 || (reached && (now - aimedAtMillis >= everyMillis || restsPastAim(now)));
     }
     return blocked.stream().allMatch(lap -> matchers.isLive(lap.group))
         || now - answeredAtMillis >= Math.max(ABSENCE_MILLIS, everyMillis);
+  }
+
+  /** Whether the writes since the aim have stopped, so that a progress is owed for the rest. */
+  private boolean restsPastAim(long now) {
+    if (everyMillis <= REPEAT_MILLIS) {
+      return false;
+    }
+    long mark = matchers.commonMark(laps.keySet());
+    if (mark != lastMark) {
+      lastMark = mark;
+      markMovedAtMillis = now;
+    }
+    return mark > aim && now - markMovedAtMillis >= REPEAT_MILLIS && client.feedRestsAt(mark);
   }
 
   private void takeAim() {

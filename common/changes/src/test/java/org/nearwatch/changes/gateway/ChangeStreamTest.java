@@ -71,6 +71,11 @@ class ChangeStreamTest {
     rig.posting = true;
     rig.world.runFor(100);
     assertThat(rig.progressIn(30_000)).as("while changes are merged").isZero();
+
+    rig.posting = false;
+    assertThat(rig.progressIn(2500)).as("once the writes have stopped").isOne();
+    assertThat(rig.progress.getLast()).isEqualTo(rig.end);
+    assertThat(rig.progressIn(8000)).isEqualTo(4);
   }
 
   @Test
