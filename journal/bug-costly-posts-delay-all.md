@@ -35,3 +35,6 @@ The first case failed in two runs of three on a loaded machine. The product is a
 **Not fixed.** The floor is what keeps a few long posts from being refused for a lag that others cause. The gateway sees only how fast its own long posts are matched, and that is just their offered rate in such a lag.
 So a floor that followed this speed would refuse innocent posts, and a lower fixed one only moves the limit. Routers would have to report their time for each gateway's posts.
 `LongPostsTest.postsThatASlowRouterMatchesAreSlowedToItsSpeedToo` is the known bug.
+
+**One more attempt.** The floor was cut to 256 KiB once the oldest long post had waited 0.5 s. On two cores, in one run each, 6 of 77 results were then over 2 s late, against 18 of 64. But the worst took 3.3 s, against 2.9 s, and the known bug's
+test still failed. Probably the posts that pass before any lag shows are too many already. It would also refuse innocent posts in any lag of 0.5 s, so it was not kept.

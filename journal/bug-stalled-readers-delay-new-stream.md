@@ -24,3 +24,10 @@ several long turns. So the guess that credit paces the crowd was half right: cre
 while a loop is full, which refuses the bystander too.
 
 **Test.** `StalledReadersTest.aStreamAmidAStalledCrowdDoesNotWaitForItWhileCreditIsSlow`, a known bug.
+
+Run again later on three cores, one of 27 streams took over 2 s, namely 5.7 s. No third attempt was made. Both failed ones changed the order of the work, and the profile says that there is too much of it.
+
+## A mass reconnect is the same bug
+
+After a gateway's loss, reconnected streams waited up to 4.6 s, kept ones 2.4 s, and a call on a new connection 3.6 s behind [10,000 handshakes](gateway-second-long-writes.md). The survivor's loops, or its threads for handshakes, have
+some seconds of work, and a newcomer in the middle cannot be told from the crowd. That is open, and was not run again, since it takes several machines. The test above shows the wait in the middle of a crowd, though of one that stalls. No test shows the queue of handshakes, whose length is a matter of the processor's speed.

@@ -48,7 +48,8 @@ its own heap, which 89f61c9 removed.
 
 **Sorting out a past surge sets the max.** About 65 s after the surge, the planner splits its lanes and merges the pieces by place. The crowd is still watching, so each step
 moves tens of thousands of watches. In the run of 6a9ad2a every wait over 0.75 s fell in those 25 s, and before them the max was 712 ms. The first run has its worst waits at the same time.
-This is not fixed. The next idea is to take one such step at a time, or to leave a lane alone while most of it is watched.
+[The sorting was changed later](placement-watches.md): one crowd is now left unsorted, and a step pauses at most 20,000 watches, which `AnnexingTest.crowdsThatAreStillWatchingAreSortedInSmallStepsAndFewAtOnce` and
+`lanesAreLeftAloneUntilTheyAreSentMuch` check. That removes the cause of this run's 2.9 s, but the run has not been repeated at this size.
 
 **The run of cb55ce3 had a slow log for 50 s**, with acknowledgements of up to 2.8 s, until the leader lost its place. That machine lost 400 s to its host in 17 minutes,
 where the other two log nodes lost 54 and 14. So the host is the likely cause, and nothing makes a slow leader hand over sooner.
