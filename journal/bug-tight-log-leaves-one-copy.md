@@ -11,7 +11,11 @@ default of 1 GiB it takes a feed of some 12 MB a second, so that one period of c
 
 **Wrong guess.** That the restarted matcher had reported a checkpoint which a power cut then took away. It syncs its folder before it reports.
 
-**Fix.** A tight log still waits for every holder that is up and names no trouble. It gives up only on those that may never move on: the ones that are down, or whose disk or heap is in `problems`.
+**Fix.** A tight log still waits for every holder that is up and names no trouble. It gives up only on those that may never move on: the ones that are down, or whose disk or heap is in `problems`, and those that stand still.
+
+**The first form caused an outage**, which a model testing it found. It took "up, and names no trouble" for "will move on". A matcher that was cut off from the routers is both, so the log's disks filled and all
+writes got 503. The test for the fix had used that very cut to keep a holder behind, and I did not ask what happens if it lasts. Listing more kinds of trouble would miss the next, such as a hole in the feed, so
+the log now looks at the result: a holder stands still if its durable position has not moved for two periods of checkpoints and 30 s. `aMatcherThatStandsStillHoldsTheFeedOnlyWhileThereIsRoom` failed before that.
 
 | option that lost | why not |
 |---|---|
@@ -20,7 +24,8 @@ default of 1 GiB it takes a feed of some 12 MB a second, so that one period of c
 
 **Test.** `SalvageTest.aSoundMatcherThatIsBehindHoldsTheFeedHoweverTightTheDisks`, which failed without the fix. `aMatcherWhoseDiskTakesNoWritesHoldsTheFeedOnlyWhileThereIsRoom` holds the other side.
 
-**Cost.** Log disks that cannot hold the feed since the slowest sound matcher's checkpoints now refuse writes until it has made new ones.
+**Cost.** Log disks that cannot hold the feed since the slowest sound matcher's checkpoints now refuse writes until it has made new ones. A log node that has just started has not seen
+how long a holder has stood, and waits the whole time again: 210 s by default.
 
 **Left.** If one holder is down or in trouble while the log is tight, and the other's disk is lost before a repair has ended, the group is lost. That is two machines at once.
 `SalvageTest.aMatcherThatWasDownBesideATightLogSavesTheGroupsOfALostOne` shows it, and is expected to fail.

@@ -74,7 +74,7 @@ public final class LogNode implements Node {
     hosts = new Hosts(spec, self, board);
     space = new DiskSpace(env, spec, self, board);
     backlog = new RaftRetention(spec.settings());
-    trimming = new Trimming(board);
+    trimming = new Trimming(env.loop(), spec.settings(), board);
     keeper = new Keeper(env, spec.settings(), peers, new Housekeeping());
     escrow = new Escrow(env, peers, keeper, this::isAlone, this::farNode, this::noteCommitted);
     stored = new StoredTicks(env.loop(), keeper, escrow);

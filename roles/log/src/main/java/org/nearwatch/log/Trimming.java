@@ -9,7 +9,12 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceBoard;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 
 /** Decides, from the plan and the matchers' reports, how much of the feed nobody can need. */
@@ -21,9 +26,9 @@ final class Trimming {
    * A group with no live copy may have its last state on any disk, at any position, and its recent
    * subscriptions are in the feed alone. So it stops all trimming until it is back or given up.
    *
-   * A holder that is down or in trouble may never move on, and it can fetch the group again from a
-   * live one. So the feed is kept for it only while there is room. A sound holder is always waited
-   * for: its checkpoint is all that is left if the other machine is lost.
+   * A holder that is down, in trouble or standing still may never move on, and it can fetch the
+   * group again from a live one. So the feed is kept for it only while there is room. A sound holder
+   * is always waited for: its checkpoint is all that is left if the other machine is lost.
    */
 
   /** A log node's figure of the position through which it has trimmed the feed. */
@@ -32,11 +37,25 @@ final class Trimming {
   /** Its figure of {@link #lostGroups}. */
   static final String LOST_FIGURE = "feed_lost_groups";
 
+  /** For a restart, before which a matcher makes no checkpoint. */
+  private static final long START_MILLIS = 30_000;
+
+  /** A matcher's durable position, and when it came there or was last at the end of the feed. */
+  private record Stand(long position, long sinceMillis) {}
+
+  private final Loop loop;
   private final PresenceBoard board;
+
+  /** A matcher that follows the feed checkpoints every copy once in a period. */
+  private final long stillMillis;
+
+  private Map<String, Stand> stands = Map.of();
   private int lostGroups;
 
-  Trimming(PresenceBoard board) {
+  Trimming(Loop loop, Settings settings, PresenceBoard board) {
+    this.loop = loop;
     this.board = board;
+    stillMillis = 2 * settings.get(Setting.CHECKPOINT_MILLIS) + START_MILLIS;
   }
 
   /** How many groups have no live copy, and cannot be rebuilt from the feed alone. */
@@ -51,6 +70,7 @@ final class Trimming {
    * @param tight whether this node is running out of room
    */
   long unneededPosition(Plan plan, long oldest, long end, boolean tight) {
+    noteStands(plan, end);
     Map<String, @Nullable NodeStatus> statuses = new HashMap<>();
     long least = end;
     lostGroups = 0;
@@ -77,6 +97,25 @@ final class Trimming {
     return least;
   }
 
+  private void noteStands(Plan plan, long end) {
+    Map<String, Stand> noted = new HashMap<>();
+    for (Member matcher : plan.withRole(Role.MATCHER)) {
+      String name = matcher.node().name();
+      NodeStatus status = board.last(name);
+      long position = status == null ? 0 : status.durablePosition();
+      Stand before = stands.get(name);
+      boolean still = before != null && before.position() == position && position < end;
+      noted.put(name, still ? before : new Stand(position, loop.nowMillis()));
+    }
+    stands = noted;
+  }
+
+  private boolean isSound(NodeStatus matcher) {
+    Stand stand = stands.get(matcher.node().name());
+    return matcher.troubles().isEmpty()
+        && (stand == null || loop.nowMillis() - stand.sinceMillis() < stillMillis);
+  }
+
   /** The best live copy counts even if it is in trouble. Empty if no live copy is up. */
   private OptionalLong neededBySoundHolders(Group group) {
     List<NodeStatus> up =
@@ -86,10 +125,7 @@ final class Trimming {
             .filter(status -> isLive(status, group.id()))
             .mapToLong(NodeStatus::durablePosition)
             .max();
-    LongStream sound =
-        up.stream()
-            .filter(status -> status.troubles().isEmpty())
-            .mapToLong(NodeStatus::durablePosition);
+    LongStream sound = up.stream().filter(this::isSound).mapToLong(NodeStatus::durablePosition);
     return best.isEmpty() ? best : LongStream.concat(best.stream(), sound).min();
   }
 

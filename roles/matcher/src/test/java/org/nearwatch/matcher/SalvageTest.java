@@ -162,6 +162,21 @@ class SalvageTest {
   }
 
   @Test
+  void aMatcherThatStandsStillHoldsTheFeedOnlyWhileThereIsRoom() {
+    for (String router : List.of("r1", "r2")) {
+      cluster.world.network().cut(BackEnd.address("m2"), BackEnd.address(router));
+    }
+    cluster.world.runFor(1000);
+    long position = cluster.history.position();
+    cluster.world.runFor(35_000);
+    assertThat(cluster.isTrimmed(position)).as("the feed is trimmed").isFalse();
+
+    cluster.tightenLogDisks();
+    cluster.world.runFor(5000);
+    assertThat(cluster.isTrimmed(position)).as("the feed is trimmed").isTrue();
+  }
+
+  @Test
   void aMatcherWhoseDiskTakesNoWritesHoldsTheFeedOnlyWhileThereIsRoom() {
     cluster.node("m2").disk().setCapacityBytes(0);
     long position = cluster.history.position();
