@@ -13,7 +13,9 @@
 
 **Wrong guess.** That the second was all. With only that mended the seed still failed, since five steps a second do not gain much on the feed.
 
-**Fix.** The space to work in is three times the largest file, which is what compaction needs to rewrite it, and three files of the usual size. The debt outlasts a stop.
+**Fix.** The space to work in is three times the largest file, which is what compaction needs to rewrite it, and three more of at most twice the usual size. The debt outlasts a stop.
+
+The first form counted those three at exactly the usual size. Seed 1851 then overflowed a disk: ordinary files run over that size by their last body, and the old rule had left room for it.
 
 **Tests.** `BodyStoreTest.oneOutsizedFileNeedsOnlyTheSpaceToBeRewrittenIn` and `RoutesTest.aCopyThatIsBehindGainsThoughEachStepHoldsItsMatcher`. Both failed without their fixes.
 
