@@ -41,7 +41,9 @@ final class Copy {
     /** A router has no feed that goes on from its position. */
     REFUSED,
     /** Nor has any log node that is up, from its checkpoint's. */
-    OUTDATED
+    OUTDATED,
+    /** Every log node has a hole where it stood. */
+    HOLE
   }
 
   /** An engine's bytes, and the places in its results. */
@@ -114,6 +116,9 @@ final class Copy {
 
   /** When its route was opened, or was last seen caught up. */
   long currentAtMillis;
+
+  /** When its route was opened, or it last took a step or could take none. */
+  long steppedAtMillis;
 
   /** While it is made from its parents it has no engine to count, and weighs what they did. */
   Weight inherited = Weight.NOTHING;
@@ -233,7 +238,7 @@ final class Copy {
 
   /** Whether it is broken, but its checkpoints are not known to be useless. */
   boolean mayReturn() {
-    return setback != null && setback != Setback.OUTDATED;
+    return setback == Setback.UNREADABLE || setback == Setback.REFUSED;
   }
 
   boolean isBroken() {

@@ -110,6 +110,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     meter = new LoadMeter(env, this, room::engineRoomBytes);
     lineage = new Lineage(loop, copies, this::start);
     unloader = new Unloader(loop, self, copies, room, this::stop);
+    new Stalls(env, cluster.logAddresses(), this::running, this::onHole);
     loop.every(REVIEW_MILLIS, this::review);
   }
 
@@ -129,6 +130,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     copy.state = Copy.State.RUNNING;
     started.put(copy.group, copy);
     copy.currentAtMillis = loop.nowMillis();
+    copy.steppedAtMillis = loop.nowMillis();
     meter.add(copy.group, engine);
     offerIfDue(copy);
     if (!copy.isAheadOfBasis()) {
@@ -254,6 +256,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       withdrawn++;
     }
     copy.position = step.position();
+    copy.steppedAtMillis = loop.nowMillis();
     copy.lastStep = new FeedMark.Point(step.position(), step.checksum());
     copy.witness = copy.witness == null ? copy.lastStep : copy.witness;
   }
@@ -300,6 +303,11 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     revival.onRefused(copy);
   }
 
+  private void onHole(Copy copy) {
+    abandon(copy, "every log node has a hole in its feed after position " + copy.position);
+    copy.setback = copy.basis.isEmpty() ? null : Copy.Setback.HOLE;
+  }
+
   /** Whether the plan, which is older than the feed, still has a group that is no more. */
   boolean hasRetired(int group) {
     return retiredAt.containsKey(group);
@@ -311,6 +319,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
 
   /** It runs on a timer, since a route can catch up with a resting feed and take no step. */
   private void review() {
+    boolean cannotStep = !routes.isServed() || isHeld();
     for (Copy copy : running()) {
       // Its router refuses it only with the next tick, which a resting feed does not make.
       if (losses.isLost(copy.position)) {
@@ -320,6 +329,9 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       if (routes.isServed() && routes.isCaughtUp(copy.group)) {
         copy.currentAtMillis = loop.nowMillis();
         copy.caughtUp = true;
+      }
+      if (cannotStep || routes.isCaughtUp(copy.group)) {
+        copy.steppedAtMillis = loop.nowMillis();
       }
       offerIfDue(copy);
     }
@@ -358,7 +370,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     return unloader.isOverdue(copy);
   }
 
-  /** Whether a copy has been replaying for long, as it does for good at a hole in the feed. */
+  /** Whether a copy has been replaying for long. */
   boolean lingers(Copy copy) {
     return copy.isRunning()
         && !copy.caughtUp

@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Takes a copy that is out of service back to its checkpoints, if those may still be of use: the
  * disk failed to read them, or a router refused the copy, whose checkpoints may be from before the
- * writes that a forced recovery lost. It keeps trying until another copy has taken its place.
+ * writes that a forced recovery lost, or it met a hole in the feed. It keeps trying until another
+ * copy has taken its place.
  */
 final class Revival {
   private static final Logger LOG = LoggerFactory.getLogger(Revival.class);
@@ -65,7 +66,9 @@ final class Revival {
   }
 
   private void attempt(Copy copy) {
-    if (copy.setback == null || !trying.add(copy)) {
+    if (copy.setback == null
+        || trying.stream().anyMatch(other -> shareAHole(copy, other))
+        || !trying.add(copy)) {
       return;
     }
     Checkpoint first = copy.basis.getFirst();
@@ -78,6 +81,13 @@ final class Revival {
     } else {
       new LogCheck(copy);
     }
+  }
+
+  /** One question to the log does for both. */
+  private static boolean shareAHole(Copy one, Copy other) {
+    return one.setback == Copy.Setback.HOLE
+        && other.setback == Copy.Setback.HOLE
+        && one.position == other.position;
   }
 
   /** Another state of its group goes first, but is known to do only once it is live. */
@@ -132,7 +142,7 @@ final class Revival {
 
     LogCheck(Copy copy) {
       this.copy = copy;
-      witness = copy.witness;
+      witness = copy.setback == Copy.Setback.HOLE ? null : copy.witness;
       reader =
           new FeedReader(env, logs, witness == null ? copy.position : witness.position(), this);
     }
@@ -141,7 +151,9 @@ final class Revival {
     @Override
     public void onTick(Tick tick) {
       reader.close();
-      if (tick.startPosition() >= (witness == null ? copy.position : witness.position())
+      if (copy.setback == Copy.Setback.HOLE) {
+        leaveHole();
+      } else if (tick.startPosition() >= (witness == null ? copy.position : witness.position())
           && (witness == null || tick.checksumBefore() == witness.checksum())) {
         revert(copy);
       } else {
@@ -149,10 +161,24 @@ final class Revival {
       }
     }
 
+    /** It has been mended or trimmed, and a route will tell which. */
+    private void leaveHole() {
+      trying.remove(copy);
+      copies.all().stream().filter(other -> shareAHole(copy, other)).forEach(Revival.this::revert);
+    }
+
+    @Override
+    public void onHole() {
+      reader.close();
+      trying.remove(copy);
+    }
+
     /** Trimmed, or leapt over, which says nothing of a checkpoint from an earlier position. */
     @Override
     public void onTrimmed(long oldestPosition) {
-      if (copy.position > copy.durablePosition) {
+      if (copy.setback == Copy.Setback.HOLE) {
+        leaveHole();
+      } else if (copy.position > copy.durablePosition) {
         revert(copy);
       } else {
         settle(copy, Copy.Setback.OUTDATED);

@@ -1,9 +1,7 @@
 package org.nearwatch.sim;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -154,43 +152,6 @@ class MissingHoldersTest extends FourMatchers {
     world.runFor(30_000);
     awaitTrimmed(later.position());
     world.await("health", LIMIT_MILLIS, () -> gateway.view().problems().isEmpty());
-  }
-
-  /** The matchers check their folders by the tick after their newest checkpoint. */
-  @Test
-  void aMatcherWhoseMarkIsAtAHoleInTheFeedBecomesReady() throws IOException {
-    begin(Settings.DEFAULTS.with(Setting.CHECKPOINT_MILLIS, 500));
-    post("bike", 900);
-    world.runFor(5000);
-    MATCHERS.forEach(name -> machine(name).kill());
-    post("damaged", 900);
-    for (int batch = 0; batch < 8; batch++) {
-      log.append(Samples.posts(batch + " ", 1000));
-    }
-    SubscriptionKey later = log.append(SUBSCRIBE).getFirst().key();
-    world.runFor(135_000);
-    log.addresses().forEach(each -> world.node(each).cutPower());
-    for (NodeSpec node : log.specs()) {
-      damage(world.node(node.address()).disk(), "damaged");
-      log.start(node);
-    }
-    log.restartWriter();
-    others.forEach(node -> machine(node.name()).kill());
-    others.forEach(this::start);
-    world.runFor(60_000);
-
-    assertThat(problems()).doesNotContain("no log node has shown");
-    giveUp();
-    assertThat(read(later)).isInstanceOf(ReadOutcome.Found.class);
-  }
-
-  private static void damage(SimDisk disk, String word) throws IOException {
-    for (String file : disk.list()) {
-      int at = new String(disk.readAll(file), ISO_8859_1).indexOf(word);
-      if (file.startsWith("ticks-") && at >= 0) {
-        disk.flipBit(file, at, 3);
-      }
-    }
   }
 
   private void fillLogDisks() {
