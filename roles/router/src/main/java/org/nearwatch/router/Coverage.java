@@ -2,7 +2,10 @@ package org.nearwatch.router;
 
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -33,6 +36,9 @@ final class Coverage {
 
   /** The groups that may lack a source, a summary, or the outline since that summary. */
   private final IntSet unsettled = new IntLinkedOpenHashSet();
+
+  /** Where passes have lately met holes in the feed. None begins there until this is cleared. */
+  private final LongSet holes = new LongOpenHashSet();
 
   private int reviews;
 
@@ -108,6 +114,7 @@ final class Coverage {
     boolean complete = true;
     if (++reviews % QUIET_REVIEWS == 0) {
       unsettled.addAll(sources.groups());
+      holes.clear();
     }
     if (reviews % LAGGING_REVIEWS == 0) {
       sessions.stream()
@@ -122,21 +129,41 @@ final class Coverage {
         continue;
       }
       long read = table.readThrough(group);
-      oldest = read < 0 ? oldest : Math.min(oldest, read);
+      oldest = read < 0 ? oldest : earlier(oldest, read);
       complete &= read >= outline.position();
       if (read >= outline.position() && kept) {
         groups.remove();
       }
     }
     for (Holder holder : unlocated) {
-      oldest = Math.min(oldest, holder.openedAt);
+      oldest = earlier(oldest, holder.openedAt);
     }
     replays.removeIf(replay -> outline.at(replay.position()) != null);
     for (Replay replay : replays) {
-      oldest = Math.min(oldest, replay.position());
+      oldest = earlier(oldest, replay.position());
     }
     outline.passFrom(oldest);
     return complete;
+  }
+
+  private long earlier(long oldest, long needed) {
+    return holes.contains(needed) ? oldest : Math.min(oldest, needed);
+  }
+
+  /** A summary that ends there still serves the copies before it, but one past it needs another. */
+  void holeAfter(long position) {
+    holes.add(position);
+    replays.removeIf(replay -> replay.position() == position);
+    Outline.Stop stop = outline.at(position);
+    IntSet past = new IntOpenHashSet();
+    for (int group : sources.groups()) {
+      if (table.readThrough(group) == position
+          && (stop == null || foremostTick(group) > stop.tick())) {
+        past.add(group);
+      }
+    }
+    table.forget(past::contains);
+    unsettled.addAll(sources.groups());
   }
 
   private long foremostTick(int group) {

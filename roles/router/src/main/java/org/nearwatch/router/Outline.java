@@ -31,6 +31,9 @@ final class Outline {
     /** The log has no feed that goes on from this position. */
     void onTrimmed(long position);
 
+    /** A pass has ended at this position, after which every log node has a hole. */
+    void onHole(long position);
+
     /** The log has no feed that goes on from what the router has read, so all of that is void. */
     void onLost();
   }
@@ -154,6 +157,17 @@ final class Outline {
       } else {
         endPass();
         listener.onTrimmed(position);
+      }
+    }
+
+    /** To wait here would hold up all who need only later ticks. */
+    @Override
+    public void onHole() {
+      if (equals(head)) {
+        listener.onLost();
+      } else {
+        endPass();
+        listener.onHole(position);
       }
     }
   }

@@ -179,6 +179,11 @@ public final class RouterNode implements Node {
       coverage.trimmed(position);
     }
 
+    @Override
+    public void onHole(long position) {
+      coverage.holeAfter(position);
+    }
+
     /** The matchers dial again, and each copy then learns its own fate. */
     @Override
     public void onLost() {

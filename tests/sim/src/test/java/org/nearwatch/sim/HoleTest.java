@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Setting;
@@ -23,7 +24,7 @@ class HoleTest extends FourMatchers {
   /** The matchers check their folders by the tick after their newest checkpoint. */
   @Test
   void aMatcherWhoseMarkIsAtAHoleInTheFeedBecomesReady() throws IOException {
-    stopAndDamage(() -> MATCHERS);
+    stopAndDamage(() -> MATCHERS, 0);
     others.forEach(node -> machine(node.name()).kill());
     others.forEach(this::start);
     world.runFor(60_000);
@@ -35,7 +36,7 @@ class HoleTest extends FourMatchers {
 
   @Test
   void aCopyThatWaitsAtAHoleIsFetchedFromAHolderThatIsPastIt() throws IOException {
-    stopAndDamage(() -> List.of("planner", holders().getFirst()));
+    stopAndDamage(() -> List.of("planner", holders().getFirst()), 3);
     machine("router").kill();
     others.stream()
         .filter(node -> node.name().equals("router") || node.name().equals(holders().getFirst()))
@@ -49,7 +50,7 @@ class HoleTest extends FourMatchers {
 
   @Test
   void aGroupWhoseLiveCopiesMeetAHoleCanBeGivenUp() throws IOException {
-    stopAndDamage(() -> List.of("router"));
+    stopAndDamage(() -> List.of("router"), 3);
     others.stream().filter(node -> node.name().equals("router")).forEach(this::start);
     world.runFor(30_000);
 
@@ -59,7 +60,7 @@ class HoleTest extends FourMatchers {
 
   @Test
   void copiesGoOnOnceALogDiskWithTheTickTurnsUp() throws IOException {
-    stopAndDamage(() -> List.of("router"));
+    stopAndDamage(() -> List.of("router"), 3);
     others.stream().filter(node -> node.name().equals("router")).forEach(this::start);
     world.runFor(30_000);
     assertThat(gateway.view().problems().toString()).contains("are lost");
@@ -73,11 +74,12 @@ class HoleTest extends FourMatchers {
     assertThat(read(later)).isInstanceOf(ReadOutcome.Found.class);
   }
 
-  private void stopAndDamage(Supplier<List<String>> stopped) throws IOException {
+  private void stopAndDamage(Supplier<List<String>> stopped, int soundTicks) throws IOException {
     begin(Settings.DEFAULTS.with(Setting.CHECKPOINT_MILLIS, 500));
     post("bike", 900);
     world.runFor(5000);
     stopped.get().forEach(name -> machine(name).kill());
+    IntStream.range(0, soundTicks).forEach(_ -> post("sound", 900));
     post("damaged", 900);
     for (int batch = 0; batch < 8; batch++) {
       log.append(Samples.posts(batch + " ", 1000));
