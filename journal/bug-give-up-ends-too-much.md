@@ -40,3 +40,5 @@ the remnant was then dropped (`LeapTest.subscriptionsOutliveALostMoveAndSplitWhe
 
 **Cost.** After `give-up`, an area is served only once its holders have read the retained feed, where it used to be at once. The formats `nearwatch-checkpoint`, `plan`, `presence`, `roster` and `names` rise. A subscription that a remnant kept, and that is
 then unsubscribed, read as lost until [that was mended](bug-unsubscribed-reads-lost.md).
+
+**The known bug** is `MissingHoldersTest.anOldSubscriptionOutlivesAForcedRecoveryThoughALostPostWasInItsResult`. It asks for the result that cannot be kept, as shown above.

@@ -15,3 +15,17 @@
 **Left.** If the hole is the very tick after a matcher's mark, its check of the history gets no answer, and it stays not ready until it is started on an empty folder. A copy that waits at a hole is not fetched from a live peer.
 
 **Cost.** The links `presence` 6, `roster` 7 and `names` 4.
+
+## The rest of it
+
+**A mark at a hole.** A log node answered at a hole as it does for any trouble, so the check of the history waited for good. It now says `HOLE`, and a reader hears of it once every source has. A check of a checksum is
+then skipped, as for a trimmed position. Asking for the tick before the mark was the first idea, but one bad sector takes dozens of small ticks. Test: `HoleTest.aMatcherWhoseMarkIsAtAHole…`.
+
+**Copies at a hole**, found by a model testing the operator's tools. One was never fetched from a holder that was past the hole, and held the feed. One that had been live kept its group from being given up.
+A matcher now asks the log about a copy that has taken no step for 10 s (`Stalls`). At a hole it is out of service, so it is fetched, or its group is lost. It goes back to its checkpoint if the hole is mended.
+Fetching every copy that replays for long lost, since it would change each slow restart. Tests: the other three in `HoleTest`, which fail without `Stalls`.
+
+**Wrong guess.** That passed in the simulation and failed on real processes. A router makes one pass over old ticks at a time, and this one waited at the hole for good. So copies never got as far as the hole, and sound
+ones that were a little behind stopped too. A pass now ends at a hole. The finder's script showed it, and a copy's own race with its summary decides whether a simulation does.
+
+**Cost.** The links `feed-read` 4 and `feed-outline` 2. A matcher with a stalled copy asks the log one question a second.

@@ -43,3 +43,30 @@ So if a log uses positions again and then leaps from before a matcher's newest c
 | Trust a remnant only up to a point that the log confirms | Sound, but every ordinary rescue would end the results that changed between that point and the gap |
 | Strip a remnant of its posts in the feed, and replay those | It mends a lacking post, but not one that a false post had pushed out |
 | Let the log put a random name into the plan at each start of all its nodes, and each checkpoint note the last | This would settle the remnant, since reuse takes such a start. It changes what the log stores, and does nothing for old checkpoints |
+
+## Built at last: compare the bodies, and replay from the last one
+
+The first and the fourth idea each failed alone, and work together. Histories that have parted do not meet again, so if any stored body is forgotten, the last one is. And a state that names nothing after
+its last body is, but for unsubscribes, the state as of that body.
+
+- `BodyCheck` compares the last 64 stored bodies that no checksum covers with the log's records: at a start, and in a running matcher when positions leap. A folder that differs serves nothing, as with a wrong checksum.
+  It takes stored bodies and not named ones, since a replay trusts any body before the mark.
+- A remnant from a gap is replayed from its last body, and not from the gap. That gives it the posts that it lacked.
+- A folder of 0.1.0 now waits for the log to reach its newest checkpoint, and reports that position. Before, even a running matcher did not keep a shorter log from taking writes.
+
+**Tests.** In `ForgottenWritesTest`, the three passing `aFolderOfAnEarlierRelease…`. In `LeapTest`, `aFolderThatKeptAForgottenPost…`, `aRescueIsExactThough…` and `aMatcherThatSleptThrough…`. The old known bug of the rescue
+became the first two: its folders hold forgotten posts, so they are now refused and give no remnant. On real processes, a folder of 0.1.0 was refused after the log had used its positions again.
+
+**The fix's own bug: a false alarm.** A model testing the change found that a plain `--without` stopped every matcher. I had compared bytes, having checked only that a matcher stores what it is given. But a router
+leaves out the words that a post's body does not use. Every test post had one word, or was kept whole for its text, so neither the seeds nor the stored clusters showed it. Now only what a user is shown is compared
+(`LeapTest.aLeapStopsNoMatcherThatHasStoredPostsWithoutTheirOtherWords`).
+
+**What is left.**
+
+| case | why |
+|---|---|
+| A checkpoint of 0.1.0 that kept no forgotten write lacks the posts that took their positions (`aFolderOfAnEarlierReleaseLacksNoPost…`, a known bug) | It would have to be replayed from its last body too. That may be before its group's birth, inside a tick, or trimmed a moment later, and the feed there may have retired the group. Every ordinary upgrade would take that path, so it was not built |
+| A matcher of 0.1.0 ran on past the reuse, and has stored 64 true bodies since | Only a comparison of all bodies with all the retained feed would show it |
+| The last 64 bodies were written again at just their old positions, and an earlier one was not | The same |
+
+**Cost.** Up to 64 reads of the disk and of the log, at a leap and at the first start after an upgrade from 0.1.0. A folder that is refused gives no remnant, so its old subscriptions end at a give-up, where some were wrong before.

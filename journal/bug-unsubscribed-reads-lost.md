@@ -28,3 +28,9 @@ Tests: `MissingHoldersTest.anOldIdWhoseUnsubscribeIsInTheFeedStaysUnsubscribed`,
 (`MissingHoldersTest.anOldIdWhoseUnsubscribeIsTrimmedStaysUnsubscribed`, a known bug). An id that is unsubscribed between two losses of its group reads `lost` unless the second has a remnant that knows.
 
 **Cost.** About 110 bytes of heap for each fate, for good. A merge makes the neighbour note its old ids too. `engine snapshot` 3, with 1 and 2 read, and `nearwatch-delivery` 6.
+
+**Between two losses.** An id that a rescue kept, and that was then unsubscribed, read `lost` after a second loss even with its unsubscribe in the feed. The rebuild asked whether the id's *first* loss came after the unsubscribe, and now asks
+whether any did (`MissingHoldersTest.anIdThatWasRescuedAndThenUnsubscribed…`). So an id that really was lost, and that its user unsubscribed all the same, may read `unsubscribed` after a later loss.
+
+**Which loss.** A model testing forced recoveries saw a 410 name the first give-up, which the id had outlived. Whether a remnant had kept it is known only to the state that the second loss destroyed, so the plan cannot tell. The answer
+now says that it was that loss or a later one.
