@@ -305,7 +305,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
 
   private void onHole(Copy copy) {
     abandon(copy, "every log node has a hole in its feed after position " + copy.position);
-    copy.setback = copy.basis.isEmpty() ? null : Copy.Setback.HOLE;
+    copy.setback = Copy.Setback.HOLE;
   }
 
   /** Whether the plan, which is older than the feed, still has a group that is no more. */

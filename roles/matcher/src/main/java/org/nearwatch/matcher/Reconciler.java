@@ -236,7 +236,9 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
       if (ancestors.stream().allMatch(matching::isOverdue)) {
         fetched.add(group.id());
       }
-      if (ancestors.isEmpty()) {
+      Copy own = copies.get(group.id());
+      // A rebuild would only come to the same hole.
+      if (ancestors.isEmpty() && (own == null || own.setback != Copy.Setback.HOLE)) {
         rebuilt.add(group.id());
       }
     }

@@ -71,6 +71,10 @@ final class Revival {
         || !trying.add(copy)) {
       return;
     }
+    if (copy.setback == Copy.Setback.HOLE) {
+      new LogCheck(copy);
+      return;
+    }
     Checkpoint first = copy.basis.getFirst();
     Consumer<LoadFailure> failed =
         failure -> settle(copy, failure.damaged() ? null : Copy.Setback.UNREADABLE);
