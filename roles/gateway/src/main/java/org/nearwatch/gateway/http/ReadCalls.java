@@ -167,8 +167,9 @@ final class ReadCalls {
           exchange.fail(
               new Problem(
                   410,
-                  ("id \"%s\" was lost at position %d, with any record of whether it had been"
-                          + " unsubscribed; if it is still wanted, subscribe again with a new key")
+                  ("id \"%s\" was lost at position %d or in a later loss, with any record of"
+                       + " whether it had been unsubscribed; if it is still wanted, subscribe again"
+                       + " with a new key")
                       .formatted(id, position)));
       case ReadOutcome.Unavailable(String reason) -> exchange.fail(Problem.unavailable(reason));
     }
