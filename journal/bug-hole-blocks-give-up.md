@@ -26,6 +26,8 @@ A matcher now asks the log about a copy that has taken no step for 10 s (`Stalls
 Fetching every copy that replays for long lost, since it would change each slow restart. Tests: the other three in `HoleTest`, which fail without `Stalls`.
 
 **Wrong guess.** That passed in the simulation and failed on real processes. A router makes one pass over old ticks at a time, and this one waited at the hole for good. So copies never got as far as the hole, and sound
-ones that were a little behind stopped too. A pass now ends at a hole. The finder's script showed it, and a copy's own race with its summary decides whether a simulation does.
+ones that were a little behind stopped too. A pass now ends at a hole. A model testing the fixes met the same stall after a give-up. Both finders' scripts now hold.
+
+**A second one.** A group whose copy had met the hole was rebuilt, met it again, and so was lost only now and then. It is no longer rebuilt while the hole is there.
 
 **Cost.** The links `feed-read` 4 and `feed-outline` 2. A matcher with a stalled copy asks the log one question a second.
