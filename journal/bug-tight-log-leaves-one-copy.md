@@ -11,21 +11,23 @@ default of 1 GiB it takes a feed of some 12 MB a second, so that one period of c
 
 **Wrong guess.** That the restarted matcher had reported a checkpoint which a power cut then took away. It syncs its folder before it reports.
 
-**Fix.** A tight log still waits for every holder that is up and names no trouble. It gives up only on those that may never move on: the ones that are down, or whose disk or heap is in `problems`, and those that stand still.
+**Fix.** A tight log waits for every holder, up or down, until its durable position has not moved on for two periods of checkpoints and 30 s. It took three tries.
 
-**The first form caused an outage**, which a model testing it found. It took "up, and names no trouble" for "will move on". A matcher that was cut off from the routers is both, so the log's disks filled and all
-writes got 503. The test for the fix had used that very cut to keep a holder behind, and I did not ask what happens if it lasts. Listing more kinds of trouble would miss the next, such as a hole in the feed, so
-the log now looks at the result: a holder stands still if its durable position has not moved for two periods of checkpoints and 30 s. `aMatcherThatStandsStillHoldsTheFeedOnlyWhileThereIsRoom` failed before that.
+1. **Wait for every holder that is up and names no trouble.** A model testing this made an outage of it. A matcher that is cut off from the routers is both, so the log's disks filled and all writes got 503.
+   My own test had used that very cut to keep a holder behind, and I did not ask what happens if it lasts.
+2. **Also give up on one that stands still.** Listing more kinds of trouble would miss the next, so the log looked at the result. But seed 2720 still lost a group: one holder had read errors and a pause in
+   the second in which the log was tight.
+3. **Only that.** A holder that is down or in trouble for good stands still too, so both other rules went. I had first turned a time down as "one more threshold". It is the only rule that is left.
 
 | option that lost | why not |
 |---|---|
 | Never trim to one copy | With two matchers, the loss of one would in time stop all writes. The cluster promises to go on without any one node |
-| Wait some seconds more for a holder that is down | One more threshold, and it only moves the edge |
 
-**Test.** `SalvageTest.aSoundMatcherThatIsBehindHoldsTheFeedHoweverTightTheDisks`, which failed without the fix. `aMatcherWhoseDiskTakesNoWritesHoldsTheFeedOnlyWhileThereIsRoom` holds the other side.
+**Tests.** In `SalvageTest`: `aSoundMatcherThatIsBehindHoldsTheFeedHoweverTightTheDisks`, `aMatcherThatStandsStillHoldsTheFeedOnlyWhileThereIsRoom` and
+`aMatcherThatWasDownForAWhileBesideATightLogSavesTheGroupsOfALostOne`. Each failed before the try that it belongs to.
 
-**Cost.** Log disks that cannot hold the feed since the slowest sound matcher's checkpoints now refuse writes until it has made new ones. A log node that has just started has not seen
-how long a holder has stood, and waits the whole time again: 210 s by default.
+**Cost.** If the log's disks are already tight when a matcher stops, they may refuse writes until its copies are replaced, or for 210 s with the default settings. A log node that has just started has
+not seen how long a holder has stood, and waits the whole time again.
 
-**Left.** If one holder is down or in trouble while the log is tight, and the other's disk is lost before a repair has ended, the group is lost. That is two machines at once.
-`SalvageTest.aMatcherThatWasDownBesideATightLogSavesTheGroupsOfALostOne` shows it, and is expected to fail.
+**Left.** If one holder stands still for longer than that while the log is tight, nothing replaces it, and the other's disk is then lost, the group is lost. That is two machines at once, and the only other
+way out is to stop all writes. `SalvageTest.soDoesOneThatWasDownForLong` shows it, and is expected to fail.

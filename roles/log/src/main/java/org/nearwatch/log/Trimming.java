@@ -26,9 +26,9 @@ final class Trimming {
    * A group with no live copy may have its last state on any disk, at any position, and its recent
    * subscriptions are in the feed alone. So it stops all trimming until it is back or given up.
    *
-   * A holder that is down, in trouble or standing still may never move on, and it can fetch the
-   * group again from a live one. So the feed is kept for it only while there is room. A sound holder
-   * is always waited for: its checkpoint is all that is left if the other machine is lost.
+   * A holder that has stood still for long may never move on, and it can fetch the group again from
+   * a live one. So the feed is kept for it only while there is room. Any other is always waited for:
+   * its checkpoint is all that is left if the other machine is lost.
    */
 
   /** A log node's figure of the position through which it has trimmed the feed. */
@@ -40,8 +40,11 @@ final class Trimming {
   /** For a restart, before which a matcher makes no checkpoint. */
   private static final long START_MILLIS = 30_000;
 
-  /** A matcher's durable position, and when it came there or was last at the end of the feed. */
-  private record Stand(long position, long sinceMillis) {}
+  /**
+   * A matcher's durable position, the furthest that it has been, and when it last moved on or
+   * needed no feed. One that restarts over and over goes back and forth, and does not move on.
+   */
+  private record Stand(long position, long furthest, long sinceMillis) {}
 
   private final Loop loop;
   private final PresenceBoard board;
@@ -88,7 +91,7 @@ final class Trimming {
         }
       }
       if (held) {
-        least = Math.min(least, tight ? neededBySoundHolders(group).orElse(needed) : needed);
+        least = Math.min(least, tight ? neededByMovingHolders(group).orElse(needed) : needed);
       } else {
         least = 0;
         lostGroups += plan.origin(group) < oldest ? 1 : 0;
@@ -104,29 +107,31 @@ final class Trimming {
       NodeStatus status = board.last(name);
       long position = status == null ? 0 : status.durablePosition();
       Stand before = stands.get(name);
-      boolean still = before != null && before.position() == position && position < end;
-      noted.put(name, still ? before : new Stand(position, loop.nowMillis()));
+      if (before != null && position <= before.furthest() && position < end) {
+        noted.put(name, new Stand(position, before.furthest(), before.sinceMillis()));
+      } else {
+        noted.put(name, new Stand(position, Math.min(position, end), loop.nowMillis()));
+      }
     }
     stands = noted;
   }
 
-  private boolean isSound(NodeStatus matcher) {
-    Stand stand = stands.get(matcher.node().name());
-    return matcher.troubles().isEmpty()
-        && (stand == null || loop.nowMillis() - stand.sinceMillis() < stillMillis);
-  }
-
-  /** The best live copy counts even if it is in trouble. Empty if no live copy is up. */
-  private OptionalLong neededBySoundHolders(Group group) {
-    List<NodeStatus> up =
-        group.matchers().stream().map(board::current).filter(Objects::nonNull).toList();
+  /** The best live copy counts even if it stands still. Empty if no live copy is up. */
+  private OptionalLong neededByMovingHolders(Group group) {
     OptionalLong best =
-        up.stream()
+        group.matchers().stream()
+            .map(board::current)
+            .filter(Objects::nonNull)
             .filter(status -> isLive(status, group.id()))
             .mapToLong(NodeStatus::durablePosition)
             .max();
-    LongStream sound = up.stream().filter(this::isSound).mapToLong(NodeStatus::durablePosition);
-    return best.isEmpty() ? best : LongStream.concat(best.stream(), sound).min();
+    LongStream moving =
+        group.matchers().stream()
+            .map(stands::get)
+            .filter(Objects::nonNull)
+            .filter(stand -> loop.nowMillis() - stand.sinceMillis() < stillMillis)
+            .mapToLong(Stand::position);
+    return best.isEmpty() ? best : LongStream.concat(best.stream(), moving).min();
   }
 
   /**

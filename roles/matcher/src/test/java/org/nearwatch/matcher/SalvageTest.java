@@ -188,11 +188,20 @@ class SalvageTest {
   }
 
   @Test
-  @KnownBug("a tight log leaves a group on one disk while its other holder is down")
-  void aMatcherThatWasDownBesideATightLogSavesTheGroupsOfALostOne() {
+  void aMatcherThatWasDownForAWhileBesideATightLogSavesTheGroupsOfALostOne() {
+    loseOneAfterTheOtherWasDownFor(20_000);
+  }
+
+  @Test
+  @KnownBug("a tight log leaves a group on one disk once its other holder has been down for long")
+  void soDoesOneThatWasDownForLong() {
+    loseOneAfterTheOtherWasDownFor(40_000);
+  }
+
+  private void loseOneAfterTheOtherWasDownFor(long millis) {
     cluster.node("m2").kill();
     cluster.tightenLogDisks();
-    cluster.world.runFor(20_000);
+    cluster.world.runFor(millis);
 
     cluster.wipe("m1");
     cluster.start("m2");
