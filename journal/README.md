@@ -158,6 +158,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 
 - [alerts-on-a-real-cluster](alerts-on-a-real-cluster.md): Every alert, with a real Prometheus.
 - [cluster-names-on-links](cluster-names-on-links.md): A cluster's name on every link.
+- [cost-of-the-closing-fixes](cost-of-the-closing-fixes.md): What the closing fixes cost, and what they taught.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the correctness fixes cost.
 - [cost-of-the-last-fixes](cost-of-the-last-fixes.md): What all the fixes cost, and the last ones beside.
 - [cost-of-the-later-fixes](cost-of-the-later-fixes.md): What the later fixes cost.
@@ -177,12 +178,15 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-alert-stalled-results](bug-alert-stalled-results.md): Nothing paged when results stopped altogether.
 - [bug-backup-stale-follower](bug-backup-stale-follower.md): A backup stayed with a log node that was out of the log.
 - [bug-bad-row-stops-import](bug-bad-row-stops-import.md): One bad row could end an import.
+- [bug-batch-overtakes-after-full-log](bug-batch-overtakes-after-full-log.md): The rest of a swollen batch overtook the lines that a full log had refused.
 - [bug-buffers-outgrow-small-heap](bug-buffers-outgrow-small-heap.md): Long posts ended matchers whose copies took a seventh of the heap.
 - [bug-bulk-load-kills-router](bug-bulk-load-kills-router.md): A bulk load ended a router that still reported room.
 - [bug-busy-stream-keeps-cut-gateway](bug-busy-stream-keeps-cut-gateway.md): A busy watch stayed on a gateway that could not serve all of it.
+- [bug-catching-up-trims-for-lost-group](bug-catching-up-trims-for-lost-group.md): A log node that was not ready trimmed the feed that a lost group needed.
 - [bug-changes-id-before-a-loss](bug-changes-id-before-a-loss.md): A reader of changes could miss a match after a restore.
 - [bug-changes-last-event-id](bug-changes-last-event-id.md): A generic client that reconnected to the changes skipped matches.
 - [bug-changes-progress-without-copy](bug-changes-progress-without-copy.md): A resting stream of changes repeated `progress` while groups had no copy.
+- [bug-changes-rest-silent](bug-changes-rest-silent.md): A resting `/v1/changes` repeated no `progress` until `every_ms` had passed.
 - [bug-changes-slow-reader](bug-changes-slow-reader.md): A slow reader of changes had no position to resume from.
 - [bug-changes-stalled-copy](bug-changes-stalled-copy.md): One stalled copy stopped the changes of all groups.
 - [bug-close-before-futures](bug-close-before-futures.md): Java's close returned before the writes' futures were done.
@@ -203,6 +207,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-deep-plan-stops-repairs](bug-deep-plan-stops-repairs.md): A split that the log rejected took all repairs with it.
 - [bug-drain-safe-before-posts-copied](bug-drain-safe-before-posts-copied.md): `drain` said "safe to stop" while the matcher had the only copy of its posts.
 - [bug-drained-router-stops-results](bug-drained-router-stops-results.md): Results stopped when the last undrained router died, though a drained one was up.
+- [bug-dropped-survivor-returns](bug-dropped-survivor-returns.md): An earlier survivor came back, and two sound log nodes erased themselves.
 - [bug-duplicate-at-reused-position](bug-duplicate-at-reused-position.md): A writer took a position that it had just refused, once it came back as a duplicate.
 - [bug-empty-matcher-hides-bad-disk](bug-empty-matcher-hides-bad-disk.md): A matcher with no copies hid its failing disk.
 - [bug-ended-watches](bug-ended-watches.md): Watches that had ended stayed in the gateway's heap, uncounted.
@@ -210,6 +215,8 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-feed-ahead-of-raft-log](bug-feed-ahead-of-raft-log.md): A survivor whose feed was ahead of its Raft log counted for less than it had.
 - [bug-feed-inside-a-leap](bug-feed-inside-a-leap.md): `/v1/feed` inside a leap named the wrong cause, and a spent `--without` said nothing.
 - [bug-finished-streams](bug-finished-streams.md): Stuck streams that had finished were never closed.
+- [bug-flaky-log-disks](bug-flaky-log-disks.md): Flaky log disks: exits at start, and writes that stopped for 16 to 19 s.
+- [bug-footer-rejects-last-row](bug-footer-rejects-last-row.md): An import rejected the row above `(200 rows)`.
 - [bug-fork-alert-misses](bug-fork-alert-misses.md): The alert for a forked feed misses a fork soon after a start.
 - [bug-frame-damaged-on-all](bug-frame-damaged-on-all.md): One old frame that was damaged on every log disk kept the whole log down.
 - [bug-full-disk-refusal-names-no-node](bug-full-disk-refusal-names-no-node.md): A refusal for a full log disk did not say whose.
@@ -219,6 +226,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-gone-folder-blocks-gate](bug-gone-folder-blocks-gate.md): A log node whose folder was gone kept the others from starting.
 - [bug-hanging-name-server](bug-hanging-name-server.md): A name server that hung stopped a node's disk.
 - [bug-healthy-flaps-for-log-node](bug-healthy-flaps-for-log-node.md): `healthy` could be false for half a second with no fault.
+- [bug-held-matcher-never-catches-up](bug-held-matcher-never-catches-up.md): A matcher with one outsized file did not catch up after its disk had been slow.
 - [bug-hole-blocks-give-up](bug-hole-blocks-give-up.md): A group that waited at a hole in the feed could not be given up.
 - [bug-hung-matcher-disk-stops-reads](bug-hung-matcher-disk-stops-reads.md): One matcher's hanging disk stopped half of all reads.
 - [bug-hung-sync-floor](bug-hung-sync-floor.md): A follower whose sync hung could set a floor that no other node met.
@@ -250,6 +258,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-mended-matcher-never-used](bug-mended-matcher-never-used.md): A matcher that was drained with a bad disk was never used again.
 - [bug-moved-log-disks](bug-moved-log-disks.md): A log disk of another restore was taken for this log, and nodes outlived their log.
 - [bug-moved-log-node](bug-moved-log-node.md): A log node that was moved with its folder never started.
+- [bug-moved-log-not-followed](bug-moved-log-not-followed.md): A log node at another's old address was taken for that one.
 - [bug-moved-log-stale-hosts](bug-moved-log-stale-hosts.md): Running log nodes kept the host labels of before a move.
 - [bug-newcomer-sets-the-floor](bug-newcomer-sets-the-floor.md): The log elected nobody if the old nodes crashed just as a replacement joined.
 - [bug-old-restores-share-a-name](bug-old-restores-share-a-name.md): Clusters that an earlier release restored had the original's name.
@@ -264,12 +273,14 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-page-live-after-clock-change](bug-page-live-after-clock-change.md): The live page said "live" while it was held up, after the clock was set back.
 - [bug-passing-eio-erases-log-disk](bug-passing-eio-erases-log-disk.md): A passing I/O error made a log node erase its sound disk.
 - [bug-passing-read-error-loses-group](bug-passing-read-error-loses-group.md): Two seconds of read errors lost a group.
+- [bug-patience-ends-before-last-gateway](bug-patience-ends-before-last-gateway.md): A command gave up before it had tried the sound gateway.
 - [bug-paused-planner-kills-matchers](bug-paused-planner-kills-matchers.md): Subscribes with the planner paused ended both holders.
 - [bug-poison-tick](bug-poison-tick.md): One legal batch stopped every router.
 - [bug-post-damaged-everywhere](bug-post-damaged-everywhere.md): A post that no node had held up streams and backups, and the remedy ended its whole group.
 - [bug-progress-late-while-healthy](bug-progress-late-while-healthy.md): `progress` was over 2 s late while `healthy` was true.
 - [bug-read-error-at-load-loses-group](bug-read-error-at-load-loses-group.md): A read error while loading checkpoints lost their groups.
 - [bug-read-error-deletes-bodies](bug-read-error-deletes-bodies.md): A passing read error at a matcher's start deleted a sound file of bodies.
+- [bug-rebuild-misses-bodies](bug-rebuild-misses-bodies.md): A rebuild said that a sound disk could not read its bodies.
 - [bug-rebuild-stalls-survivors](bug-rebuild-stalls-survivors.md): A short pause during a repair stalled the surviving matchers.
 - [bug-refusal-hides-stored-write](bug-refusal-hides-stored-write.md): The clients reported a stored write as finally refused.
 - [bug-refused-subscribe-blocks-writes](bug-refused-subscribe-blocks-writes.md): One refused subscribe held up all of a client's writes.
@@ -296,6 +307,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-resume-edited-row](bug-resume-edited-row.md): Resuming stored an edited row a second time.
 - [bug-resume-swaps-users-ids](bug-resume-swaps-users-ids.md): A resumed import gave one user another user's subscription.
 - [bug-retried-long-posts-stall](bug-retried-long-posts-stall.md): A retry of stored long posts waited for a feed that rested.
+- [bug-retry-poisons-gateway](bug-retry-poisons-gateway.md): One retry at a change of leader made a gateway refuse it for good.
 - [bug-return-needs-double-disk](bug-return-needs-double-disk.md): A log node that returned needed room for two feeds.
 - [bug-returning-disk-answers-empty](bug-returning-disk-answers-empty.md): A log disk that came back whole answered as empty.
 - [bug-returning-matcher-deletes-last-posts](bug-returning-matcher-deletes-last-posts.md): A matcher that returned deleted the last copy of posts while the holders were borrowing them.
@@ -315,16 +327,20 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-slow-readers](bug-slow-readers.md): Slow readers of large results killed the gateway.
 - [bug-slow-steps-never-throttled](bug-slow-steps-never-throttled.md): Posts that were dear enough were never slowed.
 - [bug-slow-upload-gets-412](bug-slow-upload-gets-412.md): A slow upload got 412 until its patience ended.
+- [bug-slow-uploads-push-each-other-out](bug-slow-uploads-push-each-other-out.md): Slow uploads of wide watches pushed each other out.
 - [bug-sole-survivor-image](bug-sole-survivor-image.md): An old image of a sole survivor made two sound log nodes erase themselves.
 - [bug-sorted-batch-kills-matchers](bug-sorted-batch-kills-matchers.md): One sorted batch ended the matchers while `/v1/changes` was open.
 - [bug-spaced-model-barred](bug-spaced-model-barred.md): `x3` missed "BMW 2.0T X 3".
 - [bug-spellings-cut](bug-spellings-cut.md): Posts full of hyphens lost spellings, or were refused.
 - [bug-stalled-readers-delay-new-stream](bug-stalled-readers-delay-new-stream.md): A stream that opens amid 10,000 stalled readers waits over 2 s (open).
+- [bug-start-misnames-disk-error](bug-start-misnames-disk-error.md): A disk's error at a node's start read as another node's folder.
 - [bug-starting-gateway-reorders](bug-starting-gateway-reorders.md): A gateway that had just started let posts overtake a subscribe.
 - [bug-stuck-token-files](bug-stuck-token-files.md): One unreadable token file stopped all revocation.
 - [bug-surge-after-allowance](bug-surge-after-allowance.md): After a million newcomers, a surge landed on one matcher.
+- [bug-swollen-batch-test-flaky](bug-swollen-batch-test-flaky.md): A test of swollen batches failed on a loaded machine.
 - [bug-thawed-gateway-stores-again](bug-thawed-gateway-stores-again.md): A gateway that woke from a long pause stored abandoned writes again.
 - [bug-three-rotten-logs](bug-three-rotten-logs.md): One flipped bit on each log node destroyed the log.
+- [bug-tight-log-leaves-one-copy](bug-tight-log-leaves-one-copy.md): A log that was short of room trimmed what a sound second holder needed.
 - [bug-tiny-router](bug-tiny-router.md): A router of 32 MiB was filled past what it could route beside.
 - [bug-token-server-blip-ends-watch](bug-token-server-blip-ends-watch.md): One error page from the token server ended a watch.
 - [bug-two-damaged-bodies](bug-two-damaged-bodies.md): One flipped bit on each holder lost the group.
@@ -339,6 +355,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-unsubscribes-behind-posts](bug-unsubscribes-behind-posts.md): A client's unsubscribes waited behind its refused posts.
 - [bug-unsubscribes-under-changes](bug-unsubscribes-under-changes.md): A bulk unsubscribe during a catch-up of `/v1/changes` ended both holders.
 - [bug-up-after-power-cut](bug-up-after-power-cut.md): After a power cut, `up` no longer started on its folder.
+- [bug-up-overwrites-cluster-file](bug-up-overwrites-cluster-file.md): `up` overwrote the operator's cluster file.
 - [bug-up-with-drained-gateway](bug-up-with-drained-gateway.md): `up` never said `ready` beside a drained gateway or an absent node.
 - [bug-up-with-own-settings](bug-up-with-own-settings.md): `up` failed with a certificate or a heap of the user's choice.
 - [bug-waiting-reads](bug-waiting-reads.md): Reads that were answered together killed the gateway.
