@@ -13,10 +13,14 @@
 
 **Wrong guess.** That the second was all. With only that mended the seed still failed, since five steps a second do not gain much on the feed.
 
-**Fix.** The space to work in is three times the largest file, which is what compaction needs to rewrite it, and three more of at most twice the usual size. The debt outlasts a stop.
+**Fix, of the second.** The debt outlasts a stop. `RoutesTest.aCopyThatIsBehindGainsThoughEachStepHoldsItsMatcher` failed without it. On a matcher that is being held, the foremost copies now wait their turn.
 
-The first form counted those three at exactly the usual size. Seed 1851 then overflowed a disk: ordinary files run over that size by their last body, and the old rule had left room for it.
+**The first is open, after two tries.** Compaction needs three times a file to rewrite it, so both kept three times the largest, and counted the other three files as smaller.
 
-**Tests.** `BodyStoreTest.oneOutsizedFileNeedsOnlyTheSpaceToBeRewrittenIn` and `RoutesTest.aCopyThatIsBehindGainsThoughEachStepHoldsItsMatcher`. Both failed without their fixes.
+| the other three | seed 2040 | what it broke |
+|---|---|---|
+| of the usual size | passed | 3 of 3,000 seeds filled or overflowed a small disk |
+| of at most twice that | not run again | those three passed, but another run of 2,000 had one overflow, which went away with the old rule |
 
-**Cost.** On a matcher that is being held, the foremost copies now wait their turn, as they do on a busy one. Nothing changes for a matcher that is not held and whose files are of the usual size.
+The old rule had no overflow in 4,000 seeds. My guess is that its spare room also covers a burst: all of a step's bodies are taken before the matcher can stop, and a large file is the trace of such a step.
+A full disk is worse than a slow catch-up, so the change was undone. A real fix would bound what one step stores. `BodyStoreTest.oneOutsizedFileNeedsOnlyTheSpaceToBeRewrittenIn` shows the bug, and is expected to fail.

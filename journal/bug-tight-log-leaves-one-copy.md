@@ -26,7 +26,8 @@ default of 1 GiB it takes a feed of some 12 MB a second, so that one period of c
 **Tests.** In `SalvageTest`: `aSoundMatcherThatIsBehindHoldsTheFeedHoweverTightTheDisks`, `aMatcherThatStandsStillHoldsTheFeedOnlyWhileThereIsRoom` and
 `aMatcherThatWasDownForAWhileBesideATightLogSavesTheGroupsOfALostOne`. Each failed before the try that it belongs to.
 
-**Cost.** If the log's disks are already tight when a matcher stops, they may refuse writes until its copies are replaced, or for 210 s with the default settings. A log node that has just started has
+**Cost.** If the log's disks fill soon after a matcher stops, they refuse writes until its copies are replaced, or until 210 s have passed with the default settings. A model testing this saw 27 s of 503 with
+disks of 170 MiB, where the old rule refused nothing; `SalvageTest.writesGoOnWithoutOneMatcherThoughTheLogHasLittleRoom` shows it, and is expected to fail. A log node that has just started has
 not seen how long a holder has stood, and waits the whole time again.
 
 **Left.** If one holder stands still for longer than that while the log is tight, nothing replaces it, and the other's disk is then lost, the group is lost. That is two machines at once, and the only other

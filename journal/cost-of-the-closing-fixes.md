@@ -4,7 +4,7 @@ These are the fixes after commit `645490a`. [The entry before](cost-of-the-last-
 
 | area | cost | bug |
 |---|---|---|
-| Writes | Log disks that are already tight when a matcher stops may refuse writes for up to 210 s. | [tight log](bug-tight-log-leaves-one-copy.md) |
+| Writes | Log disks with room for under 210 s of feed may refuse writes until that long after a matcher stops. | [tight log](bug-tight-log-leaves-one-copy.md) |
 | Writes | A gateway that starts while all routers or half of the groups are down refuses a request with a subscribe whole, so that client's posts wait too. | [cold start](bug-starting-gateway-reorders.md) |
 | The log | A survivor of `--without` that restarts before a replacement has joined waits for both others. | [sole survivor](bug-sole-survivor-image.md) |
 | The log | **A `--without` that was never carried out, and is left on a dropped node, can now erase the log that serves.** It used to stall it. The fix was kept, since the loss that it ends needed no such slip. | [dropped survivor](bug-dropped-survivor-returns.md) |
@@ -22,7 +22,7 @@ Seven of these fixes caused a new bug, and none of their authors' tests showed i
 | No lasting doubt for a retry | A post behind a retried subscribe was acknowledged and not stored | a model reading the change, then on real processes | fixed |
 | Comparing posts with the log | A plain `--without` stopped all sound matchers | a model testing the change | fixed |
 | Waiting for a sound holder | A matcher that was cut off filled the log's disks | the same | fixed |
-| Less space to work in | Small disks overflowed | 3 of 3,000 seeds | fixed |
+| Less space to work in | Small disks overflowed | 3 of 3,000 seeds | undone |
 | Inch marks in imports | A value with a backslash was stored cut | a model testing the change | fixed |
 | A spare connection in browsers | Several tabs starved each other | the same | undone |
 | A higher term after `--without` | See above | the same | open |

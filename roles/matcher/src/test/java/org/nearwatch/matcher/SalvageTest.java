@@ -198,6 +198,17 @@ class SalvageTest {
     loseOneAfterTheOtherWasDownFor(40_000);
   }
 
+  @Test
+  @KnownBug("the log keeps the feed for a matcher that has just died, even if that fills its disks")
+  void writesGoOnWithoutOneMatcherThoughTheLogHasLittleRoom() {
+    cluster.leaveLogRoom(200 << 10);
+    cluster.world.runFor(5000);
+    cluster.node("m2").kill();
+    cluster.world.runFor(25_000);
+
+    assertThat(cluster.takesWrites()).isTrue();
+  }
+
   private void loseOneAfterTheOtherWasDownFor(long millis) {
     cluster.node("m2").kill();
     cluster.tightenLogDisks();

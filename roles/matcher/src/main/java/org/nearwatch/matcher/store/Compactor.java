@@ -38,7 +38,7 @@ final class Compactor {
   private static final double LEAST_NEEDED_WHEN_SHORT = 0.9;
 
   /** The last new file's victims may not be gone yet, and new bodies need space too. */
-  static final int FREE_PART = 3;
+  private static final int FREE_PART = 3;
 
   /** Each round also verifies one file in this many, to find damage while a good copy exists. */
   private static final int SCRUB_ROUNDS = 64;

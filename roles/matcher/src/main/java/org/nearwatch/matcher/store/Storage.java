@@ -410,15 +410,12 @@ public final class Storage {
 
   /**
    * The free space in which a copy can be checkpointed with its last bodies, and any file
-   * rewritten. New files run over their size by their last body; only the rewriting goes by one
-   * that is far larger.
+   * rewritten.
    */
   public long workingBytes() {
-    long largest = bodies.segments().stream().mapToLong(Segment::fileBytes).max().orElse(0);
     return checkpoints.values().stream().mapToLong(Checkpoint::fileBytes).max().orElse(0)
-        + Compactor.FREE_PART * largest
-        + (BodyStore.FILES_TO_WORK_IN - Compactor.FREE_PART)
-            * Math.min(largest, 2L * bodies.fileBytes());
+        + BodyStore.FILES_TO_WORK_IN
+            * bodies.segments().stream().mapToLong(Segment::fileBytes).max().orElse(0);
   }
 
   public long diskBytes() {

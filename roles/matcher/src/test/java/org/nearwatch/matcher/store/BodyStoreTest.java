@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.io.Address;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimWorld;
 
 class BodyStoreTest {
@@ -43,6 +44,7 @@ class BodyStoreTest {
   }
 
   @Test
+  @KnownBug("six times the largest file is kept free, so a small disk can have nothing spare")
   void oneOutsizedFileNeedsOnlyTheSpaceToBeRewrittenIn() {
     put(FILE_BYTES / POST.length + 1);
     bodies.limitFilesTo(FILE_BYTES / 32);
