@@ -3,6 +3,7 @@ package org.nearwatch.log;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.Runs;
 
 /**
  * The layout of what the consensus orders.
@@ -16,6 +17,7 @@ import org.nearwatch.core.wire.WireWriter;
  *   RULES     the {@link Rules} from here on; first, but not in version 1 or an old leap
  *   WRITES_OUTSIDE  some groups, then as WRITES, but a subscribe that falls into one is rejected
  *   LEAP_PAST  as LEAP, with the highest position that a running node has seen
+ *   RUN       the id that the leader drew for its {@link Runs run}:8
  * </pre>
  *
  * <p>The id lets the node that proposed an entry know it again. Before version 3, a fingerprint has
@@ -31,7 +33,8 @@ final class Entry {
     WRITES_BUT_SUBSCRIBES,
     RULES,
     WRITES_OUTSIDE,
-    LEAP_PAST
+    LEAP_PAST,
+    RUN
   }
 
   private Entry() {}

@@ -18,6 +18,8 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.ClusterKey;
 import org.nearwatch.feed.Fingerprint;
+import org.nearwatch.feed.History;
+import org.nearwatch.feed.Runs;
 import org.nearwatch.feed.WriteProtocol.Verdict;
 
 /**
@@ -51,6 +53,7 @@ final class FeedState {
   private long wallMillis;
   private byte[] sealKey = new byte[0];
   private Plan plan = Plan.EMPTY;
+  private Runs runs = Runs.NONE;
   private Admission admission = new Admission();
 
   private WireWriter records = new WireWriter(0);
@@ -110,6 +113,10 @@ final class FeedState {
 
   Plan plan() {
     return plan;
+  }
+
+  History history() {
+    return new History(runs, plan.losses().gaps(), position);
   }
 
   /** The bytes of the {@link ClusterKey}; empty until the first entry. */
@@ -203,6 +210,7 @@ final class FeedState {
             leap(Leaps.targetPast(seen, position, wallMillis), List.of(), effects);
           }
         }
+        case RUN -> runs = runs.with(in.i64(), position);
         case RULES -> adopt(Rules.read(in), effects);
       }
     }
@@ -460,6 +468,9 @@ final class FeedState {
   void write(WireWriter out) {
     rules.write(out);
     writeFeed(out.varint(keys.oldest()).i32(checksum).i32(planChecksum).i64(trail));
+    if (rules.keepRuns()) {
+      runs.write(out);
+    }
   }
 
   private void writeFeed(WireWriter out) {
@@ -488,6 +499,7 @@ final class FeedState {
     state.leaps.addAll(in.list(_ -> new Leap(in.varlong(), in.varlong())));
     state.plan = Plan.read(in);
     state.admission = Admission.read(in);
+    state.runs = state.rules.keepRuns() ? Runs.read(in) : Runs.NONE;
     return state;
   }
 }

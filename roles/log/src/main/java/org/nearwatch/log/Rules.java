@@ -19,11 +19,11 @@ import org.nearwatch.core.wire.WireWriter;
  *     each surge has an allowance of its own; with 6 there is no allowance, every leap goes by the
  *     clock and has its gap in the plan, a restore makes another cluster, and a lost id can be
  *     unsubscribed; with 7 a cluster that rules before 6 restored keeps a name of its own, and a
- *     forced leap names a position to pass
+ *     forced leap names a position to pass; with 8 the state has the runs of its leaders
  * @param retryWindow for how many records a retry key is remembered
  */
 record Rules(int version, int retryWindow) {
-  static final int VERSION = 7;
+  static final int VERSION = 8;
 
   private static final Format KNOWN = new Format("feed-rules", VERSION);
 
@@ -63,6 +63,10 @@ record Rules(int version, int retryWindow) {
 
   boolean nameOldRestores() {
     return version > 6;
+  }
+
+  boolean keepRuns() {
+    return version > 7;
   }
 
   void write(WireWriter out) {

@@ -100,7 +100,9 @@ class RulesTest {
 
     assertThatThrownBy(() -> replay.apply(entry))
         .isInstanceOf(Format.UnknownVersionException.class)
-        .hasMessage("feed-rules version 8 is unknown: this release reads version 7");
+        .hasMessage(
+            "feed-rules version %d is unknown: this release reads version %d",
+            Rules.VERSION + 1, Rules.VERSION);
   }
 
   private static byte[] naming(Rules rules) {
