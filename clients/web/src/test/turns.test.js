@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as nextRound } from "node:timers/promises";
 import { takeTurn } from "../main/client/stream-slots.js";
+import { knownBug } from "./known-bug.js";
 import { answer, delta, event, hanging, scripted } from "./scripted.js";
 
 const LIMIT = { timeout: 60_000 };
@@ -112,19 +113,23 @@ test("slow turns of several tabs keep to one connection", async (t) => {
   assert.equal(await getsATurn(t, /lane 1$/, true), false);
 });
 
-test("turns go on while another tab shows a dialog", { todo: "only their holder frees the lanes" }, async (t) => {
-  assert.ok(await getsATurn(t, /./, false));
-});
+test(
+  "turns go on while another tab shows a dialog",
+  knownBug("only their holder frees the lanes", "no turn came", async (t) => {
+    assert.ok(await getsATurn(t, /./, false), "no turn came");
+  }),
+);
 
 // Each answer takes 200 ms, as a new connection over a link with a round trip of 100 ms does.
-test("thirty watches on a distant link are all served in 2 s", {
-  ...LIMIT,
-  todo: "turns go two at a time",
-}, async (t) => {
-  const distant = (response) => setTimeout(() => response.write(PROGRESS), 200);
-  const { client } = await scripted(t, [distant], { streams: 3 });
-  const began = performance.now();
-  await Promise.all(Array.from({ length: 30 }, (_, i) => turns(t, client, `s${i}`, 1)));
-  const ms = performance.now() - began;
-  assert.ok(ms < 2000, `a round took ${ms} ms`);
-});
+test(
+  "thirty watches on a distant link are all served in 2 s",
+  LIMIT,
+  knownBug("turns go two at a time", "a round took", async (t) => {
+    const distant = (response) => setTimeout(() => response.write(PROGRESS), 200);
+    const { client } = await scripted(t, [distant], { streams: 3 });
+    const began = performance.now();
+    await Promise.all(Array.from({ length: 30 }, (_, i) => turns(t, client, `s${i}`, 1)));
+    const ms = performance.now() - began;
+    assert.ok(ms < 2000, `a round took ${ms} ms`);
+  }),
+);

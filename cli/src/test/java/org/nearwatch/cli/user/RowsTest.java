@@ -155,7 +155,9 @@ class RowsTest {
   }
 
   @Test
-  @KnownBug("a quote that opens a value and is not closed ends the import")
+  @KnownBug(
+      value = "a quote that opens a value and is not closed ends the import",
+      failsWith = "line 2: a quote is not closed")
   void aValueMayBeginWithALoneQuoteInATableWithoutQuoting() throws Exception {
     assertThat(read(WriteKind.POST, "lat\tlon\ttext\n1\t2\t\"Old bike\n3\t4\tb\n"))
         .filteredOn(row -> row.contains("'lat':"))
@@ -339,13 +341,17 @@ class RowsTest {
         "lat,lon,text,price,note\n1,2,desk,86\nTotal,86\n",
         "lat,lon,text\n1,2,desk\nFurniture\n"
       })
-  @KnownBug("a good row has the same bytes as one that a line break has cut")
+  @KnownBug(
+      value = "a good row has the same bytes as one that a line break has cut",
+      failsWith = "2 the row seems to go on in line 3")
   void aRowAboveASubtotalOrAHeadingIsRead(String table) throws Exception {
     assertThat(read(WriteKind.POST, table)).first(STRING).startsWith("2 {'lat':1");
   }
 
   @Test
-  @KnownBug("a row below a heading has the same bytes as one that is cut in its first column")
+  @KnownBug(
+      value = "a row below a heading has the same bytes as one that is cut in its first column",
+      failsWith = "Expected size: 2 but was: 1")
   void aRowBelowAHeadingIsRead() throws Exception {
     assertThat(read(WriteKind.POST, "text,lat,lon\na,1,2\nFurniture\nb,3,4\n"))
         .filteredOn(row -> row.contains("'lat':"))
@@ -383,13 +389,17 @@ class RowsTest {
         "lat,lon,text,price,note\n1,2,Boots in size\n42,30,new\n",
         "lat,lon,text,address\n1,2,Desk,12\nMain Street\n"
       })
-  @KnownBug("the parts of a cut row have the same bytes as rows of their own")
+  @KnownBug(
+      value = "the parts of a cut row have the same bytes as rows of their own",
+      failsWith = "this element did: \"2 {'lat':1")
   void noPartOfARowIsReadIfItsRestLooksLikeARow(String table) throws Exception {
     assertThat(read(WriteKind.POST, table)).noneMatch(row -> row.contains("{"));
   }
 
   @Test
-  @KnownBug("a row with all its cells is sent once its pipe pauses")
+  @KnownBug(
+      value = "a row with all its cells is sent once its pipe pauses",
+      failsWith = "this element did: \"2 {'lat':1,'lon':2,'text':'Oak'}")
   void noPartOfARowIsReadIfItsPipePausesAtTheBreak() throws Exception {
     assertThat(read(WriteKind.POST, "lat,lon,text\n1,2,Oak\ndesk\n", true))
         .noneMatch(row -> row.contains("{"));

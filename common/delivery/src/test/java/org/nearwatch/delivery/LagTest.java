@@ -82,7 +82,10 @@ class LagTest {
 
   /** A matcher says nothing during a step. In each 8 s these get through 2 s of the feed. */
   @Test
-  @KnownBug("a step of over 5 s closes a matcher's links, so it counts as a fault and not as load")
+  @KnownBug(
+      value =
+          "a step of over 5 s closes a matcher's links, so it counts as a fault and not as load",
+      failsWith = "seconds of over 20 s of lag in which posts pass freely")
   void aGroupWhoseStepsOutlastItsLinksIsOverloaded() {
     Rig rig = busyRig(2, 1);
     int unnoticed = 0;

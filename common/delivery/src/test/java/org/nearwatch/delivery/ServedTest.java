@@ -184,7 +184,10 @@ class ServedTest {
 
   /** The same lag, but on the way from the group's matchers to the gateway. */
   @Test
-  @KnownBug("late credit makes a matcher send at few cuts, so the stream cannot keep step with it")
+  @KnownBug(
+      value =
+          "late credit makes a matcher send at few cuts, so the stream cannot keep step with it",
+      failsWith = "ms] Expecting actual:")
   void aGroupBehindASlowLinkDelaysProgressByLittleMoreThanItsLag() {
     Rig four = new Rig(4, 4);
     List<SubscriptionKey> both = four.subscribeMany(20, 1, 3);

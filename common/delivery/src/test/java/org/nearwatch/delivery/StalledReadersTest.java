@@ -88,7 +88,9 @@ class StalledReadersTest {
 
   /** Credit comes back late from a gateway that is busy taking a crowd in, as over a slow link. */
   @Test
-  @KnownBug("a stream that opens amid a crowd waits for the first results of half that crowd")
+  @KnownBug(
+      value = "a stream that opens amid a crowd waits for the first results of half that crowd",
+      failsWith = "waited 2000 simulated ms for its first results")
   void aStreamAmidAStalledCrowdDoesNotWaitForItWhileCreditIsSlow() {
     List<SubscriptionKey> keys = rig.subscribeMany(50, 1, 20);
     List<SubscriptionKey> wider = rig.subscribeMany(60, 1, 1);

@@ -163,14 +163,18 @@ class SpellingsTest {
   }
 
   @Test
-  @KnownBug("past three hyphens, a post closes also the one just outside the keyword")
+  @KnownBug(
+      value = "past three hyphens, a post closes also the one just outside the keyword",
+      failsWith = "to be true but was false")
   void aKeywordMayLeaveOutFourHyphensAndBeginInsideAChain() {
     String post = Stored.post("Kinder-T-Shirt, E-Bike, Hi-Fi, USB-C");
     assertThat(Stored.mentions(post, Stored.keywords("tshirt ebike hifi usbc"))).isTrue();
   }
 
   @Test
-  @KnownBug("only a Latin letter stays on its number, and an x does so even after a size")
+  @KnownBug(
+      value = "only a Latin letter stays on its number, and an x does so even after a size",
+      failsWith = "to be false but was true")
   void aNumberOrAModelIsNotFoundInsideAnother() {
     assertThat(Stored.mentions(Stored.post("бумага А4"), Stored.keywords("4"))).isFalse();
     assertThat(Stored.mentions(Stored.post("2m x4m"), Stored.keywords("x4"))).isFalse();
@@ -208,14 +212,18 @@ class SpellingsTest {
   }
 
   @Test
-  @KnownBug("past three joints, a keyword closes the gaps after all its single letters or none")
+  @KnownBug(
+      value = "past three joints, a keyword closes the gaps after all its single letters or none",
+      failsWith = "to be true but was false")
   void aKeywordOfManySizesAndModelsFindsAnyMixOfTheirGaps() {
     String post = Stored.post("2 m x 4 m, 2,5kg, S21, S22");
     assertThat(Stored.mentions(post, Stored.keywords("2 m x 4 m 2,5kg s 21 s 22"))).isTrue();
   }
 
   @Test
-  @KnownBug("a post whose long stretches do not fit gets stretches of five words")
+  @KnownBug(
+      value = "a post whose long stretches do not fit gets stretches of five words",
+      failsWith = "to be true but was false")
   void aLongKeywordFindsAnotherSpellingInAPostThatIsFullOfHyphensAndSizes() {
     var text = new StringBuilder();
     for (int n = 0; text.length() < 15_000; n++) {

@@ -47,7 +47,9 @@ class LongPostsTest {
   }
 
   @Test
-  @KnownBug("2 MiB of words may always wait, which a slow router takes over 2 s to get through")
+  @KnownBug(
+      value = "2 MiB of words may always wait, which a slow router takes over 2 s to get through",
+      failsWith = "to be less than: 2000L")
   void postsThatASlowRouterMatchesAreSlowedToItsSpeedToo() {
     stepsAMatch = 2;
     run(1, 0, 1);

@@ -125,7 +125,9 @@ class ThrottleTest {
   }
 
   @Test
-  @KnownBug("posts are slowed only once a group is many seconds behind")
+  @KnownBug(
+      value = "posts are slowed only once a group is many seconds behind",
+      failsWith = "to be less than: 2000L")
   void postsAreSlowedBeforeResultsAreTwoSecondsBehind() {
     Model model = new Model(8, 100_000);
     model.run(10, 2500, 60_000);

@@ -180,7 +180,10 @@ class ForgetfulDiskTest {
   }
 
   @Test
-  @KnownBug("a --without that was left on a dropped node acts late, and erases the log that serves")
+  @KnownBug(
+      value =
+          "a --without that was left on a dropped node acts late, and erases the log that serves",
+      failsWith = "[acknowledged writes that node 1 lacks]")
   void anOrderThatWasLeftOnADroppedNodeLosesNothing() throws IOException {
     try (RealLog log = new RealLog(root)) {
       log.start(A, B, C);

@@ -54,13 +54,19 @@ class LeftBehindTest {
   }
 
   @Test
-  @KnownBug("two log nodes that were out of reach when --without named them still take writes")
+  @KnownBug(
+      value = "two log nodes that were out of reach when --without named them still take writes",
+      failsWith = "this element did: Outcome[status=STORED")
   void twoThatWereLeftBehindTakeNoWrites() throws Exception {
     try (RealLog log = new RealLog(root)) {
       forceOnBesideTwoThatRun(log);
       log.awaitReady(1, 2);
 
-      assertThat(log.tryWrite(Samples.posts("old side", 1))).noneMatch(Outcome::isInFeed);
+      // One try may meet the election that follows the pause.
+      for (int tries = 0; tries < 5; tries++) {
+        assertThat(log.tryWrite(Samples.posts("old side " + tries, 1)))
+            .noneMatch(Outcome::isInFeed);
+      }
     }
   }
 

@@ -23,7 +23,10 @@ class SurvivorsTest {
 
   @Test
   @KnownBug(
-      "a log node that starts waits for both others, so a restart beside a dead one stops writes")
+      value =
+          "a log node that starts waits for both others, so a restart beside a dead one stops"
+              + " writes",
+      failsWith = "[the write after the restart]")
   void aRestartBesideADeadNodeStopsNoWrites() throws IOException {
     try (RealLog log = new RealLog(root)) {
       log.start(0, 1, 2);
@@ -32,7 +35,9 @@ class SurvivorsTest {
       log.stop(0, 1);
       log.start(1);
 
-      assertThat(log.tryWrite(Samples.posts("after", 1))).allMatch(Outcome::isInFeed);
+      assertThat(log.tryWrite(Samples.posts("after", 1)))
+          .as("the write after the restart")
+          .allMatch(Outcome::isInFeed);
     }
   }
 

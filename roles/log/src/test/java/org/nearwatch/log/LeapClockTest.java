@@ -16,7 +16,10 @@ class LeapClockTest {
 
   @Test
   @KnownBug(
-      "a leap on a machine whose clock is set back lands below one that no running node has seen")
+      value =
+          "a leap on a machine whose clock is set back lands below one that no running node has"
+              + " seen",
+      failsWith = "354099762364417L to be greater than")
   void aLeapLandsPastAnEarlierOneThoughTheClockWasSetBack() {
     long first = positionAfterLeap(NOW_MILLIS);
     assertThat(positionAfterLeap(NOW_MILLIS + 60_000)).isGreaterThan(first);

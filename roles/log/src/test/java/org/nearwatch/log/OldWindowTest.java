@@ -66,7 +66,9 @@ class OldWindowTest implements FeedState.Effects {
   }
 
   @Test
-  @KnownBug("nothing shows the window of the retries that 0.1.0 answered in its last 100 ms")
+  @KnownBug(
+      value = "nothing shows the window of the retries that 0.1.0 answered in its last 100 ms",
+      failsWith = "expected: [310658244,")
   void aChangedWindowMovesNoWriteWhoseKeyWasNotWrittenYet() throws IOException {
     assertReplaysAsAnswered(Story.WINDOW, 540, BEFORE_STOP);
   }

@@ -24,7 +24,9 @@ class PaceTest {
   }
 
   @Test
-  @KnownBug("a leader that answers late, but carries as much as before, keeps the lead")
+  @KnownBug(
+      value = "a leader that answers late, but carries as much as before, keeps the lead",
+      failsWith = "[has slowed]")
   void soHasOneThatIsLateAtItsUsualRate() {
     run(10, USUAL, AMPLE);
     for (int tick = 0; tick < 50 * 30; tick++) {
@@ -32,7 +34,7 @@ class PaceTest {
       pace.answered(USUAL, 2500, now);
     }
 
-    assertThat(pace.hasSlowed(now)).isTrue();
+    assertThat(pace.hasSlowed(now)).as("has slowed").isTrue();
   }
 
   @Test

@@ -114,7 +114,9 @@ class RotTest {
   }
 
   @Test
-  @KnownBug("a reader of a tick that is damaged on every log disk waits, and is told nothing")
+  @KnownBug(
+      value = "a reader of a tick that is damaged on every log disk waits, and is told nothing",
+      failsWith = "for the feed, or where it goes on")
   void aReaderOfATickThatNobodyHasGetsAnAnswer() throws IOException {
     fill(TICKS);
     log.specs().forEach(node -> machine(node).disk().flipBit(TICKS, sound.length / 16, 3));

@@ -26,7 +26,9 @@ class SharedDamageTest {
       log.specs().stream().filter(node -> !node.equals(leader)).toList();
 
   @Test
-  @KnownBug("two log nodes with the same fork outvote the sound one")
+  @KnownBug(
+      value = "two log nodes with the same fork outvote the sound one",
+      failsWith = "expected: 1L but was: 4L")
   void twoNodesWithOneForkDoNotStoreARetryAgain() {
     log.append(posts("a", 3));
     world.runFor(135_000);
@@ -132,7 +134,9 @@ class SharedDamageTest {
   }
 
   @Test
-  @KnownBug("writes wait while two log nodes differ and the third is down")
+  @KnownBug(
+      value = "writes wait while two log nodes differ and the third is down",
+      failsWith = "did not: Outcome[status=UNKNOWN")
   void aDisputeIsSettledWhileTheThirdNodeIsDown() {
     log.append(posts("a", 3));
     world.runFor(1500);
@@ -153,7 +157,9 @@ class SharedDamageTest {
   }
 
   @Test
-  @KnownBug("the log stays down while one frame of retry keys is damaged on all of its disks")
+  @KnownBug(
+      value = "the log stays down while one frame of retry keys is damaged on all of its disks",
+      failsWith = "did not: Outcome[status=UNKNOWN")
   void retryKeysThatNobodyHasStopNoWrite() {
     rotOnAll(Checkpoint.KEYS);
 

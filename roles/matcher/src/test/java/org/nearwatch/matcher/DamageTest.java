@@ -170,7 +170,9 @@ class DamageTest {
   }
 
   @Test
-  @KnownBug("a subscription that names a body which no node has holds up its stream's progress")
+  @KnownBug(
+      value = "a subscription that names a body which no node has holds up its stream's progress",
+      failsWith = "waited in vain for the watcher")
   void aStreamGoesOnBesideABodyThatNoNodeHas() throws IOException {
     restartAtRest();
     long post = oldestPostInAResult();

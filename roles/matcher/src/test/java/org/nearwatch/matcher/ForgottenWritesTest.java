@@ -137,7 +137,9 @@ class ForgottenWritesTest {
   }
 
   @Test
-  @KnownBug("a checkpoint of 0.1.0 that names no forgotten write passes for one of this feed")
+  @KnownBug(
+      value = "a checkpoint of 0.1.0 that names no forgotten write passes for one of this feed",
+      failsWith = "[the result of SubscriptionKey[position=58,")
   void aFolderOfAnEarlierReleaseLacksNoPostThoughItKeptNoForgottenWrite() throws IOException {
     rest();
     cluster.node("m3").kill();

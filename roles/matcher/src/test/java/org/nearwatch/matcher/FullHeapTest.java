@@ -60,7 +60,9 @@ class FullHeapTest {
   }
 
   @Test
-  @KnownBug("a copy that only its own replay can give needs the heap that its group once took")
+  @KnownBug(
+      value = "a copy that only its own replay can give needs the heap that its group once took",
+      failsWith = "waited in vain for m1 to hold [1, 2]")
   void aCopyThatWasOnceTooLargeToReplayComesBackWithNoPeer() {
     BackEnd cluster = missAHoard();
     cluster.node("m2").kill();

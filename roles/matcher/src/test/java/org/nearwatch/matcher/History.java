@@ -179,7 +179,7 @@ final class History {
         .append(
             List.of(new Write(record, null)),
             outcomes -> {
-              assertThat(outcomes.getFirst().isInFeed()).isTrue();
+              assertThat(outcomes.getFirst().isInFeed()).as("a write is stored").isTrue();
               pending--;
               stored.accept(outcomes.getFirst());
             });

@@ -193,13 +193,18 @@ class SalvageTest {
   }
 
   @Test
-  @KnownBug("a tight log leaves a group on one disk once its other holder has been down for long")
+  @KnownBug(
+      value = "a tight log leaves a group on one disk once its other holder has been down for long",
+      failsWith = "waited in vain for m1 to hold [1, 2]")
   void soDoesOneThatWasDownForLong() {
     loseOneAfterTheOtherWasDownFor(40_000);
   }
 
   @Test
-  @KnownBug("the log keeps the feed for a matcher that has just died, even if that fills its disks")
+  @KnownBug(
+      value =
+          "the log keeps the feed for a matcher that has just died, even if that fills its disks",
+      failsWith = "[a write is stored]")
   void writesGoOnWithoutOneMatcherThoughTheLogHasLittleRoom() {
     cluster.leaveLogRoom(200 << 10);
     cluster.world.runFor(5000);

@@ -93,7 +93,10 @@ class RepairTest {
 
   @Test
   @KnownBug(
-      "lanes that a repair has brought together stay so until the planner has had a quiet round")
+      value =
+          "lanes that a repair has brought together stay so until the planner has had a quiet"
+              + " round",
+      failsWith = "elements not found: [\"m0\"]")
   void theLanesAreEvenWhileThePlannerIsPaused() {
     Rig rig = Rig.settled(6);
     rig.down.add("m0");

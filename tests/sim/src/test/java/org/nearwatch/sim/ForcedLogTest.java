@@ -201,7 +201,10 @@ class ForcedLogTest {
 
   @Test
   @KnownBug(
-      "a log that has forgotten writes uses their positions again if no node that saw them is up")
+      value =
+          "a log that has forgotten writes uses their positions again if no node that saw them is"
+              + " up",
+      failsWith = "2L not to be equal to: 2L")
   void noPositionIsUsedAgainThoughAllWhoSawItAreDown() {
     long entries = log.consensus().nextIndex();
     long lost = post(100);

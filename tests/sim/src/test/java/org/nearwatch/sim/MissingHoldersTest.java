@@ -73,7 +73,9 @@ class MissingHoldersTest extends FourMatchers {
   }
 
   @Test
-  @KnownBug("an id ends as lost with its group once the feed has been trimmed of its unsubscribe")
+  @KnownBug(
+      value = "an id ends as lost with its group once the feed has been trimmed of its unsubscribe",
+      failsWith = "ReadOutcome.Gone but was instance of: org.nearwatch.delivery.ReadOutcome.Lost")
   void anOldIdWhoseUnsubscribeIsTrimmedStaysUnsubscribed() {
     beginWithATrimmedFeed();
     Write unsubscribe = new Write(Records.unsubscribe(first), null);
@@ -111,12 +113,14 @@ class MissingHoldersTest extends FourMatchers {
 
   @Test
   @KnownBug(
-      "the log keeps all its feed for a lost group, and refuses writes once its disks are full")
+      value =
+          "the log keeps all its feed for a lost group, and refuses writes once its disks are full",
+      failsWith = "[takes posts on full disks]")
   void aLostGroupThatNobodyAttendsToStopsNoPosts() {
     beginWithATrimmedFeed();
     wipeHolders();
     fillLogDisks();
-    assertThat(takesPosts()).isTrue();
+    assertThat(takesPosts()).as("takes posts on full disks").isTrue();
   }
 
   @ParameterizedTest
@@ -261,7 +265,9 @@ class MissingHoldersTest extends FourMatchers {
   }
 
   @Test
-  @KnownBug("a result that took in a lost post cannot get back the trimmed one that it dropped")
+  @KnownBug(
+      value = "a result that took in a lost post cannot get back the trimmed one that it dropped",
+      failsWith = "ReadOutcome.Found but was instance of: org.nearwatch.delivery.ReadOutcome.Lost")
   void anOldSubscriptionOutlivesAForcedRecoveryThoughALostPostWasInItsResult() {
     beginWithATrimmedFeed();
     SubscriptionKey touched = subscribe("lamp");

@@ -155,7 +155,10 @@ class ChangeStreamTest {
   }
 
   @Test
-  @KnownBug("a slow reader gets no progress if the results that change in a round fill the history")
+  @KnownBug(
+      value =
+          "a slow reader gets no progress if the results that change in a round fill the history",
+      failsWith = "simulated ms for a progress at")
   void aSlowReaderGetsProgressHoweverManyResultsChange() throws RejectedException {
     Rig rig = slow(TOO_LITTLE_FOR_THE_RESULTS);
 

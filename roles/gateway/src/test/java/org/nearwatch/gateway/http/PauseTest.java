@@ -79,7 +79,9 @@ class PauseTest {
   }
 
   @Test
-  @KnownBug("a held try that says nothing of its age has the same bytes as a new write")
+  @KnownBug(
+      value = "a held try that says nothing of its age has the same bytes as a new write",
+      failsWith = "[the next position]")
   void anUndatedTryThatAProxyHeldIsNotStoredAgain() throws Exception {
     Settings settings = Settings.DEFAULTS.with(Setting.RETRY_WINDOW_POSITIONS, 1000);
     String post = "{\"op\":\"post\",\"lat\":0,\"lon\":0,\"text\":\"bike\"}\n";
@@ -92,7 +94,7 @@ class PauseTest {
 
       var _ = client.post("/v1/batch", held);
 
-      assertThat(client.postAt(0, "car")).isEqualTo(end + 1);
+      assertThat(client.postAt(0, "car")).as("the next position").isEqualTo(end + 1);
     }
   }
 

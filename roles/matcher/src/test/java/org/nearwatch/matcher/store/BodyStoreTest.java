@@ -44,7 +44,9 @@ class BodyStoreTest {
   }
 
   @Test
-  @KnownBug("six times the largest file is kept free, so a small disk can have nothing spare")
+  @KnownBug(
+      value = "six times the largest file is kept free, so a small disk can have nothing spare",
+      failsWith = "to be between: [3145728L, 3670016L]")
   void oneOutsizedFileNeedsOnlyTheSpaceToBeRewrittenIn() {
     put(FILE_BYTES / POST.length + 1);
     bodies.limitFilesTo(FILE_BYTES / 32);
