@@ -58,3 +58,11 @@ export async function hear(client, ids, options) {
   await client.watch(ids, listener, options).done;
   return heard;
 }
+
+/** Starts a watch, and waits for this many of its turns. */
+export function turns(t, client, id, count, listener = {}) {
+  return new Promise((resolve) => {
+    let left = count;
+    t.after(client.watch(id, { onResult: () => {}, onProgress: () => --left || resolve(), ...listener }).close);
+  });
+}
