@@ -46,6 +46,23 @@ public final class Sphere {
     return RADIUS_METERS * radians(rank);
   }
 
+  /** The largest rank whose {@link #meters} are at most these, or infinity if all ranks' are. */
+  public static double largestRankWithin(double meters) {
+    if (meters(4) <= meters) {
+      return Double.POSITIVE_INFINITY;
+    }
+    long within = 0;
+    for (long beyond = Double.doubleToRawLongBits(4); beyond - within > 1; ) {
+      long middle = (within + beyond) >>> 1;
+      if (meters(Double.longBitsToDouble(middle)) <= meters) {
+        within = middle;
+      } else {
+        beyond = middle;
+      }
+    }
+    return Double.longBitsToDouble(within);
+  }
+
   public static boolean isPlace(int latE7, int lonE7) {
     return Math.abs((long) latE7) <= MAX_LAT_E7 && Math.abs((long) lonE7) <= MAX_LON_E7;
   }

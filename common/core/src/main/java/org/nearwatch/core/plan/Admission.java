@@ -79,7 +79,7 @@ public final class Admission {
   /** The key of the subscribe that takes {@code position}. The plan must have a lane. */
   public SubscriptionKey admit(Plan plan, long position, byte[] data, int at) {
     int anchor = 0;
-    int to = Records.wordsTo(data, at);
+    int to = Records.keywordsTo(data, at);
     for (int start = Records.wordsFrom(data, at); start < to; ) {
       int end = Terms.fieldEnd(data, start, to);
       int term = Terms.anchorOf(data, start, end);

@@ -96,10 +96,10 @@ public final class RecordBatch {
    */
   public boolean tryAdd(long position, byte[] data, int at, int length, int mostTerms) {
     addBare(position, data, at, length);
-    if (data[at] == Records.POST) {
+    if (Records.kind(data, at) == Records.POST) {
       int from = Records.wordsFrom(data, at);
       return finder.find(position, data, from, Records.wordsTo(data, at), mostTerms);
-    } else if (data[at] == Records.SUBSCRIBE) {
+    } else if (Records.kind(data, at) == Records.SUBSCRIBE) {
       addKeywords(data, Records.wordsFrom(data, at), Records.wordsTo(data, at));
       if (learns) {
         phrases.addKeywordsOf(data, at);

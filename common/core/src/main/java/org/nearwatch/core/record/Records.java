@@ -1,9 +1,11 @@
 package org.nearwatch.core.record;
 
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
@@ -11,28 +13,44 @@ import org.nearwatch.core.wire.WireWriter;
  *
  * <pre>
  *                0     1    5    9       13    15     19
- *   post         kind  lat  lon  wordsLength:2  words  body
- *   long post    kind  lat  lon  0xffff  line feed  wordsLength:4  words  body
- *   subscribe    kind  lat  lon  anchor  lane  group  k:1  wordsLength:2  words  body
+ *   post         kind  lat  lon  wordsLength:2  words  [facts]  body
+ *   long post    kind  lat  lon  0xffff  line feed  wordsLength:4  words  [facts]  body
+ *   subscribe    kind  lat  lon  anchor  lane  group  k:1  wordsLength:2  words  [facts]  body
  *   unsubscribe  kind  lat  lon  anchor  lane  group  subscription's position:8
  *   plan         kind  a PlanChange
+ *   remove       as its post to the end of the words, then a {@link Removal}
+ *   widen, fill  kind  group:4, then see {@link Widen} and {@link Fill}
+ *   note         kind
  * </pre>
  *
  * <p>The log fills in a subscribe's anchor and lane, and the group of both it and an unsubscribe.
- * The words are as {@link Terms} describes. Only gateways read a body. The accessors take the
- * record's offset, and trust a record that {@link #check} has passed.
+ * The words are as {@link Terms} describes. A bit of the kind's byte says that {@link PostFacts} or
+ * {@link SubscribeFacts} follow them, after a length of two bytes. Only gateways read a body, but
+ * for a post's {@link #id}. A note only takes a position, at which the log keeps an answer.
+ *
+ * <p>The accessors take the record's offset, and trust a record that {@link #check} has passed.
  */
 public final class Records {
   public static final byte POST = 1;
   public static final byte SUBSCRIBE = 2;
   public static final byte UNSUBSCRIBE = 3;
   public static final byte PLAN = 4;
+  public static final byte REMOVE = 5;
+  public static final byte WIDEN = 6;
+  public static final byte FILL = 7;
+  public static final byte NOTE = 8;
+
+  /** Only on the way to the log, which makes removes, a post and a note of it. */
+  public static final byte EDIT = 9;
 
   public static final int MAX_K = 20;
   public static final int MAX_KEYWORDS = 5;
 
   /** A subscribe's words hold each keyword in up to 16 spellings, and each counts as a keyword. */
   public static final int MAX_SPELLINGS = 16 * MAX_KEYWORDS;
+
+  /** With those of {@code all} and {@code none}. */
+  public static final int MAX_TERMS = 3 * MAX_SPELLINGS;
 
   public static final int MAX_WORDS_BYTES = 0xffff;
 
@@ -42,7 +60,12 @@ public final class Records {
   /** Set in the first byte of a body whose text is made from the first field of the words. */
   public static final int BODY_USES_WORDS = 4;
 
+  /** Set in the first byte of a body that goes on with a varint length and the write's id. */
+  public static final int BODY_HAS_ID = 1;
+
+  private static final int HAS_FACTS = 0x40;
   private static final int LAT = 1;
+  private static final int GROUP_OF_MANY = 1;
   private static final int LON = 5;
   private static final int ANCHOR = 9;
   private static final int LANE = 13;
@@ -57,9 +80,24 @@ public final class Records {
   private Records() {}
 
   public static byte[] post(int latE7, int lonE7, byte[] words, byte[] body) {
+    return worded(POST, latE7, lonE7, words, body);
+  }
+
+  public static byte[] post(int latE7, int lonE7, byte[] words, PostFacts facts, byte[] body) {
+    return facts.isEmpty()
+        ? post(latE7, lonE7, words, body)
+        : worded(POST | HAS_FACTS, latE7, lonE7, words, afterFacts(facts::write, body));
+  }
+
+  public static byte[] note() {
+    return new byte[] {NOTE};
+  }
+
+  /** A post or a remove, of which {@code body} is all that follows the words. */
+  static byte[] worded(int kind, int latE7, int lonE7, byte[] words, byte[] body) {
     boolean isLong = words.length > MAX_WORDS_BYTES && words.length <= MAX_LONG_WORDS_BYTES;
     var out = new WireWriter((isLong ? LONG_POST_WORDS : POST_WORDS) + words.length + body.length);
-    out.u8(POST).i32(latE7).i32(lonE7);
+    out.u8(kind).i32(latE7).i32(lonE7);
     if (!isLong) {
       return finish(out, words, body);
     }
@@ -69,7 +107,7 @@ public final class Records {
 
   /** No words begin with a line feed, so this is never true of a post with just 0xffff bytes. */
   public static boolean isLong(byte[] data, int at) {
-    return data[at] == POST
+    return isPostOrRemove(data, at)
         && Bytes.getU16(data, at + POST_WORDS - 2) == MAX_WORDS_BYTES
         && data[at + POST_WORDS] == Terms.FIELD_GAP;
   }
@@ -77,7 +115,8 @@ public final class Records {
   /** A long post with only the first field of its words, which is all that its body may use. */
   public static byte[] shortened(byte[] data, int at, int length) {
     int from = wordsFrom(data, at);
-    return post(
+    return worded(
+        data[at],
         latE7(data, at),
         lonE7(data, at),
         Arrays.copyOfRange(data, from, Terms.fieldEnd(data, from, from + MAX_WORDS_BYTES)),
@@ -88,6 +127,25 @@ public final class Records {
     WireWriter out = new WireWriter(SUBSCRIBE_WORDS + keywords.length + body.length);
     out.u8(SUBSCRIBE).i32(latE7).i32(lonE7).i32(0).u16(0).i32(0).u8(k);
     return finish(out, keywords, body);
+  }
+
+  /** The words are the spellings of the keywords, then of {@code all}, then of {@code none}. */
+  public static byte[] subscribe(
+      int latE7, int lonE7, int k, byte[] words, SubscribeFacts facts, byte[] body) {
+    byte[] record = subscribe(latE7, lonE7, k, words, afterFacts(facts::write, body));
+    record[0] |= HAS_FACTS;
+    return record;
+  }
+
+  private static byte[] afterFacts(Consumer<WireWriter> facts, byte[] body) {
+    WireWriter out = new WireWriter().u16(0);
+    facts.accept(out);
+    int length = out.size() - Short.BYTES;
+    if (length > 0xffff) {
+      throw new IllegalArgumentException(length + " bytes of facts do not fit in a record");
+    }
+    Bytes.setU16(out.array(), 0, length);
+    return out.raw(body, 0, body.length).toBytes();
   }
 
   public static byte[] unsubscribe(SubscriptionKey key) {
@@ -111,7 +169,16 @@ public final class Records {
   }
 
   public static byte kind(byte[] data, int at) {
-    return data[at];
+    return (byte) (data[at] & ~HAS_FACTS);
+  }
+
+  /** Whether it has a post's layout up to the end of its words, and is routed by those. */
+  public static boolean isPostOrRemove(byte[] data, int at) {
+    return kind(data, at) == POST || data[at] == REMOVE;
+  }
+
+  public static boolean hasFacts(byte[] data, int at) {
+    return (data[at] & HAS_FACTS) != 0;
   }
 
   public static int latE7(byte[] data, int at) {
@@ -122,8 +189,9 @@ public final class Records {
     return Bytes.getInt(data, at + LON);
   }
 
+  /** The group of a subscribe, an unsubscribe, a widen or a fill. */
   public static int group(byte[] data, int at) {
-    return Bytes.getInt(data, at + GROUP);
+    return Bytes.getInt(data, at + (data[at] == WIDEN || data[at] == FILL ? GROUP_OF_MANY : GROUP));
   }
 
   public static int k(byte[] data, int at) {
@@ -149,38 +217,110 @@ public final class Records {
 
   public static int wordsFrom(byte[] data, int at) {
     return at
-        + (data[at] != POST ? SUBSCRIBE_WORDS : isLong(data, at) ? LONG_POST_WORDS : POST_WORDS);
+        + (!isPostOrRemove(data, at)
+            ? SUBSCRIBE_WORDS
+            : isLong(data, at) ? LONG_POST_WORDS : POST_WORDS);
   }
 
-  /** The end of the words. The body runs from here to the end of the record. */
   public static int wordsTo(byte[] data, int at) {
     int from = wordsFrom(data, at);
     return from + (isLong(data, at) ? Bytes.getInt(data, from - 4) : Bytes.getU16(data, from - 2));
   }
 
-  /** Whether a gateway needs the record's words to show its body. */
-  public static boolean bodyUsesWords(byte[] data, int at, int length) {
-    int body = wordsTo(data, at);
-    return body < at + length && (data[body] & BODY_USES_WORDS) != 0;
+  /** The end of a subscribe's keywords, after which come those of {@code all} and {@code none}. */
+  public static int keywordsTo(byte[] data, int at) {
+    int to = wordsTo(data, at);
+    if (!hasFacts(data, at)) {
+      return to;
+    }
+    int end = wordsFrom(data, at) - 1;
+    for (int left = SubscribeFacts.keywords(data, at); left > 0; left--) {
+      end = Terms.fieldEnd(data, end + 1, to);
+    }
+    return end;
   }
 
-  /** Throws {@link MalformedException} unless the bytes are a post, subscribe or unsubscribe. */
+  /** Where the facts begin, in a record that {@link #hasFacts}. */
+  static int factsFrom(byte[] data, int at) {
+    return wordsTo(data, at) + Short.BYTES;
+  }
+
+  /** The end of the words and of any facts. The body runs from here to the end of the record. */
+  public static int bodyFrom(byte[] data, int at) {
+    int to = wordsTo(data, at);
+    return hasFacts(data, at) ? to + Short.BYTES + Bytes.getU16(data, to) : to;
+  }
+
+  /** Whether a gateway needs the record's words to show its body. */
+  public static boolean bodyUsesWords(byte[] data, int at, int length) {
+    int body = bodyFrom(data, at);
+    return data[at] != REMOVE && body < at + length && (data[body] & BODY_USES_WORDS) != 0;
+  }
+
+  /**
+   * The id of a post, or of the post that a remove names, as it stands between the quotes in JSON.
+   * Equal ids have equal bytes. It is empty for a post whose body has none.
+   */
+  public static byte[] id(byte[] data, int at, int length) {
+    if (data[at] == REMOVE) {
+      return Removal.id(data, at, length);
+    }
+    int body = bodyFrom(data, at);
+    return body == at + length || (data[body] & BODY_HAS_ID) == 0
+        ? new byte[0]
+        : new WireReader(data, body + 1, at + length - body - 1).bytes();
+  }
+
+  /** The hash that gives an id its shard. It is part of the stored formats. */
+  public static long idHash(byte[] id) {
+    return Terms.longHash(id, 0, id.length);
+  }
+
+  /** Throws {@link MalformedException} unless the bytes are a record of the feed, and no plan. */
   public static void check(byte[] data, int at, int length) {
     boolean sound =
         switch (length == 0 ? 0 : data[at]) {
-          case POST -> length >= POST_WORDS && postHasItsWords(data, at, length);
-          case SUBSCRIBE ->
-              length >= SUBSCRIBE_WORDS
-                  && wordsTo(data, at) <= at + length
-                  && k(data, at) >= 1
-                  && k(data, at) <= MAX_K
-                  && areKeywords(data, wordsFrom(data, at), wordsTo(data, at));
-          case UNSUBSCRIBE -> length == UNSUBSCRIBE_LENGTH;
+          case POST -> isWorded(data, at, length);
+          case POST | HAS_FACTS ->
+              isWorded(data, at, length)
+                  && factsFit(data, at, length)
+                  && PostFacts.areSound(data, at);
+          case SUBSCRIBE -> isSubscribe(data, at, length, MAX_SPELLINGS);
+          case SUBSCRIBE | HAS_FACTS ->
+              isSubscribe(data, at, length, MAX_TERMS)
+                  && factsFit(data, at, length)
+                  && SubscribeFacts.areSound(data, at);
+          case UNSUBSCRIBE -> length == UNSUBSCRIBE_LENGTH && hasPlace(data, at);
+          case REMOVE -> isWorded(data, at, length) && Removal.isSound(data, at, length);
+          case WIDEN -> !Widen.read(data, at, length).entries().isEmpty();
+          case FILL -> !Fill.read(data, at, length).entries().isEmpty();
+          case NOTE -> length == 1;
           default -> false;
         };
-    if (!sound || !Sphere.isPlace(latE7(data, at), lonE7(data, at))) {
+    if (!sound) {
       throw new MalformedException("a record of " + length + " bytes breaks its layout");
     }
+  }
+
+  private static boolean hasPlace(byte[] data, int at) {
+    return Sphere.isPlace(latE7(data, at), lonE7(data, at));
+  }
+
+  private static boolean isWorded(byte[] data, int at, int length) {
+    return length >= POST_WORDS && postHasItsWords(data, at, length) && hasPlace(data, at);
+  }
+
+  private static boolean isSubscribe(byte[] data, int at, int length, int mostTerms) {
+    return length >= SUBSCRIBE_WORDS
+        && wordsTo(data, at) <= at + length
+        && k(data, at) >= 1
+        && k(data, at) <= MAX_K
+        && countFields(data, wordsFrom(data, at), wordsTo(data, at)) <= mostTerms
+        && hasPlace(data, at);
+  }
+
+  private static boolean factsFit(byte[] data, int at, int length) {
+    return factsFrom(data, at) <= at + length && bodyFrom(data, at) <= at + length;
   }
 
   private static boolean postHasItsWords(byte[] data, int at, int length) {
@@ -197,8 +337,9 @@ public final class Records {
   /** Throws {@link MalformedException} unless the bytes are a record of the given kind. */
   public static void check(byte kind, byte[] data, int at, int length) {
     check(data, at, length);
-    if (data[at] != kind) {
-      throw new MalformedException("a record of kind " + data[at] + " stands for one of " + kind);
+    if (kind(data, at) != kind) {
+      throw new MalformedException(
+          "a record of kind " + kind(data, at) + " stands for one of " + kind);
     }
   }
 
@@ -206,14 +347,19 @@ public final class Records {
    * Whether the bytes are 1 to {@link #MAX_SPELLINGS} spellings of keywords, none of them empty.
    */
   public static boolean areKeywords(byte[] data, int from, int to) {
+    return countFields(data, from, to) <= MAX_SPELLINGS;
+  }
+
+  /** How many fields the words have, or the largest int if one of them is empty. */
+  public static int countFields(byte[] data, int from, int to) {
     int count = 0;
     for (int start = from; start <= to; count++) {
       int end = Terms.fieldEnd(data, start, to);
       if (end == start) {
-        return false;
+        return Integer.MAX_VALUE;
       }
       start = end + 1;
     }
-    return count <= MAX_SPELLINGS;
+    return count;
   }
 }

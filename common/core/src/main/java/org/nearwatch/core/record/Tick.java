@@ -107,7 +107,7 @@ public record Tick(
     forEach(
         (_, bytes, at, _) -> {
           boolean wanted = Records.kind(bytes, at) == Records.SUBSCRIBE;
-          out.bytes(bytes, at, wanted ? Records.wordsTo(bytes, at) - at : 0);
+          out.bytes(bytes, at, wanted ? Records.bodyFrom(bytes, at) - at : 0);
         });
     return new Tick(
         number,

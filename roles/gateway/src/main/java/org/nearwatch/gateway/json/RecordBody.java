@@ -25,7 +25,7 @@ final class RecordBody {
   private static final int PATCHED = 2;
   private static final Format FORMAT = new Format("record body", PATCHED);
   private static final int VERSION_SHIFT = 5;
-  private static final int NAME = 1;
+  private static final int NAME = Records.BODY_HAS_ID;
   private static final int TEXT = 2;
   private static final int TEXT_IS_WORDS = Records.BODY_USES_WORDS;
   private static final int KEYWORDS = 8;

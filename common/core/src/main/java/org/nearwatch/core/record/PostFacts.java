@@ -1,0 +1,101 @@
+package org.nearwatch.core.record;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.nearwatch.core.wire.Bytes;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * What roles other than the gateway need to know of a post, beyond its place and words.
+ *
+ * <pre>
+ *   flags:1  [expiresAtMillis:8  expiresAt]  each attribute: name  a {@link Value}
+ * </pre>
+ *
+ * @param replaces whether it took the place of a live post with its id
+ * @param expiresAtMillis {@link #NEVER}, or the time of day from which it may be removed
+ * @param expiresAt that time as it was given; empty if it came from the cluster's setting
+ */
+public record PostFacts(
+    boolean replaces, long expiresAtMillis, String expiresAt, List<Attribute> attributes) {
+  public static final long NEVER = Long.MAX_VALUE;
+  public static final PostFacts NONE = new PostFacts(false, NEVER, "", List.of());
+
+  private static final int REPLACES = 1;
+  private static final int EXPIRES = 2;
+
+  /** The name is escaped as for JSON, and has no quotes. */
+  public record Attribute(String name, Value value) {}
+
+  boolean isEmpty() {
+    return !replaces && expiresAtMillis == NEVER && attributes.isEmpty();
+  }
+
+  void write(WireWriter out) {
+    out.u8((replaces ? REPLACES : 0) | (expiresAtMillis == NEVER ? 0 : EXPIRES));
+    if (expiresAtMillis != NEVER) {
+      out.i64(expiresAtMillis).string(expiresAt);
+    }
+    attributes.forEach(attribute -> attribute.value.write(out.string(attribute.name)));
+  }
+
+  /** The facts of a post's record. */
+  public static PostFacts of(byte[] data, int at) {
+    if (!Records.hasFacts(data, at)) {
+      return NONE;
+    }
+    WireReader in = reader(data, at);
+    int flags = in.u8();
+    long millis = (flags & EXPIRES) == 0 ? NEVER : in.i64();
+    String given = (flags & EXPIRES) == 0 ? "" : in.string();
+    List<Attribute> attributes = new ArrayList<>();
+    while (in.hasMore()) {
+      attributes.add(new Attribute(in.string(), Value.read(in)));
+    }
+    return new PostFacts((flags & REPLACES) != 0, millis, given, attributes);
+  }
+
+  public static boolean replaces(byte[] data, int at) {
+    return has(data, at, REPLACES);
+  }
+
+  public static long expiresAtMillis(byte[] data, int at) {
+    return has(data, at, EXPIRES) ? Bytes.getLong(data, Records.factsFrom(data, at) + 1) : NEVER;
+  }
+
+  /** Where a post's attributes begin. They end at {@link Records#bodyFrom}, and may be empty. */
+  public static int attributesFrom(byte[] data, int at) {
+    return Records.hasFacts(data, at)
+        ? atAttributes(data, at).offset()
+        : Records.bodyFrom(data, at);
+  }
+
+  static boolean areSound(byte[] data, int at) {
+    WireReader in = atAttributes(data, at);
+    while (in.hasMore()) {
+      in.skip(in.varint());
+      Value.skip(in);
+    }
+    return (data[Records.factsFrom(data, at)] & ~(REPLACES | EXPIRES)) == 0;
+  }
+
+  private static boolean has(byte[] data, int at, int flag) {
+    return Records.hasFacts(data, at) && (data[Records.factsFrom(data, at)] & flag) != 0;
+  }
+
+  private static WireReader atAttributes(byte[] data, int at) {
+    WireReader in = reader(data, at);
+    if ((in.u8() & EXPIRES) != 0) {
+      in.skip(Long.BYTES);
+      in.skip(in.varint());
+    }
+    return in;
+  }
+
+  /** A reader of the facts of a post or a subscribe that has some. */
+  static WireReader reader(byte[] data, int at) {
+    int from = Records.factsFrom(data, at);
+    return new WireReader(data, from, Records.bodyFrom(data, at) - from);
+  }
+}

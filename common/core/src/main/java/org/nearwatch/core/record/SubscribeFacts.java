@@ -1,0 +1,98 @@
+package org.nearwatch.core.record;
+
+import java.util.Arrays;
+import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * What a subscribe asks for beyond its pin, keywords and k.
+ *
+ * <pre>
+ *   flags:1  spares:1  keywords:1  [cap:8]  count  size:1 ...  owner  a {@link Where}
+ * </pre>
+ *
+ * <p>The record's words are the spellings of its keywords, then those of each keyword of {@code
+ * all}, then those of {@code none}. So all of them get terms, phrases and boxes alike.
+ *
+ * @param spares how many matches it holds beyond k; above 0 exactly in a cluster with a store
+ * @param existing whether live posts from before it count too. It then has spares
+ * @param cap the largest rank of a match, or infinity; see {@link Sphere#largestRankWithin}
+ * @param keywords how many of the words' fields are spellings of its keywords
+ * @param all how many of the next fields spell each keyword of {@code all}
+ * @param owner escaped as for JSON, without quotes; empty if it has none
+ */
+public record SubscribeFacts(
+    int spares, boolean existing, double cap, int keywords, int[] all, byte[] owner, byte[] where) {
+  /** A result and its spares have at most so many places. */
+  public static final int MAX_PLACES = 32;
+
+  private static final int EXISTING = 1;
+  private static final int CAPPED = 2;
+  private static final int SPARES = 1;
+  private static final int KEYWORDS = 2;
+
+  /** The spares that a new subscription gets in a cluster with a store. */
+  public static int sparesFor(int k) {
+    return Math.min(MAX_PLACES - Records.MAX_K, (int) Math.round(2 * Math.sqrt(k)) + 4);
+  }
+
+  /** No filter and no owner. */
+  public static SubscribeFacts plain(int spares, boolean existing, int keywords) {
+    return new SubscribeFacts(
+        spares, existing, Double.POSITIVE_INFINITY, keywords, new int[0], new byte[0], new byte[0]);
+  }
+
+  void write(WireWriter out) {
+    boolean capped = Double.isFinite(cap);
+    out.u8((existing ? EXISTING : 0) | (capped ? CAPPED : 0)).u8(spares).u8(keywords);
+    if (capped) {
+      out.f64(cap);
+    }
+    out.varint(all.length);
+    Arrays.stream(all).forEach(out::u8);
+    out.bytes(owner).raw(where, 0, where.length);
+  }
+
+  /** The facts of a subscribe's record, or the plain ones if it has none. */
+  public static SubscribeFacts of(byte[] data, int at) {
+    if (!Records.hasFacts(data, at)) {
+      return plain(0, false, fields(data, at));
+    }
+    WireReader in = PostFacts.reader(data, at);
+    int flags = in.u8();
+    int spares = in.u8();
+    int keywords = in.u8();
+    double cap = (flags & CAPPED) == 0 ? Double.POSITIVE_INFINITY : Reach.readRank(in);
+    int[] all = new int[in.count(1)];
+    Arrays.setAll(all, _ -> in.u8());
+    byte[] owner = in.bytes();
+    byte[] where = Arrays.copyOfRange(data, in.offset(), in.offset() + in.remaining());
+    return new SubscribeFacts(spares, (flags & EXISTING) != 0, cap, keywords, all, owner, where);
+  }
+
+  public static int spares(byte[] data, int at) {
+    return Records.hasFacts(data, at) ? data[Records.factsFrom(data, at) + SPARES] : 0;
+  }
+
+  static int keywords(byte[] data, int at) {
+    return data[Records.factsFrom(data, at) + KEYWORDS];
+  }
+
+  static boolean areSound(byte[] data, int at) {
+    SubscribeFacts facts = of(data, at);
+    Where.check(new WireReader(facts.where));
+    return (data[Records.factsFrom(data, at)] & ~(EXISTING | CAPPED)) == 0
+        && Records.k(data, at) + facts.spares <= MAX_PLACES
+        && (facts.spares > 0 || !facts.existing)
+        && facts.keywords >= 1
+        && facts.keywords <= Records.MAX_SPELLINGS
+        && facts.all.length <= Records.MAX_KEYWORDS
+        && Arrays.stream(facts.all).allMatch(size -> size > 0)
+        && facts.keywords + Arrays.stream(facts.all).sum() <= fields(data, at);
+  }
+
+  private static int fields(byte[] data, int at) {
+    return Records.countFields(data, Records.wordsFrom(data, at), Records.wordsTo(data, at));
+  }
+}

@@ -1,0 +1,103 @@
+package org.nearwatch.core.record;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigDecimal;
+import java.util.Arrays;
+import org.nearwatch.core.wire.Bytes;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * The value of an attribute, or one that a filter asks for.
+ *
+ * <pre>
+ *   boolean, string   tag  json
+ *   number            tag  nearest double:8  json
+ *   large number      tag  nearest double:8  what that is short by:8  json
+ * </pre>
+ *
+ * <p>Numbers are compared as doubles, so 1 is 1.0. From 2^53 on doubles skip whole numbers, and the
+ * remainder keeps 64-bit ids apart. Booleans and strings are compared by their bytes.
+ *
+ * @param json as it is shown, with a string's quotes. Equal strings must be escaped alike
+ */
+public record Value(String json) {
+  private static final int LITERAL = 0;
+  private static final int NUMBER = 1;
+  private static final int LARGE_NUMBER = 2;
+
+  public boolean isNumber() {
+    return json.charAt(0) == '-' || Character.isDigit(json.charAt(0));
+  }
+
+  /** Orders two numbers as filters do. */
+  public boolean isAbove(Value other) {
+    return compareNumbers(encoded(), 0, other.encoded(), 0) > 0;
+  }
+
+  private byte[] encoded() {
+    WireWriter out = new WireWriter();
+    write(out);
+    return out.array();
+  }
+
+  /** A number must be finite as a double. */
+  void write(WireWriter out) {
+    double number = isNumber() ? Double.parseDouble(json) : 0;
+    if (!isNumber()) {
+      out.u8(LITERAL);
+    } else if (Math.abs(number) < 0x1p53) {
+      out.u8(NUMBER).f64(number);
+    } else {
+      out.u8(LARGE_NUMBER).f64(number);
+      out.f64(new BigDecimal(json).subtract(new BigDecimal(number)).doubleValue());
+    }
+    out.string(json);
+  }
+
+  static Value read(WireReader in) {
+    int length = skipToJson(in);
+    return new Value(new String(in.array(), in.skip(length), length, UTF_8));
+  }
+
+  /** Passes over a value, and returns its offset. */
+  static int skip(WireReader in) {
+    int at = in.offset();
+    in.skip(skipToJson(in));
+    return at;
+  }
+
+  private static int skipToJson(WireReader in) {
+    int tag = in.u8();
+    if (tag > LARGE_NUMBER) {
+      throw new MalformedException(tag + " names no kind of value");
+    }
+    in.skip(tag * Double.BYTES);
+    return in.varint();
+  }
+
+  static boolean isNumber(byte[] data, int at) {
+    return data[at] != LITERAL;
+  }
+
+  /** Whether the values in two ranges are equal. */
+  static boolean same(byte[] one, int from, int to, byte[] other, int otherFrom, int otherTo) {
+    return (isNumber(one, from) && isNumber(other, otherFrom))
+        ? compareNumbers(one, from, other, otherFrom) == 0
+        : Arrays.equals(one, from, to, other, otherFrom, otherTo);
+  }
+
+  static int compareNumbers(byte[] one, int at, byte[] other, int otherAt) {
+    double difference = part(one, at, 0) - part(other, otherAt, 0);
+    if (difference == 0 && one[at] == LARGE_NUMBER && other[otherAt] == LARGE_NUMBER) {
+      difference = part(one, at, 1) - part(other, otherAt, 1);
+    }
+    return (int) Math.signum(difference);
+  }
+
+  private static double part(byte[] data, int at, int part) {
+    return Double.longBitsToDouble(Bytes.getLong(data, at + 1 + part * Double.BYTES));
+  }
+}
