@@ -313,6 +313,25 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         "429": { $ref: "#/components/responses/Busy" }
         "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/nodes/{name}/release:
+    post:
+      operationId: release
+      summary: Go on without a stopped matcher's copies, so that the log can trim its feed
+      description: It answers 409 if the matcher is up, or one of its groups has no live copy.
+      security: [{ operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/Name" }
+      responses:
+        "200":
+          description: The change is in the feed.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Change" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
   /v1/nodes/{name}:
     delete:
       operationId: forget

@@ -20,6 +20,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [log-start-gate](log-start-gate.md): Why a log node that starts waits for both others.
 - [log-cluster-id](log-cluster-id.md): Detecting a disk from another cluster.
 - [log-bad-disk](log-bad-disk.md): Going on when the leader's disk is lost or full.
+- [log-keeps-every-copy](log-keeps-every-copy.md): Why a full log refuses posts and does not trim past an absent holder.
 - [log-stuck-ratis](log-stuck-ratis.md): Three ways in which Ratis stalls, and the watchdog.
 - [log-faults](log-faults.md): How long a slow disk or a partition stops the log. **Partly superseded** by [log-write-pauses](log-write-pauses.md), for elections.
 - [log-write-pauses](log-write-pauses.md): Shortening the pause when the leader is lost.
@@ -340,7 +341,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-swollen-batch-test-flaky](bug-swollen-batch-test-flaky.md): A test of swollen batches failed on a loaded machine.
 - [bug-thawed-gateway-stores-again](bug-thawed-gateway-stores-again.md): A gateway that woke from a long pause stored abandoned writes again.
 - [bug-three-rotten-logs](bug-three-rotten-logs.md): One flipped bit on each log node destroyed the log.
-- [bug-tight-log-leaves-one-copy](bug-tight-log-leaves-one-copy.md): A log that was short of room trimmed what a sound second holder needed.
+- [bug-tight-log-leaves-one-copy](bug-tight-log-leaves-one-copy.md): A log that was short of room trimmed what a sound second holder needed. **Superseded** by [log-keeps-every-copy](log-keeps-every-copy.md).
 - [bug-tiny-router](bug-tiny-router.md): A router of 32 MiB was filled past what it could route beside.
 - [bug-token-server-blip-ends-watch](bug-token-server-blip-ends-watch.md): One error page from the token server ended a watch.
 - [bug-two-damaged-bodies](bug-two-damaged-bodies.md): One flipped bit on each holder lost the group.

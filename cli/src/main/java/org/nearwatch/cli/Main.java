@@ -57,6 +57,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       OperatorCommand.Drain.class,
       OperatorCommand.Undrain.class,
+      OperatorCommand.Release.class,
       OperatorCommand.Forget.class,
       GiveUpCommand.class,
       OperatorCommand.Planner.class,

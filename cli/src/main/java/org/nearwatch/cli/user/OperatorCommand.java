@@ -104,6 +104,22 @@ public abstract class OperatorCommand implements Callable<Integer> {
     }
   }
 
+  /** {@code nearwatch release}. */
+  @Command(
+      name = "release",
+      description = "Go on without a stopped matcher's copies, so that the log can trim its feed.")
+  public static final class Release extends OperatorCommand {
+    @Parameters(paramLabel = "MATCHER")
+    String name;
+
+    @Override
+    String carryOut(Nearwatch client) throws InterruptedException {
+      client.call("POST", path(name) + "/release");
+      return name
+          + " is released. Its groups have one copy fewer until it returns or a matcher is added";
+    }
+  }
+
   /** {@code nearwatch forget}. */
   @Command(name = "forget", description = "Remove a stopped node that will not come back.")
   public static final class Forget extends OperatorCommand {

@@ -432,12 +432,12 @@ public final class FeedWriter {
         }
         case DISK_FULL -> {
           long id = in.varlong();
-          String nodes = in.string();
+          String cause = in.string();
           Request request = take(id);
           if (request != null && request.sends > 1) {
             fail(request.batch, Status.UNKNOWN);
           } else if (request != null) {
-            fail(request.batch, new Outcome(Status.DISK_FULL, 0, null, nodes));
+            fail(request.batch, new Outcome(Status.DISK_FULL, 0, null, cause));
           }
         }
       }

@@ -8,8 +8,8 @@ import org.nearwatch.core.record.SubscriptionKey;
  *
  * @param position where it stands, or where the first write with its retry key does; otherwise 0
  * @param key of a subscribe that is stored or a duplicate; otherwise null
- * @param reason why it was {@link Status#REFUSED} or {@link Status#UNSERVED}, in words for its
- *     sender; for {@link Status#DISK_FULL}, the names of the nodes; otherwise empty
+ * @param reason why it was {@link Status#REFUSED}, {@link Status#UNSERVED} or {@link
+ *     Status#DISK_FULL}, in words for its sender; otherwise empty
  */
 public record Outcome(Status status, long position, @Nullable SubscriptionKey key, String reason) {
   /** The kinds of outcome. */

@@ -14,14 +14,14 @@ import org.nearwatch.core.wire.Format;
  *   DONE           the feed's end, then for each of the writer's requests in one entry: id, length,
  *                  and for each write: verdict, position[, anchor, lane]
  *   BUSY           id
- *   DISK_FULL      id, the names of the log nodes that are short of room
+ *   DISK_FULL      id, the cause in words
  *   ALIVE          four times a second: the id of the link's last request, or -1
  * </pre>
  *
  * <p>A request with no writes is a barrier. Anchor and lane follow a subscribe that is in the feed.
  */
 public final class WriteProtocol {
-  public static final Format SERVICE = new Format("feed-write", 6);
+  public static final Format SERVICE = new Format("feed-write", 7);
 
   /** Often enough that a writer gives up a dead link well before its writes time out. */
   public static final long ALIVE_MILLIS = 250;

@@ -11,6 +11,8 @@ import org.nearwatch.core.plan.Draining;
 import org.nearwatch.core.plan.Health;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Releasing;
+import org.nearwatch.core.plan.Step;
 
 /**
  * The cluster as one gateway saw it at one moment. It may be handed to another thread.
@@ -47,6 +49,19 @@ public record ClusterView(
   /** What keeps a member from being safe to stop. */
   public List<String> drainObstacles(Member member) {
     return Draining.obstacles(plan, roster, offers, member);
+  }
+
+  /**
+   * The steps that take a stopped matcher's copies from it.
+   *
+   * @throws Problem if it is up, or some group may need its disk
+   */
+  public List<Step> release(Member member) {
+    try {
+      return Releasing.steps(plan, roster, offers, member);
+    } catch (Plan.RejectedException e) {
+      throw new Problem(409, String.valueOf(e.getMessage()));
+    }
   }
 
   /** The plan's members, and any live node that it has not taken in yet, by name. */

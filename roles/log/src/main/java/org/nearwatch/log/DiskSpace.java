@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -20,10 +21,12 @@ import org.slf4j.LoggerFactory;
  * Says when the log must refuse writes for want of disk: when a majority is short of room, or this
  * node is and no majority with room is up. One full disk stops no writes, since a leader that has
  * it goes on in its reserve until it has handed over.
+ *
+ * <p>Half of the reserve is for unsubscribes, which make room on the matchers. The rest is for the
+ * plan records that end the shortage.
  */
 final class DiskSpace {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
-  private static final String SHORT_FIGURE = "feed_disk_short";
 
   /** The heaviest feed writes a tenth of the default reserve in this time. */
   private static final long MEASURE_MILLIS = 250;
@@ -33,45 +36,70 @@ final class DiskSpace {
   private final String name;
   private final List<NodeSpec> others;
   private final long reserveBytes;
+  private final Supplier<Trimming.@Nullable Hold> hold;
+  private final Level reserve;
+  private final Level halfReserve;
   private long freeBytes = Long.MAX_VALUE;
-  private List<String> shortOnes = List.of();
-  private boolean majorityHasRoom;
 
-  DiskSpace(Env env, ClusterSpec spec, NodeSpec self, PresenceBoard board) {
+  /** Why the feed takes so much room, if that is so and this node's disk is tight. */
+  private Trimming.@Nullable Hold blamed;
+
+  /** {@code hold} gives what keeps the feed longer than its retention, if anything does. */
+  DiskSpace(
+      Env env,
+      ClusterSpec spec,
+      NodeSpec self,
+      PresenceBoard board,
+      Supplier<Trimming.@Nullable Hold> hold) {
     this.env = env;
     this.board = board;
+    this.hold = hold;
     name = self.name();
     others =
         spec.withRole(Role.LOG).stream().filter(log -> !log.name().equals(self.name())).toList();
     reserveBytes = spec.settings().get(Setting.DISK_RESERVE_BYTES);
+    reserve = new Level("feed_disk_short", reserveBytes);
+    halfReserve = new Level("feed_disk_spent", reserveBytes / 2);
     measure();
   }
 
-  boolean isShort() {
-    return isMajority(shortOnes) || (isShortHere() && !majorityHasRoom);
+  boolean refusesPosts() {
+    return reserve.stopsWrites();
   }
 
-  /** The names of the log nodes that are short of room, for a refusal. */
-  String shortNodes() {
-    return String.join(", ", shortOnes);
+  boolean refusesUnsubscribes() {
+    return halfReserve.stopsWrites();
+  }
+
+  /** The cause of a refusal, in words for its sender. */
+  String refusal() {
+    String cause = blamed == null ? null : blamed.cause();
+    return "the log's disk is nearly full on "
+        + String.join(", ", reserve.below)
+        + (cause == null ? "" : ", since " + cause);
   }
 
   void report(NodeStatus.Builder status) {
-    status.figure(SHORT_FIGURE, figure());
+    status.figure(reserve.figure, reserve.ownFigure());
+    status.figure(halfReserve.figure, halfReserve.ownFigure());
+    Trouble.Harm harm = refusesPosts() ? Trouble.Harm.NO_WRITES : Trouble.Harm.AT_RISK;
     if (isShortHere()) {
       status.trouble(
-          isShort() ? Trouble.Harm.NO_WRITES : Trouble.Harm.AT_RISK,
+          harm,
           "its disk has less than disk_reserve_bytes free, "
-              + (isShort()
+              + (refusesPosts()
                   ? "and no two log nodes that are up have more, so posts and subscribes may be"
                       + " refused"
                   : "so it will not lead the log")
               + ": free space on that disk");
     }
+    if (blamed != null && blamed.cause() != null && (isShortHere() || blamed.lasting())) {
+      status.trouble(harm, "its disk is filling, since " + blamed.cause());
+    }
   }
 
   boolean isShortHere() {
-    return freeBytes < reserveBytes;
+    return reserve.isBelowHere();
   }
 
   /** Whether it is short or soon will be, which leaves time to trim before writes are refused. */
@@ -91,29 +119,56 @@ final class DiskSpace {
     } else if (was && !isShortHere()) {
       LOG.info("the disk has room again");
     }
-    shortOnes = thoseThatSay(board::last, 1);
-    majorityHasRoom = isMajority(thoseThatSay(board::current, 0));
+    reserve.survey();
+    halfReserve.survey();
+    blamed = isTightHere() || refusesPosts() ? hold.get() : null;
     env.loop().schedule(MEASURE_MILLIS, this::measure);
   }
 
-  /** This node counts as it is now, since its own status is older. */
-  private List<String> thoseThatSay(
-      Function<String, @Nullable NodeStatus> statuses, double figure) {
-    SortedSet<String> names = new TreeSet<>(figure() == figure ? List.of(name) : List.of());
-    for (NodeSpec other : others) {
-      NodeStatus status = statuses.apply(other.name());
-      if (status != null && status.figures().getOrDefault(SHORT_FIGURE, 0.0) == figure) {
-        names.add(other.name());
-      }
+  /** An amount of free space, and which log nodes have less. */
+  private final class Level {
+    private final String figure;
+    private final long bytes;
+    private List<String> below = List.of();
+    private boolean majorityIsAbove;
+
+    Level(String figure, long bytes) {
+      this.figure = figure;
+      this.bytes = bytes;
     }
-    return List.copyOf(names);
-  }
 
-  private boolean isMajority(List<String> names) {
-    return 2 * names.size() > others.size() + 1;
-  }
+    boolean stopsWrites() {
+      return isMajority(below) || (isBelowHere() && !majorityIsAbove);
+    }
 
-  private int figure() {
-    return isShortHere() ? 1 : 0;
+    boolean isBelowHere() {
+      return freeBytes < bytes;
+    }
+
+    int ownFigure() {
+      return isBelowHere() ? 1 : 0;
+    }
+
+    void survey() {
+      below = thoseThatSay(board::last, 1);
+      majorityIsAbove = isMajority(thoseThatSay(board::current, 0));
+    }
+
+    /** This node counts as it is now, since its own status is older. */
+    private List<String> thoseThatSay(
+        Function<String, @Nullable NodeStatus> statuses, double value) {
+      SortedSet<String> names = new TreeSet<>(ownFigure() == value ? List.of(name) : List.of());
+      for (NodeSpec other : others) {
+        NodeStatus status = statuses.apply(other.name());
+        if (status != null && status.figures().getOrDefault(figure, 0.0) == value) {
+          names.add(other.name());
+        }
+      }
+      return List.copyOf(names);
+    }
+
+    private boolean isMajority(List<String> names) {
+      return 2 * names.size() > others.size() + 1;
+    }
   }
 }

@@ -268,25 +268,27 @@ final class EntryBatcher {
 
   /**
    * Throws unless well-formed writes come next, since an entry that could not be applied would stop
-   * every log node. Says whether any is a user's.
+   * every log node. Says whether the log's disks have room for them.
    */
-  private static boolean checkWrites(WireReader in) {
+  private boolean checkWrites(WireReader in) {
     if (in.remaining() > WriteProtocol.MAX_REQUEST_BYTES) {
       throw new MalformedException("a request of " + in.remaining() + " bytes is too long");
     }
-    boolean users = false;
+    boolean fit = true;
     for (int left = in.varint(); left > 0; left--) {
       in.skip(Fingerprint.BYTES);
       int length = in.varint();
       int at = in.skip(length);
       if (length > 0 && Records.kind(in.array(), at) == Records.PLAN) {
+        // It always fits: dropping a dead matcher's copies is what lets the feed be trimmed.
         PlanChange.fromRecord(in.array(), at, length);
       } else {
         Records.check(in.array(), at, length);
-        users = true;
+        boolean ends = Records.kind(in.array(), at) == Records.UNSUBSCRIBE;
+        fit &= !(ends ? space.refusesUnsubscribes() : space.refusesPosts());
       }
     }
-    return users;
+    return fit;
   }
 
   /** Reads what follows a request's last write, and gives what precedes its writes in an entry. */
@@ -323,14 +325,13 @@ final class EntryBatcher {
       long id = in.varlong();
       writers.replace(link, id);
       int from = in.offset();
-      boolean users = checkWrites(in);
+      boolean fit = checkWrites(in);
       int to = in.offset();
       byte[] head = readHead(in);
-      // Plan records pass a full disk: dropping a dead matcher is what lets the feed be trimmed.
-      if (users && space.isShort()) {
+      if (!fit) {
         refusedFull++;
         link.send(
-            new WireWriter().u8(Reply.DISK_FULL.ordinal()).varint(id).string(space.shortNodes()));
+            new WireWriter().u8(Reply.DISK_FULL.ordinal()).varint(id).string(space.refusal()));
       } else if (waitingBytes >= LogHeap.WAITING_BYTES) {
         refusedBusy++;
         link.send(new WireWriter().u8(Reply.BUSY.ordinal()).varint(id));

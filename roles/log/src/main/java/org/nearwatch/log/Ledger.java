@@ -285,6 +285,11 @@ final class Ledger {
     keys.add(state.ordinal() - tick.count(), state.ordinal(), keyRows.array(), keyRows.size());
   }
 
+  /** Whether it would trim some ticks if nobody needed them. */
+  boolean exceedsRetention() {
+    return ticks.exceeds(settings.get(Setting.RETENTION_BYTES));
+  }
+
   long unwrittenBytes() {
     return ticks.unwrittenBytes() + keys.unwrittenBytes();
   }

@@ -72,9 +72,9 @@ public final class LogNode implements Node {
             .filter(name -> !name.equals(self.name()))
             .toList();
     hosts = new Hosts(spec, self, board);
-    space = new DiskSpace(env, spec, self, board);
     backlog = new RaftRetention(spec.settings());
-    trimming = new Trimming(env.loop(), spec.settings(), board);
+    trimming = new Trimming(board);
+    space = new DiskSpace(env, spec, self, board, this::holdOnSpace);
     keeper = new Keeper(env, spec.settings(), peers, new Housekeeping());
     escrow = new Escrow(env, peers, keeper, this::isAlone, this::farNode, this::noteCommitted);
     stored = new StoredTicks(env.loop(), keeper, escrow);
@@ -156,6 +156,14 @@ public final class LogNode implements Node {
     shedding.report(status);
     space.report(status);
     consensus.report(status);
+  }
+
+  /** Null unless the feed is longer than its retention asks for. */
+  private Trimming.@Nullable Hold holdOnSpace() {
+    Ledger ledger = keeper.ledger();
+    return ledger == null || !ledger.exceedsRetention()
+        ? null
+        : trimming.hold(ledger.state().plan(), ledger.ticks().start(), ledger.state().position());
   }
 
   private boolean isAlone() {
@@ -338,8 +346,7 @@ public final class LogNode implements Node {
       FeedState state = ledger.state();
       // A node whose disk is full applies nothing, so it may never be vouched for.
       long end = space.isShortHere() ? state.position() : position();
-      long own =
-          trimming.unneededPosition(state.plan(), ledger.ticks().start(), end, space.isTightHere());
+      long own = trimming.hold(state.plan(), ledger.ticks().start(), end).position();
       return isReady() || !space.isTightHere() ? own : Math.max(own, trimming.trimmedBy(otherLogs));
     }
 

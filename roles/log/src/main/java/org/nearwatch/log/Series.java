@@ -83,6 +83,11 @@ final class Series {
     return segments.get(index);
   }
 
+  /** Whether the segments after the first are enough to hold {@code keepBytes}. */
+  boolean exceeds(long keepBytes) {
+    return segments.size() > 1 && bytes() - segments.getFirst().length() >= keepBytes;
+  }
+
   /**
    * Unlists the segments that end by {@code through}, but for the last and for enough to hold
    * {@code keepBytes}. The caller deletes them.

@@ -1,20 +1,11 @@
 package org.nearwatch.log;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceBoard;
-import org.nearwatch.core.cluster.Role;
-import org.nearwatch.core.cluster.Setting;
-import org.nearwatch.core.cluster.Settings;
-import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Group;
-import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 
 /** Decides, from the plan and the matchers' reports, how much of the feed nobody can need. */
@@ -23,12 +14,12 @@ final class Trimming {
    * A holder needs the feed from its durable position. It may not know of a new copy yet, so a copy
    * that is not live holds the feed from the record that added it.
    *
+   * That is so however long it has been down, and however full the log's disks: its checkpoint is
+   * all that is left if the other holder's disk is lost. Only the plan ends the wait. The planner
+   * drops a copy once a full set of others is durable, and an operator may do so sooner.
+   *
    * A group with no live copy may have its last state on any disk, at any position, and its recent
    * subscriptions are in the feed alone. So it stops all trimming until it is back or given up.
-   *
-   * A holder that has stood still for long may never move on, and it can fetch the group again from
-   * a live one. So the feed is kept for it only while there is room. Any other is always waited for:
-   * its checkpoint is all that is left if the other machine is lost.
    */
 
   /** A log node's figure of the position through which it has trimmed the feed. */
@@ -37,28 +28,27 @@ final class Trimming {
   /** Its figure of {@link #lostGroups}. */
   static final String LOST_FIGURE = "feed_lost_groups";
 
-  /** For a restart, before which a matcher makes no checkpoint. */
-  private static final long START_MILLIS = 30_000;
-
   /**
-   * A matcher's durable position, the furthest that it has been, and when it last moved on or
-   * needed no feed. One that restarts over and over goes back and forth, and does not move on.
+   * The oldest need of the feed.
+   *
+   * @param position nobody needs the feed at or before this
+   * @param cause who needs the rest and how to end that, for an operator; null if nobody does
+   * @param lasting whether it will stand until somebody acts
    */
-  private record Stand(long position, long furthest, long sinceMillis) {}
+  record Hold(long position, @Nullable String cause, boolean lasting) {}
 
-  private final Loop loop;
+  private static final Hold NO_LIVE_COPY =
+      new Hold(
+          0,
+          "the log keeps all its feed while a group has no live copy: start the group's matchers,"
+              + " or run `nearwatch give-up` if it is lost",
+          true);
+
   private final PresenceBoard board;
-
-  /** A matcher that follows the feed checkpoints every copy once in a period. */
-  private final long stillMillis;
-
-  private Map<String, Stand> stands = Map.of();
   private int lostGroups;
 
-  Trimming(Loop loop, Settings settings, PresenceBoard board) {
-    this.loop = loop;
+  Trimming(PresenceBoard board) {
     this.board = board;
-    stillMillis = 2 * settings.get(Setting.CHECKPOINT_MILLIS) + START_MILLIS;
   }
 
   /** How many groups have no live copy, and cannot be rebuilt from the feed alone. */
@@ -66,72 +56,55 @@ final class Trimming {
     return lostGroups;
   }
 
-  /**
-   * The position at and before which no matcher needs the feed.
-   *
-   * @param oldest the position after which this node has the feed
-   * @param tight whether this node is running out of room
-   */
-  long unneededPosition(Plan plan, long oldest, long end, boolean tight) {
-    noteStands(plan, end);
-    Map<String, @Nullable NodeStatus> statuses = new HashMap<>();
+  /** {@code oldest} is the position after which this node has the feed. */
+  Hold hold(Plan plan, long oldest, long end) {
+    List<Group> unheld = plan.groups().values().stream().filter(this::hasNoLiveCopy).toList();
+    lostGroups = (int) unheld.stream().filter(group -> plan.origin(group) < oldest).count();
+    if (!unheld.isEmpty()) {
+      return NO_LIVE_COPY;
+    }
     long least = end;
-    lostGroups = 0;
+    String slowest = null;
     for (Group group : plan.groups().values()) {
-      long needed = end;
-      boolean held = false;
       for (Group.Holder holder : group.holders()) {
-        NodeStatus status = statuses.computeIfAbsent(holder.matcher(), board::last);
-        needed = Math.min(needed, status == null ? 0 : status.durablePosition());
-        if (status != null && isLive(status, group.id())) {
-          held = true;
-        } else if (status != null) {
-          needed = Math.min(needed, holder.since());
-          held = held || group.parents().stream().anyMatch(parent -> isLive(status, parent));
+        long needed = neededBy(holder, group);
+        if (needed < least) {
+          least = needed;
+          slowest = holder.matcher();
         }
       }
-      if (held) {
-        least = Math.min(least, tight ? neededByMovingHolders(group).orElse(needed) : needed);
-      } else {
-        least = 0;
-        lostGroups += plan.origin(group) < oldest ? 1 : 0;
-      }
     }
-    return least;
+    return slowest == null ? new Hold(end, null, false) : holdFor(slowest, least);
   }
 
-  private void noteStands(Plan plan, long end) {
-    Map<String, Stand> noted = new HashMap<>();
-    for (Member matcher : plan.withRole(Role.MATCHER)) {
-      String name = matcher.node().name();
-      NodeStatus status = board.last(name);
-      long position = status == null ? 0 : status.durablePosition();
-      Stand before = stands.get(name);
-      if (before != null && position <= before.furthest() && position < end) {
-        noted.put(name, new Stand(position, before.furthest(), before.sinceMillis()));
-      } else {
-        noted.put(name, new Stand(position, Math.min(position, end), loop.nowMillis()));
-      }
-    }
-    stands = noted;
+  private boolean hasNoLiveCopy(Group group) {
+    return group.matchers().stream()
+        .map(board::last)
+        .filter(Objects::nonNull)
+        .noneMatch(
+            status ->
+                isLive(status, group.id())
+                    || group.parents().stream().anyMatch(parent -> isLive(status, parent)));
   }
 
-  /** The best live copy counts even if it stands still. Empty if no live copy is up. */
-  private OptionalLong neededByMovingHolders(Group group) {
-    OptionalLong best =
-        group.matchers().stream()
-            .map(board::current)
-            .filter(Objects::nonNull)
-            .filter(status -> isLive(status, group.id()))
-            .mapToLong(NodeStatus::durablePosition)
-            .max();
-    LongStream moving =
-        group.matchers().stream()
-            .map(stands::get)
-            .filter(Objects::nonNull)
-            .filter(stand -> loop.nowMillis() - stand.sinceMillis() < stillMillis)
-            .mapToLong(Stand::position);
-    return best.isEmpty() ? best : LongStream.concat(best.stream(), moving).min();
+  private long neededBy(Group.Holder holder, Group group) {
+    NodeStatus status = board.last(holder.matcher());
+    if (status == null) {
+      return 0;
+    }
+    long durable = status.durablePosition();
+    return isLive(status, group.id()) ? durable : Math.min(durable, holder.since());
+  }
+
+  private Hold holdFor(String matcher, long position) {
+    boolean down = board.current(matcher) == null;
+    String cause =
+        down
+            ? "the log keeps the feed for %1$s, which is down: start it, add a matcher to take its"
+                + " copies, or go on with fewer copies by `nearwatch release %1$s`"
+            : "the log keeps the feed for the oldest checkpoint of %1$s: if that lasts, drain it,"
+                + " or stop it and go on with fewer copies by `nearwatch release %1$s`";
+    return new Hold(position, cause.formatted(matcher), down);
   }
 
   /**

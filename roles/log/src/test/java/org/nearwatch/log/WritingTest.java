@@ -31,6 +31,7 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -237,7 +238,30 @@ class WritingTest {
     world.runFor(2000);
     Outcome refused = log.append(posts("q", 1)).getFirst();
     assertThat(refused.status()).isEqualTo(DISK_FULL);
-    assertThat(refused.reason().split(", ")).containsExactlyInAnyOrder(leader.name(), heir.name());
+    assertThat(refused.reason().replace("the log's disk is nearly full on ", "").split(", "))
+        .containsExactlyInAnyOrder(leader.name(), heir.name());
+  }
+
+  @Test
+  void unsubscribesMayUseHalfOfTheReserveAndPlanRecordsAllOfIt() {
+    long reserve = log.spec().settings().get(Setting.DISK_RESERVE_BYTES);
+    log.propose(Samples.firstPlan());
+    SubscriptionKey key = log.append(List.of(Samples.subscribe("s", 1))).getFirst().key();
+    Write unsubscribe = new Write(Records.unsubscribe(Objects.requireNonNull(key)), null);
+    log.addresses().forEach(node -> world.node(node).disk().setCapacityBytes(reserve));
+    world.runFor(2000);
+    assertThat(log.append(List.of(Samples.subscribe("t", 1))).getFirst().status())
+        .isEqualTo(DISK_FULL);
+    assertThat(log.append(List.of(Samples.post("p"), unsubscribe)))
+        .extracting(Outcome::status)
+        .containsOnly(DISK_FULL);
+    assertThat(log.append(List.of(unsubscribe)).getFirst().status()).isEqualTo(STORED);
+
+    log.addresses().forEach(node -> world.node(node).disk().setCapacityBytes(reserve / 2));
+    world.runFor(2000);
+    assertThat(log.append(List.of(unsubscribe)).getFirst().status()).isEqualTo(DISK_FULL);
+    assertThat(log.propose(new PlanChange(1, List.of(new Step.SetPaused(true)))).status())
+        .isEqualTo(STORED);
   }
 
   @Test

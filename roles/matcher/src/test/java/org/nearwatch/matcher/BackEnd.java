@@ -214,15 +214,6 @@ final class BackEnd {
     log.addresses().forEach(each -> world.node(each).disk().setCapacityBytes(2 * reserve));
   }
 
-  /** The log refuses writes once its files have grown by this much. */
-  void leaveLogRoom(long bytes) {
-    long reserve = cluster.settings().get(Setting.DISK_RESERVE_BYTES);
-    for (Address each : log.addresses()) {
-      SimDisk disk = world.node(each).disk();
-      disk.setCapacityBytes(disk.usedBytes() + reserve + bytes);
-    }
-  }
-
   void cutFromLog(String name) {
     log.addresses().forEach(each -> world.network().cut(each, address(name)));
   }

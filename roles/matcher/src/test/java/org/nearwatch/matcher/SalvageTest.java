@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.Remnant;
 import org.nearwatch.core.plan.Rescue;
+import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.ReadOutcome;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** What some disk still has should be served, when the feed can no longer rebuild a group. */
@@ -130,17 +132,38 @@ class SalvageTest {
   }
 
   @Test
-  void aDeadMatcherBesideASoundOneHoldsTheFeedOnlyWhileThereIsRoom() {
+  void aDeadMatcherHoldsTheFeedUntilItsCopiesAreDropped() {
     cluster.node("m2").kill();
-    long position = cluster.history.position();
-    cluster.world.runFor(20_000);
-    assertThat(cluster.isTrimmed(position)).as("the feed is trimmed").isFalse();
-
-    cluster.tightenLogDisks();
-    cluster.awaitTrimmed(position);
+    assertHeldUntilReleased();
     cluster.restartOn("m1", cluster.node("m1").disk());
     cluster.start("m2");
+    cluster.change(new Step.AddCopy(1, "m2", "test"), new Step.AddCopy(2, "m2", "test"));
     cluster.assertExact();
+  }
+
+  @Test
+  void soDoesOneThatIsUpAndStandsStill() {
+    for (String router : List.of("r1", "r2")) {
+      cluster.world.network().cut(BackEnd.address("m2"), BackEnd.address(router));
+    }
+    assertHeldUntilReleased();
+  }
+
+  @Test
+  void soDoesOneWhoseDiskTakesNoWrites() {
+    cluster.node("m2").disk().setCapacityBytes(0);
+    assertHeldUntilReleased();
+  }
+
+  private void assertHeldUntilReleased() {
+    cluster.world.runFor(1000);
+    long position = cluster.history.position();
+    cluster.tightenLogDisks();
+    cluster.world.runFor(40_000);
+    assertThat(cluster.isTrimmed(position)).as("the feed is trimmed").isFalse();
+
+    cluster.change(new Step.DropCopy(1, "m2", false), new Step.DropCopy(2, "m2", false));
+    cluster.awaitTrimmed(position);
   }
 
   @Test
@@ -161,60 +184,9 @@ class SalvageTest {
     cluster.awaitTrimmed(position);
   }
 
-  @Test
-  void aMatcherThatStandsStillHoldsTheFeedOnlyWhileThereIsRoom() {
-    for (String router : List.of("r1", "r2")) {
-      cluster.world.network().cut(BackEnd.address("m2"), BackEnd.address(router));
-    }
-    cluster.world.runFor(1000);
-    long position = cluster.history.position();
-    cluster.world.runFor(35_000);
-    assertThat(cluster.isTrimmed(position)).as("the feed is trimmed").isFalse();
-
-    cluster.tightenLogDisks();
-    cluster.world.runFor(5000);
-    assertThat(cluster.isTrimmed(position)).as("the feed is trimmed").isTrue();
-  }
-
-  @Test
-  void aMatcherWhoseDiskTakesNoWritesHoldsTheFeedOnlyWhileThereIsRoom() {
-    cluster.node("m2").disk().setCapacityBytes(0);
-    long position = cluster.history.position();
-    cluster.world.runFor(20_000);
-    assertThat(cluster.isTrimmed(position)).as("the feed is trimmed").isFalse();
-
-    cluster.tightenLogDisks();
-    cluster.awaitTrimmed(position);
-  }
-
-  @Test
-  void aMatcherThatWasDownForAWhileBesideATightLogSavesTheGroupsOfALostOne() {
-    loseOneAfterTheOtherWasDownFor(20_000);
-  }
-
-  @Test
-  @KnownBug(
-      value = "a tight log leaves a group on one disk once its other holder has been down for long",
-      failsWith = "waited in vain for m1 to hold [1, 2]")
-  void soDoesOneThatWasDownForLong() {
-    loseOneAfterTheOtherWasDownFor(40_000);
-  }
-
-  @Test
-  @KnownBug(
-      value =
-          "the log keeps the feed for a matcher that has just died, even if that fills its disks",
-      failsWith = "[a write is stored]")
-  void writesGoOnWithoutOneMatcherThoughTheLogHasLittleRoom() {
-    cluster.leaveLogRoom(200 << 10);
-    cluster.world.runFor(5000);
-    cluster.node("m2").kill();
-    cluster.world.runFor(25_000);
-
-    assertThat(cluster.takesWrites()).isTrue();
-  }
-
-  private void loseOneAfterTheOtherWasDownFor(long millis) {
+  @ParameterizedTest
+  @ValueSource(longs = {20_000, 40_000})
+  void aMatcherThatWasDownBesideATightLogSavesTheGroupsOfALostOne(long millis) {
     cluster.node("m2").kill();
     cluster.tightenLogDisks();
     cluster.world.runFor(millis);

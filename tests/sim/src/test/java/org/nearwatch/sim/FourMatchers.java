@@ -19,8 +19,10 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.gateway.Problem;
 import org.nearwatch.log.Samples;
 import org.nearwatch.log.SimLog;
 import org.nearwatch.matcher.HeapShares;
@@ -72,6 +74,32 @@ abstract class FourMatchers {
       log.append(Samples.posts(position + " " + i + " ", 100));
       world.runFor(500);
     }
+  }
+
+  void fillLogDisks() {
+    long reserve = cluster.settings().get(Setting.DISK_RESERVE_BYTES);
+    for (Address each : log.addresses()) {
+      SimDisk disk = world.node(each).disk();
+      disk.setCapacityBytes(disk.usedBytes() + reserve + (200 << 10));
+    }
+    for (int i = 0; !problems().contains("no two log nodes that are up have more"); i++) {
+      assertThat(i).as("batches until the disks are full").isLessThan(500);
+      gateway.write(Samples.posts("filling " + i, 100), _ -> {});
+      world.runFor(500);
+    }
+    world.runFor(10_000);
+  }
+
+  String problems() {
+    return gateway.view().problems().toString();
+  }
+
+  boolean takesPosts() {
+    List<Outcome> outcomes = new ArrayList<>();
+    Problem refusal =
+        gateway.write(Samples.posts("probe" + world.nowMillis(), 1), outcomes::addAll);
+    world.runFor(5000);
+    return refusal == null && outcomes.getFirst().isInFeed();
   }
 
   boolean isTrimmed(long position) {

@@ -10,7 +10,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
-import org.nearwatch.core.io.Address;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Split;
@@ -156,32 +155,6 @@ class MissingHoldersTest extends FourMatchers {
     world.runFor(30_000);
     awaitTrimmed(later.position());
     world.await("health", LIMIT_MILLIS, () -> gateway.view().problems().isEmpty());
-  }
-
-  private void fillLogDisks() {
-    long reserve = cluster.settings().get(Setting.DISK_RESERVE_BYTES);
-    for (Address each : log.addresses()) {
-      SimDisk disk = world.node(each).disk();
-      disk.setCapacityBytes(disk.usedBytes() + reserve + (200 << 10));
-    }
-    for (int i = 0; !problems().contains("no two log nodes that are up have more"); i++) {
-      assertThat(i).as("batches until the disks are full").isLessThan(500);
-      gateway.write(Samples.posts("filling " + i, 100), _ -> {});
-      world.runFor(500);
-    }
-    world.runFor(10_000);
-  }
-
-  private String problems() {
-    return gateway.view().problems().toString();
-  }
-
-  private boolean takesPosts() {
-    List<Outcome> outcomes = new ArrayList<>();
-    Problem refusal =
-        gateway.write(Samples.posts("probe" + world.nowMillis(), 1), outcomes::addAll);
-    world.runFor(5000);
-    return refusal == null && outcomes.getFirst().isInFeed();
   }
 
   @Test

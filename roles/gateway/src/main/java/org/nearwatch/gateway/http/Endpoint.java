@@ -30,6 +30,7 @@ enum Endpoint {
   RESUME("POST /v1/planner/resume", OPERATE),
   DRAIN("POST /v1/nodes/{name}/drain", OPERATE),
   UNDRAIN("POST /v1/nodes/{name}/undrain", OPERATE),
+  RELEASE("POST /v1/nodes/{name}/release", OPERATE),
   FORGET("DELETE /v1/nodes/{name}", OPERATE),
   GIVE_UP("POST /v1/groups/{groups}/give-up", OPERATE),
   METRICS("GET /metrics", Right.SCRAPE),

@@ -79,7 +79,7 @@ final class OperatorCalls {
   }
 
   void pause(Exchange exchange, boolean paused) {
-    change(exchange, _ -> new Step.SetPaused(paused));
+    change(exchange, _ -> List.of(new Step.SetPaused(paused)));
   }
 
   void drain(Exchange exchange, String name, boolean draining) {
@@ -87,8 +87,12 @@ final class OperatorCalls {
         exchange,
         plan -> {
           Member member = member(plan, name);
-          return new Step.PutMember(new Member(member.node(), draining));
+          return List.of(new Step.PutMember(new Member(member.node(), draining)));
         });
+  }
+
+  void release(Exchange exchange, String name) {
+    change(exchange, plan -> node.view().release(member(plan, name)));
   }
 
   void forget(Exchange exchange, String name) {
@@ -102,7 +106,7 @@ final class OperatorCalls {
           if (node.view().roster().isUp(name)) {
             throw new Problem(409, name + " is still up: drain it and stop it first");
           }
-          return new Step.RemoveMember(name);
+          return List.of(new Step.RemoveMember(name));
         });
   }
 
@@ -141,12 +145,12 @@ final class OperatorCalls {
         });
   }
 
-  private void change(Exchange exchange, Function<Plan, Step> edit) {
+  private void change(Exchange exchange, Function<Plan, List<Step>> edit) {
     order(
         exchange,
         () ->
             node.changePlan(
-                edit.andThen(List::of),
+                edit,
                 position -> {
                   JsonOut out = new JsonOut().raw("{\"position\":").number(position).raw("}\n");
                   exchange.answer(200, Exchange.JSON, out.toBytes());

@@ -137,6 +137,7 @@ final class RequestDispatcher {
       case PLAN -> operator.plan(exchange);
       case PAUSE, RESUME -> operator.pause(exchange, endpoint == Endpoint.PAUSE);
       case DRAIN, UNDRAIN -> operator.drain(exchange, variable, endpoint == Endpoint.DRAIN);
+      case RELEASE -> operator.release(exchange, variable);
       case FORGET -> operator.forget(exchange, variable);
       case GIVE_UP -> operator.giveUp(exchange, variable);
       case METRICS -> operator.metrics(exchange);

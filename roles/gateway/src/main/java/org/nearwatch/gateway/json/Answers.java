@@ -24,9 +24,7 @@ public final class Answers {
           Problem.unavailable("no matcher takes subscriptions yet; nothing was stored");
       case REFUSED -> Problem.busy(outcome.reason());
       case UNSERVED -> Problem.unavailable(outcome.reason());
-      case DISK_FULL ->
-          Problem.unavailable(
-              "the log's disk is nearly full on " + outcome.reason() + "; nothing was stored");
+      case DISK_FULL -> Problem.unavailable(outcome.reason() + "; nothing was stored");
       case UNKNOWN ->
           Problem.unavailable(
               "the log did not answer in time, so the write may or may not be stored; a retry is"

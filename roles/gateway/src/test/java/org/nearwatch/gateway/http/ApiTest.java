@@ -222,6 +222,11 @@ class ApiTest {
 
     assertThat(client.get("/v1/cluster").json().get("problems").toString())
         .contains("router-9 is down");
+    assertThat(client.post("/v1/nodes/matcher-1/release", "").expect(409).body())
+        .contains("still up");
+    assertThat(client.post("/v1/nodes/router-9/release", "").expect(409).body())
+        .contains("no matcher");
+    client.post("/v1/nodes/nobody/release", "").expect(404);
     client.call("DELETE", "/v1/nodes/matcher-1", "").expect(409);
     client.call("DELETE", "/v1/nodes/log-1", "").expect(409);
     client.call("DELETE", "/v1/nodes/router-9", "").expect(200);
