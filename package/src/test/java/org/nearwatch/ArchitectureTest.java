@@ -38,8 +38,8 @@ class ArchitectureTest {
     "placement, core engine feed",
     "router, core engine feed routing",
     "planner, core engine feed placement",
-    "matcher, core engine feed routing delivery changes placement",
-    "gateway, core words feed delivery changes",
+    "matcher, core engine feed routing delivery changes placement storage",
+    "gateway, core words feed delivery changes storage",
     "bench, workload cli",
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String allowed) {
@@ -67,6 +67,7 @@ class ArchitectureTest {
                 "delivery..",
                 "changes..",
                 "placement..",
+                "storage..",
                 "matcher..",
                 "core.plan")
             .map(name -> ROOT + name)

@@ -211,7 +211,7 @@ record ClusterFile(
     return switch (node.role()) {
       case LOG -> IntStream.range(first, first + NodeSpec.LOG_PORTS).boxed().toList();
       case GATEWAY -> List.of(first, node.httpPort());
-      case ROUTER, MATCHER, PLANNER -> List.of(first);
+      case ROUTER, MATCHER, PLANNER, STORE -> List.of(first);
     };
   }
 

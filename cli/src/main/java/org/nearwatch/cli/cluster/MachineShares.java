@@ -32,7 +32,7 @@ record MachineShares(List<Role> sharers, long memoryMib, int cores) {
   private static int weight(Role role) {
     return switch (role) {
       case MATCHER -> 5;
-      case ROUTER, GATEWAY -> 4;
+      case ROUTER, GATEWAY, STORE -> 4;
       case LOG -> 3;
       case PLANNER -> 1;
     };

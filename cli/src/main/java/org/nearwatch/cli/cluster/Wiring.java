@@ -64,7 +64,7 @@ record Wiring(
     switch (self.role()) {
       case MATCHER -> WarmUp.run(System::nanoTime);
       case ROUTER -> RouterWarmUp.run(System::nanoTime);
-      case LOG, GATEWAY, PLANNER -> {}
+      case LOG, GATEWAY, PLANNER, STORE -> {}
     }
   }
 
@@ -93,6 +93,7 @@ record Wiring(
       case ROUTER -> new RouterNode(env, cluster, self);
       case MATCHER -> new MatcherNode(env, cluster, self);
       case PLANNER -> new PlannerNode(env, cluster, self);
+      case STORE -> throw new IllegalArgumentException("this build has no store nodes");
     };
   }
 

@@ -21,7 +21,7 @@ import org.nearwatch.core.wire.WireWriter;
  * <p>A plan's checksum is that of the feed after the record that made it.
  */
 public final class PlanProtocol {
-  public static final Format SERVICE = new Format("plan", 6);
+  public static final Format SERVICE = new Format("plan", 7);
 
   public enum Reply {
     WHOLE,

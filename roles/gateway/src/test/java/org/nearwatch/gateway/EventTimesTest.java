@@ -40,6 +40,7 @@ class EventTimesTest {
         empty.planner(),
         empty.moves(),
         events,
-        empty.losses());
+        empty.losses(),
+        List.of());
   }
 }

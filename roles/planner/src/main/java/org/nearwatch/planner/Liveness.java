@@ -55,10 +55,10 @@ final class Liveness {
     oldestPosition = roster.oldestPosition().orElse(Long.MAX_VALUE);
     List<Member> matchers = plan.withRole(Role.MATCHER);
     diskFailing.clear();
-    for (Member matcher : matchers) {
-      Roster.Sighting sighting = roster.get(matcher.name());
+    for (String name : plan.members().keySet()) {
+      Roster.Sighting sighting = roster.get(name);
       if (sighting != null && sighting.status().figures().getOrDefault("disk_failing", 0.0) > 0) {
-        diskFailing.add(matcher.name());
+        diskFailing.add(name);
       }
     }
     if (2 * matchers.stream().filter(each -> !isUp(each.name())).count() > matchers.size()) {
@@ -70,7 +70,7 @@ final class Liveness {
     return !downSince.containsKey(name);
   }
 
-  /** Whether a matcher last said that its disk takes no writes. */
+  /** Whether a matcher or a store node last said that its disk takes no writes. */
   boolean isDiskFailing(String name) {
     return diskFailing.contains(name);
   }

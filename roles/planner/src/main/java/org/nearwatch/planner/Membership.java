@@ -23,6 +23,7 @@ final class Membership {
     founders.forEach(node -> admit(members, node));
     roster.sightings().values().stream()
         .filter(Roster.Sighting::up)
+        .filter(each -> each.status().node().role() != Role.STORE || !plan.barsStores())
         .forEach(each -> admit(members, each.status().node()));
     List<Step> steps = new ArrayList<>();
     for (Member member : members.values()) {
@@ -51,6 +52,7 @@ final class Membership {
   private static boolean isIdle(Plan plan, Member member) {
     return member.node().role() != Role.LOG
         && !Hosts.needs(plan, member)
+        && plan.shards().stream().allMatch(shard -> shard.holder(member.name()) == null)
         && plan.groups().values().stream().allMatch(group -> group.holder(member.name()) == null);
   }
 }

@@ -7,6 +7,7 @@ import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
@@ -124,7 +125,7 @@ public final class Planner {
       return roster.isUp(self) && shouldTakeOver(plan) ? takeOver(plan, roster) : Decision.NOTHING;
     }
     List<Step> members = Membership.steps(plan, roster, List.of(), liveness);
-    return members.isEmpty() ? place(plan, nowMillis) : propose(plan, members);
+    return members.isEmpty() ? place(plan, roster, nowMillis) : propose(plan, members);
   }
 
   /** The same change admits this planner, since one that is no member is deposed at once. */
@@ -159,6 +160,13 @@ public final class Planner {
     if (founded.withRole(Role.MATCHER).isEmpty() || founded.withRole(Role.ROUTER).isEmpty()) {
       return Decision.NOTHING;
     }
+    if (!founded.withRole(Role.STORE).isEmpty()) {
+      int count = cluster.settings().getInt(Setting.STORE_SHARDS);
+      steps.add(new ShardPlacement(founded, roster, liveness).found(count));
+    } else if (!cluster.withRole(Role.STORE).isEmpty()) {
+      // A first plan without a store would deny the cluster one for good.
+      return Decision.NOTHING;
+    }
     Layout layout = new Layout(founded, rules, book, liveness, lag, machines, moves);
     EmptyGroups.addMissing(layout);
     steps.add(new Step.SetPlanner(self));
@@ -168,12 +176,13 @@ public final class Planner {
     return propose(plan, steps);
   }
 
-  private Decision place(Plan plan, long now) {
+  private Decision place(Plan plan, Roster roster, long now) {
     Layout layout = new Layout(plan, rules, book, liveness, lag, machines, moves);
     if (layout.copies != plan.copies()) {
       layout.steps.add(new Step.SetCopies(layout.copies));
     }
     book.strain.review(layout, lag, now);
+    layout.steps.addAll(new ShardPlacement(plan, roster, liveness).steps());
     new Repair(layout).run();
     List<Ask> asks = List.of();
     layout.growing = isGrowing(layout, now);

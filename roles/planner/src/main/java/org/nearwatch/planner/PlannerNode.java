@@ -136,6 +136,8 @@ public final class PlannerNode implements Node {
       } else if (step instanceof Step.AddCopy(int group, String matcher, String reason)) {
         copiesAdded++;
         LOG.info("copy group {} to {}: {}", group, matcher, reason);
+      } else if (step instanceof Step.AddShardCopy(int shard, String store, String reason)) {
+        LOG.info("copy shard {} to {}: {}", shard, store, reason);
       }
     }
   }

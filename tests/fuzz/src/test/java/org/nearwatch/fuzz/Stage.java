@@ -64,6 +64,7 @@ final class Stage {
           case ROUTER -> new RouterNode(env, CLUSTER, self);
           case MATCHER -> new MatcherNode(env, CLUSTER, self);
           case PLANNER -> new PlannerNode(env, CLUSTER, self);
+          case STORE -> throw new IllegalArgumentException("the stage has no store");
           case GATEWAY ->
               Users.attach(env, new GatewayNode(env, CLUSTER, self, Limits.DEFAULT), tally);
         };

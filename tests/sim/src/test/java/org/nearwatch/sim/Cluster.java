@@ -165,6 +165,7 @@ final class Cluster {
           case ROUTER -> new RouterNode(env, own, self);
           case MATCHER -> new MatcherNode(env, own, self, heap());
           case PLANNER -> new PlannerNode(env, own, self);
+          case STORE -> throw new IllegalArgumentException("the cluster has no store");
           case LOG -> throw new IllegalArgumentException("the log starts its own nodes");
         };
     PresenceReporter.start(env, spec, self, node);

@@ -129,7 +129,15 @@ final class Faults {
           case EMPTY_DISK, OLD_DISK, CORRUPT_DISK, FAILED_SYNC -> dice.any(unlucky);
           case CRASH_IN_MID_WRITE, SLOW_DISK, FULL_DISK -> dice.any(withDisks);
           case FAILED_READS -> dice.any(cluster.all(Role.MATCHER));
-          case CUT_FROM_A_ROLE -> dice.any(cluster.all(dice.any(List.of(Role.values()))));
+          case CUT_FROM_A_ROLE ->
+              dice.any(
+                  cluster.all(
+                      dice.any(
+                          cluster.all().stream()
+                              .map(NodeSpec::role)
+                              .distinct()
+                              .sorted()
+                              .toList())));
           default -> dice.any(dice.oneIn(2) ? withDisks : cluster.all());
         };
     SimNode machine = cluster.machine(node);

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -25,6 +26,7 @@ import org.nearwatch.core.wire.WireWriter;
  * @param missingBodies the first of those that it lacks, once every other matcher has said that it
  *     lacks them too
  * @param remnants what a matcher has of groups that it cannot bring back whole
+ * @param shards the copies that a store node has, or is to have
  * @param troubles what it knows to be wrong with itself; any makes the cluster unhealthy
  * @param figures numbers for operators; the names of running totals end in {@code _total}
  */
@@ -42,9 +44,18 @@ public record NodeStatus(
     int[] damagedGroups,
     List<Long> missingBodies,
     List<Remnant> remnants,
+    List<ShardState> shards,
     List<Trouble> troubles,
     Figures figures) {
   private static final int KIB = 1024;
+
+  /** Its copy of a shard, if it knows that it has held that since this plan record. */
+  public @Nullable ShardState shard(int number, long since) {
+    return shards.stream()
+        .filter(each -> each.shard() == number && each.since() == since)
+        .findAny()
+        .orElse(null);
+  }
 
   public void write(WireWriter out) {
     writeWithoutFigures(out);
@@ -73,7 +84,9 @@ public record NodeStatus(
     Arrays.stream(comingPositions).forEach(out::varint);
     out.ints(damagedGroups, damagedGroups.length);
     out.list(missingBodies, (body, _) -> out.varint(body));
-    out.list(remnants, Remnant::write).list(troubles, Trouble::write);
+    out.list(remnants, Remnant::write)
+        .list(shards, ShardState::write)
+        .list(troubles, Trouble::write);
   }
 
   static Builder readWithoutFigures(WireReader in) {
@@ -93,6 +106,7 @@ public record NodeStatus(
     status.liveGroups(groups, bytes, diskBytes).comingGroups(coming, positions);
     status.damagedGroups(in.ints());
     status.missingBodies(in.list(WireReader::varlong)).remnants(in.list(Remnant::read));
+    status.shards(in.list(ShardState::read));
     status.troubles.addAll(in.list(Trouble::read));
     return status;
   }
@@ -116,6 +130,7 @@ public record NodeStatus(
         damagedGroups,
         missingBodies,
         remnants,
+        shards,
         troubles,
         others);
   }
@@ -137,6 +152,7 @@ public record NodeStatus(
     private int[] damagedGroups = new int[0];
     private List<Long> missingBodies = List.of();
     private List<Remnant> remnants = List.of();
+    private List<ShardState> shards = List.of();
 
     public Builder(NodeSpec node) {
       this.node = node;
@@ -190,6 +206,11 @@ public record NodeStatus(
       return this;
     }
 
+    public Builder shards(List<ShardState> value) {
+      shards = value;
+      return this;
+    }
+
     public Builder remnants(List<Remnant> value) {
       remnants = value;
       return this;
@@ -229,6 +250,7 @@ public record NodeStatus(
           damagedGroups,
           missingBodies,
           remnants,
+          shards,
           List.copyOf(troubles),
           fixed);
     }

@@ -28,8 +28,8 @@ import org.nearwatch.core.wire.WireWriter;
  * </pre>
  */
 public final class PresenceBoard {
-  static final Format REPORTS = new Format("presence", 6);
-  static final Format ROSTER = new Format("roster", 7);
+  static final Format REPORTS = new Format("presence", 7);
+  static final Format ROSTER = new Format("roster", 8);
   static final Format NAMES = new Format("names", 4);
 
   /** A dead node stays in view for an operator, but retired names do not gather for ever. */

@@ -8,7 +8,8 @@ public enum Role {
   GATEWAY,
   ROUTER,
   MATCHER,
-  PLANNER;
+  PLANNER,
+  STORE;
 
   /** The name that users see. */
   public String label() {

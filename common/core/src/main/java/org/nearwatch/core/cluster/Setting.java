@@ -11,6 +11,8 @@ public enum Setting {
   /** Live copies of each group. */
   COPIES(2, 1, 3),
 
+  /** How many shards the store has. Only a cluster's first plan goes by it. */
+  STORE_SHARDS(8, 1, 256),
   /** How much of the newest feed is kept even when no checkpoint needs it. */
   RETENTION_BYTES(1L << 30, 0, Long.MAX_VALUE),
 

@@ -47,6 +47,9 @@ public final class Draining {
         obstacles.add("it still has " + spares + " groups that no other matcher has whole");
       }
     }
+    if (role == Role.STORE) {
+      addStoreObstacles(new ShardCopies(plan, roster), name, obstacles);
+    }
     if (plan.planner().equals(name) || (own != null && own.up() && own.status().leader())) {
       obstacles.add("it leads");
     }
@@ -63,6 +66,27 @@ public final class Draining {
       obstacles.add("another " + role.label() + " must be ready, and not draining");
     }
     return obstacles;
+  }
+
+  private static void addStoreObstacles(ShardCopies copies, String name, List<String> obstacles) {
+    Plan plan = copies.plan();
+    List<String> staying =
+        plan.withRole(Role.STORE).stream()
+            .filter(each -> !each.draining() && !each.name().equals(name))
+            .map(Member::name)
+            .toList();
+    long held = plan.shards().stream().filter(shard -> shard.holder(name) != null).count();
+    Roster.Sighting own = copies.roster().get(name);
+    if (!copies.areEnough(staying)) {
+      obstacles.add(
+          "the store nodes that would be left cannot hold %d copies on %d hosts: add one, or undrain one"
+              .formatted(copies.wanted(), copies.hostsWanted()));
+    }
+    if (held > 0) {
+      obstacles.add("it holds copies of " + held + " shards");
+    } else if (own != null && own.up() && !own.status().shards().isEmpty()) {
+      obstacles.add("it has yet to hand over " + own.status().shards().size() + " shards");
+    }
   }
 
   /** A node that only refuses subscribes still does the rest of its work. */

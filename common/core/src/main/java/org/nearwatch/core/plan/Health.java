@@ -59,6 +59,7 @@ public final class Health {
       Hosts.withMostLogNodes(plan).ifPresent(health::logsTogether);
       health.lost(lost);
       health.groups(new Redundancy(plan, roster, offers), Set.copyOf(lost));
+      health.shards(new ShardCopies(plan, roster));
       health.lateness(fresh);
     } else if (!health.feedStopped) {
       health.add(
@@ -110,7 +111,7 @@ public final class Health {
   }
 
   private void downNodes() {
-    for (Role role : List.of(Role.MATCHER, Role.ROUTER, Role.GATEWAY, Role.PLANNER)) {
+    for (Role role : List.of(Role.STORE, Role.MATCHER, Role.ROUTER, Role.GATEWAY, Role.PLANNER)) {
       List<String> down = down(role);
       if (down.isEmpty()) {
         continue;
@@ -181,6 +182,38 @@ public final class Health {
           ("%s have copies that share a host: losing it may lose their subscriptions. They are"
                   + " parted once matchers on %d hosts are up, undrained and have room")
               .formatted(share(onTooFewHosts), copies.hostsWanted()));
+    }
+  }
+
+  private void shards(ShardCopies copies) {
+    List<String> unserved = new ArrayList<>();
+    int lacking = 0;
+    for (Shard shard : plan.shards()) {
+      List<String> live = copies.liveHolders(shard);
+      if (live.isEmpty()) {
+        unserved.add("shard " + shard.number());
+      } else if (!copies.areEnough(live)) {
+        lacking++;
+      }
+    }
+    String share = " of " + plan.shards().size() + " shards of the store";
+    if (!unserved.isEmpty() && !feedStopped) {
+      add(
+          Harm.NO_READS,
+          ("%d%s have no live copies (%s): their posts cannot be looked up, and results that need"
+                  + " the store wait, until a copy has caught up or a store node starts on a disk"
+                  + " that has them")
+              .formatted(unserved.size(), share, listed(unserved)));
+    }
+    if (lacking > 0 && !feedStopped) {
+      add(
+          Harm.AT_RISK,
+          "%d%s have fewer than %d live copies%s: another failure may lose posts"
+              .formatted(
+                  lacking,
+                  share,
+                  copies.wanted(),
+                  copies.hostsWanted() > 1 ? " on different hosts" : ""));
     }
   }
 

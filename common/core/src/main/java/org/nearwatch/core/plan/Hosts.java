@@ -81,6 +81,7 @@ public final class Hosts {
     return switch (role) {
       case LOG -> "stop writes, and could lose acknowledged ones: it has most of the log nodes";
       case MATCHER -> "lose subscriptions: no other host has a matcher in service";
+      case STORE -> "lose the live posts: no other host has a store node in service";
       case GATEWAY -> "stop the API: no other host has a gateway in service";
       case ROUTER -> "stop results: no other host has a router in service";
       case PLANNER -> "stop the replacing of lost copies: no other host has a planner in service";

@@ -25,6 +25,7 @@ import org.nearwatch.core.wire.WireWriter;
  * @param moves how many migrations have finished
  * @param events the latest splits, merges and moves, oldest first
  * @param losses what operators have given up
+ * @param shards those of the store, by number; none in a cluster that has no store
  */
 public record Plan(
     long version,
@@ -39,13 +40,15 @@ public record Plan(
     String planner,
     long moves,
     List<Event> events,
-    Losses losses) {
+    Losses losses,
+    List<Shard> shards) {
 
-  // The bits of one byte. A plan that has no losses or no annex does not write them.
+  // The bits of one byte. A plan that has no losses, annex or store does not write them.
   private static final int PAUSED = 1;
   private static final int HAS_LOSSES = 2;
   private static final int HAS_ANNEX = 4;
   private static final int HAS_RESCUES = 8;
+  private static final int HAS_STORE = 16;
 
   /** Before the first change: no lanes, so no subscription can be admitted. */
   public static final Plan EMPTY =
@@ -63,7 +66,7 @@ public record Plan(
           List.of(),
           Losses.NONE);
 
-  /** A plan with no annex. */
+  /** A plan with no annex and no store. */
   public Plan(
       long version,
       long position,
@@ -90,7 +93,8 @@ public record Plan(
         planner,
         moves,
         events,
-        losses);
+        losses,
+        List.of());
   }
 
   /** What was done at a position, and why. */
@@ -150,6 +154,16 @@ public record Plan(
         .getOrDefault(group.id(), group.parents().isEmpty() ? group.bornAt() : 0);
   }
 
+  /** A cluster has a store from its first plan on, or never. */
+  public boolean hasStore() {
+    return !shards.isEmpty();
+  }
+
+  /** Whether the first plan has been made without a store, so that no store node can join. */
+  public boolean barsStores() {
+    return !lanes.isEmpty() && !hasStore();
+  }
+
   public List<Member> withRole(Role role) {
     return members.values().stream().filter(member -> member.node().role() == role).toList();
   }
@@ -166,6 +180,7 @@ public record Plan(
     int flags =
         (paused ? PAUSED : 0) | (hasLosses ? HAS_LOSSES : 0) | (annex != null ? HAS_ANNEX : 0);
     flags |= losses.hasRescues() ? HAS_RESCUES : 0;
+    flags |= hasStore() ? HAS_STORE : 0;
     out.varint(nextGroupId).varint(copies).u8(flags).string(planner).varint(moves);
     out.list(
         events,
@@ -175,6 +190,9 @@ public record Plan(
     }
     if (annex != null) {
       annex.tree().write(out.varint(annex.before()));
+    }
+    if (hasStore()) {
+      out.list(shards, Shard::write);
     }
   }
 
@@ -189,7 +207,7 @@ public record Plan(
     int nextGroupId = in.varint();
     int copies = in.varint();
     int flags = in.u8();
-    if (flags > (PAUSED | HAS_LOSSES | HAS_ANNEX | HAS_RESCUES)) {
+    if (flags > (PAUSED | HAS_LOSSES | HAS_ANNEX | HAS_RESCUES | HAS_STORE)) {
       throw new MalformedException("a plan has unknown flags");
     }
     String planner = in.string();
@@ -198,6 +216,10 @@ public record Plan(
     Losses losses =
         (flags & HAS_LOSSES) == 0 ? Losses.NONE : Losses.read(in, (flags & HAS_RESCUES) != 0);
     Annex annex = (flags & HAS_ANNEX) == 0 ? null : new Annex(in.varlong(), Branch.read(in));
+    List<Shard> shards = new ArrayList<>();
+    for (int left = (flags & HAS_STORE) == 0 ? 0 : in.count(1); left > 0; left--) {
+      shards.add(Shard.read(shards.size(), in));
+    }
     if (!areLeaves(groups.keySet(), lanes, annex)
         || nextGroupId <= (groups.isEmpty() ? 0 : groups.lastKey())) {
       throw new MalformedException("a plan's groups are not the leaves of its lanes");
@@ -215,6 +237,7 @@ public record Plan(
         planner,
         moves,
         events,
-        losses);
+        losses,
+        List.copyOf(shards));
   }
 }

@@ -26,6 +26,7 @@ final class PlanEditor {
   private final SortedMap<Integer, Group> groups;
   private final SortedMap<String, Member> members;
   private final List<Plan.Event> events;
+  private final List<Shard> shards;
   private final Map<Integer, Step.SplitGroup> splits = new HashMap<>();
   private final Map<Integer, Step.MergeGroups> mergesByLow = new HashMap<>();
   private final Map<Integer, Step.GiveUp> givenUp = new HashMap<>();
@@ -45,6 +46,7 @@ final class PlanEditor {
     groups = new TreeMap<>(base.groups());
     members = new TreeMap<>(base.members());
     events = new ArrayList<>(base.events());
+    shards = new ArrayList<>(base.shards());
     nextGroupId = base.nextGroupId();
     copies = base.copies();
     paused = base.paused();
@@ -73,6 +75,11 @@ final class PlanEditor {
     if (annex != null) {
       requireShallow(annex.tree(), 1);
     }
+    require(
+        lanes.isEmpty()
+            || !shards.isEmpty()
+            || members.values().stream().noneMatch(each -> each.node().role() == Role.STORE),
+        "the cluster has no store, so it takes no store nodes");
     return new Plan(
         base.version() + 1,
         position,
@@ -86,7 +93,8 @@ final class PlanEditor {
         planner,
         moves,
         List.copyOf(events.subList(Math.max(0, events.size() - EVENTS_KEPT), events.size())),
-        losses.after(position, base.wholeLanes(), givenUp.values(), groups));
+        losses.after(position, base.wholeLanes(), givenUp.values(), groups),
+        List.copyOf(shards));
   }
 
   private void apply(Step step) throws RejectedException {
@@ -97,7 +105,8 @@ final class PlanEditor {
       }
       case Step.RemoveMember(String name) -> {
         require(
-            groups.values().stream().allMatch(group -> group.holder(name) == null),
+            groups.values().stream().allMatch(group -> group.holder(name) == null)
+                && shards.stream().allMatch(shard -> shard.holder(name) == null),
             name + " still holds copies");
         members.remove(name);
       }
@@ -121,6 +130,18 @@ final class PlanEditor {
         groups.put(id, group.withHolders(holders));
         moves += endsMove ? 1 : 0;
       }
+      case Step.FoundStore(List<List<String>> holders) -> foundStore(holders);
+      case Step.AddShardCopy(int number, String store, String reason) -> {
+        addShardCopy(number, store);
+        note("copy shard " + number + " to " + store, reason);
+      }
+      case Step.DropShardCopy(int number, String store) -> {
+        List<Shard.Holder> holders = new ArrayList<>(shard(number).holders());
+        require(
+            holders.remove(shard(number).holder(store)), store + " does not hold shard " + number);
+        require(!holders.isEmpty(), "shard " + number + " would have no copy");
+        shards.set(number, new Shard(number, List.copyOf(holders)));
+      }
       case Step.Leapt(long from) -> losses = losses.with(new Losses.Gap(from, position));
       case Step.LeaptEarlier(long from, long to) -> losses = losses.with(new Losses.Gap(from, to));
       case Step.CloseLanes(long before) -> closing = new Split.Since(before);
@@ -128,6 +149,31 @@ final class PlanEditor {
       case Step.SetCopies(int value) -> copies = value;
       case Step.SetPlanner(String name) -> planner = name;
     }
+  }
+
+  private void foundStore(List<List<String>> holders) throws RejectedException {
+    require(base.lanes().isEmpty() && shards.isEmpty(), "only the first plan can make a store");
+    for (List<String> stores : holders) {
+      require(!stores.isEmpty(), "a shard needs a holder");
+      shards.add(new Shard(shards.size(), List.of()));
+      for (String store : stores) {
+        addShardCopy(shards.size() - 1, store);
+      }
+    }
+  }
+
+  private void addShardCopy(int number, String store) throws RejectedException {
+    Member member = members.get(store);
+    require(member != null && member.node().role() == Role.STORE, store + " is no store node");
+    require(shard(number).holder(store) == null, store + " already holds shard " + number);
+    List<Shard.Holder> holders = new ArrayList<>(shard(number).holders());
+    holders.add(new Shard.Holder(store, position));
+    shards.set(number, new Shard(number, List.copyOf(holders)));
+  }
+
+  private Shard shard(int number) throws RejectedException {
+    require(number < shards.size(), "there is no shard " + number);
+    return shards.get(number);
   }
 
   private void addLane(Step.AddLane lane) throws RejectedException {

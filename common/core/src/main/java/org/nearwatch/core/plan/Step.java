@@ -49,6 +49,14 @@ public sealed interface Step {
   /** Drops a copy, but never the last. It counts as a finished migration if {@code endsMove}. */
   record DropCopy(int group, String matcher, boolean endsMove) implements Step {}
 
+  /** Makes the store's shards, each with its holders. Only the first plan can. */
+  record FoundStore(List<List<String>> holders) implements Step {}
+
+  record AddShardCopy(int shard, String store, String reason) implements Step {}
+
+  /** Drops a copy of a shard, but never the last. */
+  record DropShardCopy(int shard, String store) implements Step {}
+
   /** While paused the planner repairs, but does not tune. */
   record SetPaused(boolean paused) implements Step {}
 
@@ -71,7 +79,7 @@ public sealed interface Step {
       case RemoveMember(String name) -> out.u8(1).string(name);
       case AddLane(Branch root, List<List<String>> holders) -> {
         root.write(out.u8(2));
-        out.list(holders, (names, _) -> out.list(names, (name, _) -> out.string(name)));
+        writeHolders(holders, out);
       }
       case SplitGroup(int group, Branch into, String reason) -> {
         into.write(out.u8(3).varint(group));
@@ -93,7 +101,15 @@ public sealed interface Step {
       case Leapt(long from) -> out.u8(11).varint(from);
       case LeaptEarlier(long from, long to) -> out.u8(13).varint(from).varint(to);
       case CloseLanes(long before) -> out.u8(12).varint(before);
+      case FoundStore(List<List<String>> holders) -> writeHolders(holders, out.u8(20));
+      case AddShardCopy(int shard, String store, String reason) ->
+          out.u8(21).varint(shard).string(store).string(reason);
+      case DropShardCopy(int shard, String store) -> out.u8(22).varint(shard).string(store);
     }
+  }
+
+  private static void writeHolders(List<List<String>> holders, WireWriter out) {
+    out.list(holders, (names, _) -> out.list(names, (name, _) -> out.string(name)));
   }
 
   static Step read(WireReader in) {
@@ -113,6 +129,9 @@ public sealed interface Step {
       case 12 -> new CloseLanes(in.varlong());
       case 13 -> new LeaptEarlier(in.varlong(), in.varlong());
       case 14 -> new GiveUp(in.varint(), in.varint(), Rescue.read(in));
+      case 20 -> new FoundStore(in.list(_ -> in.list(WireReader::string)));
+      case 21 -> new AddShardCopy(in.varint(), in.string(), in.string());
+      case 22 -> new DropShardCopy(in.varint(), in.string());
       default -> throw new MalformedException("unknown kind of plan step");
     };
   }

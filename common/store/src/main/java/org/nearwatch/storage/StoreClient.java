@@ -1,0 +1,166 @@
+package org.nearwatch.storage;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.storage.StoreProtocol.Call;
+
+/**
+ * Asks the store. Every call names a least position, and is answered by copies that have come at
+ * least that far. A copy that is slow, silent or dead is passed over. Confined to its loop.
+ *
+ * <p>The caller bounds how many calls it has open. Each ends within the client's patience.
+ */
+public final class StoreClient {
+  /** Hears one of the two, once, and never from inside the call. */
+  public interface Reply<T> {
+    /**
+     * Gives the whole answer.
+     *
+     * @param position the answer was true here. If several shards gave it, this is the least of
+     *     their positions, and each shard's part was true at its own
+     */
+    void onAnswer(T answer, long position);
+
+    /** No copy of this shard has answered in time. There is no answer without it. */
+    void onUnavailable(int shard);
+  }
+
+  private final Loop loop;
+  private final Asker asker;
+
+  /** It dials nobody until it is given a plan that has a store. */
+  public StoreClient(Env env, long patienceMillis) {
+    loop = env.loop();
+    asker = new Asker(env, patienceMillis);
+  }
+
+  /** Give it each plan. Calls may be made once one of those has had a store. */
+  public void onPlan(Plan plan) {
+    asker.onPlan(plan);
+  }
+
+  /** All the live posts that have an id, as {@code Records.id} gives it, oldest first. */
+  public void lookUp(byte[] id, long leastPosition, Reply<List<Stored>> reply) {
+    asker.ask(
+        Sharding.ofId(id, asker.shards()),
+        leastPosition,
+        new WireWriter().u8(Call.LOOK_UP.ordinal()).bytes(id),
+        in -> in.list(Stored::read),
+        reply);
+  }
+
+  /** For each question, its nearest live matches in all shards, nearest first. */
+  public void nearest(
+      List<Question> questions, long leastPosition, Reply<List<List<Match>>> reply) {
+    List<List<Match>> nearest = new ArrayList<>(Collections.nCopies(questions.size(), List.of()));
+    Parts<List<List<Match>>> parts = new Parts<>(nearest, leastPosition, reply);
+    for (int from = 0; from < questions.size(); from += StoreProtocol.MAX_ITEMS) {
+      int to = Math.min(questions.size(), from + StoreProtocol.MAX_ITEMS);
+      List<Question> some = List.copyOf(questions.subList(from, to));
+      List<List<Match>> theirs = nearest.subList(from, to);
+      WireWriter ask = new WireWriter().u8(Call.NEAREST.ordinal()).list(some, Question::write);
+      for (int shard = 0; shard < asker.shards(); shard++) {
+        int asked = shard;
+        parts.ask(
+            shard,
+            ask,
+            in -> some.stream().map(_ -> in.list(_ -> Match.read(asked, in))).toList(),
+            found -> merge(some, found, theirs));
+      }
+    }
+  }
+
+  private static void merge(
+      List<Question> questions, List<List<Match>> found, List<List<Match>> into) {
+    for (int i = 0; i < questions.size(); i++) {
+      Stream<Match> both = Stream.concat(into.get(i).stream(), found.get(i).stream());
+      into.set(i, both.sorted().limit(questions.get(i).count()).toList());
+    }
+  }
+
+  /**
+   * The records at some positions of a shard. A removed one is kept for at least ten minutes. One
+   * that the answer lacks had been removed by the answer's position, or was never in this shard.
+   */
+  public void bodies(
+      int shard, long[] positions, long leastPosition, Reply<SortedMap<Long, byte[]>> reply) {
+    SortedMap<Long, byte[]> bodies = new TreeMap<>();
+    long least = Math.max(leastPosition, Arrays.stream(positions).max().orElse(0));
+    Parts<SortedMap<Long, byte[]>> parts = new Parts<>(bodies, least, reply);
+    for (int from = 0; from < positions.length; from += StoreProtocol.MAX_ITEMS) {
+      int to = Math.min(positions.length, from + StoreProtocol.MAX_ITEMS);
+      WireWriter ask = new WireWriter().u8(Call.BODIES.ordinal());
+      parts.ask(
+          shard,
+          ask.longs(Arrays.copyOfRange(positions, from, to), to - from),
+          in -> in.list(Stored::read),
+          found -> found.forEach(each -> bodies.put(each.position(), each.record())));
+    }
+  }
+
+  /** Open calls hear nothing more. */
+  public void close() {
+    asker.close();
+  }
+
+  /** The asks that make up one call, and fill in its answer. */
+  private final class Parts<T> {
+    private final T answer;
+    private final long leastPosition;
+    private final Reply<T> reply;
+    private long position = Long.MAX_VALUE;
+    private int open = 1;
+    private boolean failed;
+
+    Parts(T answer, long leastPosition, Reply<T> reply) {
+      this.answer = answer;
+      this.leastPosition = leastPosition;
+      this.reply = reply;
+      // A call may have no parts at all.
+      loop.execute(this::endPart);
+    }
+
+    <P> void ask(int shard, WireWriter content, Function<WireReader, P> read, Consumer<P> take) {
+      open++;
+      asker.ask(
+          shard,
+          leastPosition,
+          content,
+          read,
+          new Reply<P>() {
+            @Override
+            public void onAnswer(P part, long at) {
+              take.accept(part);
+              position = Math.min(position, at);
+              endPart();
+            }
+
+            @Override
+            public void onUnavailable(int silent) {
+              if (!failed) {
+                failed = true;
+                reply.onUnavailable(silent);
+              }
+            }
+          });
+    }
+
+    private void endPart() {
+      if (--open == 0) {
+        reply.onAnswer(answer, position == Long.MAX_VALUE ? leastPosition : position);
+      }
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package org.nearwatch.storage;
+
+import org.nearwatch.core.wire.Format;
+
+/**
+ * The messages between a {@link StoreClient} and a store node. Answers come in any order.
+ *
+ * <pre>
+ *   ask     number  shard  least position  a {@link Call}  its content
+ *   answer  number  true  the position at which it was true  its content
+ *           number  false       no copy here is live, or at that position just now
+ * </pre>
+ */
+public final class StoreProtocol {
+  public static final Format SERVICE = new Format("nearwatch-store", 1);
+
+  /**
+   * The most questions or positions in one ask. The feed waits while it is answered, and the
+   * longest records must fit in a message.
+   */
+  public static final int MAX_ITEMS = 32;
+
+  /** What is asked, and the contents of the ask and of its answer. */
+  public enum Call {
+    /** An id; a list of {@link Stored}. */
+    LOOK_UP,
+    /** A list of {@link Question}; for each, a list of {@link Match}. */
+    NEAREST,
+    /** A list of positions; a list of {@link Stored}. */
+    BODIES
+  }
+
+  private StoreProtocol() {}
+}

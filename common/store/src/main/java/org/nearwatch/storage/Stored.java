@@ -1,0 +1,18 @@
+package org.nearwatch.storage;
+
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/** A record as the feed had it, with all its words. */
+public record Stored(long position, byte[] record) {
+  public void write(WireWriter out) {
+    out.varint(position).bytes(record);
+  }
+
+  static Stored read(WireReader in) {
+    Stored stored = new Stored(in.varlong(), in.bytes());
+    Records.check(stored.record, 0, stored.record.length);
+    return stored;
+  }
+}

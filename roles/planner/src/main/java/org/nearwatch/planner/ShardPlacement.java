@@ -1,0 +1,202 @@
+package org.nearwatch.planner;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.ShardState;
+import org.nearwatch.core.plan.Hosts;
+import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Shard;
+import org.nearwatch.core.plan.ShardCopies;
+import org.nearwatch.core.plan.Step;
+
+/**
+ * One round's decisions on the store. Shards are equal by construction, so they are placed by count
+ * and host alone, and nothing is remembered between rounds.
+ *
+ * <p>Each shard has its <em>keepers</em>: the best of its holders, as many as it should have. A
+ * shard whose keepers are too few, or share a host, gets another holder. The others are dropped
+ * once a full set of keepers is live and durable, as {@link Repair} does for groups.
+ */
+final class ShardPlacement {
+  private final Plan plan;
+  private final ShardCopies copies;
+  private final Liveness liveness;
+  private final List<Step> steps = new ArrayList<>();
+
+  /** How many copies each node has, or is given in this round. */
+  private final Map<String, Integer> counts = new HashMap<>();
+
+  ShardPlacement(Plan plan, Roster roster, Liveness liveness) {
+    this.plan = plan;
+    this.liveness = liveness;
+    copies = new ShardCopies(plan, roster);
+    plan.shards().forEach(shard -> shard.stores().forEach(this::charge));
+  }
+
+  /** Deals the shards of a new store to its members. */
+  Step found(int shards) {
+    List<List<String>> holders = new ArrayList<>();
+    while (holders.size() < shards) {
+      List<String> chosen = new ArrayList<>();
+      while (chosen.size() < copies.wanted()) {
+        List<String> others = stores().stream().filter(each -> !chosen.contains(each)).toList();
+        chosen.add(best(others, chosen).orElseThrow());
+        charge(chosen.getLast());
+      }
+      holders.add(chosen);
+    }
+    return new Step.FoundStore(holders);
+  }
+
+  List<Step> steps() {
+    plan.shards().forEach(this::repair);
+    if (steps.isEmpty() && !plan.paused() && plan.shards().stream().allMatch(this::isSettled)) {
+      balance();
+    }
+    return steps;
+  }
+
+  private void repair(Shard shard) {
+    List<String> keepers = keepers(shard);
+    if (!copies.areEnough(keepers) && !copies.liveHolders(shard).isEmpty()) {
+      boolean needsHost = keepers.size() >= copies.wanted();
+      Optional<String> to =
+          best(takers(shard), keepers)
+              .filter(each -> !needsHost || addsHost(each, keepers))
+              .filter(each -> addsHost(each, keepers) || !waitsForHost(shard, keepers));
+      if (to.isPresent()) {
+        add(shard, to.get(), whyShort(shard, keepers));
+        return;
+      }
+    }
+    if (keepers.size() < copies.wanted() || !keepers.stream().allMatch(k -> isSafe(shard, k))) {
+      return;
+    }
+    for (String store : shard.stores()) {
+      if (!keepers.contains(store)
+          && (liveness.isDead(store) || !addsHost(store, keepers) || copies.areEnough(keepers))) {
+        steps.add(new Step.DropShardCopy(shard.number(), store));
+        counts.merge(store, -1, Integer::sum);
+      }
+    }
+  }
+
+  /** Whether a copy that is asked to leave has a host which the keepers need. It then stays. */
+  private boolean waitsForHost(Shard shard, List<String> keepers) {
+    return Hosts.count(plan, keepers) < copies.hostsWanted()
+        && shard.stores().stream().anyMatch(each -> isSafe(shard, each) && addsHost(each, keepers));
+  }
+
+  /** Of too many, one that shares a host goes first, and then that of the fullest node. */
+  private List<String> keepers(Shard shard) {
+    List<String> keepers = new ArrayList<>(shard.stores().stream().filter(this::canKeep).toList());
+    while (keepers.size() > copies.wanted()) {
+      keepers.remove(
+          keepers.stream()
+              .max(
+                  Comparator.comparing((String each) -> !addsHost(each, without(keepers, each)))
+                      .thenComparingInt(this::count))
+              .orElseThrow());
+    }
+    return keepers;
+  }
+
+  /** Starts one move, if it brings two nodes' counts nearer and costs no host. */
+  private void balance() {
+    for (Shard shard : plan.shards()) {
+      for (String to : takers(shard)) {
+        for (String from : shard.stores()) {
+          List<String> after = new ArrayList<>(without(shard.stores(), from));
+          after.add(to);
+          if (count(from) > count(to) + 1 && copies.areEnough(after)) {
+            add(
+                shard,
+                to,
+                "%s has %d shards, and %s %d".formatted(from, count(from), to, count(to)));
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  private void add(Shard shard, String to, String reason) {
+    steps.add(new Step.AddShardCopy(shard.number(), to, reason));
+    charge(to);
+  }
+
+  private String whyShort(Shard shard, List<String> keepers) {
+    for (String store : shard.stores()) {
+      if (!canKeep(store)) {
+        return store
+            + (liveness.isDead(store)
+                ? " is down"
+                : member(store).draining() ? " is draining" : " cannot write to its disk");
+      }
+    }
+    return "it has %d copies on %d hosts, and should have %d on %d"
+        .formatted(
+            keepers.size(), Hosts.count(plan, keepers), copies.wanted(), copies.hostsWanted());
+  }
+
+  private Optional<String> best(List<String> candidates, List<String> others) {
+    return candidates.stream()
+        .min(
+            Comparator.comparing((String each) -> !addsHost(each, others))
+                .thenComparingInt(this::count));
+  }
+
+  private List<String> takers(Shard shard) {
+    return stores().stream()
+        .filter(each -> shard.holder(each) == null && canKeep(each) && liveness.isUp(each))
+        .toList();
+  }
+
+  private boolean canKeep(String store) {
+    return !member(store).draining() && !liveness.isDead(store) && !liveness.isDiskFailing(store);
+  }
+
+  private boolean isSettled(Shard shard) {
+    return shard.holders().size() == copies.wanted()
+        && shard.stores().stream().allMatch(each -> canKeep(each) && isSafe(shard, each));
+  }
+
+  /** Whether the node's copy is live, and has a checkpoint from which the feed can lead on. */
+  private boolean isSafe(Shard shard, String store) {
+    ShardState state = copies.state(shard, Objects.requireNonNull(shard.holder(store)));
+    return state != null && state.live() && state.durablePosition() > 0;
+  }
+
+  private boolean addsHost(String store, List<String> others) {
+    String host = member(store).node().host();
+    return others.stream().noneMatch(other -> member(other).node().host().equals(host));
+  }
+
+  private static List<String> without(List<String> stores, String store) {
+    return stores.stream().filter(each -> !each.equals(store)).toList();
+  }
+
+  private List<String> stores() {
+    return plan.withRole(Role.STORE).stream().map(Member::name).toList();
+  }
+
+  private Member member(String store) {
+    return Objects.requireNonNull(plan.members().get(store));
+  }
+
+  private int count(String store) {
+    return counts.getOrDefault(store, 0);
+  }
+
+  private void charge(String store) {
+    counts.merge(store, 1, Integer::sum);
+  }
+}
