@@ -3,7 +3,8 @@ package org.nearwatch.engine;
 import org.nearwatch.core.record.RecordBatch;
 
 /**
- * The last stage of a {@link Push}: offers each post to the subscriptions whose balls hold it.
+ * The last stage of a {@link Push}: offers each post to the subscriptions whose balls hold it, or
+ * tells them of each remove.
  *
  * <p>A candidate's ball is tightened as it is met, whether or not the post got in. The same
  * subscription's other balls stay too wide until a post falls into them, which costs at most the
@@ -22,8 +23,16 @@ final class Candidates {
   private final Arena records;
   private final Judge judge;
   private final Summaries summaries;
+  private final boolean removing;
 
-  Candidates(Queues queues, RecordBatch batch, Store store, Judge judge, Summaries summaries) {
+  Candidates(
+      Queues queues,
+      RecordBatch batch,
+      Store store,
+      Judge judge,
+      Summaries summaries,
+      boolean removing) {
+    this.removing = removing;
     this.q = queues;
     this.batch = batch;
     this.index = store.index;
@@ -54,7 +63,11 @@ final class Candidates {
       int probe = q.visitor[visit];
       byte[] page = records.page(q.record[i]);
       int at = Arena.at(q.record[i]);
-      judge.offer(page, at, batch, q.post[probe], q.hasListWord[probe]);
+      if (removing) {
+        judge.remove(page, at, batch, q.post[probe]);
+      } else {
+        judge.offer(page, at, batch, q.post[probe], q.hasListWord[probe]);
+      }
       int code = Subscriptions.code(page, at);
       int old = index.leaves.swapCode(q.cell[i], code);
       summaries.noteShrunk(index, q.term[probe], q.list[probe], old, code);

@@ -2,6 +2,7 @@ package org.nearwatch.engine;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntIterator;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +28,9 @@ import org.nearwatch.core.wire.WireWriter;
  * <p>A subscription is named by the position of its subscribe record, and a result is a list of
  * post positions; the engine holds no bodies. It is confined to one thread at a time, and may be
  * handed from one to another. No callback may apply records to the engine that calls it.
+ *
+ * <p>A subscription with spares can lose posts, and then has {@link Want wants}. They are met only
+ * by records in the feed, so every copy stays a function of the feed.
  */
 public final class Engine {
   /** What {@link #result} gives for a subscription that is not here. */
@@ -34,6 +38,11 @@ public final class Engine {
 
   /** The two engines of a {@link #split}. */
   public record Halves(Engine matching, Engine rest) {}
+
+  /** Hears of a post in a result whose body the engine never had kept, since a fill named it. */
+  public interface BorrowedSink {
+    void accept(long post, int shard);
+  }
 
   private final Tuning tuning;
   private final Judge judge = new Judge();
@@ -58,6 +67,7 @@ public final class Engine {
     this.tuning = tuning;
     this.store = store;
     this.lastPosition = lastPosition;
+    noteAllWants();
   }
 
   /**
@@ -70,11 +80,11 @@ public final class Engine {
 
   /**
    * Applies some records of a batch, which may span any number of ticks. Calls {@link
-   * RecordBatch#keep} for each subscribe, for each post that a result now holds, and for some that
-   * one held on the way. An unsubscribe does nothing unless a subscription has its whole key.
+   * RecordBatch#keep} for each subscribe, for each post that is now a match or a spare, and for
+   * some that were on the way. An unsubscribe does nothing unless a subscription has its whole key.
    *
    * @throws IllegalStateException unless positions rise, within the batch and from the last call,
-   *     but for a post that the batch {@link RecordBatch#resumes}
+   *     but for a batch that {@link RecordBatch#continuesTick}
    */
   public void apply(RecordBatch batch, Picks picks) {
     if (picks.size() == 0) {
@@ -82,25 +92,67 @@ public final class Engine {
     }
     advance(batch, picks);
     postsProbed += picks.postCount();
-    // Subscribes and unsubscribes go first. That changes no result: the judge keeps earlier posts
-    // from a newcomer, and nobody can read the result of one that has left.
+    judge.reaches.forgetBorrowed();
+    if (hasSpares() || batch.hasSpares()) {
+      applyByTick(batch, picks);
+    } else {
+      applyChanges(batch, picks, 0, picks.changeCount());
+      push(batch, picks, 0, picks.postCount(), Records.POST);
+    }
+  }
+
+  /**
+   * A reach depends on the order of posts and removes. All copies share one summary, so theirs must
+   * be equal however their steps fall. A remove always names a post of an earlier tick.
+   */
+  private void applyByTick(RecordBatch batch, Picks picks) {
+    for (int tick = 0, change = 0, post = 0; tick < batch.tickCount(); tick++) {
+      int firstChange = change;
+      int firstPost = post;
+      while (change < picks.changeCount() && picks.change(change) < batch.tickLimit(tick)) {
+        change++;
+      }
+      while (post < picks.postCount() && picks.post(post) < batch.tickLimit(tick)) {
+        post++;
+      }
+      lastPosition = batch.tickEnd(tick);
+      judge.reaches.tickEnd = lastPosition;
+      applyChanges(batch, picks, firstChange, change);
+      if (batch.hasRemoves()) {
+        push(batch, picks, firstPost, post, Records.REMOVE);
+      }
+      push(batch, picks, firstPost, post, Records.POST);
+    }
+  }
+
+  /**
+   * These go before the posts. For subscribes and unsubscribes that changes no result: the judge
+   * keeps earlier posts from a newcomer, and nobody can read the result of one that has left.
+   */
+  private void applyChanges(RecordBatch batch, Picks picks, int from, int to) {
     boolean departures = false;
-    for (int i = 0, warmed = 0; i < picks.changeCount(); i++) {
+    for (int i = from, warmed = from; i < to; i++) {
       int pick = picks.change(i);
       if (i == warmed) {
-        warmed = Queues.ofThisThread().lookahead.warm(store, batch, picks, i);
+        warmed = Queues.ofThisThread().lookahead.warm(store, batch, picks, i, to);
       }
       switch (batch.kind(pick)) {
         case Records.SUBSCRIBE -> subscribe(batch, pick);
         case Records.UNSUBSCRIBE -> departures |= unsubscribe(batch, pick);
+        case Records.WIDEN, Records.FILL -> new Refills(store, judge, summaries).apply(batch, pick);
         default -> {}
       }
     }
     if (departures && store.isWasteful()) {
       compact();
     }
-    if (picks.termCount() > 0 && store.size() > 0) {
-      new Push(batch, store, judge, summaries, tuning).run(picks);
+  }
+
+  private void push(RecordBatch batch, Picks picks, int fromPost, int toPost, byte kind) {
+    int from = picks.firstTerm(fromPost);
+    int to = picks.firstTerm(toPost);
+    if (from < to && store.size() > 0) {
+      new Push(batch, store, judge, summaries, tuning, kind).run(picks, from, to);
     }
   }
 
@@ -117,20 +169,23 @@ public final class Engine {
   private void advance(RecordBatch batch, Picks picks) {
     long first = batch.position(picks.first());
     long last = batch.position(picks.last());
-    boolean again = first == lastPosition && picks.first() == 0 && batch.resumes();
+    boolean again = batch.continuesTick() && lastPosition <= batch.tickEnd(0);
     if (!batch.positionsRise()
         || (first <= lastPosition && !again)
-        || last >= Results.POSITION_LIMIT) {
+        || batch.tickEnd(batch.tickCount() - 1) >= Results.ANY_POSITION) {
       throw new IllegalStateException(
           "an engine got positions %d to %d after %d, or got them out of order"
               .formatted(first, last, lastPosition));
     }
-    lastPosition = last;
+    lastPosition = Math.max(lastPosition, last);
   }
 
   private void subscribe(RecordBatch batch, int pick) {
     int record = store.add(batch, pick);
-    summaries.noteArrival(store.index, page(record), Arena.at(record));
+    if (Subscriptions.has(page(record), Arena.at(record), Subscriptions.EXISTING)) {
+      judge.reaches.awaitExisting(page(record), Arena.at(record));
+    }
+    summaries.noteWidened(store.index, page(record), Arena.at(record));
     batch.keep(pick);
     arrivals++;
   }
@@ -143,10 +198,10 @@ public final class Engine {
     }
     judge.changes.note(page(record), Arena.at(record));
     if (judge.trail != null) {
-      judge.trail.departs(page(record), Arena.at(record));
+      judge.trail.departs(page(record), Arena.at(record), judge.reaches.tickEnd);
     }
-    int[] terms = new int[Subscriptions.termCount(page(record), Arena.at(record))];
-    Arrays.setAll(terms, i -> Subscriptions.term(page(record), Arena.at(record), i));
+    int[] terms = Subscriptions.terms(page(record), Arena.at(record));
+    judge.reaches.wants.forget(key.position());
     store.remove(record);
     fates.unsubscribed(key, batch.position(pick));
     for (int term : terms) {
@@ -172,7 +227,89 @@ public final class Engine {
     int record = store.subscriptions.find(subscription);
     return record == Blocks.NONE
         ? UNKNOWN
-        : Subscriptions.copyResult(page(record), Arena.at(record), out, 0);
+        : Subscriptions.copyResult(page(record), Arena.at(record), out);
+  }
+
+  /** A subscription, if it is here. The view is valid until records are next applied. */
+  public @Nullable SubscriptionView view(long subscription) {
+    int record = store.subscriptions.find(subscription);
+    return record == Blocks.NONE ? null : new SubscriptionView(store.subscriptions).moveTo(record);
+  }
+
+  /** Whether any subscription has spares, as all do in a cluster with a store. */
+  public boolean hasSpares() {
+    return store.subscriptions.hasSpared();
+  }
+
+  /**
+   * Whether to be sent too little of the feed can make a circle too small, and not only too wide: a
+   * post may stay that was removed, or get in although it has a word of {@code none}.
+   */
+  public boolean mayUndershoot() {
+    return hasSpares() || store.subscriptions.hasFiltered();
+  }
+
+  /** How many subscriptions wait for {@link #drainWants}, at most. */
+  public int wantCount() {
+    return judge.reaches.wants.size();
+  }
+
+  /**
+   * Gives up to {@code limit} of the subscriptions that have come to want something, the short and
+   * the watched first, and returns how many. One is given again when its want changes or grows more
+   * urgent, and may be otherwise. It is not given again just because nothing came; see {@link
+   * #want}. After a load, a split or a merge all wants are given.
+   */
+  public int drainWants(int limit, Consumer<Want> sink) {
+    int given = 0;
+    while (given < limit && wantCount() > 0) {
+      Want want = want(judge.reaches.wants.take());
+      if (want != null) {
+        sink.accept(want);
+        given++;
+      }
+    }
+    return given;
+  }
+
+  /** What a subscription wants now, if it is here and wants anything. */
+  public @Nullable Want want(long subscription) {
+    int record = store.subscriptions.find(subscription);
+    return record != Blocks.NONE && Wants.isWanting(page(record), Arena.at(record))
+        ? Want.of(store, page(record), Arena.at(record))
+        : null;
+  }
+
+  /** Makes {@link #drainWants} give every want again. It reads all subscriptions. */
+  public void noteAllWants() {
+    if (hasSpares()) {
+      store.subscriptions.forEach(
+          record -> judge.reaches.wants.note(page(record), Arena.at(record)));
+    }
+  }
+
+  /**
+   * Gives the posts from fills that entered a result in the last call of {@link #apply}, with
+   * repeats. Some may have left again. A spare is given only once it moves up.
+   */
+  public void drainBorrowed(BorrowedSink sink) {
+    LongArrayList pairs = judge.reaches.borrowed;
+    for (int i = 0; i < pairs.size(); i += 2) {
+      sink.accept(pairs.getLong(i), (int) pairs.getLong(i + 1));
+    }
+    judge.reaches.forgetBorrowed();
+  }
+
+  /** Gives all the posts from fills that are in results, with repeats. */
+  public void forEachBorrowed(BorrowedSink sink) {
+    forEachSubscription(
+        view -> {
+          for (int i = 0; i < view.filled(); i++) {
+            if (view.shard(i) != Match.NO_SHARD) {
+              sink.accept(view.match(i).post(), view.shard(i));
+            }
+          }
+        });
   }
 
   /** The key of a subscription that is here. */
@@ -184,8 +321,14 @@ public final class Engine {
   /**
    * Lets the posts and unsubscribes be applied again that follow the last record which it names,
    * and returns the position of that. Those that it has seen before change nothing.
+   *
+   * @throws IllegalStateException if it {@link #hasSpares}, since a post that came again would
+   *     stand where it had been removed
    */
   public long rewind() {
+    if (hasSpares()) {
+      throw new IllegalStateException("an engine whose posts can leave cannot be rewound");
+    }
     lastPosition = Arrays.stream(referencedPositions()).max().orElse(0);
     return lastPosition;
   }
@@ -207,6 +350,9 @@ public final class Engine {
     int record = store.subscriptions.find(subscription);
     if (record != Blocks.NONE) {
       Subscriptions.set(page(record), Arena.at(record), Subscriptions.WATCHED, on);
+      if (on) {
+        judge.reaches.wants.note(page(record), Arena.at(record));
+      }
     }
     return record != Blocks.NONE;
   }
@@ -269,8 +415,8 @@ public final class Engine {
 
   /**
    * Gives the present box of each term for which that is worth its cost, and an empty one for each
-   * term that has lost its last subscription. The caller must itself open each subscribe's terms to
-   * everywhere. If there has been no summary yet, it gives a full one.
+   * term that has lost its last subscription. The caller must itself add the circle of each
+   * subscribe and widen to its terms' boxes. If there has been no summary yet, it gives a full one.
    */
   public void drainNarrowings(SummarySink sink) {
     drainNarrowings(sink, () -> true);
@@ -319,8 +465,9 @@ public final class Engine {
   }
 
   /**
-   * A fresh array with the position of every subscription and of every post in a result. It is in
-   * no order and has repeats, so that the caller can sort it on another thread.
+   * A fresh array with the position of every subscription, and of every match and spare but those
+   * from fills. It is in no order and has repeats, so that the caller can sort it on another
+   * thread.
    */
   public long[] referencedPositions() {
     return store.referencedPositions();
@@ -420,15 +567,15 @@ public final class Engine {
 
   /** The heap that the subscriptions, results and index hold, spare room included. */
   public long bytes() {
-    return store.bytes() + fates.bytes();
+    return store.bytes() + fates.bytes() + judge.reaches.wants.bytes();
   }
 
-  /** How many {@link #referencedPositions} there would be if every result were full. */
+  /** How many {@link #referencedPositions} there would be if every list were full. */
   public int mostReferences() {
     return store.subscriptions.referenceLimit();
   }
 
-  /** Posts applied. This and the other totals start at 0 in each new engine. */
+  /** Posts and removes applied. This and the other totals start at 0 in each new engine. */
   public long postsProbed() {
     return postsProbed;
   }
@@ -438,7 +585,12 @@ public final class Engine {
     return judge.candidates;
   }
 
-  /** Times that a post entered a result. */
+  /** Times that a remove took a match or a spare away. */
+  public long removals() {
+    return judge.removals;
+  }
+
+  /** Times that a post became a match or a spare. */
   public long insertions() {
     return judge.insertions;
   }

@@ -1,10 +1,11 @@
 package org.nearwatch.engine;
 
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.record.Terms;
+import org.nearwatch.core.record.Removal;
 
 /** The exact test, and the only way into a result. It also counts the work. */
 final class Judge {
@@ -14,69 +15,102 @@ final class Judge {
   /** It is no nearer than the worst of a full result; nor is any later post from its place. */
   static final int TOO_FAR = 1;
 
-  /** It is in the result already, is older than the subscription, or mentions no keyword. */
+  /** It is in the result already, is older than the subscription, or does not match. */
   static final int UNFIT = 2;
 
+  /** A record with none of these takes whatever has its list's word, straight into its result. */
+  private static final int SPECIAL =
+      Subscriptions.SPELLED | Subscriptions.FILTERED | Subscriptions.SPARED;
+
   final Changes changes = new Changes();
+  final Reaches reaches = new Reaches(this);
   Trail.@Nullable Recorder trail;
   long candidates;
   long insertions;
+  long removals;
 
   /**
-   * Offers a post to the subscription at {@code page[at]}.
+   * Offers a post to the subscription at {@code page[at]}. With {@link Subscriptions#EXISTING}, the
+   * posts before the subscribe in its own tick are left to the fill, like all older ones.
    *
    * @param hasListWord whether the post has the very word of the list that led here
    */
   int offer(byte[] page, int at, RecordBatch batch, int post, boolean hasListWord) {
     candidates++;
-    double[] vector = batch.vectors();
-    double rank =
-        Sphere.rank(
-            Subscriptions.part(page, at, 0) - vector[3 * post],
-            Subscriptions.part(page, at, 1) - vector[3 * post + 1],
-            Subscriptions.part(page, at, 2) - vector[3 * post + 2]);
+    long key = key(page, at, batch.vectors(), post);
     long position = batch.position(post);
-    long key = Results.key(rank);
-    int results = at + Subscriptions.RESULTS;
-    int k = Subscriptions.k(page, at);
-    if (Results.compare(page, results, k, Subscriptions.worstMark(page, at), key, position) <= 0) {
+    if (Subscriptions.compareWorst(page, at, key, position) <= 0) {
       return TOO_FAR;
     }
-    boolean spelled = Subscriptions.has(page, at, Subscriptions.SPELLED);
+    boolean special = Subscriptions.has(page, at, SPECIAL);
     if (position < Subscriptions.position(page, at)
-        || !(spelled ? mentions(batch, post, page, at) : hasListWord)) {
+        || !(special ? Filters.pass(page, at, batch, post, hasListWord) : hasListWord)) {
       return UNFIT;
     }
-    int filled = Subscriptions.filled(page, at);
-    long leaving = trail != null && filled == k ? Subscriptions.post(page, at, k - 1) : 0;
-    if (!Results.insert(page, results, k, key, position)) {
+    boolean isNew =
+        Subscriptions.has(page, at, Subscriptions.SPARED)
+            ? reaches.insert(page, at, key, position, Match.NO_SHARD)
+            : insert(page, at, key, position);
+    if (!isNew) {
       return UNFIT;
     }
-    Subscriptions.setFilled(page, at, Math.min(k, filled + 1));
     insertions++;
     batch.keep(post);
+    return TAKEN;
+  }
+
+  private boolean insert(byte[] page, int at, long key, long position) {
+    int k = Subscriptions.places(page, at);
+    boolean pushesOut = trail != null && Subscriptions.filled(page, at) == k;
+    long leaving = pushesOut ? Subscriptions.post(page, at, k - 1) : 0;
+    if (!Subscriptions.insert(page, at, key, position)) {
+      return false;
+    }
+    noteChange(page, at, leaving);
+    return true;
+  }
+
+  /** Offers a post that the store has found to match, and whose unit vector has this index. */
+  void offerFilled(byte[] page, int at, Fill.Post post, double[] vectors, int index) {
+    candidates++;
+    long key = key(page, at, vectors, index);
+    if (post.position() > Subscriptions.after(page, at)
+        && Subscriptions.compareWorst(page, at, key, post.position()) > 0
+        && reaches.insert(page, at, key, post.position(), post.shard())) {
+      insertions++;
+    }
+  }
+
+  /** Takes a remove's post out of the subscription's list, if it is there. */
+  void remove(byte[] page, int at, RecordBatch batch, int remove) {
+    candidates++;
+    if (Subscriptions.has(page, at, Subscriptions.SPARED)) {
+      long post = Removal.post(batch.array(remove), batch.offset(remove));
+      reaches.remove(page, at, key(page, at, batch.vectors(), remove), post);
+    }
+  }
+
+  /** The same for many removes at once, at the cost of about one. */
+  void removeAll(byte[] page, int at, LongSet posts) {
+    candidates++;
+    if (Subscriptions.has(page, at, Subscriptions.SPARED)) {
+      reaches.removeAll(page, at, posts);
+    }
+  }
+
+  /** Tells watchers and the trail. {@code leaving} is as in {@link Trail#entries}. */
+  void noteChange(byte[] page, int at, long leaving) {
     changes.note(page, at);
     if (trail != null) {
       trail.changed(page, at, leaving);
     }
-    return TAKEN;
   }
 
-  /** A subscription that shares a term with another keyword is held to its own bytes. */
-  private static boolean mentions(RecordBatch batch, int post, byte[] page, int at) {
-    byte[] data = batch.array(post);
-    int start = Subscriptions.keywordsFrom(page, at);
-    int last = start + Subscriptions.keywordsLength(page, at);
-    for (int end; start < last; start = end + 1) {
-      end = Terms.fieldEnd(page, start, last);
-      int term = Terms.of(page, start, end);
-      for (int t = batch.firstTerm(post); t < batch.firstTerm(post + 1); t++) {
-        if (batch.term(t) == term
-            && Arrays.equals(data, batch.termFrom(t), batch.termTo(t), page, start, end)) {
-          return true;
-        }
-      }
-    }
-    return false;
+  private static long key(byte[] page, int at, double[] vectors, int index) {
+    return Results.key(
+        Sphere.rank(
+            Subscriptions.part(page, at, 0) - vectors[3 * index],
+            Subscriptions.part(page, at, 1) - vectors[3 * index + 1],
+            Subscriptions.part(page, at, 2) - vectors[3 * index + 2]));
   }
 }

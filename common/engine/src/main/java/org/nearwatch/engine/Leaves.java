@@ -135,20 +135,26 @@ final class Leaves {
     return true;
   }
 
+  /** The address of a subscription's cell. */
+  int cellOf(int leaf, int record) {
+    int capacity = capacity(leaf);
+    for (int cell = cell(leaf, 0), end = cell + count(leaf); cell < end; cell++) {
+      if (slab.ints[cell + capacity] == record) {
+        return cell;
+      }
+    }
+    throw new IllegalStateException("the index has lost the subscription at address " + record);
+  }
+
   /** Takes a subscription's entry out. */
   void remove(int leaf, int record) {
     int[] ints = slab.ints;
     int capacity = capacity(leaf);
+    int gap = cellOf(leaf, record);
     int last = cell(leaf, count(leaf) - 1);
-    for (int gap = cell(leaf, 0); gap <= last; gap++) {
-      if (ints[gap + capacity] == record) {
-        ints[gap] = ints[last];
-        ints[gap + capacity] = ints[last + capacity];
-        ints[leaf + SHAPE] -= ONE_ENTRY;
-        return;
-      }
-    }
-    throw new IllegalStateException("the index has lost the subscription at address " + record);
+    ints[gap] = ints[last];
+    ints[gap + capacity] = ints[last + capacity];
+    ints[leaf + SHAPE] -= ONE_ENTRY;
   }
 
   /** Adds the leaf's entries, with their exact centres, to others. */

@@ -12,7 +12,7 @@ final class Lookahead {
   /** At three terms each, this makes a queue about as long as those of a {@link Push}. */
   private static final int CHANGES = 48;
 
-  private static final int ENTRIES = CHANGES * Records.MAX_SPELLINGS;
+  private static final int ENTRIES = CHANGES * Records.MAX_TERMS;
 
   private final int[] leaving = new int[CHANGES];
   private final int[] arriving = new int[CHANGES];
@@ -24,13 +24,13 @@ final class Lookahead {
 
   private int entries;
 
-  /** Warms for the changes from {@code from} onward, and returns where it stopped. */
-  int warm(Store store, RecordBatch batch, Picks picks, int from) {
+  /** Warms for the changes in a range, and returns where it stopped. */
+  int warm(Store store, RecordBatch batch, Picks picks, int from, int to) {
     int arrivals = 0;
     int departures = 0;
     entries = 0;
     int next = from;
-    for (; next < picks.changeCount() && arrivals + departures < CHANGES; next++) {
+    for (; next < to && arrivals + departures < CHANGES; next++) {
       int pick = picks.change(next);
       if (batch.kind(pick) == Records.SUBSCRIBE) {
         arriving[arrivals++] = Subscriptions.hash(batch.position(pick));

@@ -10,7 +10,8 @@ import org.nearwatch.core.record.Records;
  *
  * <p>A post is matched only through the terms that were picked, so whoever knows that its others
  * can change no result spares the engine their look-ups. Posts are kept apart from the few other
- * records, which are called changes, so that no reader need walk all the posts to find those.
+ * records, which are called changes, so that no reader need walk all the posts to find those. A
+ * remove counts as a post here.
  */
 public final class Picks {
   private final IntArrayList changes = new IntArrayList();
@@ -30,7 +31,7 @@ public final class Picks {
     Picks picks = new Picks();
     for (int i = 0; i < count; i++) {
       int record = records[i];
-      if (batch.kind(record) != Records.POST) {
+      if (!batch.isPostOrRemove(record)) {
         picks.add(record);
         continue;
       }
@@ -42,9 +43,10 @@ public final class Picks {
   /** Adds every post of a batch with all its terms, and the group's own changes. */
   public void addAll(RecordBatch batch, int group) {
     for (int record = 0; record < batch.size(); record++) {
-      if (batch.kind(record) == Records.POST) {
+      if (batch.isPostOrRemove(record)) {
         addWhole(batch, record);
-      } else if (Records.group(batch.array(record), batch.offset(record)) == group) {
+      } else if (batch.kind(record) != Records.NOTE
+          && Records.group(batch.array(record), batch.offset(record)) == group) {
         add(record);
       }
     }
@@ -139,6 +141,10 @@ public final class Picks {
   /** The number of posts' terms. */
   public int termCount() {
     return termCount;
+  }
+
+  int[] terms() {
+    return terms;
   }
 
   /** The index in the batch of one of those terms. They are in the order of their posts. */

@@ -2,9 +2,13 @@ package org.nearwatch.engine;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.ArrayList;
 import java.util.List;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Removal;
 
 /**
  * Lets a crowd fetch its posts, instead of having each post visit the crowd.
@@ -12,7 +16,8 @@ import org.nearwatch.core.record.RecordBatch;
  * <p>{@link Push} sets aside the probes that touch much of a list. Where a word has enough of them,
  * its list is walked once, and each subscription takes what it needs from the word's {@link
  * Nearest} posts: about k offers, most of which stay, and one cache miss for all of them. The other
- * probes go back to be pushed. An instance lasts for one batch.
+ * probes go back to be pushed. For removes, each subscription looks its own few posts up among
+ * them. An instance lasts for one push.
  */
 final class Pull {
   /** A word of a post, set aside, which touches so many leaves. */
@@ -23,13 +28,21 @@ final class Pull {
   private final Judge judge;
   private final Summaries summaries;
   private final int atVisits;
+  private final boolean removing;
 
   private record Crowd(int term, List<Probe> probes) {}
 
   /** By list, in the order of their first probes. */
   private final Int2ObjectMap<Crowd> crowds = new Int2ObjectLinkedOpenHashMap<>(0);
 
-  Pull(RecordBatch batch, Store store, Judge judge, Summaries summaries, int atVisits) {
+  Pull(
+      RecordBatch batch,
+      Store store,
+      Judge judge,
+      Summaries summaries,
+      int atVisits,
+      boolean removing) {
+    this.removing = removing;
     this.batch = batch;
     this.store = store;
     this.judge = judge;
@@ -62,6 +75,7 @@ final class Pull {
     Leaves leaves = store.index.leaves;
     Arena arena = store.subscriptions.arena;
     Nearest nearest = new Nearest(batch, ofWord, store.index.scan, judge);
+    LongSet removed = removing ? removedBy(ofWord) : LongSets.emptySet();
     int[] cells = new int[Leaves.MOST];
     int[] records = new int[Leaves.MOST];
     for (int place = 0; place < directories.count(directory); place++) {
@@ -80,11 +94,22 @@ final class Pull {
       for (int i = 0; i < count; i++) {
         byte[] page = arena.page(records[i]);
         int at = Arena.at(records[i]);
-        nearest.offerTo(page, at);
+        if (removing) {
+          judge.removeAll(page, at, removed);
+        } else {
+          nearest.offerTo(page, at);
+        }
         int code = Subscriptions.code(page, at);
         summaries.noteShrunk(store.index, term, list, leaves.swapCode(cells[i], code), code);
       }
       directories.refit(directory, directories.link(directory, place));
     }
+  }
+
+  private LongSet removedBy(List<Probe> removes) {
+    LongSet posts = new LongOpenHashSet(removes.size());
+    removes.forEach(
+        each -> posts.add(Removal.post(batch.array(each.post), batch.offset(each.post))));
+    return posts;
   }
 }

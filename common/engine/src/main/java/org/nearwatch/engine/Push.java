@@ -1,6 +1,7 @@
 package org.nearwatch.engine;
 
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
 
 /**
  * Takes a batch's posts through the index, to the results that they may change.
@@ -9,7 +10,7 @@ import org.nearwatch.core.record.RecordBatch;
  * to a list, to leaves, and to {@link Candidates}. So each link is a stage with a queue. A full
  * queue is warmed at once and then worked through, and the misses overlap instead of adding up.
  *
- * <p>An instance lasts for one batch.
+ * <p>An instance lasts for one run, of posts or of removes. A remove takes the way of its post.
  */
 final class Push {
   /** A probe that touches less than one in so many of its list's leaves meets no crowd. */
@@ -22,27 +23,30 @@ final class Push {
   private final Candidates candidates;
   private final Pull pull;
 
+  private final byte kind;
   private int crowdLeaves;
   private int probes;
 
-  Push(RecordBatch batch, Store store, Judge judge, Summaries summaries, Tuning tuning) {
+  Push(RecordBatch batch, Store store, Judge judge, Summaries summaries, Tuning tuning, byte kind) {
+    boolean removing = kind == Records.REMOVE;
+    this.kind = kind;
     this.batch = batch;
     this.index = store.index;
     this.summaries = summaries;
-    this.candidates = new Candidates(q, batch, store, judge, summaries);
-    this.pull = new Pull(batch, store, judge, summaries, tuning.pullAtVisits());
+    this.candidates = new Candidates(q, batch, store, judge, summaries, removing);
+    this.pull = new Pull(batch, store, judge, summaries, tuning.pullAtVisits(), removing);
     this.crowdLeaves = tuning.crowdLeaves();
   }
 
-  /** Matches the posts among the picks. */
-  void run(Picks picks) {
+  /** Takes those of a range of the picked terms whose records are of its kind. */
+  void run(Picks picks, int from, int to) {
     // A batch that threw may have left hits behind.
     q.visits.clear();
     q.candidates.clear();
     q.words.follow(batch);
-    int[] sorted = q.words.sort(picks);
-    for (int i = 0; i < picks.termCount(); i++) {
-      addProbe(sorted[i]);
+    int count = q.words.sort(batch, picks.terms(), from, to, kind);
+    for (int i = 0; i < count; i++) {
+      addProbe(q.words.sorted(i));
     }
     runProbes();
     crowdLeaves = Integer.MAX_VALUE;

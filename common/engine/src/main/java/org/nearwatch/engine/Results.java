@@ -19,6 +19,10 @@ import org.nearwatch.core.wire.Bytes;
  * as the two closest places, beside a pole, are 2^-59 apart; so it needs no sign and only seven
  * bits of exponent. Those 59 bits are its <em>key</em>. Entries compare by key, then by position.
  *
+ * <p>A vacant entry holds the subscription's reach, as a bound that a post must beat. So the worst
+ * entry alone turns a post away and sizes the circle, whether the list is full, capped or has lost
+ * posts. With spares, the k here counts them too.
+ *
  * <p>A result is the k least of a <em>set</em> of entries. So posts may be offered in any order and
  * any number of times, which lets the engine work word by word instead of post by post.
  */
@@ -29,6 +33,15 @@ final class Results {
 
   /** Positions lie below this. */
   static final long POSITION_LIMIT = 1L << 53;
+
+  /** No record has this position, so a bound with it holds every entry with its key. */
+  static final long ANY_POSITION = POSITION_LIMIT - 1;
+
+  /** The key of a bound that holds the globe. */
+  static final long EVERYWHERE = (1L << 59) - 1;
+
+  /** No two places are as far apart. */
+  static final double PAST_ANTIPODE = 4.000001;
 
   private static final int SLOT_BITS = 5;
   private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
@@ -56,7 +69,15 @@ final class Results {
     return Math.max(0, Double.doubleToRawLongBits(rank) - RANK_BIAS);
   }
 
+  /** The key of a bound, whose rank may be infinite. */
+  static long boundKey(double rank) {
+    return rank < PAST_ANTIPODE ? key(rank) : EVERYWHERE;
+  }
+
   static double rank(long key) {
+    if (key == EVERYWHERE) {
+      return Double.POSITIVE_INFINITY;
+    }
     return key == 0 ? 0 : Double.longBitsToDouble(key + RANK_BIAS);
   }
 
@@ -89,6 +110,15 @@ final class Results {
   /** The code of one of the {@link Balls} that reaches an entry with this mark. */
   static int codeOf(int mark) {
     return Balls.code(CODES[mark >>> CODE_SHIFT]);
+  }
+
+  /** Whether the mark is that of a vacant entry with no bound, whose slot may hold anything. */
+  static boolean isBoundless(int mark) {
+    return mark >= VACANT;
+  }
+
+  static int slotOf(int mark) {
+    return mark & SLOT_MASK;
   }
 
   private static int slot(int at, int k, int mark) {
@@ -148,6 +178,13 @@ final class Results {
     Bytes.setInt(page, gap, mark);
     fill(page, slot(at, k, mark), key, position);
     return true;
+  }
+
+  /** Makes an entry the worst, and moves those that were worse up by one. */
+  static void demote(byte[] page, int at, int entry) {
+    int mark = mark(page, at, entry);
+    System.arraycopy(page, at, page, at + MARK_BYTES, MARK_BYTES * entry);
+    setMark(page, at, 0, mark);
   }
 
   /** Overwrites an entry. The caller sees to the order. */

@@ -17,15 +17,15 @@ import org.nearwatch.core.wire.WireWriter;
  * format    last position: varint    {@link Dictionary}    count: varint    then for each:
  * {@link SubscriptionKey}    k: u8    term count: u8    terms: ints
  * its keywords after their length as a u16, or none if they are its terms' words
- * filled: u8    that many {@link SnapshotEntries}
+ * filled: u8    that many {@link SnapshotEntries}, with {@link SnapshotExtras} round them
  * and then the {@link Fates}
  * </pre>
  *
  * @param lastPosition that of the last record applied
  */
 record Snapshot(Store store, long lastPosition, Fates fates) {
-  /** Versions before 3 end before the fates. */
-  private static final Format FORMAT = new Format("engine snapshot", 3);
+  /** Versions before 3 end before the fates, and those before 4 have no extras. */
+  private static final Format FORMAT = new Format("engine snapshot", 4);
 
   /** A key, k, one term, no keywords and an empty result. */
   private static final int MIN_SUBSCRIPTION_BYTES = 15 + 1 + 5 + 2 + 1;
@@ -44,8 +44,8 @@ record Snapshot(Store store, long lastPosition, Fates fates) {
           int at = Arena.at(record);
           writeHead(page, at, out);
           positions[count[0]] = Subscriptions.position(page, at);
-          SnapshotEntries.write(page, at, out, positions, count[0] + 1);
-          count[0] += 1 + Subscriptions.filled(page, at);
+          count[0] = SnapshotEntries.write(page, at, out, positions, count[0] + 1);
+          SnapshotExtras.writeTail(page, at, out);
         });
     fates.write(out);
     return count[0] == positions.length ? positions : Arrays.copyOf(positions, count[0]);
@@ -59,28 +59,31 @@ record Snapshot(Store store, long lastPosition, Fates fates) {
     }
     int length = Subscriptions.keywordsLength(page, at);
     out.u16(length).raw(page, Subscriptions.keywordsFrom(page, at), length);
+    SnapshotExtras.writeHead(page, at, out);
     out.u8(Subscriptions.filled(page, at));
   }
 
   static Snapshot read(WireReader in, Scan scan) {
     int version = FORMAT.expectSince(1, in);
-    return readContent(version == 1 ? FirstSnapshot.upgrade(in) : in, scan, version >= 3);
+    return readContent(version == 1 ? FirstSnapshot.upgrade(in) : in, scan, version);
   }
 
-  private static Snapshot readContent(WireReader in, Scan scan, boolean hasFates) {
+  private static Snapshot readContent(WireReader in, Scan scan, int version) {
     long lastPosition = in.varlong();
-    require(lastPosition >= 0 && lastPosition < Results.POSITION_LIMIT, lastPosition, "its end");
+    require(lastPosition >= 0 && lastPosition < Results.ANY_POSITION, lastPosition, "its end");
     Dictionary dictionary = new Dictionary(in);
     require(dictionary.disputed.isEmpty(), lastPosition, "two words for one term");
     int count = in.count(MIN_SUBSCRIPTION_BYTES);
     Loader loader = new Loader(dictionary, count);
     for (int i = 0; i < count; i++) {
-      loader.file(readSubscription(in, loader.subscriptions, lastPosition));
+      loader.file(readSubscription(in, loader.subscriptions, lastPosition, version));
     }
-    return new Snapshot(loader.finish(scan), lastPosition, hasFates ? Fates.read(in) : new Fates());
+    return new Snapshot(
+        loader.finish(scan), lastPosition, version >= 3 ? Fates.read(in) : new Fates());
   }
 
-  private static int readSubscription(WireReader in, Subscriptions into, long lastPosition) {
+  private static int readSubscription(
+      WireReader in, Subscriptions into, long lastPosition, int version) {
     SubscriptionKey key = SubscriptionKey.read(in);
     long position = key.position();
     require(position > 0 && position <= lastPosition, position, "a subscription out of range");
@@ -89,8 +92,7 @@ record Snapshot(Store store, long lastPosition, Fates fates) {
     int k = in.u8();
     require(k >= 1 && k <= Records.MAX_K, position, "a k out of range");
     int[] terms = new int[in.u8()];
-    require(
-        terms.length >= 1 && terms.length <= Records.MAX_SPELLINGS, position, "a bad term count");
+    require(terms.length >= 1 && terms.length <= Records.MAX_TERMS, position, "a bad term count");
     for (int i = 0; i < terms.length; i++) {
       terms[i] = in.i32();
       require(!Store.isRepeat(terms, i), position, "a term twice");
@@ -98,18 +100,26 @@ record Snapshot(Store store, long lastPosition, Fates fates) {
     byte[] data = in.array();
     int length = in.u16();
     int words = in.skip(length);
-    require(
-        length == 0 || Records.areKeywords(data, words, words + length), position, "bad keywords");
+    int fields = length == 0 ? 0 : Records.countFields(data, words, words + length);
+    SnapshotExtras extras =
+        version < 4 ? SnapshotExtras.NONE : SnapshotExtras.readHead(in, position, k, fields);
+    int most = Filters.dividesWords(extras.filters()) ? Records.MAX_TERMS : Records.MAX_SPELLINGS;
+    require(Math.max(fields, terms.length) <= most, position, "bad keywords");
+    long after = extras.existing() ? 0 : position;
     int filled = in.u8();
     int entries = in.skip(filled * SnapshotEntries.BYTES);
     require(
-        filled <= k && SnapshotEntries.areSound(data, entries, filled, position, lastPosition),
+        filled <= k + extras.spares()
+            && SnapshotEntries.areSound(data, entries, filled, after, lastPosition),
         position,
         "a result out of order or range");
 
     double[] vector = new double[3];
     Sphere.unitVector(key.latE7(), key.lonE7(), vector, 0);
-    int record = into.add(key, k, vector, 0, terms.length, length);
+    var shape =
+        new Subscriptions.Shape(
+            key, k, extras.spares(), extras.existing(), extras.cap(), extras.filters());
+    int record = into.add(shape, vector, 0, terms.length, length);
     byte[] page = into.arena.page(record);
     int at = Arena.at(record);
     for (int i = 0; i < terms.length; i++) {
@@ -117,10 +127,11 @@ record Snapshot(Store store, long lastPosition, Fates fates) {
     }
     Subscriptions.spell(page, at, data, words, length);
     SnapshotEntries.read(data, entries, filled, page, at);
+    extras.readTail(in, page, at, lastPosition);
     return record;
   }
 
-  private static void require(boolean sound, long position, String fault) {
+  static void require(boolean sound, long position, String fault) {
     if (!sound) {
       throw new MalformedException("an engine snapshot has " + fault + " at position " + position);
     }

@@ -16,9 +16,9 @@ final class SnapshotEntries {
 
   private SnapshotEntries() {}
 
-  /** Writes a record's entries, and puts their positions in an array. */
-  static void write(byte[] page, int at, WireWriter out, long[] positions, int positionsAt) {
-    int k = Subscriptions.k(page, at);
+  /** Writes a record's entries, adds those that no fill gave to an array, and returns its end. */
+  static int write(byte[] page, int at, WireWriter out, long[] positions, int positionsAt) {
+    int k = Subscriptions.places(page, at);
     int filled = Subscriptions.filled(page, at);
     int results = at + Subscriptions.RESULTS;
     int to = out.reserve(filled * BYTES);
@@ -29,13 +29,16 @@ final class SnapshotEntries {
       long key = Results.key(page, results, k, mark);
       Bytes.setLong(data, to + BYTES - Long.BYTES, position << (Long.SIZE - LOW_BITS));
       Bytes.setLong(data, to, key << HIGH_BITS | position >>> LOW_BITS);
-      positions[positionsAt++] = position;
+      if (Subscriptions.shard(page, at, k - 1 - entry) == Match.NO_SHARD) {
+        positions[positionsAt++] = position;
+      }
     }
+    return positionsAt;
   }
 
   /** Gives a record with an empty result so many entries. */
   static void read(byte[] data, int from, int filled, byte[] page, int at) {
-    int k = Subscriptions.k(page, at);
+    int k = Subscriptions.places(page, at);
     for (int entry = k - filled; entry < k; entry++, from += BYTES) {
       Results.set(
           page, at + Subscriptions.RESULTS, k, entry, key(data, from), position(data, from));
@@ -45,7 +48,7 @@ final class SnapshotEntries {
 
   /** Whether the entries are in order, with possible ranks and positions in (after, last]. */
   static boolean areSound(byte[] data, int from, int filled, long after, long last) {
-    long worseKey = Results.key(4.000001);
+    long worseKey = Results.key(Results.PAST_ANTIPODE);
     long worsePosition = Long.MAX_VALUE;
     for (int entry = from; entry < from + filled * BYTES; entry += BYTES) {
       long key = key(data, entry);

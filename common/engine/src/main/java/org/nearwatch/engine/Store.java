@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.WireWriter;
@@ -16,8 +17,6 @@ final class Store {
 
   final Subscriptions subscriptions;
   final TermIndex index;
-
-  private final int[] terms = new int[Records.MAX_SPELLINGS];
 
   Store(Scan scan) {
     this.subscriptions = new Subscriptions(0);
@@ -53,8 +52,11 @@ final class Store {
   /** Adds and indexes the subscribe that a batch has at {@code i}, and returns its record. */
   int add(RecordBatch batch, int i) {
     byte[] data = batch.array(i);
+    int offset = batch.offset(i);
+    int[] terms = new int[batch.firstTerm(i + 1) - batch.firstTerm(i)];
+    Subscriptions.Shape shape = shape(data, offset, batch.position(i), terms.length);
     int termCount = 0;
-    boolean spelled = false;
+    boolean spelled = Filters.dividesWords(shape.filters());
     for (int keyword = batch.firstTerm(i); keyword < batch.firstTerm(i + 1); keyword++) {
       int from = batch.termFrom(keyword);
       int to = batch.termTo(keyword);
@@ -67,25 +69,59 @@ final class Store {
       terms[termCount] = term;
       termCount += isRepeat(terms, termCount) ? 0 : 1;
     }
-
-    int offset = batch.offset(i);
     int words = Records.wordsFrom(data, offset);
     int spelledBytes = spelled ? Records.wordsTo(data, offset) - words : 0;
-    SubscriptionKey key = Records.key(data, offset, batch.position(i));
-    int k = Records.k(data, offset);
-    int record = subscriptions.add(key, k, batch.vectors(), 3 * i, termCount, spelledBytes);
+    int record = subscriptions.add(shape, batch.vectors(), 3 * i, termCount, spelledBytes);
     byte[] page = subscriptions.arena.page(record);
     int at = Arena.at(record);
     Subscriptions.spell(page, at, data, words, spelledBytes);
     int x = Subscriptions.coordinate(page, at, 0);
     int y = Subscriptions.coordinate(page, at, 1);
-    int z = Balls.withCode(Subscriptions.coordinate(page, at, 2), Balls.EVERYWHERE);
+    int z = Balls.withCode(Subscriptions.coordinate(page, at, 2), Subscriptions.code(page, at));
     long place = Curve.key(x, y, z, record);
     for (int t = 0; t < termCount; t++) {
       Subscriptions.setTerm(page, at, t, terms[t]);
       index.add(terms[t], place, x, y, z, record);
     }
     return record;
+  }
+
+  private static Subscriptions.Shape shape(byte[] data, int at, long position, int fields) {
+    SubscriptionKey key = Records.key(data, at, position);
+    int k = Records.k(data, at);
+    if (!Records.hasFacts(data, at)) {
+      return new Subscriptions.Shape(key, k, 0, false, Results.EVERYWHERE, Filters.NONE);
+    }
+    SubscribeFacts facts = SubscribeFacts.of(data, at);
+    long cap = Results.boundKey(facts.cap());
+    return new Subscriptions.Shape(
+        key, k, facts.spares(), facts.existing(), cap, Filters.of(facts, fields));
+  }
+
+  /** A record with spares as a subscribe, with no owner or body. */
+  byte[] subscribeOf(byte[] page, int at) {
+    int from = Subscriptions.keywordsFrom(page, at);
+    byte[] words =
+        Subscriptions.has(page, at, Subscriptions.SPELLED)
+            ? Arrays.copyOfRange(page, from, from + Subscriptions.keywordsLength(page, at))
+            : listWords(page, at);
+    return Records.subscribe(
+        Subscriptions.latE7(page, at),
+        Subscriptions.lonE7(page, at),
+        Spares.k(page, at),
+        words,
+        Filters.facts(page, at, Records.countFields(words, 0, words.length)),
+        new byte[0]);
+  }
+
+  /** Fits all of a record's balls to its reach, as they must be at once when that has grown. */
+  void resizeBalls(int record) {
+    byte[] page = subscriptions.arena.page(record);
+    int at = Arena.at(record);
+    long place = Subscriptions.curveKey(page, record);
+    for (int term : Subscriptions.terms(page, at)) {
+      index.resizeBall(term, place, record, Subscriptions.code(page, at));
+    }
   }
 
   /** Whether the value at this index also stands before it. */
@@ -154,8 +190,7 @@ final class Store {
     subscriptions.forEach(
         record -> {
           byte[] page = subscriptions.arena.page(record);
-          positions[count[0]++] = Subscriptions.position(page, Arena.at(record));
-          count[0] += Subscriptions.copyResult(page, Arena.at(record), positions, count[0]);
+          count[0] = Subscriptions.copyReferences(page, Arena.at(record), positions, count[0]);
         });
     return count[0] == positions.length ? positions : Arrays.copyOf(positions, count[0]);
   }

@@ -1,5 +1,6 @@
 package org.nearwatch.engine;
 
+import java.util.stream.IntStream;
 import org.nearwatch.core.record.SubscriptionKey;
 
 /** One subscription during a visit. The view is reused, so copy out what you need. */
@@ -30,22 +31,73 @@ public final class SubscriptionView {
     return Subscriptions.k(page, at);
   }
 
+  /** The size of its list: k, and its spares. */
+  public int places() {
+    return Subscriptions.places(page, at);
+  }
+
   /** How many posts the result has, from 0 to k. */
   public int filled() {
-    return Subscriptions.filled(page, at);
+    return Subscriptions.shown(page, at);
   }
 
   /** Writes the posts' positions, nearest first, and returns how many. */
   public int result(long[] out) {
-    return Subscriptions.copyResult(page, at, out, 0);
+    return Subscriptions.copyResult(page, at, out);
   }
 
-  /** The rank of the k-th post, which a post must beat; infinite until the result is full. */
+  /** A copy of the result, with all that is known of it. */
+  public Result result() {
+    return new Result(
+        IntStream.range(0, filled()).mapToObj(this::match).toList(), lostAt(), isShort());
+  }
+
+  /** The match that has so many nearer ones, which are fewer than {@link #filled}. */
+  public Match match(int nearer) {
+    return Match.of(page, at, nearer, Subscriptions.stamp(page, at, nearer));
+  }
+
+  /** That match's {@link Match#entered}. */
+  public long entered(int nearer) {
+    return Subscriptions.stamp(page, at, nearer) & ~Spares.WAITED;
+  }
+
+  /** That match's {@link Match#shard}. */
+  public int shard(int nearer) {
+    return Subscriptions.shard(page, at, nearer);
+  }
+
+  /** Whether the result waits for a fill. It then lacks matches, and must not be shown. */
+  public boolean isShort() {
+    return Subscriptions.has(page, at, Subscriptions.SHORT);
+  }
+
+  /**
+   * The end of the last tick in which a match was removed or it ceased to be short, or 0. It may be
+   * later than the truth, but never earlier. While it is short, this is since when.
+   */
+  public long lostAt() {
+    return Subscriptions.has(page, at, Subscriptions.SPARED) ? Spares.lostAt(page, at) : 0;
+  }
+
+  /**
+   * A result that is not short has been as it is from here on, so it has changed since a position
+   * only if this is later.
+   */
+  public long exactFrom() {
+    long from = Math.max(position(), lostAt());
+    for (int i = filled() - 1; i >= 0; i--) {
+      from = Math.max(from, entered(i));
+    }
+    return from;
+  }
+
+  /** The rank of its reach, past which it takes no post. It may be infinite. */
   public double bound() {
-    return Subscriptions.bound(page, at);
+    return Results.rank(Subscriptions.reachKey(page, at));
   }
 
-  /** The number of distinct terms among its keywords, from 1 to 5. */
+  /** The number of its distinct terms, those of its filters included. */
   public int termCount() {
     return Subscriptions.termCount(page, at);
   }

@@ -1,5 +1,6 @@
 package org.nearwatch.engine;
 
+import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.record.Records;
@@ -11,10 +12,12 @@ import org.nearwatch.core.wire.Bytes;
  * One block of bytes for each subscription, found by position. Its address is called a record.
  *
  * <pre>
- *  0 x, y, z: doubles    24 position    32 k    33 filled    34 flags    35 term count
+ *  0 x, y, z: doubles    24 position    32 places    33 filled    34 flags    35 term count
  * 36 latitude, longitude: ints
- * 44 the k {@link Results}
+ * 44 the {@link Results}, with k places and one for each spare
  *    anchor: int    lane: u16    terms: ints
+ *    the {@link Spares}                                                only if SPARED
+ *    the {@link Filters}                                               only if FILTERED
  *    keywords, after their length as a u16                             only if SPELLED
  * </pre>
  *
@@ -32,10 +35,25 @@ final class Subscriptions {
   /** It is waiting in the queue of changes. */
   static final int CHANGED = 4;
 
+  /** Its posts can leave, so it has {@link Spares}. */
+  static final int SPARED = 8;
+
+  /** It {@link Spares#lacksMatches}. */
+  static final int SHORT = 16;
+
+  /** It has {@link Filters}. */
+  static final int FILTERED = 32;
+
+  /** Live posts from before it count too. */
+  static final int EXISTING = 64;
+
+  /** What a copy of a record always keeps. */
+  private static final int LASTING = SPELLED | SPARED | SHORT | FILTERED | EXISTING;
+
   static final int VECTOR_BYTES = 24;
 
   private static final int POSITION = VECTOR_BYTES;
-  private static final int K = 32;
+  private static final int PLACES = 32;
   private static final int FILLED = 33;
   private static final int FLAGS = 34;
   private static final int TERM_COUNT = 35;
@@ -58,6 +76,8 @@ final class Subscriptions {
   final Arena arena = new Arena();
   final AddressTable byPosition;
   private int referenceLimit;
+  private int spared;
+  private int filtered;
 
   Subscriptions(int expected) {
     byPosition = new AddressTable(expected);
@@ -70,65 +90,105 @@ final class Subscriptions {
   }
 
   /**
+   * All that a subscription is, but for its words.
+   *
+   * @param cap the greatest key that it takes
+   * @param filters empty if it has none
+   */
+  record Shape(
+      SubscriptionKey key, int k, int spares, boolean existing, long cap, byte[] filters) {}
+
+  /**
    * Adds a record with an empty result. The caller fills in its terms.
    *
    * @param vector holds the place's unit vector at {@code vectorAt}
    * @param spelledBytes the length of its keywords if it is {@link #SPELLED}, or else 0
    */
-  int add(
-      SubscriptionKey key, int k, double[] vector, int vectorAt, int termCount, int spelledBytes) {
-    int record = allocate(key.position(), k, termCount, spelledBytes);
+  int add(Shape shape, double[] vector, int vectorAt, int termCount, int spelledBytes) {
+    SubscriptionKey key = shape.key;
+    int places = shape.k + shape.spares;
+    int flags =
+        (shape.spares > 0 ? SPARED : 0)
+            | (shape.filters.length > 0 ? FILTERED : 0)
+            | (shape.existing ? EXISTING : 0);
+    int bytes =
+        (RESULTS + places * Results.ENTRY_BYTES + TERMS + 4 * termCount)
+            + (shape.spares > 0 ? Spares.bytes(shape.k, places) : 0)
+            + sectionBytes(shape.filters.length)
+            + sectionBytes(spelledBytes);
+    int record = arena.allocate(Blocks.units(bytes));
     byte[] page = arena.page(record);
     int at = Arena.at(record);
     for (int axis = 0; axis < 3; axis++) {
       Bytes.setLong(page, at + 8 * axis, Double.doubleToRawLongBits(vector[vectorAt + axis]));
     }
     Bytes.setLong(page, at + POSITION, key.position());
-    page[at + K] = (byte) k;
+    page[at + PLACES] = (byte) places;
     page[at + FILLED] = 0;
-    page[at + FLAGS] = 0;
+    page[at + FLAGS] = (byte) flags;
     page[at + TERM_COUNT] = (byte) termCount;
-    Results.clear(page, at + RESULTS, k);
+    Results.clear(page, at + RESULTS, places);
     int tail = resultsEnd(page, at);
     Bytes.setInt(page, at + LAT, key.latE7());
     Bytes.setInt(page, at + LON, key.lonE7());
     Bytes.setInt(page, tail + ANCHOR, key.anchor());
     Bytes.setU16(page, tail + LANE, key.lane());
-    return record;
+    if (shape.cap != Results.EVERYWHERE) {
+      cut(page, at, 0, shape.cap, Results.ANY_POSITION);
+    }
+    if (shape.spares > 0) {
+      Spares.format(page, at, shape.k, shape.cap);
+    }
+    if (shape.filters.length > 0) {
+      putSection(page, filtersFrom(page, at), shape.filters, 0, shape.filters.length);
+    }
+    return enrol(record);
   }
 
   /**
    * Adds a copy of the record at {@code from[fromAt]}.
    *
-   * @param flags those to keep, besides {@link #SPELLED}
+   * @param flags those of {@link #WATCHED} and {@link #CHANGED} to keep
    * @param keywords to spell out if it has none of its own; may be empty
    */
   int copy(byte[] from, int fromAt, int flags, byte[] keywords) {
-    int k = k(from, fromAt);
-    int termCount = termCount(from, fromAt);
-    int own = keywordsLength(from, fromAt);
-    int record = allocate(position(from, fromAt), k, termCount, own > 0 ? own : keywords.length);
+    int bytes = bytes(from, fromAt);
+    int added = has(from, fromAt, SPELLED) ? 0 : keywords.length;
+    int record = arena.allocate(Blocks.units(bytes + sectionBytes(added)));
     byte[] page = arena.page(record);
     int at = Arena.at(record);
-    System.arraycopy(from, fromAt, page, at, bytes(k, termCount, own));
-    page[at + FLAGS] = (byte) (page[at + FLAGS] & (flags | SPELLED));
-    spell(page, at, keywords, 0, own > 0 ? 0 : keywords.length);
+    System.arraycopy(from, fromAt, page, at, bytes);
+    page[at + FLAGS] = (byte) (page[at + FLAGS] & (flags | LASTING));
+    spell(page, at, keywords, 0, added);
+    return enrol(record);
+  }
+
+  private int enrol(int record) {
+    byPosition.add(hash(position(arena.page(record), Arena.at(record))), record);
+    count(arena.page(record), Arena.at(record), 1);
     return record;
   }
 
-  private int allocate(long position, int k, int termCount, int spelledBytes) {
-    int record = arena.allocate(Blocks.units(bytes(k, termCount, spelledBytes)));
-    byPosition.add(hash(position), record);
-    referenceLimit += 1 + k;
-    return record;
+  private void count(byte[] page, int at, int sign) {
+    referenceLimit += sign * (1 + places(page, at));
+    spared += has(page, at, SPARED) ? sign : 0;
+    filtered += has(page, at, FILTERED) ? sign : 0;
+  }
+
+  private static int sectionBytes(int length) {
+    return length > 0 ? 2 + length : 0;
+  }
+
+  private static void putSection(byte[] page, int to, byte[] data, int from, int length) {
+    Bytes.setU16(page, to - 2, length);
+    System.arraycopy(data, from, page, to, length);
   }
 
   /** Gives a record the keywords that it has room for. With none, it does nothing. */
   static void spell(byte[] page, int at, byte[] keywords, int from, int length) {
     if (length > 0) {
       set(page, at, SPELLED, true);
-      Bytes.setU16(page, keywordsFrom(page, at) - 2, length);
-      System.arraycopy(keywords, from, page, keywordsFrom(page, at), length);
+      putSection(page, keywordsFrom(page, at), keywords, from, length);
     }
   }
 
@@ -136,12 +196,19 @@ final class Subscriptions {
     byte[] page = arena.page(record);
     int at = Arena.at(record);
     byPosition.remove(slotOf(position(page, at)));
-    referenceLimit -= 1 + k(page, at);
-    arena.free(
-        record, Blocks.units(bytes(k(page, at), termCount(page, at), keywordsLength(page, at))));
+    count(page, at, -1);
+    arena.free(record, Blocks.units(bytes(page, at)));
   }
 
-  /** The number of subscriptions and of the posts that their results would hold when full. */
+  boolean hasSpared() {
+    return spared > 0;
+  }
+
+  boolean hasFiltered() {
+    return filtered > 0;
+  }
+
+  /** The number of subscriptions and of the posts that their lists would hold when full. */
   int referenceLimit() {
     return referenceLimit;
   }
@@ -184,9 +251,8 @@ final class Subscriptions {
     return slot;
   }
 
-  private static int bytes(int k, int termCount, int spelledBytes) {
-    int spelling = spelledBytes > 0 ? 2 + spelledBytes : 0;
-    return RESULTS + k * Results.ENTRY_BYTES + TERMS + 4 * termCount + spelling;
+  private static int bytes(byte[] page, int at) {
+    return keywordsFrom(page, at) - 2 + sectionBytes(keywordsLength(page, at)) - at;
   }
 
   /** A part of the unit vector: 0 for x, 1 for y, 2 for z. */
@@ -210,8 +276,31 @@ final class Subscriptions {
     return Bytes.getLong(page, at + POSITION);
   }
 
+  /** Only posts at later positions count for it. */
+  static long after(byte[] page, int at) {
+    return has(page, at, EXISTING) ? 0 : position(page, at);
+  }
+
+  static int places(byte[] page, int at) {
+    return page[at + PLACES];
+  }
+
   static int k(byte[] page, int at) {
-    return page[at + K];
+    return has(page, at, SPARED) ? Spares.k(page, at) : places(page, at);
+  }
+
+  /** How many of the nearest entries are the result. */
+  static int shown(byte[] page, int at) {
+    return has(page, at, SPARED) ? Spares.shown(page, at) : filled(page, at);
+  }
+
+  /** The {@link Spares} stamp of an entry of the result. With no spares it is its position. */
+  static long stamp(byte[] page, int at, int nearer) {
+    return has(page, at, SPARED) ? Spares.stamp(page, at, nearer) : post(page, at, nearer);
+  }
+
+  static int shard(byte[] page, int at, int nearer) {
+    return has(page, at, SPARED) ? Spares.shard(page, at, nearer) : Match.NO_SHARD;
   }
 
   static int filled(byte[] page, int at) {
@@ -230,14 +319,23 @@ final class Subscriptions {
     page[at + FLAGS] = (byte) (on ? page[at + FLAGS] | flag : page[at + FLAGS] & ~flag);
   }
 
-  /** The rank of the worst entry, which is infinite while one is vacant. */
-  static double bound(byte[] page, int at) {
-    return filled(page, at) < k(page, at)
-        ? Double.POSITIVE_INFINITY
-        : Results.rank(Results.key(page, at + RESULTS, k(page, at), worstMark(page, at)));
+  /** With {@link #reachPosition}, the least entry that lies past the reach. */
+  static long reachKey(byte[] page, int at) {
+    int mark = worstMark(page, at);
+    return Results.isBoundless(mark)
+        ? Results.EVERYWHERE
+        : Results.key(page, at + RESULTS, places(page, at), mark);
   }
 
-  /** The same or a hair more, from the head alone. */
+  static long reachPosition(byte[] page, int at) {
+    int mark = worstMark(page, at);
+    int places = places(page, at);
+    return Results.isBoundless(mark)
+        ? Results.ANY_POSITION
+        : Results.position(page, at + RESULTS, places, mark) + (filled(page, at) == places ? 1 : 0);
+  }
+
+  /** The rank of the reach or a hair more, from the head alone. */
   static double roughBound(byte[] page, int at) {
     return Results.boundOf(worstMark(page, at));
   }
@@ -251,24 +349,90 @@ final class Subscriptions {
     return Results.mark(page, at + RESULTS, 0);
   }
 
-  /** The position of the post that has so many nearer ones before it in the result. */
+  /** The mark of the entry that has so many nearer ones. */
+  static int mark(byte[] page, int at, int nearer) {
+    return Results.mark(page, at + RESULTS, places(page, at) - 1 - nearer);
+  }
+
+  /** The position of that entry's post. */
   static long post(byte[] page, int at, int nearer) {
-    int k = k(page, at);
-    return Results.position(
-        page, at + RESULTS, k, Results.mark(page, at + RESULTS, k - 1 - nearer));
+    return Results.position(page, at + RESULTS, places(page, at), mark(page, at, nearer));
+  }
+
+  static long keyOf(byte[] page, int at, int nearer) {
+    return Results.key(page, at + RESULTS, places(page, at), mark(page, at, nearer));
+  }
+
+  /** Positive if a post is within the reach and would not be last in a full list, where it is 0. */
+  static int compareWorst(byte[] page, int at, long key, long position) {
+    return Results.compare(
+        page, at + RESULTS, places(page, at), worstMark(page, at), key, position);
+  }
+
+  /** How many entries are less than this one. */
+  static int nearer(byte[] page, int at, long key, long position) {
+    int places = places(page, at);
+    int filled = filled(page, at);
+    int nearer = 0;
+    while (nearer < filled
+        && Results.compare(page, at + RESULTS, places, mark(page, at, nearer), key, position) < 0) {
+      nearer++;
+    }
+    return nearer;
+  }
+
+  /** Inserts a post that beats the worst entry, and returns false if it is there already. */
+  static boolean insert(byte[] page, int at, long key, long position) {
+    int places = places(page, at);
+    if (!Results.insert(page, at + RESULTS, places, key, position)) {
+      return false;
+    }
+    setFilled(page, at, Math.min(places, filled(page, at) + 1));
+    return true;
+  }
+
+  /** Vacates an entry, and keeps the reach. */
+  static void removeEntry(byte[] page, int at, int nearer) {
+    long key = reachKey(page, at);
+    long position = reachPosition(page, at);
+    int places = places(page, at);
+    Results.demote(page, at + RESULTS, places - 1 - nearer);
+    Results.set(page, at + RESULTS, places, 0, key, position);
+    setFilled(page, at, filled(page, at) - 1);
+  }
+
+  /** Keeps so many entries, and gives the vacant ones this bound as the reach. */
+  static void cut(byte[] page, int at, int kept, long key, long position) {
+    int places = places(page, at);
+    for (int entry = 0; entry < places - kept; entry++) {
+      Results.set(page, at + RESULTS, places, entry, key, position);
+    }
+    setFilled(page, at, kept);
   }
 
   static int resultsEnd(byte[] page, int at) {
-    return at + RESULTS + k(page, at) * Results.ENTRY_BYTES;
+    return at + RESULTS + places(page, at) * Results.ENTRY_BYTES;
   }
 
-  /** Copies the posts' positions, nearest first, and returns how many there are. */
-  static int copyResult(byte[] page, int at, long[] out, int outAt) {
-    int filled = filled(page, at);
-    for (int i = 0; i < filled; i++) {
-      out[outAt + i] = post(page, at, i);
+  /** Copies the positions of the result's posts, nearest first, and returns how many there are. */
+  static int copyResult(byte[] page, int at, long[] out) {
+    int shown = shown(page, at);
+    for (int i = 0; i < shown; i++) {
+      out[i] = post(page, at, i);
     }
-    return filled;
+    return shown;
+  }
+
+  /** Writes its own position and those of its posts that no fill gave, and returns their end. */
+  static int copyReferences(byte[] page, int at, long[] out, int from) {
+    int end = from;
+    out[end++] = position(page, at);
+    for (int i = 0; i < filled(page, at); i++) {
+      if (shard(page, at, i) == Match.NO_SHARD) {
+        out[end++] = post(page, at, i);
+      }
+    }
+    return end;
   }
 
   static int latE7(byte[] page, int at) {
@@ -295,7 +459,7 @@ final class Subscriptions {
   }
 
   static int termCount(byte[] page, int at) {
-    return page[at + TERM_COUNT];
+    return Byte.toUnsignedInt(page[at + TERM_COUNT]);
   }
 
   static int term(byte[] page, int at, int index) {
@@ -306,8 +470,28 @@ final class Subscriptions {
     Bytes.setInt(page, resultsEnd(page, at) + TERMS + 4 * index, term);
   }
 
+  static int[] terms(byte[] page, int at) {
+    int[] terms = new int[termCount(page, at)];
+    Arrays.setAll(terms, i -> term(page, at, i));
+    return terms;
+  }
+
+  static int termsEnd(byte[] page, int at) {
+    return resultsEnd(page, at) + TERMS + 4 * termCount(page, at);
+  }
+
+  static int filtersFrom(byte[] page, int at) {
+    int spares = has(page, at, SPARED) ? Spares.bytes(Spares.k(page, at), places(page, at)) : 0;
+    return termsEnd(page, at) + spares + 2;
+  }
+
+  /** Zero unless the record is {@link #FILTERED}. */
+  static int filtersLength(byte[] page, int at) {
+    return has(page, at, FILTERED) ? Bytes.getU16(page, filtersFrom(page, at) - 2) : 0;
+  }
+
   static int keywordsFrom(byte[] page, int at) {
-    return resultsEnd(page, at) + TERMS + 4 * termCount(page, at) + 2;
+    return filtersFrom(page, at) + sectionBytes(filtersLength(page, at));
   }
 
   /** Zero unless the record is {@link #SPELLED}. */

@@ -32,11 +32,20 @@ final class Summaries {
   private boolean published;
   private int price = HIGHEST_PRICE;
 
-  void noteArrival(TermIndex index, byte[] page, int at) {
+  /** Notes that routers have added a record's circle to its terms' boxes, or perhaps more. */
+  void noteWidened(TermIndex index, byte[] page, int at) {
+    int code = Subscriptions.code(page, at);
     for (int i = 0; published && i < Subscriptions.termCount(page, at); i++) {
       int list = index.lists.get(Subscriptions.term(page, at, i));
-      index.labels.setWidest(list, Balls.EVERYWHERE);
-      index.labels.addProbes(list, HIGHEST_PRICE);
+      if (code == Balls.EVERYWHERE) {
+        index.labels.setWidest(list, code);
+        index.labels.addProbes(list, HIGHEST_PRICE);
+      } else {
+        int probes = index.labels.probes(list);
+        index.labels.setWidest(list, Math.max(code, index.labels.widest(list)));
+        index.labels.addProbes(list, probes);
+        index.labels.setStale(list, true);
+      }
     }
   }
 

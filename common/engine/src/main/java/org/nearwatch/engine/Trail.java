@@ -16,8 +16,32 @@ import org.nearwatch.core.record.Terms;
  *     or 0. There is one for each insertion, unless the post that left had come in the same trail.
  *     An unsubscribe has one for each older post, and one with 0.
  * @param departed those that unsubscribed
+ * @param pasts for the subscriptions with spares, whose entries all have 0: what {@link
+ *     Result#asOf} needs
  */
-public record Trail(long[] entries, List<SubscriptionKey> departed) {
+public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> pasts) {
+  /** Something that held when the trail began, until the tick that ends at {@link #until}. */
+  public sealed interface Past {
+    /** Roughly the heap that one takes. */
+    int BYTES = 80;
+
+    long subscription();
+
+    long until();
+  }
+
+  /** A match was in the result. */
+  public record Stay(long subscription, long until, Match match) implements Past {}
+
+  /** The result had this {@link Result#lostAt}, and was short or not. */
+  public record Standing(long subscription, long until, long lostAt, boolean isShort)
+      implements Past {}
+
+  /** A trail of subscriptions that have no spares. */
+  public Trail(long[] entries, List<SubscriptionKey> departed) {
+    this(entries, departed, List.of());
+  }
+
   /** Names a subscription as its position does. Its low half is the {@link #hash}. */
   public static long tag(long subscription) {
     return Terms.mix(subscription);
@@ -48,6 +72,7 @@ public record Trail(long[] entries, List<SubscriptionKey> departed) {
     private final Room room;
     private final LongArrayList entries = new LongArrayList();
     private final List<SubscriptionKey> departed = new ArrayList<>();
+    private final ArrayList<Past> pasts = new ArrayList<>(0);
 
     /** The trail starts after this position. */
     private long start;
@@ -60,30 +85,60 @@ public record Trail(long[] entries, List<SubscriptionKey> departed) {
     }
 
     void changed(byte[] page, int at, long left) {
-      if (left > start || givenUp) {
-        return;
+      if (left <= start && takeRoom(ENTRY_BYTES)) {
+        entries.add(tag(Subscriptions.position(page, at)));
+        entries.add(left);
       }
-      if (room.leftBytes < ENTRY_BYTES) {
-        clear();
-        givenUp = true;
-        return;
-      }
-      room.leftBytes -= ENTRY_BYTES;
-      entries.add(tag(Subscriptions.position(page, at)));
-      entries.add(left);
     }
 
-    void departs(byte[] page, int at) {
+    /** Notes that an entry with this {@link Spares} stamp leaves the result. */
+    void leaves(byte[] page, int at, int entry, long stamp, long tickEnd) {
+      if ((stamp & ~Spares.WAITED) <= start && takeRoom(Past.BYTES)) {
+        Match match = Match.of(page, at, entry, stamp);
+        pasts.add(new Stay(Subscriptions.position(page, at), tickEnd, match));
+      }
+    }
+
+    /** Notes that its {@link Result#lostAt} is about to change. */
+    void loses(byte[] page, int at, long tickEnd) {
+      long lostAt = Spares.lostAt(page, at);
+      if (lostAt <= start && takeRoom(Past.BYTES)) {
+        boolean isShort = Subscriptions.has(page, at, Subscriptions.SHORT);
+        pasts.add(new Standing(Subscriptions.position(page, at), tickEnd, lostAt, isShort));
+      }
+    }
+
+    private boolean takeRoom(int bytes) {
+      if (!givenUp && room.leftBytes < bytes) {
+        clear();
+        givenUp = true;
+      }
+      room.leftBytes -= givenUp ? 0 : bytes;
+      return !givenUp;
+    }
+
+    void departs(byte[] page, int at, long tickEnd) {
       departed.add(Subscriptions.key(page, at));
       changed(page, at, 0);
-      for (int rank = Subscriptions.filled(page, at); rank > 0; rank--) {
-        changed(page, at, Subscriptions.post(page, at, rank - 1));
+      boolean spared = Subscriptions.has(page, at, Subscriptions.SPARED);
+      for (int nearer = Subscriptions.shown(page, at) - 1; nearer >= 0; nearer--) {
+        if (spared) {
+          leaves(page, at, nearer, Spares.stamp(page, at, nearer), tickEnd);
+        } else {
+          changed(page, at, Subscriptions.post(page, at, nearer));
+        }
+      }
+      if (spared) {
+        loses(page, at, tickEnd);
       }
     }
 
     /** Ends the trail at a position, where the next starts. Null if it was given up. */
     @Nullable Trail take(long end) {
-      Trail trail = givenUp ? null : new Trail(entries.toLongArray(), List.copyOf(departed));
+      Trail trail =
+          givenUp
+              ? null
+              : new Trail(entries.toLongArray(), List.copyOf(departed), List.copyOf(pasts));
       clear();
       givenUp = false;
       start = end;
@@ -91,7 +146,9 @@ public record Trail(long[] entries, List<SubscriptionKey> departed) {
     }
 
     void clear() {
-      room.leftBytes += (long) Long.BYTES * entries.size();
+      room.leftBytes += (long) Long.BYTES * entries.size() + (long) Past.BYTES * pasts.size();
+      pasts.clear();
+      pasts.trimToSize();
       entries.clear();
       entries.trim(KEPT_CAPACITY);
       departed.clear();

@@ -3,12 +3,12 @@ package org.nearwatch.engine;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.record.Records;
 
 /**
- * All that a probe needs to know of each word of a batch's posts, in half a cache line. It is
- * worked out once for all the engines that apply the batch; in the batch itself it lies on six
- * lines. A word is named by the index of its term there. This keeps the room of the largest batch.
+ * All that a probe needs to know of each word of a batch's posts and removes, in half a cache line.
+ * It is worked out once for all the engines that apply the batch; in the batch itself it lies on
+ * six lines. A word is named by the index of its term there. This keeps the room of the largest
+ * batch.
  */
 final class Words {
   // For each word: its term and length, its first chunk, and its post's point and index.
@@ -24,6 +24,7 @@ final class Words {
 
   private int[] starts = {};
   private int[] sorted = {};
+  private int[] ofKind = {};
 
   /** Takes in those of a batch's posts that it does not have yet. */
   void follow(RecordBatch batch) {
@@ -43,7 +44,7 @@ final class Words {
     }
     double[] vectors = batch.vectors();
     for (int post = records; post < batch.size(); post++) {
-      if (batch.kind(post) != Records.POST) {
+      if (!batch.isPostOrRemove(post)) {
         continue;
       }
       long xy = pair(Balls.coordinate(vectors[3 * post]), Balls.coordinate(vectors[3 * post + 1]));
@@ -60,13 +61,33 @@ final class Words {
     records = batch.size();
   }
 
+  /** Sorts those of some words whose records are of one kind, and returns how many they are. */
+  int sort(RecordBatch batch, int[] picked, int from, int to, byte kind) {
+    if (!batch.hasRemoves()) {
+      return sort(picked, from, to);
+    }
+    if (to - from > ofKind.length) {
+      ofKind = new int[2 * (to - from)];
+    }
+    int count = 0;
+    for (int i = from; i < to; i++) {
+      ofKind[count] = picked[i];
+      count += batch.kind(post(picked[i])) == kind ? 1 : 0;
+    }
+    return sort(ofKind, 0, count);
+  }
+
+  int sorted(int i) {
+    return sorted[i];
+  }
+
   /**
-   * An array that starts with the picked words, roughly by term and then by position, so that a
-   * busy word's list is fetched from memory once for all its posts. It takes one pass of a counting
-   * sort, with about as many buckets as there are words.
+   * The order is roughly by term and then by position, so that a busy word's list is fetched from
+   * memory once for all its posts. It takes one pass of a counting sort, with about as many buckets
+   * as there are words.
    */
-  int[] sort(Picks picks) {
-    int size = picks.termCount();
+  private int sort(int[] picked, int from, int to) {
+    int size = to - from;
     int buckets = Integer.highestOneBit(2 * size | 2);
     int shift = Integer.numberOfLeadingZeros(buckets - 1);
     if (buckets > starts.length) {
@@ -74,19 +95,19 @@ final class Words {
       sorted = new int[buckets];
     }
     Arrays.fill(starts, 0, buckets, 0);
-    for (int i = 0; i < size; i++) {
-      starts[term(picks.term(i)) >>> shift]++;
+    for (int i = from; i < to; i++) {
+      starts[term(picked[i]) >>> shift]++;
     }
     for (int bucket = 0, start = 0; bucket < buckets; bucket++) {
       int inBucket = starts[bucket];
       starts[bucket] = start;
       start += inBucket;
     }
-    for (int i = 0; i < size; i++) {
-      int word = picks.term(i);
+    for (int i = from; i < to; i++) {
+      int word = picked[i];
       sorted[starts[term(word) >>> shift]++] = word;
     }
-    return sorted;
+    return size;
   }
 
   int term(int word) {

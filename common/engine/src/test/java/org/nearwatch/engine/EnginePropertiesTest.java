@@ -63,7 +63,7 @@ class EnginePropertiesTest {
     return matches.stream().map(BruteForce.Match::rank).distinct().count() < matches.size();
   }
 
-  private static void cover(String label, boolean seen) {
+  static void cover(String label, boolean seen) {
     Statistics.label(label).collect(seen).coverage(c -> c.check(true).count(n -> n >= 5));
   }
 

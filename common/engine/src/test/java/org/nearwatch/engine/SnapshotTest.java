@@ -95,10 +95,10 @@ class SnapshotTest {
 
   @Test
   void anUnknownVersionIsRefusedByName() {
-    byte[] future = new Format(FORMAT.name(), 4).write(new WireWriter()).toBytes();
+    byte[] future = new Format(FORMAT.name(), 5).write(new WireWriter()).toBytes();
     assertThatThrownBy(() -> Engine.read(new WireReader(future)))
         .isInstanceOf(Format.UnknownVersionException.class)
-        .hasMessageContaining("engine snapshot version 4");
+        .hasMessageContaining("engine snapshot version 5");
   }
 
   @Test

@@ -25,7 +25,7 @@ record World(long seed, int events, int spots, int spread, int maxBatch, long fi
   /** Two words of one length with the same term. */
   static final List<String> TWINS = twins("w");
 
-  private static final List<String> WORDS =
+  static final List<String> WORDS =
       List.of("bike", TWINS.get(0), TWINS.get(1), "red", "bikes", "自転車", "a", "sofa");
 
   private static final int POLE = Sphere.MAX_LAT_E7;
@@ -93,6 +93,15 @@ record World(long seed, int events, int spots, int spread, int maxBatch, long fi
       }
     }
     return batches;
+  }
+
+  /** Its places, as a latitude and a longitude. */
+  Supplier<int[]> places(Random random) {
+    int firstSpot = random.nextInt(SPOTS.size());
+    return () -> {
+      Place place = near(SPOTS.get((firstSpot + random.nextInt(spots)) % SPOTS.size()), random);
+      return new int[] {place.latE7(), place.lonE7()};
+    };
   }
 
   private static String phrase(Supplier<String> word, int length) {

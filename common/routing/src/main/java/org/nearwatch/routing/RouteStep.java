@@ -46,6 +46,7 @@ public final class RouteStep {
   /** Takes the tick message that each of the routes awaits next, and moves them to its end. */
   void add(TickMessage tickMessage) {
     int[] placed = tickMessage.addRecordsTo(batch);
+    batch.endTick(tickMessage.end);
     Engine.prepare(batch);
     int[] shares = new int[routes.size()];
     parts.add(new Part(tickMessage, placed, shares));

@@ -17,7 +17,7 @@ import org.nearwatch.engine.Picks;
  *   ask's id  newestTick  tick  start  end  wallMillis  checksumBefore:4  checksumAfter:4
  *   steps:   those of a plan record that retire one of the groups
  *   items:   their count, then each record: position - previous position, bytes,
- *            and for a post the count of its items, then each: offset in the record, length
+ *            and for a post or a remove the count of its items, then each: offset in the record, length
  *   shares:  count, then each: how far exactAt is past the end, count, each item - previous item
  *   and in place of any items, if there would be too many: a {@link WholeTick}
  * </pre>
@@ -94,7 +94,7 @@ public final class TickMessage {
       records[3 * recordCount] = (int) place;
       records[3 * recordCount + 1] = at;
       records[3 * recordCount + 2] = length;
-      boolean post = Records.kind(data, at) == Records.POST;
+      boolean post = Records.isPostOrRemove(data, at);
       int count = post ? in.varint() : 1;
       require(count > 0 && count <= (items.length - item) / 3, "miscounts its items");
       for (int last = item + 3 * count; item < last; item += 3) {
@@ -166,7 +166,7 @@ public final class TickMessage {
       long position = start + records[3 * record];
       int at = records[3 * record + 1];
       int length = records[3 * record + 2];
-      boolean post = Records.kind(data, at) == Records.POST;
+      boolean post = Records.isPostOrRemove(data, at);
       int index =
           post ? batch.addBare(position, data, at, length) : batch.add(position, data, at, length);
       for (; 3 * item < items.length && items[3 * item] == record; item++) {

@@ -21,8 +21,8 @@ import org.nearwatch.core.wire.WireWriter;
  * @param readAt the least position at which a shard gave its answer
  */
 public record Fill(int group, long readAt, List<Post> posts, List<Entry> entries) {
-  /** A fill has one byte for a post's shard. */
-  public static final int MAX_SHARDS = 256;
+  /** A fill has one byte for a post's shard, and an engine keeps one value of it for none. */
+  public static final int MAX_SHARDS = 255;
 
   private static final int READ_AT = 5;
   private static final int POSTS = READ_AT + Long.BYTES;
@@ -90,8 +90,8 @@ public record Fill(int group, long readAt, List<Post> posts, List<Entry> entries
 
   private static Post readPost(WireReader in) {
     var post = new Post(Reach.checkPosition(in.i64()), in.i32(), in.i32(), in.u8());
-    if (!Sphere.isPlace(post.latE7, post.lonE7)) {
-      throw new MalformedException("a fill has a post that is at no place");
+    if (!Sphere.isPlace(post.latE7, post.lonE7) || post.shard >= MAX_SHARDS) {
+      throw new MalformedException("a fill has a post that is at no place, or in no shard");
     }
     return post;
   }

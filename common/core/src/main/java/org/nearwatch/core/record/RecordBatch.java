@@ -1,15 +1,18 @@
 package org.nearwatch.core.record;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.nearwatch.core.geo.Sphere;
 
 /**
- * Posts, subscribes and unsubscribes in position order, decoded once into columns for all the
- * groups that need them. It refers to the records' arrays, and can be cleared and reused.
+ * Records of the feed in position order, decoded once into columns for all the groups that need
+ * them. It refers to the records' arrays, and can be cleared and reused.
  *
- * <p>A post's terms are its distinct words, and the distinct {@link Phrases} that it mentions, all
- * found in one pass, so no reader does a word's work twice. A subscribe's are one for each keyword.
- * Unit vectors are worked out together, in the order of the records, when they are first asked for.
+ * <p>The terms of a post or a remove are its distinct words, and the distinct {@link Phrases} that
+ * it mentions, all found in one pass, so no reader does a word's work twice. A subscribe's are one
+ * for each keyword. Unit vectors are worked out together, in the order of the records, when they
+ * are first asked for.
  */
 public final class RecordBatch {
   private int size;
@@ -31,6 +34,18 @@ public final class RecordBatch {
   private Object filling = new Object();
   private boolean positionsRise = true;
   private boolean resumes;
+  private boolean continuesTick;
+
+  /** Whether the last record is a post with more terms to come in the next batch. */
+  private boolean unfinished;
+
+  private boolean hasRemoves;
+  private boolean hasSpares;
+
+  /** For each tick that has been ended: the index after its last record, and its end. */
+  private final IntArrayList tickLimits = new IntArrayList();
+
+  private final LongArrayList tickEnds = new LongArrayList();
   private int termCount;
   private final Phrases phrases;
   private final boolean learns;
@@ -58,6 +73,12 @@ public final class RecordBatch {
     located = 0;
     positionsRise = true;
     resumes = false;
+    continuesTick = false;
+    unfinished = false;
+    hasRemoves = false;
+    hasSpares = false;
+    tickLimits.clear();
+    tickEnds.clear();
     filling = new Object();
     termCount = 0;
   }
@@ -69,6 +90,65 @@ public final class RecordBatch {
     clear();
     addBare(positions[last], data, offsets[last], lengths[last]);
     resumes = true;
+  }
+
+  /** Ends a slice of a tick, which may follow others, and whose last post may have more terms. */
+  void endSlice(long tickEnd, boolean follows, boolean hasMoreTerms) {
+    endTick(tickEnd);
+    continuesTick = follows;
+    unfinished = hasMoreTerms;
+  }
+
+  /** Says that the records since the last call are those of the tick that ends at a position. */
+  public void endTick(long endPosition) {
+    tickLimits.add(size);
+    tickEnds.add(endPosition);
+  }
+
+  /** Any records after the last {@link #endTick} count as one tick, which ends with them. */
+  public int tickCount() {
+    int ended = tickLimits.size();
+    return size > (ended == 0 ? 0 : tickLimits.getInt(ended - 1)) ? ended + 1 : ended;
+  }
+
+  /** The index after the last record of a tick. */
+  public int tickLimit(int tick) {
+    return tick < tickLimits.size() ? tickLimits.getInt(tick) : size;
+  }
+
+  public long tickEnd(int tick) {
+    return tick < tickEnds.size() ? tickEnds.getLong(tick) : positions[size - 1];
+  }
+
+  /** Whether the batch before had records of the same tick, which may lie later in it. */
+  public boolean continuesTick() {
+    return continuesTick;
+  }
+
+  public boolean hasRemoves() {
+    return hasRemoves;
+  }
+
+  /** Whether it has a subscribe with spares. */
+  public boolean hasSpares() {
+    return hasSpares;
+  }
+
+  /** Whether a post has this keyword among its terms, in this batch or in another slice. */
+  public boolean mentions(int post, byte[] keyword, int from, int to) {
+    byte[] data = arrays[post];
+    if ((resumes && post == 0) || (unfinished && post == size - 1)) {
+      int at = offsets[post];
+      return finder.mentions(
+          data, Records.wordsFrom(data, at), Records.wordsTo(data, at), keyword, from, to);
+    }
+    int term = Terms.of(keyword, from, to);
+    for (int t = termStarts[post]; t < termStarts[post + 1]; t++) {
+      if (terms[t] == term && Arrays.equals(data, termFroms[t], termTos[t], keyword, from, to)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether the first record is a post that ended the batch before, with other terms. */
@@ -96,7 +176,7 @@ public final class RecordBatch {
    */
   public boolean tryAdd(long position, byte[] data, int at, int length, int mostTerms) {
     addBare(position, data, at, length);
-    if (Records.kind(data, at) == Records.POST) {
+    if (Records.isPostOrRemove(data, at)) {
       int from = Records.wordsFrom(data, at);
       return finder.find(position, data, from, Records.wordsTo(data, at), mostTerms);
     } else if (Records.kind(data, at) == Records.SUBSCRIBE) {
@@ -126,6 +206,8 @@ public final class RecordBatch {
     positions[i] = position;
     positionsRise &= i == 0 || position > positions[i - 1];
     kinds[i] = Records.kind(data, at);
+    hasRemoves |= kinds[i] == Records.REMOVE;
+    hasSpares |= kinds[i] == Records.SUBSCRIBE && SubscribeFacts.spares(data, at) > 0;
     kept[i] = false;
     termStarts[size] = termCount;
     return i;
@@ -198,6 +280,10 @@ public final class RecordBatch {
     return kinds[i];
   }
 
+  public boolean isPostOrRemove(int i) {
+    return kinds[i] == Records.POST || kinds[i] == Records.REMOVE;
+  }
+
   public int latE7(int i) {
     return Records.latE7(arrays[i], offsets[i]);
   }
@@ -207,8 +293,8 @@ public final class RecordBatch {
   }
 
   /**
-   * An array with the unit vector of post or subscribe {@code i} at {@code 3 * i}, valid until the
-   * next add.
+   * An array with the unit vector of post, remove or subscribe {@code i} at {@code 3 * i}, valid
+   * until the next add.
    */
   public double[] vectors() {
     if (located < size) {
@@ -219,7 +305,7 @@ public final class RecordBatch {
 
   private void locate() {
     for (; located < size; located++) {
-      if (kinds[located] == Records.POST || kinds[located] == Records.SUBSCRIBE) {
+      if (isPostOrRemove(located) || kinds[located] == Records.SUBSCRIBE) {
         Sphere.unitVector(latE7(located), lonE7(located), vectors, 3 * located);
       }
     }

@@ -2,6 +2,7 @@ package org.nearwatch.core.record;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a post's distinct words, and then its distinct phrases. A repeated word costs one probe of
@@ -23,6 +24,11 @@ final class TermFinder {
 
   /** The words at which the post lets no term begin. */
   private final BitSet barred = new BitSet();
+
+  // The post that was last split for {@link #mentions}. All of a slice's lie in one array.
+  private @Nullable Object splitIn;
+  private int splitFrom;
+  private int splitWords;
 
   /** The words at which a phrase may begin. */
   private int[] openers = {};
@@ -89,6 +95,26 @@ final class TermFinder {
         spans.accept(starts[word], starts[wholeEnds[wholes - 1]] - 1);
       }
     }
+  }
+
+  /** Whether a keyword begins at one of a post's words. A post is split once for many keywords. */
+  boolean mentions(byte[] data, int from, int to, byte[] keyword, int keyFrom, int keyTo) {
+    if (!batch.filling().equals(splitIn) || from != splitFrom) {
+      splitWords = split(data, from, to);
+      splitIn = batch.filling();
+      splitFrom = from;
+    }
+    long first = Terms.longHash(keyword, keyFrom, Terms.wordEnd(keyword, keyFrom, keyTo));
+    for (int word = 0; word < splitWords; word++) {
+      int end = starts[word] + keyTo - keyFrom;
+      if (hashes[word] == first
+          && !barred.get(word)
+          && (end == to || (end < to && Terms.isGap(data[end])))
+          && Arrays.equals(data, starts[word], end, keyword, keyFrom, keyTo)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the number of words, empty ones included. */

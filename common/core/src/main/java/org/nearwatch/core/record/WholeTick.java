@@ -13,7 +13,7 @@ import org.nearwatch.core.wire.WireWriter;
  * a span for a term. One that is nobody's phrase changes no result.
  *
  * <pre>
- *   the tick, and then as bytes, for each post:
+ *   the tick, and then as bytes, for each post and remove:
  *   each span: its length, its start - the previous start or that of the words; and then 0
  * </pre>
  */
@@ -35,7 +35,7 @@ public final class WholeTick {
     TermFinder finder = new TermFinder(new RecordBatch(phrases), phrases);
     tick.forEach(
         (_, data, at, _) -> {
-          if (Records.kind(data, at) == Records.POST) {
+          if (Records.isPostOrRemove(data, at)) {
             int[] previous = {Records.wordsFrom(data, at)};
             finder.findLongest(
                 data,
@@ -65,7 +65,7 @@ public final class WholeTick {
     tick.forEach(
         (_, data, at, size) -> {
           Records.check(data, at, size);
-          if (Records.kind(data, at) == Records.POST) {
+          if (Records.isPostOrRemove(data, at)) {
             checkSpans(spans, Records.wordsTo(data, at) - Records.wordsFrom(data, at));
           }
         });
@@ -80,6 +80,10 @@ public final class WholeTick {
         throw new MalformedException("a phrase lies outside its post's words");
       }
     }
+  }
+
+  private WireReader records() {
+    return new WireReader(tick.data(), tick.from(), tick.length());
   }
 
   private WireReader spans() {
@@ -100,12 +104,30 @@ public final class WholeTick {
     return new Slices(batch);
   }
 
-  /** Fills a batch again and again. A post with many terms {@link RecordBatch#resumes}. */
+  /** Which records a walk through the tick takes. */
+  private enum Pass {
+    ALL,
+    CHANGES,
+    REMOVES,
+    POSTS;
+
+    static Pass of(byte kind) {
+      return kind == Records.POST ? POSTS : kind == Records.REMOVE ? REMOVES : CHANGES;
+    }
+  }
+
+  /**
+   * Fills a batch again and again. A post with many terms {@link RecordBatch#resumes}. A tick with
+   * removes, widens or fills comes in the order in which an engine must apply it: the removes after
+   * all else but the posts, and the posts last.
+   */
   public final class Slices {
     private final RecordBatch batch;
-    private final WireReader records = new WireReader(tick.data(), tick.from(), tick.length());
-    private final WireReader rest = spans();
+    private Pass pass = Pass.ALL;
+    private WireReader records = records();
+    private WireReader rest = spans();
     private long position = tick.startPosition();
+    private boolean begun;
 
     /** Where the last span of the last post starts; -1 once that post has no more. */
     private int spanFrom = -1;
@@ -116,6 +138,13 @@ public final class WholeTick {
     private Slices(RecordBatch batch) {
       this.batch = batch;
       seen.defaultReturnValue(-1);
+      tick.forEach(
+          (_, data, at, _) -> {
+            byte kind = Records.kind(data, at);
+            if (kind == Records.REMOVE || kind == Records.WIDEN || kind == Records.FILL) {
+              pass = Pass.CHANGES;
+            }
+          });
     }
 
     /** Puts the next slice in the batch, and returns whether there was one. */
@@ -131,11 +160,24 @@ public final class WholeTick {
           addSpan();
         } else if (position < tick.endPosition()) {
           addRecord();
-        } else {
+        } else if (batch.size() > 0 || !beginNextPass()) {
           break;
         }
       }
+      batch.endSlice(tick.endPosition(), begun, spanFrom >= 0);
+      begun = true;
       return batch.size() > 0;
+    }
+
+    private boolean beginNextPass() {
+      if (pass == Pass.ALL || pass == Pass.POSTS) {
+        return false;
+      }
+      pass = pass == Pass.CHANGES ? Pass.REMOVES : Pass.POSTS;
+      records = records();
+      rest = spans();
+      position = tick.startPosition();
+      return true;
     }
 
     private void forgetSeen() {
@@ -146,8 +188,16 @@ public final class WholeTick {
     private void addRecord() {
       int length = records.varint();
       int at = records.skip(length);
-      batch.add(++position, tick.data(), at, length);
-      if (Records.kind(tick.data(), at) == Records.POST) {
+      boolean hasSpans = Records.isPostOrRemove(tick.data(), at);
+      position++;
+      if (pass != Pass.ALL && pass != Pass.of(Records.kind(tick.data(), at))) {
+        while (hasSpans && rest.varint() > 0) {
+          rest.varint();
+        }
+        return;
+      }
+      batch.add(position, tick.data(), at, length);
+      if (hasSpans) {
         spanFrom = Records.wordsFrom(tick.data(), at);
         forgetSeen();
       }

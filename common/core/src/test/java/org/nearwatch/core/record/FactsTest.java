@@ -44,7 +44,7 @@ class FactsTest {
       new Fill(
           3,
           90,
-          List.of(new Fill.Post(7, 1, 2, 255), new Fill.Post(8, 3, 4, 0)),
+          List.of(new Fill.Post(7, 1, 2, 254), new Fill.Post(8, 3, 4, 0)),
           List.of(new Fill.Entry(50, 60, new Reach(0.5, 8), new int[] {1, 0})));
   private static final Widen WIDEN =
       new Widen(3, List.of(new Widen.Entry(50, 1, 2, Double.POSITIVE_INFINITY, new int[] {9})));

@@ -83,6 +83,10 @@ final class GroupMeter {
   }
 
   private void countChange(byte[] data, int at) {
+    if (Records.kind(data, at) != Records.SUBSCRIBE
+        && Records.kind(data, at) != Records.UNSUBSCRIBE) {
+      return;
+    }
     int slots = Records.kind(data, at) == Records.SUBSCRIBE ? Records.k(data, at) : 0;
     if (Records.key(data, at, 0).lane() == 0) {
       homeSlots += slots;

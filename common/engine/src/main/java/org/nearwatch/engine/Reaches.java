@@ -1,0 +1,183 @@
+package org.nearwatch.engine;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongSet;
+
+/**
+ * The rules for a subscription with {@link Spares}. Its list has every live match within its
+ * <em>reach</em>, which is its last entry while it is full. A removal frees a place and leaves the
+ * reach alone. A widen moves the reach out, and until its fill only the old part is <em>sure</em>.
+ * The result is the k nearest of the sure part.
+ *
+ * <p>A tick's posts come last, and a post only pushes others down. So whatever moves up has done so
+ * before them, and each change can be dated as it is made, with no pass at the end of the tick.
+ */
+final class Reaches {
+  final Wants wants = new Wants();
+
+  /** The end of the tick that is being applied. */
+  long tickEnd;
+
+  /** Pairs of a post from a fill that has entered a result, and its shard. */
+  final LongArrayList borrowed = new LongArrayList(0);
+
+  private final Judge judge;
+
+  Reaches(Judge judge) {
+    this.judge = judge;
+  }
+
+  void forgetBorrowed() {
+    borrowed.clear();
+    borrowed.trim();
+  }
+
+  /** Makes a newcomer's subscribe its own widen, with nothing sure. */
+  void awaitExisting(byte[] page, int at) {
+    long position = Subscriptions.position(page, at);
+    Spares.setWiden(page, at, position, 0, 0);
+    Spares.setLostAt(page, at, position);
+    Subscriptions.set(page, at, Subscriptions.SHORT, true);
+    wants.note(page, at);
+  }
+
+  /** Inserts a match that lies within the reach, and returns false if the list has it already. */
+  boolean insert(byte[] page, int at, long key, long position, int shard) {
+    int nearer = Subscriptions.nearer(page, at, key, position);
+    if (!Subscriptions.insert(page, at, key, position)) {
+      return false;
+    }
+    Spares.setShard(page, at, nearer, shard);
+    int k = Spares.k(page, at);
+    if (nearer < k && Spares.isSure(page, at, key, position)) {
+      if (Spares.shown(page, at) == k) {
+        noteLeaver(page, at, k, k - 1);
+      }
+      show(page, at, nearer, shard == Match.NO_SHARD ? position : tickEnd | Spares.WAITED);
+      if (Subscriptions.has(page, at, Subscriptions.SHORT)) {
+        reviewShort(page, at);
+      }
+    }
+    return true;
+  }
+
+  /** Takes out a post, if the list has it. */
+  void remove(byte[] page, int at, long key, long position) {
+    int nearer = Subscriptions.nearer(page, at, key, position);
+    if (nearer < Subscriptions.filled(page, at)
+        && Subscriptions.post(page, at, nearer) == position) {
+      removeEntry(page, at, nearer);
+    }
+  }
+
+  /** Takes out whichever of these posts the list has. */
+  void removeAll(byte[] page, int at, LongSet posts) {
+    for (int nearer = Subscriptions.filled(page, at) - 1; nearer >= 0; nearer--) {
+      if (posts.contains(Subscriptions.post(page, at, nearer))) {
+        removeEntry(page, at, nearer);
+      }
+    }
+  }
+
+  private void removeEntry(byte[] page, int at, int nearer) {
+    judge.removals++;
+    if (nearer < Spares.shown(page, at)) {
+      hide(page, at, nearer);
+      if (!Subscriptions.has(page, at, Subscriptions.SHORT)) {
+        noteLoss(page, at);
+      }
+    }
+    Subscriptions.removeEntry(page, at, nearer);
+    settle(page, at, tickEnd);
+  }
+
+  /**
+   * Returns false if another widen is open. The new reach does not depend on the old one, even
+   * where that was wider: copies that were fed from a summary from the future then come to agree.
+   */
+  boolean widen(byte[] page, int at, long position, long key) {
+    if (Spares.widen(page, at) != 0) {
+      return false;
+    }
+    Spares.setWiden(
+        page,
+        at,
+        position,
+        Subscriptions.reachKey(page, at),
+        Subscriptions.reachPosition(page, at));
+    setReach(page, at, Math.min(key, Spares.cap(page, at)), Results.ANY_POSITION);
+    settle(page, at, tickEnd);
+    return true;
+  }
+
+  /** Ends the open widen, once the list has been offered every live match within this bound. */
+  void close(byte[] page, int at, long key, long position) {
+    long reach = Subscriptions.reachKey(page, at);
+    if (key < reach || (key == reach && position < Subscriptions.reachPosition(page, at))) {
+      setReach(page, at, key, position);
+    }
+    Spares.setWiden(page, at, 0, 0, 0);
+    settle(page, at, tickEnd | Spares.WAITED);
+  }
+
+  /** Drops the entries past a bound. If the list is still full, its reach stays its last entry. */
+  private void setReach(byte[] page, int at, long key, long position) {
+    int within = Subscriptions.nearer(page, at, key, position);
+    while (Spares.shown(page, at) > within) {
+      hide(page, at, Spares.shown(page, at) - 1);
+    }
+    Subscriptions.cut(page, at, within, key, position);
+  }
+
+  /** Moves sure spares up into the vacant places of the result. */
+  private void settle(byte[] page, int at, long stamp) {
+    int most = Math.min(Spares.k(page, at), Subscriptions.filled(page, at));
+    for (int next = Spares.shown(page, at); next < most; next++) {
+      long key = Subscriptions.keyOf(page, at, next);
+      if (!Spares.isSure(page, at, key, Subscriptions.post(page, at, next))) {
+        break;
+      }
+      show(page, at, next, stamp);
+    }
+    reviewShort(page, at);
+    wants.note(page, at);
+  }
+
+  private void reviewShort(byte[] page, int at) {
+    boolean isShort = Spares.lacksMatches(page, at);
+    if (isShort != Subscriptions.has(page, at, Subscriptions.SHORT)) {
+      noteLoss(page, at);
+      Subscriptions.set(page, at, Subscriptions.SHORT, isShort);
+      judge.noteChange(page, at, 0);
+    }
+  }
+
+  private void show(byte[] page, int at, int nearer, long stamp) {
+    Spares.show(page, at, nearer, stamp);
+    int shard = Spares.shard(page, at, nearer);
+    if (shard != Match.NO_SHARD) {
+      borrowed.add(Subscriptions.post(page, at, nearer));
+      borrowed.add(shard);
+    }
+    judge.noteChange(page, at, 0);
+  }
+
+  private void hide(byte[] page, int at, int nearer) {
+    noteLeaver(page, at, nearer, nearer);
+    Spares.hide(page, at, nearer);
+    judge.noteChange(page, at, 0);
+  }
+
+  private void noteLeaver(byte[] page, int at, int entry, int stamp) {
+    if (judge.trail != null) {
+      judge.trail.leaves(page, at, entry, Spares.stamp(page, at, stamp), tickEnd);
+    }
+  }
+
+  private void noteLoss(byte[] page, int at) {
+    if (judge.trail != null) {
+      judge.trail.loses(page, at, tickEnd);
+    }
+    Spares.setLostAt(page, at, tickEnd);
+  }
+}

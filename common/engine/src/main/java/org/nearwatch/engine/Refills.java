@@ -1,0 +1,71 @@
+package org.nearwatch.engine;
+
+import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.Fill;
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Widen;
+
+/**
+ * Takes widens and fills to their subscriptions. One that has ended, or has no spares, is passed.
+ */
+record Refills(Store store, Judge judge, Summaries summaries) {
+  void apply(RecordBatch batch, int i) {
+    if (batch.kind(i) == Records.WIDEN) {
+      widen(batch.position(i), Widen.read(batch.array(i), batch.offset(i), batch.length(i)));
+    } else {
+      fill(batch.position(i), Fill.read(batch.array(i), batch.offset(i), batch.length(i)));
+    }
+  }
+
+  private void widen(long position, Widen widen) {
+    for (Widen.Entry entry : widen.entries()) {
+      int record = findSpared(entry.subscription());
+      if (record == Blocks.NONE) {
+        // Routers have given its terms boxes all the same.
+        for (int term : entry.terms()) {
+          summaries.noteDeparture(store.index, term);
+        }
+        continue;
+      }
+      byte[] page = store.subscriptions.arena.page(record);
+      int at = Arena.at(record);
+      if (judge.reaches.widen(page, at, position, Results.boundKey(entry.rank()))) {
+        store.resizeBalls(record);
+      }
+      summaries.noteWidened(store.index, page, at);
+    }
+  }
+
+  private void fill(long position, Fill fill) {
+    double[] vectors = new double[3 * fill.posts().size()];
+    for (int i = 0; i < fill.posts().size(); i++) {
+      Sphere.unitVector(fill.posts().get(i).latE7(), fill.posts().get(i).lonE7(), vectors, 3 * i);
+    }
+    for (Fill.Entry entry : fill.entries()) {
+      int record = findSpared(entry.subscription());
+      byte[] page = store.subscriptions.arena.page(record);
+      int at = Arena.at(record);
+      if (record == Blocks.NONE || entry.widen() == 0 || Spares.widen(page, at) != entry.widen()) {
+        continue;
+      }
+      for (int index : entry.posts()) {
+        Fill.Post post = fill.posts().get(index);
+        if (!post.isStruck() && post.position() < position) {
+          judge.offerFilled(page, at, post, vectors, index);
+        }
+      }
+      long key = Results.boundKey(entry.bound().rank());
+      long past = Math.min(entry.bound().position() + 1, Results.ANY_POSITION);
+      judge.reaches.close(page, at, key, key == Results.EVERYWHERE ? Results.ANY_POSITION : past);
+    }
+  }
+
+  private int findSpared(long subscription) {
+    int record = store.subscriptions.find(subscription);
+    byte[] page = store.subscriptions.arena.page(record);
+    return record != Blocks.NONE && Subscriptions.has(page, Arena.at(record), Subscriptions.SPARED)
+        ? record
+        : Blocks.NONE;
+  }
+}
