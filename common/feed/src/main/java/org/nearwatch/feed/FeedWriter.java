@@ -1,6 +1,7 @@
 package org.nearwatch.feed;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.WireReader;
@@ -72,7 +74,9 @@ public final class FeedWriter {
   private final Pauses pauses;
   private final FeedEnd feedEnd = new FeedEnd();
   private final Doubts doubts = new Doubts();
+  private final Map<Link, History> told = new HashMap<>();
   private final long ownKeyCheck;
+  private Consumer<History> historyListener = _ -> {};
   private List<LongConsumer> barriers = new ArrayList<>();
   private @Nullable Link leader;
   private long leaderTerm;
@@ -196,6 +200,11 @@ public final class FeedWriter {
 
   private boolean mayBeAbandoned(Request request) {
     return !request.isBarrier() && pauses.mayHaveHeld(request.batch.begunMillis, loop.nowMillis());
+  }
+
+  /** The listener hears the history up to each answer's end, before that answer's callback. */
+  public void onHistory(Consumer<History> listener) {
+    historyListener = listener;
   }
 
   public FeedEnd feedEnd() {
@@ -337,11 +346,11 @@ public final class FeedWriter {
     while (in.hasMore() && link.isOpen()) {
       long id = in.varlong();
       int length = in.varint();
-      done(id, end, new WireReader(in.array(), in.skip(length), length));
+      done(link, id, end, new WireReader(in.array(), in.skip(length), length));
     }
   }
 
-  private void done(long id, long end, WireReader in) {
+  private void done(Link link, long id, long end, WireReader in) {
     Request request = sent.containsKey(id) ? sent.get(id) : unsent.get(id);
     if (request == null) {
       return;
@@ -356,6 +365,10 @@ public final class FeedWriter {
     if (doubts.isContradicted(request.seen, end, outcomes)) {
       fail(batch, Status.UNKNOWN);
       return;
+    }
+    History history = told.get(link);
+    if (history != null && end >= position) {
+      historyListener.accept(new History(history.runs(), history.gaps(), end));
     }
     position = Math.max(position, end);
     feedEnd.reached(end);
@@ -422,6 +435,7 @@ public final class FeedWriter {
           }
         }
         case NOT_LEADING -> lost(link);
+        case HISTORY -> told.put(link, new History(Runs.read(in), in.list(Losses.Gap::read), 0));
         case DONE -> hearAnswers(link, in);
         case BUSY -> {
           Request request = take(in.varlong());
@@ -446,6 +460,7 @@ public final class FeedWriter {
 
     @Override
     public void lost(Link link) {
+      told.remove(link);
       if (link.equals(leader)) {
         follow(null, 0);
       }

@@ -16,6 +16,7 @@ import org.nearwatch.core.wire.Format;
  *   BUSY           id
  *   DISK_FULL      id, the cause in words
  *   ALIVE          four times a second: the id of the link's last request, or -1
+ *   HISTORY        before a DONE, if the link has not had them: the {@link Runs}, the plan's gaps
  * </pre>
  *
  * <p>A request with no writes is a barrier. Anchor and lane follow a subscribe that is in the feed.
@@ -38,7 +39,8 @@ public final class WriteProtocol {
     DONE,
     BUSY,
     DISK_FULL,
-    ALIVE
+    ALIVE,
+    HISTORY
   }
 
   public enum Verdict {

@@ -2,9 +2,11 @@ package org.nearwatch.log;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.MalformedException;
@@ -22,6 +25,8 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.ClusterKey;
 import org.nearwatch.feed.Fingerprint;
+import org.nearwatch.feed.History;
+import org.nearwatch.feed.Runs;
 import org.nearwatch.feed.StallDetector;
 import org.nearwatch.feed.WriteProtocol;
 import org.nearwatch.feed.WriteProtocol.Reply;
@@ -90,11 +95,19 @@ final class EntryBatcher {
   /** The id of the last request that came over each link. */
   private final Map<Link, Long> writers = new LinkedHashMap<>();
 
+  /** The writers that have had the runs and gaps of {@link #history}. */
+  private final Set<Link> told = new HashSet<>();
+
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
   private final ArrayDeque<Proposal> proposed = new ArrayDeque<>();
   private Loop.@Nullable Timer timer;
   private Pace pace;
+  private History history = History.UNKNOWN;
   private long term;
+
+  /** The id of this leader's {@link Runs run}: that of its first entry, so it is random. */
+  private long run;
+
   private long nextId;
   private long waitingBytes;
   private long proposedBytes;
@@ -129,11 +142,13 @@ final class EntryBatcher {
   void restart() {
     waiting.clear();
     proposed.clear();
+    told.clear();
     waitingBytes = 0;
     proposedBytes = 0;
     if (term != consensus.leadingTerm()) {
       pace = new Pace(loop.nowMillis());
       shortfall.clear();
+      run = nextId;
     }
     term = consensus.leadingTerm();
     writers.keySet().forEach(this::announce);
@@ -150,7 +165,8 @@ final class EntryBatcher {
     return null;
   }
 
-  void applied(long entryId, long endPosition) {
+  void applied(long entryId, History after) {
+    long endPosition = after.end();
     Proposal oldest = proposed.peekFirst();
     if (oldest == null || oldest.id() != entryId) {
       if (proposed.stream().anyMatch(later -> later.id() == entryId)) {
@@ -177,9 +193,24 @@ final class EntryBatcher {
           .varint(request.id())
           .bytes(verdicts.array(), 0, verdicts.size());
     }
+    tellHistory(answers.keySet(), after);
     answers.forEach(Link::send);
     if (wasBlocked) {
       arm();
+    }
+  }
+
+  private void tellHistory(Set<Link> links, History latest) {
+    if (!latest.runs().equals(history.runs()) || !latest.gaps().equals(history.gaps())) {
+      history = latest;
+      told.clear();
+    }
+    for (Link link : links) {
+      if (writers.containsKey(link) && told.add(link)) {
+        WireWriter message = new WireWriter().u8(Reply.HISTORY.ordinal());
+        history.runs().write(message);
+        link.send(message.list(history.gaps(), Losses.Gap::write));
+      }
     }
   }
 
@@ -251,6 +282,7 @@ final class EntryBatcher {
     }
     waitingBytes -= bytes;
     WireWriter entry = Entry.begin(nextId, loop.wallMillis(), rules, bytes);
+    entry.u8(Entry.Item.RUN.ordinal()).i64(run);
     if (needsSealKey.getAsBoolean()) {
       byte[] key = new byte[ClusterKey.SECRET_BYTES];
       loop.random().nextBytes(key);
@@ -348,6 +380,7 @@ final class EntryBatcher {
     @Override
     public void onClosed(Link link) {
       writers.remove(link);
+      told.remove(link);
     }
   }
 }

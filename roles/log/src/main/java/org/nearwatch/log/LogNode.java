@@ -19,6 +19,7 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.ClusterKey;
+import org.nearwatch.feed.History;
 
 /**
  * One of the nodes that keep the feed. Writes come in through the {@link EntryBatcher}, the
@@ -251,13 +252,14 @@ public final class LogNode implements Node {
       FeedState state = ledger.state();
       Tick end = state.heartbeat();
       Plan plan = state.plan();
+      History history = state.history();
       byte[] sealKey = state.sealKey();
       return () -> {
         if (announcements.isEmpty()) {
           readers.publish(end);
         }
         announcements.forEach(Runnable::run);
-        gatherer.applied(entryId, end.endPosition());
+        gatherer.applied(entryId, history);
         appliedAtMillis = env.loop().nowMillis();
         // A plan from before a leap that has been applied would contradict its followers.
         boolean leapt = plan.losses().leaptTo() < state.plan().losses().leaptTo();
