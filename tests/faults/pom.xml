@@ -10,6 +10,11 @@
   <artifactId>nearwatch-faults</artifactId>
   <description>Checks the promises from outside, on real processes, through faults.</description>
 
+  <properties>
+    <test.heap>1g</test.heap>
+    <faults.package>${project.basedir}/../../target/nearwatch-${project.version}.tar.gz</faults.package>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
@@ -51,14 +56,22 @@
           </execution>
         </executions>
       </plugin>
-      <!-- The *IT tests run the package that cli, the module before this one, has built. -->
+      <!-- The *IT tests run what the module package has built. Failsafe runs them in mvn verify, and Surefire in bin/test. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <faults.package>${faults.package}</faults.package>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>-Xmx1g</argLine>
+          <argLine>-Xmx${test.heap}</argLine>
           <systemPropertyVariables>
-            <faults.package>${project.basedir}/../../target/nearwatch-${project.version}.tar.gz</faults.package>
+            <faults.package>${faults.package}</faults.package>
           </systemPropertyVariables>
         </configuration>
         <executions>

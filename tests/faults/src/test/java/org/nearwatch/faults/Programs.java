@@ -77,7 +77,7 @@ final class Programs {
 
   private static Path unpack() {
     try {
-      Path folder = freshFolder("my programs");
+      Path folder = freshFolder("my programs " + Cluster.PORT);
       run("tar", "-xzf", System.getProperty("faults.package"), "-C", folder);
       try (Stream<Path> listing = Files.list(folder)) {
         List<Path> tops = listing.toList();
