@@ -62,6 +62,13 @@ class StoreCluster {
       crashPastTheLogsCheckpoints(cluster);
       cluster.nodes.forEach(node -> tar.add(node.name));
     }
+    for (String matcher : List.of("matcher-1", "matcher-2")) {
+      // Nobody reads this file, whose random bytes would be most of the archive.
+      Path ballast = dir.resolve(matcher).resolve("files/ballast");
+      if (Files.exists(ballast)) {
+        Files.write(ballast, new byte[(int) Files.size(ballast)]);
+      }
+    }
     ledger.save(dir.resolve(StoredClusterIT.LEDGER));
     run(tar.toArray());
   }

@@ -32,7 +32,7 @@ class StoredClusterIT {
   private static final int TAIL = 500;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "8cd0e2e"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
   void itOpensWholeAndGoesOnAndLaterVersionsOfItAreRefusedByName(String release) throws Exception {
     Path dir = Programs.freshFolder("stored-" + release);
     run("tar", "-xzf", "src/test/fixtures/cluster-" + release + ".tar.gz", "-C", dir);
@@ -61,8 +61,9 @@ class StoredClusterIT {
     }
   }
 
+  /** Release 0.1.0 made no backups. */
   @ParameterizedTest
-  @ValueSource(strings = "8cd0e2e")
+  @ValueSource(strings = {"0.2.0", "0.3.0"})
   void itsBackupIsRestoredWholeAndGoesOn(String release) throws Exception {
     Path dir = Programs.freshFolder("stored-backup-" + release);
     run("tar", "-xzf", "src/test/fixtures/backup-" + release + ".tar.gz", "-C", dir);
