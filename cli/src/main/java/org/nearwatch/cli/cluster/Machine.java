@@ -66,6 +66,7 @@ final class Machine {
     if (share.isEmpty()) {
       throw new IllegalArgumentException(description + " has no node on the host " + host);
     }
+    share.forEach(node -> OwnAddress.HERE.check(node, cluster.nodes()));
     check(share, keys);
     start(dir, description, cluster, share, keys);
     return share.stream().map(NodeSpec::name).toList();

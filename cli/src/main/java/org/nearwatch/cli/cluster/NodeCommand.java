@@ -84,6 +84,7 @@ public final class NodeCommand implements Callable<Integer> {
                     new IllegalArgumentException(
                         "the cluster has no node \"%s\"; give --role and --address to join"
                             .formatted(name)));
+    OwnAddress.HERE.check(self, cluster.nodes());
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> stop(cause));
     new Wiring(cluster, self, dir, keys(keysDir, self), file.allowedOrigins(), without)
         .start(NodeCommand::stop, null);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -56,7 +57,7 @@ record Wiring(
       Runtime.getRuntime().addShutdownHook(new Thread(front::close));
     }
     // Last, so that the cluster never counts as healthy with a gateway that does not listen yet.
-    runtime.start(env -> announce(node, env, claim, logs, certifiedUntil));
+    runtime.start(env -> announce(node, runtime, env, claim, logs, certifiedUntil));
     LoggerFactory.getLogger(Wiring.class).info("{} listens on {}", self.name(), self.address());
   }
 
@@ -98,11 +99,19 @@ record Wiring(
   }
 
   private Node announce(
-      Node node, Env env, NameClaim claim, LogAddresses logs, @Nullable Instant certifiedUntil) {
+      Node node,
+      NodeRuntime runtime,
+      Env env,
+      NameClaim claim,
+      LogAddresses logs,
+      @Nullable Instant certifiedUntil) {
     Node measured = new ProcessFigures(node, env.loop(), dir);
+    String version =
+        Objects.requireNonNullElse(Wiring.class.getPackage().getImplementationVersion(), "");
     claim.announce(
         status -> {
           measured.report(status);
+          status.version(version).unanswered(runtime.unanswered());
           if (certifiedUntil != null) {
             status.figure("certificate_end_seconds", (double) certifiedUntil.getEpochSecond());
           }

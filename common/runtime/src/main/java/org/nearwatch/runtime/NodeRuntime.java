@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 
 /** The loop, network and disk of one node. */
@@ -57,6 +59,11 @@ public final class NodeRuntime implements AutoCloseable {
       membership.answerAs(self.name());
     }
     listen(new InetSocketAddress(self.address().host(), self.address().port()));
+  }
+
+  /** The addresses that the logic has been calling in vain for some seconds. Ask on its loop. */
+  public List<Address> unanswered() {
+    return network.unanswered();
   }
 
   @Override

@@ -151,6 +151,15 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     return answeredBy;
   }
 
+  /** Whether the other end has answered the greeting, even if the link has closed since. */
+  boolean wasAccepted() {
+    return open;
+  }
+
+  int silentPulses() {
+    return silentPulses;
+  }
+
   boolean isClosed() {
     return closed;
   }

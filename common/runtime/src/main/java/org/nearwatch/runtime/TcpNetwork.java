@@ -45,6 +45,7 @@ final class TcpNetwork implements Network {
   private final Map<Format, Function<Link, LinkHandler>> services = new HashMap<>();
   private final Membership membership;
   private final Warnings warnings;
+  private final Calls calls = new Calls();
   private final Set<TcpLink> links = new HashSet<>();
   private final Map<Address, List<TcpLink>> unresolved = new HashMap<>();
 
@@ -53,7 +54,16 @@ final class TcpNetwork implements Network {
     this.loop = loop;
     this.security = security;
     warnings = new Warnings(loop);
-    loop.every(TcpLink.PULSE_MILLIS, () -> List.copyOf(links).forEach(TcpLink::pulse));
+    loop.every(TcpLink.PULSE_MILLIS, this::pulse);
+  }
+
+  private void pulse() {
+    calls.pulse();
+    List.copyOf(links).forEach(TcpLink::pulse);
+  }
+
+  List<Address> unanswered() {
+    return calls.unanswered();
   }
 
   void listen(InetSocketAddress address) throws IOException {
@@ -85,6 +95,7 @@ final class TcpNetwork implements Network {
   @Override
   public Link connect(Address address, Format service, LinkHandler handler) {
     TcpLink link = TcpLink.dialled(loop, warnings, membership, address, service, handler);
+    calls.add(address, link);
     List<TcpLink> waiting = unresolved.computeIfAbsent(address, this::lookUp);
     waiting.removeIf(TcpLink::isClosed);
     waiting.add(link);

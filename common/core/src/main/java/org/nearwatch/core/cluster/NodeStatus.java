@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
  * What a node says of itself.
  *
+ * @param version the release that it runs; empty if that is not known
  * @param ready it is caught up and can do its job
  * @param leader it leads the log, or is the acting planner
  * @param position how far it has followed the feed
@@ -27,11 +29,13 @@ import org.nearwatch.core.wire.WireWriter;
  *     lacks them too
  * @param remnants what a matcher has of groups that it cannot bring back whole
  * @param shards the copies that a store node has, or is to have
+ * @param unanswered the addresses that it has been calling in vain for some seconds
  * @param troubles what it knows to be wrong with itself; any makes the cluster unhealthy
  * @param figures numbers for operators; the names of running totals end in {@code _total}
  */
 public record NodeStatus(
     NodeSpec node,
+    String version,
     boolean ready,
     boolean leader,
     long position,
@@ -45,6 +49,7 @@ public record NodeStatus(
     List<Long> missingBodies,
     List<Remnant> remnants,
     List<ShardState> shards,
+    List<Address> unanswered,
     List<Trouble> troubles,
     Figures figures) {
   private static final int KIB = 1024;
@@ -73,7 +78,7 @@ public record NodeStatus(
 
   void writeWithoutFigures(WireWriter out) {
     node.write(out);
-    out.bool(ready).bool(leader).varint(position).varint(durablePosition);
+    out.string(version).bool(ready).bool(leader).varint(position).varint(durablePosition);
     // The live groups are most of what the log's leader sends in a roster.
     out.varint(liveGroups.length);
     for (int i = 0; i < liveGroups.length; i++) {
@@ -86,11 +91,13 @@ public record NodeStatus(
     out.list(missingBodies, (body, _) -> out.varint(body));
     out.list(remnants, Remnant::write)
         .list(shards, ShardState::write)
+        .list(unanswered, Address::write)
         .list(troubles, Trouble::write);
   }
 
   static Builder readWithoutFigures(WireReader in) {
-    Builder status = new Builder(NodeSpec.read(in)).ready(in.bool()).leader(in.bool());
+    Builder status = new Builder(NodeSpec.read(in)).version(in.string());
+    status.ready(in.bool()).leader(in.bool());
     status.position(in.varlong()).durablePosition(in.varlong());
     int[] groups = new int[in.count(3)];
     int[] bytes = new int[groups.length];
@@ -106,7 +113,7 @@ public record NodeStatus(
     status.liveGroups(groups, bytes, diskBytes).comingGroups(coming, positions);
     status.damagedGroups(in.ints());
     status.missingBodies(in.list(WireReader::varlong)).remnants(in.list(Remnant::read));
-    status.shards(in.list(ShardState::read));
+    status.shards(in.list(ShardState::read)).unanswered(in.list(Address::read));
     status.troubles.addAll(in.list(Trouble::read));
     return status;
   }
@@ -118,6 +125,7 @@ public record NodeStatus(
   NodeStatus with(Figures others) {
     return new NodeStatus(
         node,
+        version,
         ready,
         leader,
         position,
@@ -131,6 +139,7 @@ public record NodeStatus(
         missingBodies,
         remnants,
         shards,
+        unanswered,
         troubles,
         others);
   }
@@ -140,6 +149,8 @@ public record NodeStatus(
     private final NodeSpec node;
     private final SortedMap<String, Double> figures = new TreeMap<>();
     private final List<Trouble> troubles = new ArrayList<>();
+    private String version = "";
+    private List<Address> unanswered = List.of();
     private boolean ready;
     private boolean leader;
     private long position;
@@ -156,6 +167,16 @@ public record NodeStatus(
 
     public Builder(NodeSpec node) {
       this.node = node;
+    }
+
+    public Builder version(String value) {
+      version = value;
+      return this;
+    }
+
+    public Builder unanswered(List<Address> value) {
+      unanswered = value;
+      return this;
     }
 
     public Builder ready(boolean value) {
@@ -238,6 +259,7 @@ public record NodeStatus(
       Figures fixed = figures.isEmpty() ? Figures.NONE : Figures.of(figures);
       return new NodeStatus(
           node,
+          version,
           ready,
           leader,
           position,
@@ -251,6 +273,7 @@ public record NodeStatus(
           missingBodies,
           remnants,
           shards,
+          unanswered,
           List.copyOf(troubles),
           fixed);
     }

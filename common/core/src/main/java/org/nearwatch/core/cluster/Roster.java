@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -55,6 +56,24 @@ public record Roster(SortedMap<String, Sighting> sightings) {
   public boolean isUp(String name) {
     Sighting sighting = get(name);
     return sighting != null && sighting.up();
+  }
+
+  /** For each node that is up but that others cannot reach, the names of those others. */
+  public SortedMap<String, List<String>> unreached() {
+    List<NodeStatus> up =
+        sightings.values().stream().filter(Sighting::up).map(Sighting::status).toList();
+    Map<Address, String> names = new HashMap<>();
+    up.forEach(status -> names.put(status.node().address(), status.node().name()));
+    SortedMap<String, List<String>> callers = new TreeMap<>();
+    for (NodeStatus caller : up) {
+      for (Address address : caller.unanswered()) {
+        String name = names.get(address);
+        if (name != null) {
+          callers.computeIfAbsent(name, _ -> new ArrayList<>()).add(caller.node().name());
+        }
+      }
+    }
+    return callers;
   }
 
   /** Each distinct list of figures' names is written once, where it is first needed. */

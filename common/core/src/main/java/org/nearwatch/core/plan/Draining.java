@@ -96,6 +96,7 @@ public final class Draining {
         && sighting != null
         && sighting.up()
         && sighting.status().ready()
+        && !roster.unreached().containsKey(other.name())
         && sighting.status().troubles().stream()
             .allMatch(trouble -> trouble.harm() == Trouble.Harm.NO_SUBSCRIBES);
   }

@@ -6,6 +6,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
@@ -28,6 +30,8 @@ public final class Health {
 
   private final Plan plan;
   private final Roster roster;
+  private final Map<String, List<String>> unreached;
+  private final List<String> gatewayNames;
   private final List<Trouble> found = new ArrayList<>();
 
   /** The feed reaches no matcher, which explains why every node and copy is behind. */
@@ -36,6 +40,8 @@ public final class Health {
   private Health(Plan plan, Roster roster) {
     this.plan = plan;
     this.roster = roster;
+    unreached = roster.unreached();
+    gatewayNames = plan.withRole(Role.GATEWAY).stream().map(Member::name).toList();
   }
 
   /**
@@ -54,6 +60,7 @@ public final class Health {
     Health health = new Health(plan, roster);
     health.ownTroubles();
     health.log();
+    health.outOfReach();
     if (!plan.lanes().isEmpty()) {
       health.downNodes();
       Hosts.withMostLogNodes(plan).ifPresent(health::logsTogether);
@@ -102,6 +109,33 @@ public final class Health {
     }
   }
 
+  private void outOfReach() {
+    Map<List<String>, List<String>> byCallers = new LinkedHashMap<>();
+    for (NodeStatus status : upNodes()) {
+      NodeSpec node = status.node();
+      List<String> callers = unreached.get(node.name());
+      if (callers != null) {
+        byCallers
+            .computeIfAbsent(callers, _ -> new ArrayList<>())
+            .add(node.name() + " at " + node.address());
+      }
+    }
+    byCallers.forEach(
+        (callers, nodes) ->
+            add(
+                Harm.AT_RISK,
+                ("%s up, but out of reach of %s: check that each address means the same on every"
+                        + " machine, and that no firewall closes it")
+                    .formatted(are(nodes), listed(callers))));
+  }
+
+  /** The gateways that can reach none of these matchers. */
+  private List<String> gatewaysCutOffFrom(List<String> matchers) {
+    List<String> gateways = new ArrayList<>(gatewayNames);
+    matchers.forEach(matcher -> gateways.retainAll(unreached.getOrDefault(matcher, List.of())));
+    return gateways;
+  }
+
   private void logsTogether(String host) {
     add(
         Harm.AT_RISK,
@@ -144,18 +178,23 @@ public final class Health {
   private void groups(Redundancy copies, Set<Integer> lost) {
     int unheld = 0;
     int unloaded = 0;
+    int cutOff = 0;
+    Set<String> cutGateways = new TreeSet<>();
     int lacking = 0;
     int onTooFewHosts = 0;
     for (Group group : plan.groups().values()) {
       if (lost.contains(group.id())) {
         continue;
       }
-      int live = copies.liveHolders(group).size();
+      List<String> live = copies.liveHolders(group);
       if (group.matchers().stream().noneMatch(roster::isUp)) {
         unheld++;
-      } else if (live == 0) {
+      } else if (live.isEmpty()) {
         unloaded++;
-      } else if (live < plan.copies()) {
+      } else if (!gatewaysCutOffFrom(live).isEmpty()) {
+        cutOff++;
+        cutGateways.addAll(gatewaysCutOffFrom(live));
+      } else if (live.size() < plan.copies()) {
         lacking++;
       } else if (copies.isOnTooFewHosts(group)) {
         onTooFewHosts++;
@@ -169,6 +208,12 @@ public final class Health {
     }
     if (unloaded > 0 && !feedStopped) {
       add(Harm.NO_READS, share(unloaded) + unreadable + "a copy has caught up");
+    }
+    if (cutOff > 0) {
+      add(
+          Harm.NO_READS,
+          "%s have no live copy within reach of %s: their subscriptions cannot be read there"
+              .formatted(share(cutOff), listed(List.copyOf(cutGateways))));
     }
     if (lacking > 0 && !feedStopped) {
       add(

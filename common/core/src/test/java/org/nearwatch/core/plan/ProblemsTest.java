@@ -55,6 +55,48 @@ class ProblemsTest {
   }
 
   @Test
+  void aNodeThatIsUpButOutOfReachIsNamedWithItsCallers() {
+    callInVain("gateway-b", "b1");
+    callInVain("a1", "router-a");
+
+    assertThat(scene.problems(true))
+        .satisfiesExactly(
+            line -> assertThat(line).startsWith("b1 at b1:1 is up, but out of reach of gateway-b:"),
+            line ->
+                assertThat(line)
+                    .startsWith("router-a at router-a:1 is up, but out of reach of a1:"));
+  }
+
+  @Test
+  void aGroupIsNotCalledReadableThroughAGatewayThatReachesNoCopy() {
+    callInVain("gateway-a", "a1");
+    callInVain("gateway-b", "b1");
+    assertThat(scene.problems(true)).hasSize(2).allMatch(line -> line.contains("out of reach"));
+
+    scene.stop("a1");
+
+    assertThat(scene.problems(true))
+        .startsWith(
+            "1 of 2 groups have no live copy within reach of gateway-b: their subscriptions cannot"
+                + " be read there")
+        .noneMatch(line -> line.contains("they can be read") || line.startsWith("a1 at"));
+  }
+
+  @Test
+  void aNodeOutOfReachCannotStandInForOneThatIsDrained() {
+    scene.drain("router-a");
+    assertThat(scene.obstacles("router-a")).isEmpty();
+
+    callInVain("b1", "router-b");
+
+    assertThat(scene.obstacles("router-a")).singleElement().asString().startsWith("another router");
+  }
+
+  private void callInVain(String caller, String callee) {
+    scene.hear(caller, status -> status.unanswered(List.of(new Address(callee, 1))));
+  }
+
+  @Test
   void aHandOverOfTheLeadIsNoProblem() {
     scene.hear("log-a", status -> status.leader(false));
     assertThat(scene.problems(true)).isEmpty();
