@@ -61,8 +61,8 @@ final class Bars {
     return hasDecimals ? (byte) (letter - CASE_BIT) : letter;
   }
 
-  /** Puts the letters back, and adds the field if any word is barred and it fits. */
-  static void resolveDoubts(Buffer out, int typedLength, int mostBytes) {
+  /** Puts the letters back, and adds the field if any word is barred. */
+  static void resolveDoubts(Buffer out, int typedLength) {
     byte[] words = out.bytes;
     var barred = new BitSet();
     for (int at = 0, word = 0; at < out.length; at++) {
@@ -86,7 +86,7 @@ final class Bars {
       barred.stream()
           .forEach(word -> steps.add("" + (word - Math.max(0, barred.previousSetBit(word - 1)))));
       byte[] field = steps.toString().getBytes(US_ASCII);
-      out.add(field, 0, out.length + field.length <= mostBytes ? field.length : 0);
+      out.add(field, 0, field.length);
     }
   }
 

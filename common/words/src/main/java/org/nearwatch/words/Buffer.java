@@ -20,6 +20,12 @@ final class Buffer {
     length += to - from;
   }
 
+  void startField() {
+    if (length > 0) {
+      add('\n');
+    }
+  }
+
   void reserve(int more) {
     if (bytes.length < length + more) {
       bytes = Arrays.copyOf(bytes, 2 * (length + more));

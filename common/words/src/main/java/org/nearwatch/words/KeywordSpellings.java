@@ -3,96 +3,123 @@ package org.nearwatch.words;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The spellings in which a keyword is stored: its {@link PlainSpelling}, with each hyphen open and
- * closed up, and with a letter between two numbers on and off the second.
+ * Collects the spellings in which a subscription's keywords are stored: each one's {@link
+ * PlainSpelling}, with each joint open and closed up, each letter between two numbers on and off
+ * the second, and each number with either decimal mark. A keyword gets all of them or is refused.
+ * Reusable, and confined to one thread.
  */
 public final class KeywordSpellings {
-  /** Enough for three hyphens and a size. A record has room for so many. */
+  /** A record has room for so many of each keyword. */
   static final int MOST = 16;
 
-  private static final Pattern LETTER_BETWEEN_NUMBERS = Pattern.compile("(?<=\\d [a-z]) ?(?=\\d)");
+  /**
+   * An "x" seldom needs this, since a post has a reading with each apart from its numbers. But a
+   * keyword that begins with "x4" is not found there.
+   */
+  private static final Pattern LETTER_BETWEEN_NUMBERS =
+      Pattern.compile("(?<=\\d [a-wyz]|^x\\d.{0,256}\\d x) ?(?=\\d)");
 
-  private KeywordSpellings() {}
+  private static final Pattern NUMBER_WITH_MARK =
+      Pattern.compile("(?<![^ ])\\d++(?:[.,]\\d++)++(?![^ ])");
 
-  /** The spellings of all keywords as fields, or null if they are the words as typed. */
-  public static byte @Nullable [] of(Words keywords) {
-    int length = keywords.length();
-    if (PlainSpelling.nextTelltale(keywords.buffer(), 0, length) == length
-        && keywords.joints() == 0) {
-      return null;
-    }
-    List<String> all = new ArrayList<>();
-    for (Reading keyword : keywords.reading().fields()) {
-      all.addAll(ofOne(keyword));
-    }
-    String stored = String.join("\n", all);
-    return stored.equals(keywords.toString()) ? null : stored.getBytes(UTF_8);
+  private final Words words = new Words();
+  private final List<String> spellings = new ArrayList<>();
+  private final Buffer out = new Buffer();
+
+  /** Forgets all keywords. */
+  public void clear() {
+    out.length = 0;
   }
 
-  private static List<String> ofOne(Reading typed) {
-    String plain = closedUp(typed, _ -> false);
-    List<String> spellings = new ArrayList<>(List.of(plain));
-    add(spellings, closedUp(typed, _ -> true));
-    // A post's stretch may be too short for it, so it must also be found in the words as typed.
-    if (plain.chars().filter(c -> c == ' ').count() > Stretches.LEAST_WORDS) {
-      add(spellings, new String(typed.words, 0, typed.length, UTF_8));
+  /** Adds a keyword and returns null, or returns the rule that it breaks, to follow "must be". */
+  public @Nullable String add(String keyword) {
+    words.clear();
+    words.addField(keyword);
+    List<Reading> readings = words.readingsOfKeyword();
+    if (readings.isEmpty()) {
+      return "at least one word";
     }
-    // Only ligatures make a keyword so long, and then all its spellings would not fit a record.
-    if (Stretches.leastTyped(typed.words, 0, typed.length) > Stretches.REACH) {
-      return spellings;
+    String syntax = SearchSyntax.ruleBrokenBy(keyword);
+    if (syntax != null) {
+      return syntax;
     }
-    addMixes(typed.partedAt(typed.where(at -> Sizes.isPartedAt(typed, at))), spellings);
-    addMixes(typed, spellings);
-    for (int i = 0; i < spellings.size(); i++) {
+    spellings.clear();
+    for (Reading reading : readings) {
+      if (Stretches.leastTyped(reading.words, 0, reading.length) > Stretches.REACH) {
+        return "at most " + Stretches.REACH + " characters once ligatures are spelled out";
+      }
+      addSpellings(reading);
+    }
+    if (spellings.size() > MOST) {
+      return "a phrase of at most "
+          + MOST
+          + " spellings, where each hyphen, decimal mark or model such as s 21 doubles them (use"
+          + " fewer words, or spaces for hyphens)";
+    }
+    for (String spelling : spellings) {
+      byte[] bytes = spelling.getBytes(UTF_8);
+      out.startField();
+      out.add(bytes, 0, bytes.length);
+    }
+    return null;
+  }
+
+  /** The spellings of all keywords, as fields. */
+  public byte[] toBytes() {
+    return out.toBytes();
+  }
+
+  private void addSpellings(Reading typed) {
+    if (typed.isPlain()) {
+      keep(new String(typed.words, 0, typed.length, UTF_8));
+      return;
+    }
+    addMixes(typed);
+    addMixes(typed.partedAt(typed.where(at -> Sizes.isPartedAt(typed, at))));
+    addOthers(LETTER_BETWEEN_NUMBERS, gap -> gap.isEmpty() ? " " : "");
+    addOthers(NUMBER_WITH_MARK, KeywordSpellings::withOtherMarks);
+  }
+
+  /** Each joint that is closed alone gives a new spelling, so few are tried. */
+  private void addMixes(Reading keyword) {
+    int mixes = 1 << Math.min(keyword.joints.length, MOST);
+    var closedUp = new Buffer();
+    for (int mix = 0; mix < mixes && spellings.size() <= MOST; mix++) {
+      int closed = mix;
+      keyword.closeUp(joint -> joint < MOST && (closed >> joint & 1) != 0, closedUp);
+      keep(PlainSpelling.of(new String(closedUp.toBytes(), UTF_8)));
+    }
+  }
+
+  /** Writes each place in the other way, also in the spellings that this adds. */
+  private void addOthers(Pattern places, UnaryOperator<String> other) {
+    for (int i = 0; i < spellings.size() && spellings.size() <= MOST; i++) {
       String one = spellings.get(i);
-      for (Matcher gap = LETTER_BETWEEN_NUMBERS.matcher(one); gap.find(); ) {
-        String other = gap.group().isEmpty() ? " " : "";
-        add(spellings, one.substring(0, gap.start()) + other + one.substring(gap.end()));
+      for (Matcher place = places.matcher(one); place.find(); ) {
+        keep(
+            one.substring(0, place.start())
+                + other.apply(place.group())
+                + one.substring(place.end()));
       }
     }
-    return spellings;
   }
 
-  /** If the joints are too many to mix, those of models' letters open and close as one. */
-  private static void addMixes(Reading keyword, List<String> spellings) {
-    int count = keyword.joints.length;
-    int[] apart =
-        IntStream.range(0, count)
-            .filter(
-                i ->
-                    count <= Spellings.MIXED_JOINTS
-                        || !Sizes.isAfterModelLetter(keyword, keyword.joints[i]))
-            .toArray();
-    int bits = apart.length <= Spellings.MIXED_JOINTS ? apart.length : 0;
-    for (int mix = 0; mix < 2 << bits; mix++) {
-      int closed = mix;
-      IntPredicate isClosed =
-          joint -> {
-            int bit = Arrays.binarySearch(apart, 0, bits, joint);
-            return (closed >> (bit < 0 ? bits : bit) & 1) != 0;
-          };
-      add(spellings, closedUp(keyword, isClosed));
-    }
+  /** The number itself if its full stops would become the commas of a list, as in "1.2.3". */
+  private static String withOtherMarks(String number) {
+    String other = number.replace(',', ' ').replace('.', ',').replace(' ', '.');
+    return PlainSpelling.of(other).equals(other) ? other : number;
   }
 
-  private static void add(List<String> spellings, String spelling) {
-    if (spellings.size() < MOST && !spellings.contains(spelling)) {
+  private void keep(String spelling) {
+    if (!spellings.contains(spelling)) {
       spellings.add(spelling);
     }
-  }
-
-  private static String closedUp(Reading keyword, IntPredicate isClosed) {
-    var closed = new Buffer();
-    keyword.closeUp(isClosed, closed);
-    return PlainSpelling.of(new String(closed.toBytes(), UTF_8));
   }
 }

@@ -20,6 +20,11 @@ final class Reading {
     this.joints = joints;
   }
 
+  /** Whether there is surely no other spelling. */
+  boolean isPlain() {
+    return joints.length == 0 && PlainSpelling.nextTelltale(words, 0, length) == length;
+  }
+
   boolean isJoint(int at) {
     return Arrays.binarySearch(joints, at) >= 0;
   }

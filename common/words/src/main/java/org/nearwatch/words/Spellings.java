@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A post keeps its words as typed, which the keywords stored by earlier versions need. After
  * them it gets further fields: the {@link Stretches} that read otherwise in their {@link
- * PlainSpelling}, with some of their hyphens closed up, or as {@link Sizes} and models.
+ * PlainSpelling}, with some of their hyphens closed up, with their {@link Signs}, or as {@link
+ * Sizes} and models.
  */
 public final class Spellings {
   /** A keyword that covers so many joints may close any of them. One more doubles the stretches. */
@@ -26,6 +27,7 @@ public final class Spellings {
 
   private final Buffer out = new Buffer();
   private final Buffer source = new Buffer();
+  private final Words withOtherReadings = new Words();
 
   /** True of "2,5kg" and "1,000", but not of a list such as "37,38,39". For occasional use. */
   public static boolean hasNumberWithComma(String text) {
@@ -33,24 +35,42 @@ public final class Spellings {
   }
 
   /**
-   * The words to store for a post, or null if they are the words as typed. If they do not fit, they
-   * serve only keywords of a few words: earlier versions took such a post, and it may be retried.
+   * The words to store for a post, or null if they are the words as typed. If they do not fit, the
+   * mixes of hyphens are not combined with those of sizes and models.
    *
    * @param mostBytes it stops once it is past this, so the caller must refuse a longer result
    */
   public byte @Nullable [] ofPost(Words post, int mostBytes) {
-    int length = post.length();
-    if (PlainSpelling.nextTelltale(post.buffer(), 0, length) == length && post.joints() == 0) {
+    if (!post.hasOtherReadings() && post.reading().isPlain()) {
       return null;
     }
-    List<int[]> partings = partings(post.reading());
-    Reading marked = Bars.withDoubtsMarked(post);
-    spellInFull(marked, partings, mostBytes);
-    if (out.length > mostBytes) {
-      spellForShortKeywords(marked, partings, mostBytes);
+    int length = post.length();
+    Words all = post;
+    int[] changes = {};
+    if (post.hasOtherReadings()) {
+      all = withOtherReadings;
+      all.clear();
+      all.addAll(post);
+      all.addAll(post.others().fields);
+      changes = post.others().changes.stream().map(at -> post.nextFieldStart() + at).toArray();
     }
-    Bars.resolveDoubts(out, length, mostBytes);
+    Reading marked = Bars.withDoubtsMarked(all);
+    List<int[]> partings = partings(all.reading());
+    spell(marked, partings, begin(marked, length, changes), /* inFull= */ true, mostBytes);
+    Bars.resolveDoubts(out, length);
+    if (out.length > mostBytes) {
+      spell(marked, partings, begin(marked, length, changes), /* inFull= */ false, mostBytes);
+      Bars.resolveDoubts(out, length);
+    }
     return out.length == length ? null : out.toBytes();
+  }
+
+  private Stretches begin(Reading post, int typedLength, int[] changes) {
+    out.length = 0;
+    out.add(post.words, 0, typedLength);
+    var stretches = new Stretches(out);
+    stretches.add(post.words, post.length, changes);
+    return stretches;
   }
 
   /** Where gaps are put for three more readings. A keyword may need one gap and not the next. */
@@ -63,37 +83,24 @@ public final class Spellings {
         sure, models.length > sure.length ? models : none, all.length > models.length ? all : none);
   }
 
-  private void spellInFull(Reading typed, List<int[]> partings, int mostBytes) {
-    Stretches stretches = begin(typed, Stretches.REACH, mostBytes);
-    addHyphenMixes(typed, stretches, mostBytes);
+  /** In full this may copy the post 192 times, and otherwise some 22 times. */
+  private void spell(
+      Reading typed, List<int[]> partings, Stretches stretches, boolean inFull, int mostBytes) {
+    addPlain(typed, stretches);
+    addMixes(typed, stretches, mostBytes);
+    if (inFull) {
+      addHyphenMixes(typed, stretches, mostBytes);
+    }
     for (int[] parting : partings) {
       if (parting.length > 0 && out.length <= mostBytes) {
         Reading parted = addParted(typed, parting, stretches);
         addClosedUp(parted, _ -> true, stretches);
-        addMixes(parted, stretches, mostBytes);
-        addHyphenMixes(parted, stretches, mostBytes);
+        if (inFull) {
+          addMixes(parted, stretches, mostBytes);
+          addHyphenMixes(parted, stretches, mostBytes);
+        }
       }
     }
-  }
-
-  /** It needs no more room than earlier versions did, which had only the first parting. */
-  private void spellForShortKeywords(Reading typed, List<int[]> partings, int mostBytes) {
-    Stretches stretches = begin(typed, 0, mostBytes);
-    var _ = addParted(typed, partings.getFirst(), stretches);
-    int needed = out.length;
-    for (int[] parting : partings.subList(1, partings.size())) {
-      var _ = addParted(typed, parting, stretches);
-    }
-    out.length = out.length > mostBytes ? needed : out.length;
-  }
-
-  private Stretches begin(Reading typed, int reach, int mostBytes) {
-    out.length = 0;
-    out.add(typed.words, 0, typed.length);
-    var stretches = new Stretches(out, reach);
-    addPlain(typed, stretches);
-    addMixes(typed, stretches, mostBytes);
-    return stretches;
   }
 
   private static Reading addParted(Reading typed, int[] parting, Stretches stretches) {

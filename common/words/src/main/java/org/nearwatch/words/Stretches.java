@@ -10,14 +10,10 @@ import java.util.Set;
  * keyword can cover together with one of them. What it has written already, it leaves out.
  */
 final class Stretches {
-  /** The most characters that a keyword has, unless it has ligatures. The API allows 128 bytes. */
+  /** The most characters that a keyword may have. */
   static final int REACH = 128;
 
-  /** Whatever its reach, a stretch takes so many words on each side. */
-  static final int LEAST_WORDS = 5;
-
   private final Buffer out;
-  private final int reach;
   private final Set<String> written = new HashSet<>();
 
   /** The stretch that waits to be written; it grows while the next one meets it. */
@@ -25,9 +21,8 @@ final class Stretches {
 
   private int stretchTo;
 
-  Stretches(Buffer out, int reach) {
+  Stretches(Buffer out) {
     this.out = out;
-    this.reach = reach;
   }
 
   /** Takes an offset inside each word, rising. */
@@ -36,7 +31,7 @@ final class Stretches {
       int start = Buffer.wordStart(words, 0, insides[next]);
       int end = Buffer.wordEnd(words, insides[next], length);
       // Words that are near each other go together, so the time does not grow with the reach.
-      for (; next < insides.length && insides[next] < Math.max(end, start + reach); next++) {
+      for (; next < insides.length && insides[next] < Math.max(end, start + REACH); next++) {
         end = Buffer.wordEnd(words, Math.max(end, insides[next]), length);
       }
       include(words, start(words, start), end(words, end, length));
@@ -56,7 +51,7 @@ final class Stretches {
 
   private void write(byte[] words) {
     if (stretchTo > stretchFrom) {
-      out.add('\n');
+      out.startField();
       PlainSpelling.append(words, stretchFrom, stretchTo, out);
     }
     stretchFrom = 0;
@@ -65,10 +60,7 @@ final class Stretches {
 
   private int start(byte[] words, int wordStart) {
     int from = wordStart;
-    for (int n = 0, typed = 0; from > 0 && words[from - 1] == ' '; n++) {
-      if (n >= LEAST_WORDS && typed >= reach) {
-        break;
-      }
+    for (int typed = 0; typed < REACH && from > 0 && words[from - 1] == ' '; ) {
       int before = Buffer.wordStart(words, 0, from - 1);
       typed += leastTyped(words, before, from);
       from = before;
@@ -78,10 +70,7 @@ final class Stretches {
 
   private int end(byte[] words, int wordEnd, int length) {
     int to = wordEnd;
-    for (int n = 0, typed = 0; to < length && words[to] == ' '; n++) {
-      if (n >= LEAST_WORDS && typed >= reach) {
-        break;
-      }
+    for (int typed = 0; typed < REACH && to < length && words[to] == ' '; ) {
       int after = Buffer.wordEnd(words, to + 1, length);
       typed += leastTyped(words, to, after);
       to = after;

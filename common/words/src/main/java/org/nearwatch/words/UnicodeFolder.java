@@ -69,6 +69,9 @@ final class UnicodeFolder {
   /** Some text may have been split otherwise, had ICU given up. Its user resets this. */
   boolean dependedOnIcuState;
 
+  /** Some text had a sign that {@link Signs} spells out. Its user resets this. */
+  boolean metSign;
+
   /** With {@code hasGivenUp}, it splits as ICU does once it has given up on "ー". */
   UnicodeFolder(boolean hasGivenUp) {
     hidden = hasGivenUp ? GIVEN_UP : REPEAT_MARK;
@@ -81,7 +84,7 @@ final class UnicodeFolder {
   }
 
   /** Symbols go before folding, which would turn "bike™" into "biketm". */
-  private static StringBuilder withoutSymbols(String text) {
+  private StringBuilder withoutSymbols(String text) {
     var out = new StringBuilder(text.length());
     int marks = 0;
     for (int at = 0; at < text.length(); ) {
@@ -92,6 +95,7 @@ final class UnicodeFolder {
         out.append((char) c);
       } else if (!INVISIBLE.contains(c)) {
         int kept = WORD.contains(c) ? c : standIn(c);
+        metSign |= kept == ' ' && Signs.SPELLED.contains(c);
         marks = MARK.contains(kept) ? marks + 1 : 0;
         if (marks <= MOST_MARKS) {
           out.appendCodePoint(kept);

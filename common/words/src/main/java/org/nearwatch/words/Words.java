@@ -2,8 +2,10 @@ package org.nearwatch.words;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,13 @@ public final class Words {
   /** By their indexes, the joints that are the space after the "x" of "2m x 4m". */
   private final BitSet timesSigns = new BitSet();
 
+  private @Nullable OtherReadings others;
+
+  /** Whether the last field had a sign that is spelled out, or an "&" that may join initials. */
+  private boolean metSign;
+
+  private boolean metAmpersand;
+
   /** The words of one text, joined by spaces. For occasional use: it builds a splitter. */
   public static String of(String text) {
     var words = new Words();
@@ -73,6 +82,9 @@ public final class Words {
     length = 0;
     jointCount = 0;
     timesSigns.clear();
+    if (others != null) {
+      others.clear();
+    }
   }
 
   /** Adds a field, and tells whether it had a word. */
@@ -82,6 +94,27 @@ public final class Words {
 
   /** Adds a field, and tells whether it had a word. */
   public boolean addField(char[] text, int offset, int count) {
+    int start = nextFieldStart();
+    metSign = false;
+    int size = fold(text, offset, count);
+    boolean hasWord = scan(folded, size);
+    if (metSign) {
+      char[] spelled = Signs.spelledOut(new String(text, offset, count)).toCharArray();
+      size = fold(spelled, 0, spelled.length);
+      others().add(folded, size, words, start, length);
+    }
+    if (metAmpersand) {
+      String spaced = new String(folded, 0, size, UTF_8);
+      byte[] joined = Signs.withInitialsJoined(spaced).getBytes(UTF_8);
+      if (joined.length < size) {
+        others().add(joined, joined.length, words, start, length);
+      }
+    }
+    return hasWord;
+  }
+
+  /** Folds to {@code folded}, and returns the size. */
+  private int fold(char[] text, int offset, int count) {
     int to = offset + count;
     int size = 0;
     for (int at = offset; at < to; ) {
@@ -94,7 +127,7 @@ public final class Words {
         size = foldThroughIcu(new String(text, from, at - from), size);
       }
     }
-    return scan(folded, size);
+    return size;
   }
 
   /** Adds a field without the short cut for ASCII. The words are the same. */
@@ -139,7 +172,9 @@ public final class Words {
     if (unicode == null) {
       unicode = new UnicodeFolder(false);
     }
+    unicode.metSign = false;
     byte[] bytes = unicode.fold(text).getBytes(UTF_8);
+    metSign |= unicode.metSign;
     reserveFolded(size + bytes.length);
     System.arraycopy(bytes, 0, folded, size, bytes.length);
     return size + bytes.length;
@@ -153,6 +188,9 @@ public final class Words {
 
   /** Adds the fields that another has collected. */
   public void addAll(Words other) {
+    if (other.hasOtherReadings()) {
+      others().addAll(other.others());
+    }
     if (other.length > 0) {
       reserve(other.length + 1);
       if (length > 0) {
@@ -185,8 +223,31 @@ public final class Words {
     return new String(words, 0, length, UTF_8);
   }
 
-  int joints() {
-    return jointCount;
+  int nextFieldStart() {
+    return length == 0 ? 0 : length + 1;
+  }
+
+  boolean hasOtherReadings() {
+    return others != null && others.fields.length > 0;
+  }
+
+  OtherReadings others() {
+    if (others == null) {
+      others = new OtherReadings();
+    }
+    return others;
+  }
+
+  /** The readings of the only field, less the one that drops its signs. */
+  List<Reading> readingsOfKeyword() {
+    List<Reading> readings = new ArrayList<>();
+    if (length > 0 && !metSign) {
+      readings.add(reading());
+    }
+    if (hasOtherReadings()) {
+      readings.addAll(others().fields.reading().fields());
+    }
+    return readings;
   }
 
   boolean isAfterTimesSign(int joint) {
@@ -211,13 +272,16 @@ public final class Words {
     }
   }
 
-  private boolean scan(byte[] text, int limit) {
+  /** Adds a field of folded text, and tells whether it had a word. */
+  boolean scan(byte[] text, int limit) {
+    metAmpersand = false;
     // "c++17" gains a space, so the words can be longer than the text, but never twice as long.
     reserve(2 * limit + 1);
     int before = length;
     int at = 0;
     while (at < limit) {
       if (!isWordByte(text[at])) {
+        metAmpersand |= text[at] == '&' && Signs.mayJoinInitials(text, at, limit);
         at++;
         continue;
       }

@@ -1,11 +1,13 @@
 package org.nearwatch.words;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
@@ -51,7 +53,8 @@ class SpellingsPropertiesTest {
     released.addField(text);
     released.addField(keyword);
     assertThat(Stored.words(text, keyword)).hasToString(released.toString());
-    assertThat(Stored.post(text, keyword) + "\n").startsWith(released + "\n");
+    assertThat(Stored.post(text, keyword) + "\n")
+        .startsWith(released.length() == 0 ? "" : released + "\n");
   }
 
   @Property(tries = 20_000)
@@ -63,7 +66,9 @@ class SpellingsPropertiesTest {
     String keyword = String.join("", pieces.stream().skip(from).limit(count).toList());
     if (Stored.mentions(ReleasedWords.of(text), ReleasedWords.of(keyword))) {
       assertThat(Stored.mentions(Stored.post(text), ReleasedWords.of(keyword))).isTrue();
-      assertThat(Stored.mentions(Stored.post(text), Stored.keywords(keyword))).isTrue();
+      if (Stored.refusal(keyword) == null && !Signs.SPELLED.containsSome(keyword)) {
+        assertThat(Stored.mentions(Stored.post(text), Stored.keywords(keyword))).isTrue();
+      }
     }
   }
 
@@ -72,7 +77,7 @@ class SpellingsPropertiesTest {
   void stretchesHoldEveryShortRunOfThePlainSpelling(@ForAll("piecesOrSizes") List<String> pieces) {
     // Without joints, there is no closed-up spelling.
     String typed = Words.of(String.join("", pieces)).replace(" ", " / ");
-    String plain = Stored.keywords(typed).lines().findFirst().orElse("");
+    String plain = PlainSpelling.of(Words.of(typed));
     String post = Stored.post(typed);
     List<String> words = plain.isEmpty() ? List.of() : List.of(plain.split(" "));
     String asTyped = Words.of(typed);
@@ -85,7 +90,7 @@ class SpellingsPropertiesTest {
       if (sides.contains(from - 1) && !words.get(from - 1).contains(",")) {
         continue;
       }
-      int to = Math.min(words.size(), from + Stretches.LEAST_WORDS + 1);
+      int to = Math.min(words.size(), from + 6);
       assertThat(Stored.mentions(post, String.join(" ", words.subList(from, to)))).isTrue();
     }
     List<String> readings = readings(asTyped);
@@ -110,10 +115,12 @@ class SpellingsPropertiesTest {
   @Property(tries = 5_000)
   void eachKeywordHasFewSpellingsAndNoWordIsEmpty(
       @ForAll("text") String one, @ForAll("text") String other) {
-    long keywords = Stored.words(one, other).toString().lines().count();
-    String stored = Stored.keywords(one, other);
-    assertThat(stored.lines().count()).isBetween(keywords, KeywordSpellings.MOST * keywords);
-    assertThat(stored).isEqualTo((Stored.keywords(one) + "\n" + Stored.keywords(other)).strip());
+    String[] keywords =
+        Stream.of(one, other).filter(text -> Stored.refusal(text) == null).toArray(String[]::new);
+    String stored = Stored.keywords(keywords);
+    assertThat(stored.lines())
+        .hasSizeBetween(keywords.length, KeywordSpellings.MOST * keywords.length);
+    assertThat(stored).isEqualTo(Stream.of(keywords).map(Stored::keywords).collect(joining("\n")));
     assertThat(List.of(stored, Stored.post(one, other)))
         .allMatch(words -> words.matches("([^ \n]++([ \n][^ \n]++)*+)?"));
   }

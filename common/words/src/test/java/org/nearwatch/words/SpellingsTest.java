@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -94,6 +95,21 @@ class SpellingsTest {
           s23                   | Galaxy S ٢٣
           60x25x180cm 10x12 e-bike | 60 x25 x180 cm 10x 12 e bike
           usbc 65w hi fi tshirt s23 | USB-C 65W Hi-Fi T-Shirt S 23
+          ¾ violin              | 3/4 Violin
+          3/4 violin            | ¾ violin with bow
+          1½ inch               | Pipe, 1 1/2 inch
+          ½                     | Size ½
+          50 m²                 | Flat, 50m2
+          50m2                  | 中古 50㎡
+          co₂ laser             | CO2-Laser
+          a 50 m²               | Flat & a 50 m² garden
+          h&m                   | Zara & H & M dress
+          at & t                | AT&T
+          at & t                | AT & T
+          1.9 tdi               | Golf 1,9 TDI
+          1,9tdi 2.5t           | Golf 1.9 TDI 2.5 t
+          1,250.50              | 1.250,50 euros
+          1.5x2.5x3.5           | Box 1,5 x2,5 x 3,5
           """)
   void aKeywordFindsAnotherSpelling(String keyword, String text) {
     assertThat(Stored.mentions(Stored.post(text), Stored.keywords(keyword))).isTrue();
@@ -157,6 +173,14 @@ class SpellingsTest {
           5           | Cable 3G1,5
           5           | BMW 2019 X5
           1012        | ١٠-١٢
+          ¾ violin    | Full size violin
+          ¾ violin    | ½ violin
+          50 m²       | 50 m cable
+          50 m²       | 50 m³
+          102         | 10²
+          11          | 1½
+          h&m         | H, M
+          1.2.3       | 1,2,3
           """)
   void differentWordsStayApart(String keyword, String text) {
     assertThat(Stored.mentions(Stored.post(text), Stored.keywords(keyword))).isFalse();
@@ -173,11 +197,29 @@ class SpellingsTest {
 
   @Test
   @KnownBug(
-      value = "only a Latin letter stays on its number, and an x does so even after a size",
-      failsWith = "to be false but was true")
-  void aNumberOrAModelIsNotFoundInsideAnother() {
-    assertThat(Stored.mentions(Stored.post("бумага А4"), Stored.keywords("4"))).isFalse();
-    assertThat(Stored.mentions(Stored.post("2m x4m"), Stored.keywords("x4"))).isFalse();
+      value = "a post whose spellings do not fit has its sizes only with all hyphens or none",
+      failsWith = "to be true but was false")
+  void aKeywordMayLeaveOutSomeHyphensBesideASizeInAPostThatIsFullOfBoth() {
+    var text = new StringBuilder("205/55R16 Run-Flat-Reifen");
+    for (int n = 0; text.length() < 15_000; n++) {
+      text.append(" ab-cd-a%db%d".formatted(n % 9, n));
+    }
+    byte[] stored = new Spellings().ofPost(Stored.words(text.toString()), 448 << 10);
+    assertThat(Stored.mentions(new String(stored, UTF_8), Stored.keywords("r16 runflat"))).isTrue();
+  }
+
+  @Test
+  void whatMayBeASizeOrAModelIsFoundAsBoth() {
+    assertThat(finders("бумага А4", "4", "а4")).hasSize(2);
+    assertThat(finders("с10 до 18", "10", "с10")).hasSize(2);
+    assertThat(finders("2m x4m", "x4", "2m x 4m")).hasSize(2);
+    assertThat(finders("2m x 4", "x4", "4")).hasSize(2);
+    assertThat(finders("M 2,5 kg", "m2", "5 kg", "2,5 kg")).hasSize(3);
+  }
+
+  private static Stream<String> finders(String text, String... keywords) {
+    return Stream.of(keywords)
+        .filter(one -> Stored.mentions(Stored.post(text), Stored.keywords(one)));
   }
 
   /** The middle column is how 8cd0e2e stored the keyword. */
@@ -212,18 +254,13 @@ class SpellingsTest {
   }
 
   @Test
-  @KnownBug(
-      value = "past three joints, a keyword closes the gaps after all its single letters or none",
-      failsWith = "to be true but was false")
-  void aKeywordOfManySizesAndModelsFindsAnyMixOfTheirGaps() {
-    String post = Stored.post("2 m x 4 m, 2,5kg, S21, S22");
-    assertThat(Stored.mentions(post, Stored.keywords("2 m x 4 m 2,5kg s 21 s 22"))).isTrue();
+  void aKeywordOfManySizesAndModelsFindsAnyMixOfTheirGapsOrIsRefused() {
+    String post = Stored.post("2 m x 4 m, S21, S, 22, S23");
+    assertThat(Stored.mentions(post, Stored.keywords("2 m x 4 m s 21 s 22 s 23"))).isTrue();
+    assertThat(Stored.refusal("2 m x 4 m 2,5kg s 21 s 22")).contains("16 spellings");
   }
 
   @Test
-  @KnownBug(
-      value = "a post whose long stretches do not fit gets stretches of five words",
-      failsWith = "to be true but was false")
   void aLongKeywordFindsAnotherSpellingInAPostThatIsFullOfHyphensAndSizes() {
     var text = new StringBuilder();
     for (int n = 0; text.length() < 15_000; n++) {
@@ -256,12 +293,15 @@ class SpellingsTest {
   }
 
   @Test
-  void aPostWithNoRoomForLongKeywordsStillServesShortOnes() {
-    String text = "oo ".repeat(60) + "e-bike 2m x 4m" + " oo".repeat(60);
-    byte[] stored = new Spellings().ofPost(Stored.words(text), 700);
-    assertThat(stored).hasSizeLessThanOrEqualTo(700);
-    assertThat(Stored.mentions(new String(stored, UTF_8), "oo oo oo oo oo ebike")).isTrue();
-    assertThat(Stored.mentions(new String(stored, UTF_8), "x4")).isFalse();
+  void aPostWithNoRoomForAllMixesKeepsItsSizesAndItsBars() {
+    String text = "Run-Flat-Reifen 205/55R16 e-bike-akku 2m x 4m S 21 90 x200";
+    int most = Stored.post(text).length() - 1;
+    byte[] stored = new Spellings().ofPost(Stored.words(text), most);
+    assertThat(stored).hasSizeLessThanOrEqualTo(most);
+    String post = new String(stored, UTF_8);
+    assertThat(List.of("runflat reifen", "r16 ebikeakku", "s21 90x200"))
+        .allMatch(keyword -> Stored.mentions(post, Stored.keywords(keyword)));
+    assertThat(Stored.mentions(post, "x4")).isFalse();
   }
 
   @Test
@@ -275,8 +315,9 @@ class SpellingsTest {
 
   @Test
   void aPostThatRepeatsItselfGainsEachStretchOnce() {
-    byte[] stored = new Spellings().ofPost(Stored.words("ﷺ ".repeat(1900) + "zebra7"), 0xffff);
-    assertThat(stored).hasSizeLessThan(0xffff).asString(UTF_8).endsWith(" zebra 7");
+    Words words = Stored.words("ﷺ ".repeat(1900) + "zebra7");
+    byte[] stored = new Spellings().ofPost(words, 448 << 10);
+    assertThat(stored).hasSizeLessThan(words.length() + 2048).asString(UTF_8).endsWith(" zebra 7");
   }
 
   @Test

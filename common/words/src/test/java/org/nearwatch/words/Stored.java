@@ -1,8 +1,10 @@
 package org.nearwatch.words;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 
@@ -17,9 +19,16 @@ final class Stored {
   }
 
   static String keywords(String... keywords) {
-    Words words = words(keywords);
-    byte[] respelled = KeywordSpellings.of(words);
-    return respelled == null ? words.toString() : new String(respelled, UTF_8);
+    var spellings = new KeywordSpellings();
+    for (String keyword : keywords) {
+      assertThat(spellings.add(keyword)).as("the rule that %s breaks", keyword).isNull();
+    }
+    return new String(spellings.toBytes(), UTF_8);
+  }
+
+  /** The rule for which a keyword is refused, or null. */
+  static @Nullable String refusal(String keyword) {
+    return new KeywordSpellings().add(keyword);
   }
 
   static boolean mentions(String post, String keywords) {

@@ -6,7 +6,6 @@ import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
-import org.nearwatch.words.Words;
 
 /**
  * The part of a record that only gateways read: the write's fields, as pieces of JSON.
@@ -109,13 +108,12 @@ final class RecordBody {
 
   /** Encodes the pieces that are not empty, using {@code out} as scratch space. */
   static byte[] encode(
-      WireWriter out, Words words, JsonOut name, JsonOut text, JsonOut keywords, JsonOut data) {
+      WireWriter out, byte[] words, JsonOut name, JsonOut text, JsonOut keywords, JsonOut data) {
     out.clear().u8(0);
-    byte[] folded = words.buffer();
     int size = text.size();
     boolean textIsWords =
-        (size == words.length() || (size < words.length() && folded[size] == Terms.FIELD_GAP))
-            && Arrays.equals(text.array(), 0, size, folded, 0, size);
+        (size == words.length || (size < words.length && words[size] == Terms.FIELD_GAP))
+            && Arrays.equals(text.array(), 0, size, words, 0, size);
     int head = (PLAIN << VERSION_SHIFT) | put(out, name, NAME);
     head |= textIsWords ? TEXT_IS_WORDS : put(out, text, TEXT);
     head |= put(out, keywords, KEYWORDS) | put(out, data, DATA);

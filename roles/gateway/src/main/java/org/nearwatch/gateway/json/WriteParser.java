@@ -3,6 +3,7 @@ package org.nearwatch.gateway.json;
 import com.fasterxml.jackson.core.JsonParser;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Supplier;
@@ -32,6 +33,7 @@ public final class WriteParser {
   private final Words words;
   private final Words keywordWords;
   private final Spellings spellings = new Spellings();
+  private final KeywordSpellings keywordSpellings = new KeywordSpellings();
   private final JsonOut escapedName = new JsonOut();
   private final JsonOut text = new JsonOut();
   private final JsonOut keywords = new JsonOut();
@@ -119,6 +121,7 @@ public final class WriteParser {
   private void reset() {
     words.clear();
     keywordWords.clear();
+    keywordSpellings.clear();
     text.clear();
     keywords.clear();
     data.clear();
@@ -171,25 +174,32 @@ public final class WriteParser {
     value.requireArray();
     for (; value.nextString(); keywordCount++) {
       keywords.raw(keywordCount == 0 ? "\"" : ",\"");
-      boolean hasWord = take(value.parser, keywords, keywordWords);
+      take(value.parser, keywords, keywordWords);
       keywords.raw('"');
-      if (op != Op.POST && badKeyword == null) {
-        int length = ByteBufUtil.utf8Bytes(value.parser.getText());
-        if (!hasWord || length > Limits.NAME_BYTES) {
-          badKeyword =
-              Problem.invalid(
-                  "keywords[" + keywordCount + "]",
-                  hasWord ? "at most " + Limits.NAME_BYTES + " bytes" : "at least one word",
-                  (hasWord ? length + " bytes: " : "") + value.shown());
-        }
+      if (op != Op.POST && badKeyword == null && keywordCount < Records.MAX_KEYWORDS) {
+        badKeyword = spellKeyword(value);
       }
     }
   }
 
-  private static boolean take(JsonParser string, JsonOut json, Words into) throws IOException {
+  private @Nullable Problem spellKeyword(ObjectReader value) throws IOException {
+    String keyword = value.parser.getText();
+    int length = ByteBufUtil.utf8Bytes(keyword);
+    boolean isLong = length > Limits.NAME_BYTES;
+    String rule =
+        isLong ? "at most " + Limits.NAME_BYTES + " bytes" : keywordSpellings.add(keyword);
+    return rule == null
+        ? null
+        : Problem.invalid(
+            "keywords[" + keywordCount + "]",
+            rule,
+            (isLong ? length + " bytes: " : "") + value.shown());
+  }
+
+  private static void take(JsonParser string, JsonOut json, Words into) throws IOException {
     char[] chars = string.getTextCharacters();
     json.escaped(chars, string.getTextOffset(), string.getTextLength());
-    return into.addField(chars, string.getTextOffset(), string.getTextLength());
+    into.addField(chars, string.getTextOffset(), string.getTextLength());
   }
 
   private Line.Good post() {
@@ -226,7 +236,7 @@ public final class WriteParser {
       throw missing("k", "a whole number from 1 to " + Records.MAX_K);
     }
     byte[] folded = finishWords();
-    return good(Op.SUBSCRIBE, folded, KeywordSpellings.of(words));
+    return good(Op.SUBSCRIBE, folded, keywordSpellings.toBytes());
   }
 
   private Line.Good unsubscribe() {
@@ -253,9 +263,9 @@ public final class WriteParser {
    */
   private Line.Good good(Op kind, byte[] folded, byte @Nullable [] respelled) {
     escapedName.clear().escaped(name.toCharArray(), 0, name.length());
-    byte[] encoded = RecordBody.encode(body, words, escapedName, text, keywords, data);
-    byte[] plain = record(kind, folded, encoded);
-    byte[] whole = respelled == null ? plain : record(kind, respelled, encoded);
+    byte[] plain = record(kind, folded);
+    byte[] whole =
+        respelled == null || Arrays.equals(respelled, folded) ? plain : record(kind, respelled);
     byte[] retryKey = name.isEmpty() ? null : escapedName.toBytes();
     byte[] sent = sentFields();
     return new Line.Good(
@@ -271,7 +281,8 @@ public final class WriteParser {
     return body.toBytes();
   }
 
-  private byte[] record(Op kind, byte[] folded, byte[] encoded) {
+  private byte[] record(Op kind, byte[] folded) {
+    byte[] encoded = RecordBody.encode(body, folded, escapedName, text, keywords, data);
     return kind == Op.POST
         ? Records.post(e7(lat), e7(lon), folded, encoded)
         : Records.subscribe(e7(lat), e7(lon), k, folded, encoded);

@@ -200,8 +200,25 @@ class WriteParserTest {
   }
 
   @Test
+  void aKeywordThatWouldMeanSomethingElseIsRefusedButAPostMayHaveIt() {
+    String write = "{\"lat\":0,\"lon\":0,%s\"keywords\":[\"bike\",\"iphone -case\"]}";
+    assertThatThrownBy(() -> record(Op.SUBSCRIBE, write.formatted("\"k\":1,")))
+        .hasMessageContainingAll("keywords[1]", "cannot leave a word out", "iphone -case");
+    assertThat(words(record(Op.POST, write.formatted("")))).isEqualTo("bike\niphone case");
+  }
+
+  @Test
+  void aFractionAloneIsAWordAndIsShownAsTyped() {
+    String write = "{\"lat\":0,\"lon\":0,%s\"keywords\":[\"¾\"]}";
+    assertThat(words(record(Op.SUBSCRIBE, write.formatted("\"k\":1,")))).isEqualTo("3 4");
+    assertThat(words(record(Op.POST, write.formatted("")))).isEqualTo("3 4");
+    assertThat(shown(write.formatted(""))).contains("\"text\":\"\"", "[\"¾\"]");
+    assertThat(shown(withText("¾"))).contains("\"text\":\"¾\"");
+  }
+
+  @Test
   void fiveKeywordsFitARecordInAllTheirSpellings() {
-    String keywords = String.join(",", Collections.nCopies(5, "\"1 a1 b1 c1 d1 e1\""));
+    String keywords = String.join(",", Collections.nCopies(5, "\"1 a1 b1 c1 d1\""));
     String subscribe = "{\"lat\":0,\"lon\":0,\"k\":1,\"keywords\":[" + keywords + "]}";
     assertThat(words(record(Op.SUBSCRIBE, subscribe))).hasLineCount(Records.MAX_SPELLINGS);
   }

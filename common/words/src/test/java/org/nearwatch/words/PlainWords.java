@@ -1,0 +1,227 @@
+package org.nearwatch.words;
+
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * What {@code docs/words.md} says, for scripts with spaces, done the slow way: every reading of the
+ * whole post is compared with every reading of the keyword. It has no caps, and uses nothing of the
+ * package that it checks. A reading is words between spaces, and no keyword begins at a word that
+ * starts with "!".
+ */
+final class PlainWords {
+  private static final String RUN = "(?:[\\p{L}\\d]|(?<=\\d)[.,](?=\\d))++";
+  private static final Pattern WORD =
+      Pattern.compile(
+          "(?<!')[a-z](?:&(?=[a-z])%1$s|\\+\\+++|[+#](?![a-z]))|%1$s(?:(?<=[a-z])&[a-z](?![\\p{L}\\d]))?"
+              .formatted(RUN));
+  private static final Pattern PIECE = Pattern.compile("[\\d.,]++|[^\\d.,]++");
+  private static final String DECIMAL = "(?:(?:\\d+|\\d{1,3}(?:\\.\\d{3})+),\\d\\d?|0,\\d+)";
+  private static final String THOUSANDS =
+      "(?:\\d{1,3}(?:,\\d{3})+|\\d\\d?(?:,\\d\\d)+,\\d{3})(?:\\.\\d+)?";
+  private static final String METRIC = "(?:mm|cm|m)";
+  private static final String LENGTH = "(?:mm|cm|m|inch|ft|zoll)";
+
+  /**
+   * Whether it keeps to the readings that the page promises, and leaves out those that it allows.
+   */
+  private final boolean isSure;
+
+  private PlainWords(boolean isSure) {
+    this.isSure = isSure;
+  }
+
+  static boolean mustFind(String keyword, String text) {
+    return new PlainWords(true).mentions(text, keyword);
+  }
+
+  static boolean mayFind(String keyword, String text) {
+    return new PlainWords(false).mentions(text, keyword);
+  }
+
+  private boolean mentions(String text, String keyword) {
+    Set<String> wanted = new HashSet<>();
+    for (String one : withInitials(fold(spellSigns(keyword)))) {
+      new PlainWords(false)
+          .readings(one)
+          .forEach(reading -> wanted.addAll(spellings(reading.replace("!", ""))));
+    }
+    Set<String> texts = withInitials(fold(spellSigns(text)));
+    texts.add(fold(text));
+    return texts.stream()
+        .flatMap(one -> readings(one).stream())
+        .anyMatch(reading -> wanted.stream().anyMatch(words -> holds(reading, words)));
+  }
+
+  private static boolean holds(String reading, String words) {
+    String all = reading.replace('!', ' ').replaceAll(" +", " ");
+    String[] marked = reading.strip().split(" ", -1);
+    for (int at = 0, word = 0; word < marked.length; at = all.indexOf(' ', at + 1), word++) {
+      if (!marked[word].startsWith("!") && all.startsWith(words, at)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static String spellSigns(String text) {
+    String apart = text.replaceAll("(?<=\\d)(?=[²³₂])|(?<=[²³₂])(?=\\d)", " ");
+    return Normalizer.normalize(apart.replaceAll("[¼½¾㎡]", " $0 "), Normalizer.Form.NFKC);
+  }
+
+  private static String fold(String text) {
+    String letters = text.replaceAll("[\\p{No}\\p{So}]", " ").replace('’', '\'');
+    String plain =
+        Normalizer.normalize(letters, Normalizer.Form.NFKD).replaceAll("(?<=[A-Za-z])\\p{M}+", "");
+    return Normalizer.normalize(plain, Normalizer.Form.NFC)
+        .toLowerCase(Locale.ROOT)
+        .replace("ß", "ss");
+  }
+
+  private static Set<String> withInitials(String text) {
+    String initials = "(?<![\\p{L}\\d&])([a-z][a-z]?) *& *([a-z][a-z]?)(?![\\p{L}\\d&])";
+    return new HashSet<>(List.of(text, text.replaceAll(initials, "$1&$2")));
+  }
+
+  /** Each gap that may be closed is open in some readings, and closed in the others. */
+  private Set<String> readings(String text) {
+    Set<String> readings = Set.of("");
+    var open = new StringBuilder();
+    var closed = new StringBuilder();
+    int end = 0;
+    for (Matcher word = WORD.matcher(text); word.find(); end = word.end()) {
+      String before = text.substring(0, end);
+      String gap = text.substring(end, word.start());
+      String after = text.substring(word.start());
+      List<String> ways = new ArrayList<>(List.of(" " + word.group()));
+      if (isHyphen(before, gap, after) || isModelGap(before, gap, after)) {
+        ways.add((isTimes(before, gap, after) ? "*" : "") + word.group());
+      }
+      readings = extend(readings, ways);
+      open.append(ways.getFirst());
+      closed.append(ways.getLast());
+    }
+    if (isSure && readings.size() > 1 << 4) {
+      readings = Set.of(open.toString(), closed.toString());
+    }
+    Set<String> parted = new HashSet<>();
+    readings.forEach(reading -> parted.addAll(parted(reading)));
+    return parted;
+  }
+
+  private static boolean isHyphen(String before, String gap, String after) {
+    return gap.equals("-") && before.matches(".*\\p{L}") && after.matches("\\p{L}.*");
+  }
+
+  private static boolean isModelGap(String before, String gap, String after) {
+    return before.matches("(?:.*[^\\p{L}\\d])?(?<![\\p{L}\\d]'|[a-z]&)[a-z]")
+        && after.matches("\\d.*")
+        && (gap.equals("-") || (gap.equals(" ") && !before.matches(".*(?:[aeiouy]|\\d.x)")));
+  }
+
+  private static boolean isTimes(String before, String gap, String after) {
+    return List.of(" ?" + METRIC, "(?: ?(?:inch|ft|zoll)|\")", "[whlbt]").stream()
+        .anyMatch(
+            unit ->
+                gap.equals(" ")
+                    && before.matches(".*\\d" + unit + "\\.? *x")
+                    && after.matches("\\d[\\d.,]*+" + unit + "(?!\\p{L}).*"));
+  }
+
+  /** Letters apart from numbers, in each way that the words allow. */
+  private Set<String> parted(String reading) {
+    Set<String> readings = Set.of(" ");
+    for (Matcher word = Pattern.compile("[^ ]++").matcher(reading); word.find(); ) {
+      boolean isTimes = word.group().startsWith("x*");
+      Matcher piece = PIECE.matcher(word.group().replace("*", ""));
+      List<String> pieces = piece.results().map(found -> found.group()).toList();
+      for (int i = 0; i < pieces.size(); i++) {
+        String next = i + 1 < pieces.size() ? pieces.get(i + 1) : "";
+        if (!pieces.get(i).matches("[a-z]") || next.isEmpty()) {
+          readings = extend(readings, List.of(number(pieces.get(i), next, i == 1) + " "));
+          continue;
+        }
+        String letter = pieces.get(i++);
+        String rest = String.join("", pieces.subList(i + 1, pieces.size()));
+        String after = rest.isEmpty() ? reading.substring(word.end()).strip() : rest;
+        String before = i > 1 ? "" : reading.substring(0, word.start());
+        readings =
+            extend(readings, letterAndNumber(before, letter, next, rest, after, i > 1, isTimes));
+      }
+    }
+    return readings;
+  }
+
+  private List<String> letterAndNumber(
+      String before,
+      String letter,
+      String number,
+      String rest,
+      String after,
+      boolean isInner,
+      boolean isTimes) {
+    boolean isDecimal = number.matches(DECIMAL) && number(number, rest, false).equals(number);
+    boolean inMetres = isDecimal && after.matches(METRIC + "(?!\\p{L}).*");
+    String model = letter + number(number, rest, true) + " ";
+    String apart = letter + " " + number(number, rest, false) + " ";
+    if (isInner) {
+      boolean hasDecimals = inMetres || (isDecimal && number.matches("\\d,.*"));
+      if (letter.equals("x") || hasDecimals) {
+        return List.of(apart);
+      }
+      return isSure ? List.of(model) : List.of(apart, model);
+    }
+    if (inMetres || (isTimes && isDecimal)) {
+      model = model.replaceFirst(" (?=.)", " !");
+    }
+    if (isTimes) {
+      return List.of("!" + model);
+    } else if (isDecimal && after.matches(LENGTH + "(?!\\p{L}).*")) {
+      return List.of(model, apart);
+    } else if (letter.equals("x") && before.matches(".*\\d(?: ?" + LENGTH + "|[whlbt])? ")) {
+      return List.of(model, "!" + apart.replaceFirst(" ", " !"));
+    }
+    return List.of(model);
+  }
+
+  /** A comma that marks neither thousands nor decimals separates numbers. */
+  private static String number(String number, String unit, boolean isModel) {
+    boolean isMemory = (number + unit).matches("[1-9].*,(?:(?:128|256|512)\\D*|(?:16|32|64)gb.*)");
+    boolean isOne = number.matches(THOUSANDS) || (!isModel && number.matches(DECIMAL));
+    return isOne && !isMemory ? number : number.replace(',', ' ');
+  }
+
+  /** A keyword's letter between numbers is on or off the second, and a number has either mark. */
+  private static Set<String> spellings(String reading) {
+    List<String> words =
+        List.of(reading.replaceAll("(?<=\\d [a-wyz])(?=\\d)", " ").strip().split(" "));
+    Set<String> spellings = Set.of("");
+    for (int i = 0; i < words.size(); i++) {
+      String word = words.get(i);
+      List<String> ways = new ArrayList<>(List.of(" " + word));
+      if (word.matches("\\d.*")) {
+        String other = word.replace('.', ';').replace(',', '.').replace(';', ',');
+        if (number(other, "", false).equals(other)) {
+          ways.add(" " + other);
+        }
+        if (i > 1 && words.get(i - 1).matches("[a-wyz]") && words.get(i - 2).matches(".*\\d")) {
+          ways.add(word);
+        }
+      }
+      spellings = extend(spellings, ways);
+    }
+    return extend(spellings, List.of(" "));
+  }
+
+  private static Set<String> extend(Set<String> starts, List<String> ways) {
+    Set<String> longer = new HashSet<>();
+    starts.forEach(start -> ways.forEach(way -> longer.add(start + way)));
+    return longer;
+  }
+}
