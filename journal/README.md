@@ -101,6 +101,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 
 - [words-splitting-and-folding](words-splitting-and-folding.md): The rules for splitting and folding, and their speed.
 - [words-as-sellers-type](words-as-sellers-type.md): Other spellings, without breaking stored subscriptions.
+- [words-definition](words-definition.md): One page defines what a keyword finds, and which keywords are refused.
 - [long-posts](long-posts.md): Three slow paths that real listings took.
 
 ## Placement
