@@ -16,6 +16,8 @@ The words as typed cannot change: stored keywords hold them, and earlier release
 | Search syntax | Refused | Reading it would be a query language, and `all` and `none` are fields |
 | Over 16 spellings | Refused | Below that, a keyword now gets every mix, and the rules that chose among them are gone |
 
+Refusing at 16 at first also refused UUIDs and hashes, since each letter between digits doubles the spellings. Such a code is copied and not retyped, so it gets two.
+
 An `x` between numbers is no longer stored both on and off the second, or `1.5x2.5x3.5` would have 18 spellings and be refused. Posts have
 had the parted reading since 0.3.0. I took that for enough; the plain implementation showed that a keyword that begins with `x200` needs both.
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Collects the spellings in which a subscription's keywords are stored: each one's {@link
  * PlainSpelling}, with each joint open and closed up, each letter between two numbers on and off
- * the second, and each number with either decimal mark. A keyword gets all of them or is refused.
- * Reusable, and confined to one thread.
+ * the second, and each number with either decimal mark. A keyword gets all of them or is refused,
+ * unless it is a code. Reusable, and confined to one thread.
  */
 public final class KeywordSpellings {
   /** A record has room for so many of each keyword. */
@@ -28,6 +29,9 @@ public final class KeywordSpellings {
 
   private static final Pattern NUMBER_WITH_MARK =
       Pattern.compile("(?<![^ ])\\d++(?:[.,]\\d++)++(?![^ ])");
+
+  /** A serial number or a hash. People copy it, so its letters and digits need no other spacing. */
+  private static final Pattern CODE = Pattern.compile("(?=.*\\d)[\\w#:/-]++");
 
   private final Words words = new Words();
   private final List<String> spellings = new ArrayList<>();
@@ -57,7 +61,11 @@ public final class KeywordSpellings {
       }
       addSpellings(reading);
     }
-    if (spellings.size() > MOST) {
+    if (spellings.size() > MOST && CODE.matcher(keyword).matches()) {
+      spellings.clear();
+      keep(closedUp(readings.getFirst(), _ -> false));
+      keep(closedUp(readings.getFirst(), _ -> true));
+    } else if (spellings.size() > MOST) {
       return "a phrase of at most "
           + MOST
           + " spellings, where each hyphen, decimal mark or model such as s 21 doubles them (use"
@@ -90,12 +98,16 @@ public final class KeywordSpellings {
   /** Each joint that is closed alone gives a new spelling, so few are tried. */
   private void addMixes(Reading keyword) {
     int mixes = 1 << Math.min(keyword.joints.length, MOST);
-    var closedUp = new Buffer();
     for (int mix = 0; mix < mixes && spellings.size() <= MOST; mix++) {
       int closed = mix;
-      keyword.closeUp(joint -> joint < MOST && (closed >> joint & 1) != 0, closedUp);
-      keep(PlainSpelling.of(new String(closedUp.toBytes(), UTF_8)));
+      keep(closedUp(keyword, joint -> joint < MOST && (closed >> joint & 1) != 0));
     }
+  }
+
+  private static String closedUp(Reading keyword, IntPredicate isClosed) {
+    var closed = new Buffer();
+    keyword.closeUp(isClosed, closed);
+    return PlainSpelling.of(new String(closed.toBytes(), UTF_8));
   }
 
   /** Writes each place in the other way, also in the spellings that this adds. */

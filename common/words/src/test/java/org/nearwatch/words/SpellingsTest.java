@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Random;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -206,6 +208,19 @@ class SpellingsTest {
     }
     byte[] stored = new Spellings().ofPost(Stored.words(text.toString()), 448 << 10);
     assertThat(Stored.mentions(new String(stored, UTF_8), Stored.keywords("r16 runflat"))).isTrue();
+  }
+
+  @Test
+  void aCodeIsFoundWithAllItsHyphensOrNone() {
+    var random = new Random(1);
+    for (int i = 0; i < 1000; i++) {
+      String code = new UUID(random.nextLong(), random.nextLong()).toString();
+      for (String typed : List.of(code, code.replace("-", ""))) {
+        assertThat(finders("Order " + typed + ", paid", typed)).hasSize(1);
+      }
+    }
+    assertThat(finders("abcd1e2f3a4b5c6", "ab-cd1e2f3a4b5c6", "ab-cd1e2f3a4b5c7"))
+        .containsExactly("ab-cd1e2f3a4b5c6");
   }
 
   @Test
