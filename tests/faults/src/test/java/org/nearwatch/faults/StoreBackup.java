@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
- * Backs up the cluster that {@link StoreCluster} stored, as a fixture for {@link StoredClusterIT}.
+ * Backs up the cluster that {@link StoreCluster} stored, as a fixture for {@link StoredBackupIT}.
  * It runs only when it is named; see {@code docs/internals/fault-tests.md}.
  */
 class StoreBackup {

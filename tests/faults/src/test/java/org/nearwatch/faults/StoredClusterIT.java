@@ -61,29 +61,12 @@ class StoredClusterIT {
     }
   }
 
-  /** Release 0.1.0 made no backups. */
-  @ParameterizedTest
-  @ValueSource(strings = {"0.2.0", "0.3.0"})
-  void itsBackupIsRestoredWholeAndGoesOn(String release) throws Exception {
-    Path dir = Programs.freshFolder("stored-backup-" + release);
-    run("tar", "-xzf", "src/test/fixtures/backup-" + release + ".tar.gz", "-C", dir);
-    Ledger ledger = Ledger.read(dir.resolve(LEDGER));
-    List<String> restore = List.of("restore", dir.resolve(BACKUP).toString(), "--dir=" + dir);
-    run(Programs.nearwatch(restore));
-    // As if that had been cut short before its last folder.
-    Files.move(dir.resolve("matcher-2/files"), dir.resolve("matcher-2/restoring"));
-    Files.delete(dir.resolve("matcher-2/owner-matcher-2"));
-    run(Programs.nearwatch(restore));
-    assertThat(dir.resolve("matcher-1/files").toFile().list()).contains("cluster", "feed-mark");
-    try (var cluster = open(dir, RETENTION, 1000)) {
-      cluster.awaitHealthy();
-      ledger.assertResults(cluster);
-      ledger.assertRetries(cluster);
-      goOn(cluster, ledger, new Phrases("new"));
-    }
+  static Cluster open(Path dir, long retentionBytes, int checkpointMillis) throws Exception {
+    return open(dir, retentionBytes, checkpointMillis, PORT);
   }
 
-  static Cluster open(Path dir, long retentionBytes, int checkpointMillis) throws Exception {
+  static Cluster open(Path dir, long retentionBytes, int checkpointMillis, int port)
+      throws Exception {
     Path file = dir.resolve(DESCRIPTION);
     JsonNode description = Json.parse(Files.readString(file));
     description
@@ -91,7 +74,7 @@ class StoredClusterIT {
         .put("retention_bytes", retentionBytes)
         .put("checkpoint_millis", checkpointMillis);
     Files.writeString(file, description.toPrettyString());
-    return Cluster.described(dir, file, PORT);
+    return Cluster.described(dir, file, port);
   }
 
   static void awaitCheckpoints(Cluster cluster, Ledger ledger) throws Exception {
@@ -122,7 +105,7 @@ class StoredClusterIT {
     return status;
   }
 
-  private static void goOn(Cluster cluster, Ledger ledger, Phrases phrases) throws Exception {
+  static void goOn(Cluster cluster, Ledger ledger, Phrases phrases) throws Exception {
     List<Ledger.Entry> old = ledger.live();
     ledger.write(cluster, phrases.subscribes(100));
     ledger.write(
