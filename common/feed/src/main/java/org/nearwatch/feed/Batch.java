@@ -3,6 +3,7 @@ package org.nearwatch.feed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -61,10 +62,16 @@ final class Batch {
           case REJECTED -> Status.REJECTED;
           case REFUSED -> Status.REFUSED;
           case PASSED_OVER -> Status.UNKNOWN;
+          case STALE -> Status.STALE;
         };
     long at = in.varlong();
     SubscriptionKey key = verdict.isInFeed() && isSubscribe(write) ? readKey(in, write, at) : null;
-    boolean isPlan = Records.kind(write.record(), 0) == Records.PLAN;
+    byte kind = Records.kind(write.record(), 0);
+    Edit.Effect effect =
+        (verdict.isInFeed() && kind == Records.EDIT)
+            ? new Edit.Effect(in.bool(), in.varlong())
+            : null;
+    boolean isPlan = kind == Records.PLAN;
     if (resent && (status == Status.CONFLICT || (status == Status.REJECTED && !isPlan))) {
       // Another sending may be on its way still, and would be stored if the key expired or the plan
       // changed first.
@@ -81,7 +88,14 @@ final class Batch {
     if (status == Status.REJECTED && isSubscribe(write) && !closed.groups().isEmpty()) {
       return new Outcome(closed.status(), 0, null, closed.reason());
     }
-    return new Outcome(status, at, key);
+    return new Outcome(status, at, key, "", effect);
+  }
+
+  /** Whether an edit among the last so many outcomes was stale, and must not be overtaken. */
+  boolean isHeldUp(int newest) {
+    return IntStream.range(outcomes.size() - newest, outcomes.size())
+        .anyMatch(
+            i -> outcomes.get(i).status() == Status.STALE && Edit.leads(writes.get(i).record(), 0));
   }
 
   private static SubscriptionKey readKey(WireReader in, Write write, long at) {

@@ -377,6 +377,10 @@ public final class FeedWriter {
     // rest of its request is passed over. Nothing was stored, so it goes again with other bits.
     if (request.sends > 1 || outcomes.stream().noneMatch(each -> each.status() == Status.UNKNOWN)) {
       batch.outcomes.addAll(outcomes);
+      if (batch.outcomes.size() < batch.writes.size() && batch.isHeldUp(outcomes.size())) {
+        fail(batch, Status.STALE);
+        return;
+      }
     }
     if (batch.outcomes.size() < batch.writes.size()) {
       enqueueNext(batch);

@@ -10,8 +10,14 @@ import org.nearwatch.core.record.SubscriptionKey;
  * @param key of a subscribe that is stored or a duplicate; otherwise null
  * @param reason why it was {@link Status#REFUSED}, {@link Status#UNSERVED} or {@link
  *     Status#DISK_FULL}, in words for its sender; otherwise empty
+ * @param effect of an edit that is stored or a duplicate; otherwise null
  */
-public record Outcome(Status status, long position, @Nullable SubscriptionKey key, String reason) {
+public record Outcome(
+    Status status,
+    long position,
+    @Nullable SubscriptionKey key,
+    String reason,
+    Edit.@Nullable Effect effect) {
   /** The kinds of outcome. */
   public enum Status {
     /** A majority of log nodes has synced it. */
@@ -28,8 +34,16 @@ public record Outcome(Status status, long position, @Nullable SubscriptionKey ke
     UNSERVED,
     /** A log node's disk is nearly full. Nothing was stored. */
     DISK_FULL,
+    /** The store must be asked again, for this write or for one before it. Nothing was stored. */
+    STALE,
+    /** The store did not answer a lookup, for this write or one before it. Nothing was stored. */
+    NO_STORE,
     /** No leader answered in time. It may have been stored, or may yet be. */
     UNKNOWN
+  }
+
+  public Outcome(Status status, long position, @Nullable SubscriptionKey key, String reason) {
+    this(status, position, key, reason, null);
   }
 
   public Outcome(Status status, long position, @Nullable SubscriptionKey key) {
@@ -43,6 +57,9 @@ public record Outcome(Status status, long position, @Nullable SubscriptionKey ke
 
   /** Later writes must not overtake one that may yet be stored, or that is to be sent again. */
   public boolean stopsLaterWrites() {
-    return status == Status.UNKNOWN || status == Status.DISK_FULL;
+    return status == Status.UNKNOWN
+        || status == Status.STALE
+        || status == Status.NO_STORE
+        || status == Status.DISK_FULL;
   }
 }

@@ -1,6 +1,7 @@
 package org.nearwatch.feed;
 
 import java.security.MessageDigest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.Bytes;
@@ -10,10 +11,16 @@ import org.nearwatch.core.wire.Bytes;
  * hashing off the loop.
  */
 public final class Write {
-  /** The longest post, subscribe or unsubscribe. */
+  /** The longest record. */
   public static final int MAX_RECORD_BYTES = 512 << 10;
 
+  /** The longest {@link Edit}. With a request that is nearly closed, it still fits into one. */
+  public static final int MAX_EDIT_BYTES = 2 << 20;
+
   private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Bytes::sha256);
+
+  /** What a {@code PUT} or a {@code DELETE} asks for. */
+  public record Draft(byte[] id, Edit.Name name, byte @Nullable [] post) {}
 
   private final byte[] record;
   private final boolean keyed;
@@ -21,11 +28,13 @@ public final class Write {
   private final long check;
   private final long digest;
   private @Nullable Write secondAsk;
+  private @Nullable Draft draft;
 
   /**
-   * @param record a post, subscribe or unsubscribe made by {@link Records}; it is not copied
-   * @param retryKey a post's id or a subscribe's key, which are separate name spaces. A second
-   *     write with this key is a duplicate if its record is the same, and otherwise a conflict.
+   * @param record a post, subscribe, unsubscribe, widen, fill or {@link Edit}; it is not copied
+   * @param retryKey a post's id, or a subscribe's or an edit's key, which are separate name spaces.
+   *     A second write with this key is a duplicate if its record is the same, and otherwise a
+   *     conflict.
    */
   public Write(byte[] record, byte @Nullable [] retryKey) {
     this(record, retryKey, record, record);
@@ -37,12 +46,7 @@ public final class Write {
    * @param plainRecord what it has in common with a write that was stored without a digest
    */
   public Write(byte[] record, byte @Nullable [] retryKey, byte[] content, byte[] plainRecord) {
-    if (record.length > MAX_RECORD_BYTES) {
-      throw new IllegalArgumentException(
-          "a record may have %d bytes, got %d".formatted(MAX_RECORD_BYTES, record.length));
-    }
-    Records.check(record, 0, record.length);
-    this.record = record;
+    this.record = checked(record);
     keyed = retryKey != null;
     if (retryKey == null) {
       key = 0;
@@ -51,11 +55,27 @@ public final class Write {
       return;
     }
     MessageDigest sha = SHA_256.get();
-    sha.update(Records.kind(record, 0));
-    byte[] named = sha.digest(retryKey);
-    key = Bytes.getLong(named, 0);
-    check = Fingerprint.check(Bytes.getU16(named, 8), Bytes.getInt(sha.digest(plainRecord), 0));
+    Edit.Name name = nameOf(Records.kind(record, 0), retryKey);
+    key = name.key();
+    check = name.check() | Fingerprint.check(0, Bytes.getInt(sha.digest(plainRecord), 0));
     digest = Bytes.getLong(sha.digest(content), 0) | 1;
+  }
+
+  private static byte[] checked(byte[] record) {
+    Edit.checkWrite(record, 0, record.length);
+    int most = record[0] == Records.EDIT ? MAX_EDIT_BYTES : MAX_RECORD_BYTES;
+    if (record.length > most) {
+      throw new IllegalArgumentException(
+          "a record may have %d bytes, got %d".formatted(most, record.length));
+    }
+    return record;
+  }
+
+  static Edit.Name nameOf(byte kind, byte[] retryKey) {
+    MessageDigest sha = SHA_256.get();
+    sha.update(kind);
+    byte[] named = sha.digest(retryKey);
+    return new Edit.Name(Bytes.getLong(named, 0), Fingerprint.check(Bytes.getU16(named, 8), 0));
   }
 
   Write(byte[] planRecord) {
@@ -66,8 +86,8 @@ public final class Write {
     digest = 0;
   }
 
-  private Write(Write write, long otherCheck) {
-    record = write.record;
+  private Write(Write write, byte[] record, long otherCheck) {
+    this.record = record;
     keyed = write.keyed;
     key = write.key;
     check = otherCheck;
@@ -76,9 +96,34 @@ public final class Write {
 
   /** This write, which an earlier release may also have stored with the other's plain record. */
   public Write orKnownAs(Write other) {
-    var both = new Write(this, check);
-    both.secondAsk = other.check == check ? null : new Write(this, other.check);
+    var both = new Write(this, record, check);
+    both.secondAsk = other.check == check ? null : new Write(this, record, other.check);
     return both;
+  }
+
+  /**
+   * A write that rests on a lookup, before that is made. A retry of it is known by its key and
+   * content, whatever the lookup finds.
+   *
+   * @param post what is to be live under the id, or null for nothing
+   */
+  public static Write draft(
+      byte[] id, byte @Nullable [] post, byte @Nullable [] retryKey, byte[] content) {
+    Edit.Name name = nameOf(Records.POST, id);
+    byte[] never = new Edit(Edit.UNREAD, name, false, 0, List.of(), null).toRecord();
+    var write = new Write(never, retryKey, content, never);
+    write.draft = new Draft(id, name, post);
+    return write;
+  }
+
+  /** Null unless this write still needs its lookup. The log would only call it stale. */
+  public @Nullable Draft draft() {
+    return draft;
+  }
+
+  /** This draft, as the edit that its lookup gave. */
+  public Write as(Edit edit) {
+    return new Write(this, checked(edit.toRecord()), check);
   }
 
   /** What to send after a conflict before believing it, if anything. */

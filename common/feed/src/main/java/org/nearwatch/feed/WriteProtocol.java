@@ -12,14 +12,15 @@ import org.nearwatch.core.wire.Format;
  *   LEADING        term, the feed's end, the retry window: send here, and again what has no answer
  *   NOT_LEADING
  *   DONE           the feed's end, then for each of the writer's requests in one entry: id, length,
- *                  and for each write: verdict, position[, anchor, lane]
+ *                  and for each write: verdict, position[, anchor, lane][, changed:1, old]
  *   BUSY           id
  *   DISK_FULL      id, the cause in words
  *   ALIVE          four times a second: the id of the link's last request, or -1
  *   HISTORY        before a DONE, if the link has not had them: the {@link Runs}, the plan's gaps
  * </pre>
  *
- * <p>A request with no writes is a barrier. Anchor and lane follow a subscribe that is in the feed.
+ * <p>A request with no writes is a barrier. Anchor and lane follow a subscribe that is in the feed,
+ * and an {@link Edit.Effect} follows an edit that is.
  */
 public final class WriteProtocol {
   public static final Format SERVICE = new Format("feed-write", 7);
@@ -52,7 +53,11 @@ public final class WriteProtocol {
     REJECTED,
     REFUSED,
     /** Not looked at, since another write of the request shows that it was applied before. */
-    PASSED_OVER;
+    PASSED_OVER,
+    /**
+     * It rests on an answer of the store that may no longer be true, or follows an edit that does.
+     */
+    STALE;
 
     public boolean isInFeed() {
       return this == STORED || this == SAME_ATTEMPT || this == DUPLICATE;

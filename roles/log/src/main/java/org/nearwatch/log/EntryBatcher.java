@@ -24,6 +24,7 @@ import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.ClusterKey;
+import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.Fingerprint;
 import org.nearwatch.feed.History;
 import org.nearwatch.feed.Runs;
@@ -315,12 +316,20 @@ final class EntryBatcher {
         // It always fits: dropping a dead matcher's copies is what lets the feed be trimmed.
         PlanChange.fromRecord(in.array(), at, length);
       } else {
-        Records.check(in.array(), at, length);
-        boolean ends = Records.kind(in.array(), at) == Records.UNSUBSCRIBE;
-        fit &= !(ends ? space.refusesUnsubscribes() : space.refusesPosts());
+        Edit.checkWrite(in.array(), at, length);
+        fit &= !(adds(in.array(), at, length) ? space.refusesPosts() : space.refusesUnsubscribes());
       }
     }
     return fit;
+  }
+
+  /** Whether a write brings a post or a subscription. Others end one, or keep results whole. */
+  private static boolean adds(byte[] data, int at, int length) {
+    return switch (Records.kind(data, at)) {
+      case Records.POST, Records.SUBSCRIBE -> true;
+      case Records.EDIT -> Edit.read(data, at, length).post() != null;
+      default -> false;
+    };
   }
 
   /** Reads what follows a request's last write, and gives what precedes its writes in an entry. */

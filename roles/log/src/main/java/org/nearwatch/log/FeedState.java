@@ -1,6 +1,7 @@
 package org.nearwatch.log;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,10 @@ import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.record.Tick;
@@ -17,6 +21,7 @@ import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.ClusterKey;
+import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.Fingerprint;
 import org.nearwatch.feed.History;
 import org.nearwatch.feed.Runs;
@@ -44,6 +49,7 @@ final class FeedState {
   private record Leap(long from, long to) {}
 
   private final RetryKeys keys;
+  private final RecentWrites recent;
   private final WireWriter keyRows = new WireWriter();
   private final List<Leap> leaps = new ArrayList<>();
   private LogPoint applied = LogPoint.NONE;
@@ -73,6 +79,7 @@ final class FeedState {
   FeedState(Rules rules, long salt) {
     this.rules = rules;
     keys = new RetryKeys(rules.retryWindow(), salt);
+    recent = new RecentWrites(keys);
   }
 
   Rules rules() {
@@ -268,6 +275,7 @@ final class FeedState {
             && wasApplied(new WireReader(data, in.offset(), in.remaining()));
     // Nearly every request is fresh. Its writes can then only repeat each other.
     long searchedAfter = fresh ? ordinal : RetryKeys.ABSENT;
+    boolean heldUp = false;
     for (int left = in.varint(); left > 0; left--) {
       long key = in.i64();
       long check = in.i64();
@@ -287,9 +295,10 @@ final class FeedState {
           && (spent || (oldVerdicts != null && oldVerdicts.wasLeftOut(key, ordinal)))) {
         verdict = Verdict.PASSED_OVER;
       } else if (found == RetryKeys.ABSENT) {
-        boolean stored = store(key, check, digest, data, at, length, closed, effects);
-        verdict = stored ? Verdict.STORED : Verdict.REJECTED;
-        found = stored ? ordinal : RetryKeys.ABSENT;
+        verdict =
+            heldUp ? Verdict.STALE : store(key, check, digest, data, at, length, closed, effects);
+        heldUp |= verdict == Verdict.STALE && Edit.leads(data, at);
+        found = verdict == Verdict.STORED ? ordinal : RetryKeys.ABSENT;
       } else if (keys.isRepeatedBy(found, check, digest)) {
         verdict =
             Fingerprint.sameAttempt(keys.check(found), check)
@@ -306,6 +315,8 @@ final class FeedState {
         verdicts.u8(verdict.ordinal()).varint(positionOf(found));
         if (Records.kind(data, at) == Records.SUBSCRIBE && verdict.isInFeed()) {
           verdicts.i32(keys.anchor(found)).u16(keys.lane(found));
+        } else if (Records.kind(data, at) == Records.EDIT && verdict.isInFeed()) {
+          verdicts.bool(recent.changed(found)).varint(positionOf(recent.old(found)));
         }
       }
     }
@@ -351,7 +362,7 @@ final class FeedState {
     return any;
   }
 
-  private boolean store(
+  private Verdict store(
       long key,
       long check,
       long digest,
@@ -361,10 +372,76 @@ final class FeedState {
       Set<Integer> closed,
       Effects effects) {
     return switch (Records.kind(data, at)) {
-      case Records.POST -> storePost(key, check, digest, data, at, length);
-      case Records.PLAN -> storePlan(key, check, data, at, length, effects);
-      default -> storeStamped(key, check, digest, data, at, length, closed);
+      case Records.POST -> storedIf(storePost(key, check, digest, data, at, length));
+      case Records.PLAN -> storedIf(storePlan(key, check, data, at, length, effects));
+      case Records.EDIT -> storeEdit(key, check, digest, Edit.read(data, at, length));
+      case Records.WIDEN, Records.FILL -> storeRefill(key, check, data, at, length);
+      default -> storedIf(storeStamped(key, check, digest, data, at, length, closed));
     };
+  }
+
+  private static Verdict storedIf(boolean stored) {
+    return stored ? Verdict.STORED : Verdict.REJECTED;
+  }
+
+  /** The note comes last, and its row has the edit's retry key and answer. */
+  private Verdict storeEdit(long key, long check, long digest, Edit edit) {
+    if (!plan.hasStore()) {
+      return Verdict.REJECTED;
+    }
+    long read = ordinalOfRead(edit.readAt());
+    Edit.Name id = edit.id();
+    if (!recent.reachBackTo(read) || (id != null && recent.overtook(edit, id, read))) {
+      return Verdict.STALE;
+    }
+    long before = ordinal;
+    for (byte[] remove : recent.stillLive(edit.removes(), read)) {
+      append(
+          RecentWrites.keyOfRemove(Removal.post(remove, 0)), 0, 0, 0, 0, remove, 0, remove.length);
+    }
+    byte[] post = edit.post();
+    if (id != null && post != null) {
+      storePost(RecentWrites.keyOfPut(id), id.check(), 0, post, 0, post.length);
+    }
+    long answer = RecentWrites.answer(ordinal + 1, ordinal > before, ordinalOf(edit.old()));
+    append(key, check, digest, (int) (answer >>> Short.SIZE), (char) answer, Records.note(), 0, 1);
+    return Verdict.STORED;
+  }
+
+  private Verdict storeRefill(long key, long check, byte[] data, int at, int length) {
+    if (!plan.hasStore() || !plan.groups().containsKey(Records.group(data, at))) {
+      return Verdict.REJECTED;
+    }
+    if (Records.kind(data, at) == Records.WIDEN) {
+      append(key, check, 0, 0, 0, data, at, length);
+      return Verdict.STORED;
+    }
+    long read = ordinalOfRead(Fill.readAt(data, at));
+    if (!recent.reachBackTo(read)) {
+      return Verdict.STALE;
+    }
+    // Before the fill's own row can push a remove out of the window.
+    byte[] fill = Arrays.copyOfRange(data, at, at + length);
+    Fill.strike(fill, 0, length, post -> recent.removed(post, read));
+    append(key, check, 0, 0, 0, fill, 0, length);
+    return Verdict.STORED;
+  }
+
+  /**
+   * The ordinal of a position at which the store was read, or -1 if it is not here yet or is from
+   * before the last leap, when the store may have seen writes that are lost.
+   */
+  private long ordinalOfRead(long readAt) {
+    boolean known = readAt <= position && (leaps.isEmpty() || readAt > leaps.getLast().to());
+    return known ? ordinalOf(readAt) : -1;
+  }
+
+  private long ordinalOf(long at) {
+    long found = at;
+    for (Leap leap : leaps.reversed()) {
+      found -= found > leap.to() ? leap.to() - leap.from() : 0;
+    }
+    return found;
   }
 
   private boolean storePost(long key, long check, long digest, byte[] data, int at, int length) {
@@ -395,6 +472,9 @@ final class FeedState {
       return false;
     }
     boolean subscribes = Records.kind(data, at) == Records.SUBSCRIBE;
+    if (subscribes && (SubscribeFacts.spares(data, at) > 0) != plan.hasStore()) {
+      return false;
+    }
     SubscriptionKey subscription =
         subscribes
             ? admission.admit(plan, position + 1, data, at)

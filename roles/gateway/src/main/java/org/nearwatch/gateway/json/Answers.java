@@ -25,6 +25,11 @@ public final class Answers {
       case REFUSED -> Problem.busy(outcome.reason());
       case UNSERVED -> Problem.unavailable(outcome.reason());
       case DISK_FULL -> Problem.unavailable(outcome.reason() + "; nothing was stored");
+      case NO_STORE -> Problem.unavailable(outcome.reason() + "; nothing was stored");
+      case STALE ->
+          Problem.unavailable(
+              "the time ran out while this write waited for others to the same id, or for the store"
+                  + " to catch up; nothing was stored");
       case UNKNOWN ->
           Problem.unavailable(
               "the log did not answer in time, so the write may or may not be stored; a retry is"

@@ -1,0 +1,109 @@
+package org.nearwatch.feed;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * A write that rests on what the store said. The log takes it only if that is still true, and then
+ * puts its removes, its post and a note into one tick.
+ *
+ * <pre>
+ *   kind  leads:1  readAt  whether it has an id  [idKey:8 idCheck:8]  kept  count  remove ...  post
+ * </pre>
+ *
+ * @param readAt the position at which the store's answer was true
+ * @param id whose live posts were exactly those that are removed or kept. Without one this is a
+ *     <em>sweep</em>, which removes whichever of its posts are still live, and is never stale for
+ *     another write
+ * @param leads whether the later writes of its request must not overtake it. If it is stale, the
+ *     new ones among them are too
+ * @param kept the position of the live post, if the edit leaves that as it is; otherwise 0
+ * @param removes oldest first
+ */
+public record Edit(
+    long readAt,
+    @Nullable Name id,
+    boolean leads,
+    long kept,
+    List<byte[]> removes,
+    byte @Nullable [] post) {
+  /** A position that no feed reaches. */
+  static final long UNREAD = Long.MAX_VALUE;
+
+  /** The retry key under which the log has each post that was sent with an id and no lookup. */
+  public record Name(long key, long check) {}
+
+  /**
+   * What the log did, which it tells every retry too. A post stands just before the outcome's
+   * position.
+   *
+   * @param changed whether it stored a post or a remove
+   * @param old the position of the newest post that it removed, or of the one that it kept; or 0
+   */
+  public record Effect(boolean changed, long old) {}
+
+  /** Removes posts that have expired, or whose id has a newer one. */
+  public static Edit sweep(long readAt, List<byte[]> removes) {
+    return new Edit(readAt, null, false, 0, removes, null);
+  }
+
+  /** The position of the newest post that it names, or 0. */
+  public long old() {
+    return removes.isEmpty() ? kept : Removal.post(removes.getLast(), 0);
+  }
+
+  /** Whether a record is an edit that leads. */
+  public static boolean leads(byte[] data, int at) {
+    return data[at] == Records.EDIT && data[at + 1] != 0;
+  }
+
+  public byte[] toRecord() {
+    WireWriter out = new WireWriter().u8(Records.EDIT).bool(leads).varint(readAt).bool(id != null);
+    if (id != null) {
+      out.i64(id.key).i64(id.check);
+    }
+    out.varint(kept).list(removes, (remove, _) -> out.bytes(remove));
+    return out.bytes(post == null ? new byte[0] : post).toBytes();
+  }
+
+  /** Throws {@link MalformedException} unless the bytes are an edit that a log can apply. */
+  public static Edit read(byte[] data, int at, int length) {
+    WireReader in = new WireReader(data, at + 1, length - 1);
+    boolean leads = in.bool();
+    long readAt = in.varlong();
+    Name id = in.bool() ? new Name(in.i64(), in.i64()) : null;
+    long kept = in.varlong();
+    List<byte[]> removes = in.list(WireReader::bytes);
+    byte[] post = in.bytes();
+    boolean sound = !in.hasMore() && kept >= 0 && kept <= readAt;
+    long last = 0;
+    for (byte[] remove : removes) {
+      Records.check(Records.REMOVE, remove, 0, remove.length);
+      long target = Removal.post(remove, 0);
+      sound &= target > last && target <= readAt;
+      last = target;
+    }
+    if (post.length > 0) {
+      Records.check(Records.POST, post, 0, post.length);
+    }
+    if (!sound || (id == null && (kept > 0 || post.length > 0))) {
+      throw new MalformedException("an edit contradicts itself");
+    }
+    return new Edit(readAt, id, leads, kept, removes, post.length == 0 ? null : post);
+  }
+
+  /** Throws {@link MalformedException} unless the bytes are a write that a log may be sent. */
+  public static void checkWrite(byte[] data, int at, int length) {
+    switch (length == 0 ? 0 : data[at]) {
+      case Records.EDIT -> read(data, at, length);
+      case Records.REMOVE, Records.NOTE ->
+          throw new MalformedException("only an edit can make a remove or a note");
+      default -> Records.check(data, at, length);
+    }
+  }
+}
