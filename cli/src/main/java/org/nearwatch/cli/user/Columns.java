@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Decides which of a file's columns, or of an object's members, gives which field of a write. */
 final class Columns {
@@ -30,6 +32,14 @@ final class Columns {
           "keyword",
           "keywords");
 
+  /** A column of its own may have a location's compass letter, as in GPS logs and photos' data. */
+  private static final Map<String, Pattern> COMPASS =
+      Map.of(
+          "lat",
+          compass("lat(?:itude)?", "n[/_]?s"),
+          "lon",
+          compass("lon(?:g|gitude)?|lng", "e[/_]?w"));
+
   /** Objects may each have members of their own, and the terminal must not fill with notes. */
   private static final int MOST_NOTES = 20;
 
@@ -39,6 +49,8 @@ final class Columns {
 
   /** The columns that the user named for a field, in lower case. */
   private final Map<String, List<String>> chosen = new HashMap<>();
+
+  private final List<String> paths;
 
   /** Takes the values of {@code --column}, each {@code FIELD=NAME,NAME}. */
   Columns(WriteKind kind, List<String> choices, PrintWriter notes) {
@@ -60,11 +72,27 @@ final class Columns {
         throw new IllegalArgumentException("--column can name only one column for " + sides[0]);
       }
     }
+    paths =
+        chosen.values().stream()
+            .flatMap(List::stream)
+            .filter(name -> name.contains("."))
+            .sorted()
+            .toList();
   }
 
   /** Whether these could be a table's header. */
   boolean hasPlace(List<String> names) {
     return !sources("lat", names).isEmpty() && !sources("lon", names).isEmpty();
+  }
+
+  /** Whether these give neither a latitude nor a longitude. */
+  boolean lacksPlace(List<String> names) {
+    return sources("lat", names).isEmpty() && sources("lon", names).isEmpty();
+  }
+
+  /** The chosen names that may lead into an object, as {@code seller.lat} does. */
+  List<String> chosenPaths() {
+    return paths;
   }
 
   /** The fields without a column, or the chosen columns that are not there, make one error. */
@@ -73,13 +101,13 @@ final class Columns {
     for (String field : kind.fields()) {
       for (String name : chosen.getOrDefault(field, List.of())) {
         if (!lower.contains(name)) {
-          throw failure(line, "no column is called %s, got %s".formatted(name, header));
+          throw new Refusal(line, "no column is called %s, got %s".formatted(name, header));
         }
       }
     }
     for (List<String> choice : kind.neededColumns()) {
       if (choice.stream().allMatch(field -> sources(field, header).isEmpty())) {
-        throw failure(
+        throw new Refusal(
             line,
             "a column must be called %s, got %s; or name one with --column %s=NAME"
                 .formatted(
@@ -93,7 +121,7 @@ final class Columns {
     try {
       return of(line, header, false);
     } catch (IllegalArgumentException e) {
-      throw failure(line, String.valueOf(e.getMessage()));
+      throw new Refusal(line, String.valueOf(e.getMessage()));
     }
   }
 
@@ -142,7 +170,23 @@ final class Columns {
       }
     }
     noteOthers(others.stream().map(names::get).filter(name -> !Layout.isUnnamed(name)).toList());
-    return new Layout(this, names, sources, others);
+    Map<String, Integer> compasses = new HashMap<>();
+    COMPASS.forEach(
+        (field, name) ->
+            others.stream()
+                .filter(column -> name.matcher(plain(names.get(column))).matches())
+                .forEach(column -> compasses.put(field, column)));
+    List<Integer> place =
+        Stream.of("lat", "lon")
+            .flatMap(field -> sources.getOrDefault(field, List.of()).stream())
+            .toList();
+    return new Layout(this, names, sources, others, place, compasses);
+  }
+
+  private static Pattern compass(String field, String letters) {
+    return Pattern.compile(
+        "(?:gps[ _]?)?(?:%s)[ _.-]?(?:ref|dir|direction|hem|hemi|hemisphere|%s)|%2$s(?:[ _]indicator)?"
+            .formatted(field, letters));
   }
 
   /** Posts are public and stay for good, and a saved search tells where somebody lives. */
@@ -151,7 +195,7 @@ final class Columns {
         && !chosen.containsKey("keywords")
         && !sources("keywords", names).isEmpty()
         && !called("k", names).isEmpty()) {
-      throw failure(
+      throw new Refusal(
           line,
           "keywords and k make this a saved search, and posting it would publish its location for"
               + " good; use `nearwatch subscribe`, or if these are posts, add --column keywords="
@@ -182,7 +226,7 @@ final class Columns {
   }
 
   /** The columns with this name or another name for it, but none that is chosen for a field. */
-  private List<Integer> called(String field, List<String> names) {
+  List<Integer> called(String field, List<String> names) {
     List<Integer> columns = new ArrayList<>();
     for (int column = 0; column < names.size(); column++) {
       String name = plain(names.get(column));
@@ -226,9 +270,5 @@ final class Columns {
 
   private static String plain(String name) {
     return Typed.trim(name).toLowerCase(Locale.ROOT);
-  }
-
-  private static IOException failure(long line, String cause) {
-    return new IOException(Typed.printable("line " + line + ": " + cause));
   }
 }

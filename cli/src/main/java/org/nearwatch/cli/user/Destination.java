@@ -3,11 +3,13 @@ package org.nearwatch.cli.user;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.Nearwatch;
 import org.nearwatch.client.Receipt;
+import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
 import org.nearwatch.gateway.json.Line;
@@ -27,14 +29,34 @@ sealed interface Destination {
 
   /** It needs no cluster, and its receipts say nothing. */
   final class DryRun implements Destination {
+    /** It bounds memory, at 32 MB. */
+    private static final int MOST_NAMES = 1_500_000;
+
     private final WriteParser parser =
         new WriteParser(new SplittableRandom(), () -> new Seal(new byte[32]));
 
+    /** For each id or key, the digest of its first write. */
+    private final Long2LongOpenHashMap digests = new Long2LongOpenHashMap();
+
     @Override
     public CompletableFuture<Receipt> send(WriteKind kind, ObjectNode fields) {
+      return send(kind, fields, false);
+    }
+
+    /** With {@code mayRepeat}, it is answered as the log answers a name that it has had before. */
+    CompletableFuture<Receipt> send(WriteKind kind, ObjectNode fields, boolean mayRepeat) {
       try {
-        check(kind, fields);
-        return CompletableFuture.completedFuture(new Receipt("", 0, false));
+        Write write = check(kind, fields).write();
+        boolean repeats = mayRepeat && digests.containsKey(write.key());
+        if (repeats && digests.get(write.key()) != write.digest()) {
+          return CompletableFuture.failedFuture(
+              new IllegalArgumentException(
+                  "an earlier row has the %s %s, with other content"
+                      .formatted(kind.retryField(), fields.get(kind.retryField()))));
+        } else if (mayRepeat && digests.size() < MOST_NAMES) {
+          digests.put(write.key(), write.digest());
+        }
+        return CompletableFuture.completedFuture(new Receipt("", 0, repeats));
       } catch (Problem problem) {
         return CompletableFuture.failedFuture(
             new IllegalArgumentException(problem.getMessage(), problem));

@@ -17,7 +17,7 @@ import org.nearwatch.client.Json;
 import org.nearwatch.client.Receipt;
 
 /**
- * Sends a file's rows. A bad row fails alone.
+ * Sends a file's rows, once {@link Rows} has checked it. A bad row then fails alone.
  *
  * <p>A row without an id or key gets one from {@link RowNames}. So a run that stopped, for whatever
  * cause, can be repeated under its name: the log stores what is missing, and answers the rest with
@@ -30,7 +30,8 @@ final class FileImport implements Rows.Sink {
   /** A new row that stands above some of those that the run has sent before. */
   private record Held(long number, Rows.Row row) {}
 
-  private final Columns columns;
+  private final Rows reader;
+  private final Path records;
   private final UUID run;
   private final RowNames names;
   private final Outcomes outcomes;
@@ -40,24 +41,26 @@ final class FileImport implements Rows.Sink {
   private long lastLine;
 
   /**
-   * @param records the folder with the records of runs
+   * @param records the folder with the records of runs, and for a pipe's content
    * @param resumes rows may have been stored under this run's name before
    */
   FileImport(
       Destination destination,
-      Columns columns,
+      Rows reader,
       Path records,
       UUID run,
       boolean resumes,
       PrintWriter out,
       PrintWriter err)
       throws IOException {
-    this.columns = columns;
+    this.reader = reader;
+    this.records = records;
     this.run = run;
     this.err = err;
     boolean isDry = destination instanceof Destination.DryRun;
     names =
-        new RowNames(destination, columns.kind, records, run, resumes && !isDry, this::tellName);
+        new RowNames(
+            destination, reader.columns().kind, records, run, resumes && !isDry, this::tellName);
     outcomes = new Outcomes(isDry, out, err);
   }
 
@@ -68,17 +71,23 @@ final class FileImport implements Rows.Sink {
     }
     boolean isStandard = file.toString().equals("-");
     boolean isPipe = !Files.isRegularFile(isStandard ? Path.of("/dev/stdin") : file);
-    try (InputStream bytes = isStandard ? System.in : Files.newInputStream(file)) {
-      if (!isPipe && !isStandard) {
-        WholeGzip.check(file);
+    try {
+      if (isStandard || isPipe) {
+        try (InputStream bytes = isStandard ? System.in : Files.newInputStream(file)) {
+          reader.read(bytes, isPipe, records, this);
+        }
+      } else {
+        reader.read(file, this);
       }
-      Rows.in(bytes, isPipe, columns).readInto(this);
       refuseHeld();
+    } catch (Refusal e) {
+      outcomes.await();
+      err.println(e.getMessage());
+      err.println(
+          rows == 0 ? "the file is refused, and nothing was sent" : "the rest was not read");
+      return 1;
     } catch (CharacterCodingException e) {
-      throw new IOException(
-          "%s is not UTF-8 text%s; in a spreadsheet, save it as \"CSV UTF-8\""
-              .formatted(file, where()),
-          e);
+      throw new IOException("the input" + where() + " " + Rows.NOT_UTF_8, e);
     } catch (ZipException | EOFException e) {
       throw new IOException(file + " is a gzip file that is cut short or damaged" + where(), e);
     } finally {

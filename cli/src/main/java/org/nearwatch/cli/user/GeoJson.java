@@ -41,13 +41,19 @@ final class GeoJson {
   }
 
   /** Older files may name another system, whose numbers are not degrees on the same globe. */
-  static void checkSystem(Cell crs) throws IOException {
+  static void checkSystem(long line, Cell crs) throws Refusal {
     if (!crs.isBlank() && !DEGREES.matcher(crs.text()).find()) {
-      throw new IOException(
-          Typed.printable(
-              "the locations must be longitude and latitude; export them as EPSG:4326, got the crs "
-                  + crs.text()));
+      throw new Refusal(
+          line,
+          "the locations must be longitude and latitude; export them as EPSG:4326, got the crs "
+              + crs.text());
     }
+  }
+
+  /** A feature or its geometry may name a system too, as PostGIS has it. */
+  static void checkSystemOf(long line, Members feature) throws Refusal {
+    checkSystem(line, feature.get("crs"));
+    checkSystem(line, JsonSyntax.members(feature.get("geometry")).get("crs"));
   }
 
   /** The properties, with the feature's id unless they have their own. */
@@ -63,7 +69,13 @@ final class GeoJson {
 
   /** Gives a row the location of its feature's point, which has the longitude first. */
   static void locate(Members feature, Rows.Row row) {
-    Members geometry = JsonSyntax.members(feature.get("geometry"));
+    List<Cell> point = point(JsonSyntax.members(feature.get("geometry")));
+    row.fields().put("lat", Typed.degrees("lat", point.get(1).text()));
+    row.fields().put("lon", Typed.degrees("lon", point.get(0).text()));
+  }
+
+  /** The longitude and the latitude, and perhaps a height. */
+  static List<Cell> point(Members geometry) {
     Cell type = geometry.get("type");
     if (!type.text().equals("Point")) {
       throw new IllegalArgumentException("the geometry must be a Point, got " + type.text());
@@ -73,7 +85,6 @@ final class GeoJson {
       throw new IllegalArgumentException(
           "a Point must have [longitude, latitude], got " + geometry.get("coordinates").text());
     }
-    row.fields().put("lat", Typed.degrees("lat", point.get(1).text()));
-    row.fields().put("lon", Typed.degrees("lon", point.get(0).text()));
+    return point;
   }
 }

@@ -13,10 +13,12 @@ import org.apache.commons.io.input.BoundedReader;
 import org.apache.commons.io.input.CloseShieldReader;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.cli.user.JsonSyntax.Members;
+import org.nearwatch.cli.user.Rows.Row;
+import org.nearwatch.cli.user.Rows.Sink;
 
 /** Objects or GeoJSON features: one a line, spread over lines, in an array or in a collection. */
-final class JsonRows implements Rows {
-  private enum Form {
+final class JsonRows {
+  enum Form {
     LINES,
     SPREAD,
     ARRAY,
@@ -32,6 +34,8 @@ final class JsonRows implements Rows {
   private static final Pattern ARRAY = Pattern.compile("\\[\\s*[{\\]]");
   private static final Pattern UNDECIDED = Pattern.compile("(?:" + REMARK + "\\s*+)*+|\\[");
 
+  private static final int PEEK_CHARS = 4096;
+
   /** The first object tells the form. This is many times the largest one that can be a write. */
   private static final int FIRST_OBJECT_CHARS = 1 << 20;
 
@@ -40,37 +44,51 @@ final class JsonRows implements Rows {
 
   private final BufferedReader in;
   private final Columns columns;
-  private final boolean isArray;
+  private final @Nullable Sink sink;
   private final Map<Shape, Layout> layouts = new HashMap<>();
 
-  private JsonRows(BufferedReader in, Columns columns, boolean isArray) {
+  /** Without a sink, it only looks for what refuses the whole file. */
+  JsonRows(BufferedReader in, Columns columns, @Nullable Sink sink) {
     this.in = in;
     this.columns = columns;
-    this.isArray = isArray;
+    this.sink = sink;
   }
 
-  /** Whether it takes more of a file than this to tell if it is JSON. */
-  static boolean mayFollow(String start) {
-    return UNDECIDED.matcher(start).matches();
+  /**
+   * Tells the form by the start, which it leaves unread, or null if that is not JSON. It waits for
+   * no more than that takes, as a pipe may be slow.
+   */
+  static @Nullable Form formOf(BufferedReader in) throws IOException {
+    in.mark(PEEK_CHARS);
+    char[] peeked = new char[PEEK_CHARS];
+    String start = "";
+    int length = 0;
+    while (length < PEEK_CHARS && UNDECIDED.matcher(start).matches()) {
+      int more = in.read(peeked, length, PEEK_CHARS - length);
+      if (more < 0 && start.isEmpty()) {
+        throw new IOException("the file is empty");
+      } else if (more < 0) {
+        break;
+      }
+      length += more;
+      start = Typed.trim(new String(peeked, 0, length));
+    }
+    in.reset();
+    if (ARRAY.matcher(start).lookingAt()) {
+      return Form.ARRAY;
+    }
+    return OBJECT.matcher(start).lookingAt() ? formOfObjects(in) : null;
   }
 
-  /** The rows of a file that starts so, or null if it is not JSON. */
-  static @Nullable Rows of(String start, BufferedReader in, Columns columns) {
-    boolean isArray = ARRAY.matcher(start).lookingAt();
-    return isArray || OBJECT.matcher(start).lookingAt() ? new JsonRows(in, columns, isArray) : null;
-  }
-
-  @Override
-  public void readInto(Sink sink) throws IOException, InterruptedException {
-    Form form = isArray ? Form.ARRAY : formOfObjects();
+  void read(Form form) throws IOException, InterruptedException {
     if (form == Form.LINES) {
-      readLines(sink);
+      readLines();
     } else {
-      readDocument(form, sink);
+      readDocument(form);
     }
   }
 
-  private Form formOfObjects() throws IOException {
+  private static Form formOfObjects(BufferedReader in) throws IOException {
     in.mark(FIRST_OBJECT_CHARS + 1);
     var start =
         new BoundedReader(CloseShieldReader.wrap(in), FIRST_OBJECT_CHARS) {
@@ -94,7 +112,7 @@ final class JsonRows implements Rows {
     }
   }
 
-  private void readLines(Sink sink) throws IOException, InterruptedException {
+  private void readLines() throws IOException, InterruptedException {
     long number = 0;
     for (String line = in.readLine(); line != null; line = in.readLine()) {
       number++;
@@ -105,58 +123,57 @@ final class JsonRows implements Rows {
       try (JsonParser parser = JsonSyntax.READER.createParser(json)) {
         parser.nextToken();
         Members object = objectOrNull(parser);
-        take(number, parser.nextToken() == null ? object : null, sink);
+        take(number, parser.nextToken() == null ? object : null);
       } catch (JsonProcessingException e) {
-        sink.reject(number, "each line must be one whole JSON object, but " + JsonSyntax.slip(e));
+        reject(number, "each line must be one whole JSON object, but " + JsonSyntax.slip(e));
       }
     }
   }
 
-  /** Nothing tells where the next object begins after a slip, so one ends the file. */
-  private void readDocument(Form form, Sink sink) throws IOException, InterruptedException {
+  /** Nothing tells where the next object begins after a slip, so one refuses the file. */
+  private void readDocument(Form form) throws IOException, InterruptedException {
     JsonParser parser = JsonSyntax.READER.createParser(in);
     try {
       parser.nextToken();
       if (form == Form.SPREAD) {
         do {
-          takeNext(parser, sink);
+          takeNext(parser);
         } while (parser.nextToken() != null);
       } else if (form == Form.ARRAY) {
-        readArray(parser, sink);
+        readArray(parser);
       } else {
-        readCollection(parser, sink);
+        readCollection(parser);
       }
       if (parser.nextToken() != null) {
-        sink.reject(parser.currentLocation().getLineNr(), "nothing may follow the list of rows");
+        throw new Refusal(
+            parser.currentLocation().getLineNr(), "nothing may follow the list of rows");
       }
     } catch (JsonProcessingException e) {
-      sink.reject(
-          parser.currentLocation().getLineNr(),
-          "the file is broken here, and the rest was not read: " + JsonSyntax.slip(e));
+      throw new Refusal(
+          parser.currentLocation().getLineNr(), "the file is broken here: " + JsonSyntax.slip(e));
     }
   }
 
-  private void readCollection(JsonParser parser, Sink sink)
-      throws IOException, InterruptedException {
+  private void readCollection(JsonParser parser) throws IOException, InterruptedException {
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       if (parser.nextToken() == JsonToken.START_ARRAY && name.equals("features")) {
-        readArray(parser, sink);
+        readArray(parser);
       } else if (name.equals("crs")) {
-        GeoJson.checkSystem(Cell.of(parser));
+        GeoJson.checkSystem(parser.currentTokenLocation().getLineNr(), Cell.of(parser));
       } else {
         parser.skipChildren();
       }
     }
   }
 
-  private void readArray(JsonParser parser, Sink sink) throws IOException, InterruptedException {
+  private void readArray(JsonParser parser) throws IOException, InterruptedException {
     while (parser.nextToken() != JsonToken.END_ARRAY) {
-      takeNext(parser, sink);
+      takeNext(parser);
     }
   }
 
-  private void takeNext(JsonParser parser, Sink sink) throws IOException, InterruptedException {
-    take(parser.currentTokenLocation().getLineNr(), objectOrNull(parser), sink);
+  private void takeNext(JsonParser parser) throws IOException, InterruptedException {
+    take(parser.currentTokenLocation().getLineNr(), objectOrNull(parser));
   }
 
   private static @Nullable Members objectOrNull(JsonParser parser) throws IOException {
@@ -167,36 +184,56 @@ final class JsonRows implements Rows {
     return null;
   }
 
-  private void take(long line, @Nullable Members object, Sink sink)
-      throws IOException, InterruptedException {
+  private void take(long line, @Nullable Members object) throws IOException, InterruptedException {
     if (object == null) {
-      sink.reject(line, "each row must be one JSON object");
+      reject(line, "each row must be one JSON object");
       return;
     }
     try {
-      sink.accept(row(line, object));
+      boolean isFeature = GeoJson.isFeature(object);
+      if (isFeature) {
+        GeoJson.checkSystemOf(line, object);
+      }
+      Members members = isFeature ? GeoJson.columns(object) : withoutOp(object);
+      Nested.addChosen(members, columns);
+      if (!isFeature && isUnplaced(members.names())) {
+        Nested.addPlace(members, columns, line);
+      }
+      Layout layout = layoutOf(line, new Shape(members.names(), isFeature));
+      if (sink != null) {
+        Row row = layout.read(line, members.cells());
+        if (isFeature) {
+          GeoJson.locate(object, row);
+        }
+        sink.accept(row);
+      }
     } catch (IllegalArgumentException e) {
-      sink.reject(line, String.valueOf(e.getMessage()));
+      reject(line, String.valueOf(e.getMessage()));
     }
   }
 
-  private Row row(long line, Members object) throws IOException {
-    boolean isFeature = GeoJson.isFeature(object);
-    Members members = isFeature ? GeoJson.columns(object) : withoutOp(object);
-    var shape = new Shape(members.names(), isFeature);
+  private void reject(long line, String cause) throws IOException, InterruptedException {
+    if (sink != null) {
+      sink.reject(line, cause);
+    }
+  }
+
+  /** A shape that has a layout has been asked before. */
+  private boolean isUnplaced(List<String> names) {
+    Layout known = layouts.get(new Shape(names, false));
+    return known != null ? known.placeColumns().isEmpty() : columns.lacksPlace(names);
+  }
+
+  private Layout layoutOf(long line, Shape shape) throws IOException {
     Layout layout = layouts.get(shape);
     if (layout == null) {
       if (layouts.size() == MOST_LAYOUTS) {
         layouts.clear();
       }
-      layout = columns.of(line, members.names(), isFeature);
+      layout = columns.of(line, shape.names(), shape.isFeature());
       layouts.put(shape, layout);
     }
-    Row row = layout.read(line, members.cells());
-    if (isFeature) {
-      GeoJson.locate(object, row);
-    }
-    return row;
+    return layout;
   }
 
   /** A line of a batch names its kind, which must be this command's. */

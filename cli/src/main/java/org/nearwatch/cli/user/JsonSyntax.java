@@ -21,10 +21,23 @@ final class JsonSyntax {
 
   /** An object's members, in order and with any repeats. */
   record Members(List<String> names, List<Cell> cells) {
-    private static final Cell MISSING = new Cell("none", Cell.Type.ABSENT);
+    static final Cell MISSING = new Cell("none", Cell.Type.ABSENT);
 
     Cell get(String name) {
       return names.contains(name) ? cells.get(names.indexOf(name)) : MISSING;
+    }
+
+    Cell getIgnoringCase(String name) {
+      return names.stream()
+          .filter(name::equalsIgnoreCase)
+          .findFirst()
+          .map(this::get)
+          .orElse(MISSING);
+    }
+
+    void add(String name, Cell cell) {
+      names.add(name);
+      cells.add(cell);
     }
   }
 
@@ -35,8 +48,7 @@ final class JsonSyntax {
     var members = new Members(new ArrayList<>(), new ArrayList<>());
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       parser.nextToken();
-      members.names().add(name);
-      members.cells().add(Cell.of(parser));
+      members.add(name, Cell.of(parser));
     }
     return members;
   }
@@ -48,16 +60,16 @@ final class JsonSyntax {
 
   /** None, unless the cell is an array. */
   static List<Cell> elements(Cell cell) {
-    return inside(
-        cell,
-        "[]",
-        parser -> {
-          List<Cell> elements = new ArrayList<>();
-          while (parser.nextToken() != JsonToken.END_ARRAY) {
-            elements.add(Cell.of(parser));
-          }
-          return elements;
-        });
+    return inside(cell, "[]", JsonSyntax::elements);
+  }
+
+  /** Reads the array at which a parser stands. */
+  static List<Cell> elements(JsonParser parser) throws IOException {
+    List<Cell> elements = new ArrayList<>();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      elements.add(Cell.of(parser));
+    }
+    return elements;
   }
 
   private static <T> T inside(Cell cell, String empty, Json.ValueReader<T> reader) {

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.nearwatch.client.Json;
 
 /**
@@ -14,9 +13,16 @@ import org.nearwatch.client.Json;
  *
  * @param sources for each field, the columns that give it
  * @param others the columns that go into a post's data, or are printed with a subscription's id
+ * @param placeColumns those of the latitude and the longitude
+ * @param compasses for each of those fields, any column with its compass letter
  */
 record Layout(
-    Columns columns, List<String> names, Map<String, List<Integer>> sources, List<Integer> others) {
+    Columns columns,
+    List<String> names,
+    Map<String, List<Integer>> sources,
+    List<Integer> others,
+    List<Integer> placeColumns,
+    Map<String, Integer> compasses) {
   private static final String UNNAMED = "column ";
 
   /** The name of a column whose header is empty. */
@@ -26,13 +32,6 @@ record Layout(
 
   static boolean isUnnamed(String name) {
     return name.matches(UNNAMED + "\\d+");
-  }
-
-  /** The columns of the latitude and the longitude. */
-  List<Integer> placeColumns() {
-    return Stream.of("lat", "lon")
-        .flatMap(field -> sources.getOrDefault(field, List.of()).stream())
-        .toList();
   }
 
   /** Whether a cell may be only one line of its value: a text's may, and any other's with words. */
@@ -48,7 +47,7 @@ record Layout(
   }
 
   /**
-   * Reads a row, which may lack its last cells.
+   * Reads a row.
    *
    * @throws IllegalArgumentException if a value is not what its field takes
    */
@@ -56,14 +55,19 @@ record Layout(
     ObjectNode fields = Json.MAPPER.createObjectNode();
     for (String field : columns.kind.fields()) {
       for (int column : sources.getOrDefault(field, List.of())) {
-        if (column < cells.size()) {
-          put(fields, field, names.get(column), cells.get(column));
-        }
+        put(fields, field, names.get(column), cells.get(column));
       }
     }
+    compasses.forEach(
+        (field, column) -> {
+          if (fields.has(field) && !cells.get(column).isBlank()) {
+            String degrees = cells.get(sources.getOrDefault(field, List.of()).getFirst()).text();
+            fields.put(field, Typed.degrees(field, degrees, cells.get(column).text()));
+          }
+        });
     ObjectNode rest = Json.MAPPER.createObjectNode();
     for (int column : others) {
-      if (column < cells.size() && !isEmptyInATable(cells.get(column))) {
+      if (!isEmptyInATable(cells.get(column))) {
         rest.set(names.get(column), cells.get(column).json());
       }
     }
@@ -106,7 +110,13 @@ record Layout(
   }
 
   private List<String> keywords(String name, Cell cell) {
-    if (cell.type() != Cell.Type.NESTED) {
+    boolean isNested = cell.type() == Cell.Type.NESTED;
+    if (isNested && !cell.text().startsWith("[")) {
+      throw new IllegalArgumentException(name + " must be a list or a text, got " + cell.text());
+    }
+    List<Cell> list =
+        isNested ? JsonSyntax.elements(cell) : ListCell.elements(name, Typed.trim(cell.text()));
+    if (list == null) {
       List<String> keywords = Typed.keywords(cell.text());
       if (keywords.stream().anyMatch(keyword -> keyword.contains(","))) {
         columns.note(
@@ -116,10 +126,7 @@ record Layout(
       return keywords;
     }
     List<String> keywords = new ArrayList<>();
-    if (!cell.text().startsWith("[")) {
-      throw new IllegalArgumentException(name + " must be a list or a text, got " + cell.text());
-    }
-    for (Cell each : JsonSyntax.elements(cell)) {
+    for (Cell each : list) {
       if (each.type() != Cell.Type.ABSENT) {
         keywords.add(each.single("each of " + name));
       }

@@ -58,7 +58,13 @@ final class Outcomes {
   /** Waits while too many rows are under way, and throws if the import cannot go on. */
   void add(long number, Rows.Row row, CompletableFuture<Receipt> receipt)
       throws IOException, InterruptedException {
-    ObjectNode label = isDry ? row.fields() : Json.MAPPER.createObjectNode().put("row", number);
+    ObjectNode label = Json.MAPPER.createObjectNode();
+    // The fields are still being read by the thread that sends them, so they must not change.
+    if (isDry) {
+      label.setAll(row.fields());
+    } else {
+      label.put("row", number);
+    }
     if (row.fields().has("key")) {
       label.set("key", row.fields().get("key"));
     }
@@ -178,7 +184,7 @@ final class Outcomes {
 
   private String tally() {
     if (isDry) {
-      return "%,d good, %,d rejected; nothing was sent".formatted(stored, rejected);
+      return "%,d good, %,d rejected; nothing was sent".formatted(stored + repeated, rejected);
     }
     return "%,d stored, %,d there already, %,d rejected".formatted(stored, repeated, rejected);
   }

@@ -112,13 +112,15 @@ final class RowNames implements Closeable {
   /** Empty if the row is not in the record, and must wait until it {@link #mayBeNew}. */
   Optional<CompletableFuture<Receipt>> send(Rows.Row row) throws IOException {
     boolean hasName = hasName(row);
-    ObjectNode fields = hasName ? row.fields() : named(row.fields(), run);
-    if (destination instanceof Destination.DryRun) {
-      return Optional.of(inTurn(fields, NONE));
+    ObjectNode checked = hasName ? row.fields() : named(row.fields(), run);
+    if (destination instanceof Destination.DryRun dry) {
+      return Optional.of(
+          CompletableFuture.supplyAsync(() -> dry.send(kind, checked, hasName), sender)
+              .thenCompose(sent -> sent));
     }
     long content;
     try {
-      Write write = checks.check(kind, fields).write();
+      Write write = checks.check(kind, checked).write();
       content = hasName ? write.key() & ~1 : contentOf(write, row) | 1;
     } catch (Problem problem) {
       // A bad row stays out of the record, so it may be mended or deleted.
@@ -139,9 +141,10 @@ final class RowNames implements Closeable {
       missing.clear(index);
       missingUnnamed--;
     }
-    if (!hasName) {
-      fields = named(fields, index == NONE ? UUID.randomUUID() : hash(run + " row " + index));
-    }
+    ObjectNode fields =
+        hasName
+            ? checked
+            : named(checked, index == NONE ? UUID.randomUUID() : hash(run + " row " + index));
     return Optional.of(inTurn(fields, index));
   }
 

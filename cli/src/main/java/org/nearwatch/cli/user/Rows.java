@@ -1,17 +1,20 @@
 package org.nearwatch.cli.user;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
-import org.apache.commons.io.input.BOMInputStream;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Path;
 
-/** The writes in a file. */
-interface Rows {
-  int PEEK_CHARS = 4096;
+/**
+ * Reads the writes in a file, whatever its format. The whole file is checked first, and a {@link
+ * Refusal} comes before the sink has had any row. Only a pipe of JSON objects is read as it comes,
+ * since it may never end, and each object shows by itself whether it is whole.
+ */
+record Rows(Columns columns, Marks marks) {
+  static final String NOT_UTF_8 = "is not UTF-8 text; in a spreadsheet, save it as \"CSV UTF-8\"";
 
   /**
    * One write.
@@ -24,36 +27,48 @@ interface Rows {
   interface Sink {
     void accept(Row row) throws IOException, InterruptedException;
 
+    /** The row is bad, but it casts no doubt on any other. */
     void reject(long line, String cause) throws IOException, InterruptedException;
   }
 
-  void readInto(Sink sink) throws IOException, InterruptedException;
-
-  /**
-   * Tells the format by the start. It waits for no more than that takes, as a pipe may be slow.
-   *
-   * @param isPipe the input also ends if its writer dies
-   */
-  static Rows in(InputStream bytes, boolean isPipe, Columns columns) throws IOException {
-    InputStream unmarked = BOMInputStream.builder().setInputStream(WholeGzip.unpacked(bytes)).get();
-    BufferedReader in = new BufferedReader(new InputStreamReader(unmarked, UTF_8.newDecoder()));
-    in.mark(PEEK_CHARS);
-    char[] peeked = new char[PEEK_CHARS];
-    String start = "";
-    int length = 0;
-    while (length < PEEK_CHARS && JsonRows.mayFollow(start)) {
-      int more = in.read(peeked, length, PEEK_CHARS - length);
-      if (more < 0 && start.isEmpty()) {
-        throw new IOException("the file is empty");
-      } else if (more < 0) {
-        break;
-      }
-      length += more;
-      start = Typed.trim(new String(peeked, 0, length));
+  void read(Path file, Sink sink) throws IOException, InterruptedException {
+    try (Text text = Text.of(file)) {
+      read(text, sink);
     }
-    in.reset();
-    Rows json = JsonRows.of(start, in, columns);
-    // JSON shows whether it is whole. gzip does not, since it ends properly when its input dies.
-    return json != null ? json : new CsvRows(in, columns, isPipe);
+  }
+
+  /** Reads what can be read only once, keeping it in {@code folder} unless it is a live feed. */
+  void read(InputStream input, boolean isPipe, Path folder, Sink sink)
+      throws IOException, InterruptedException {
+    var bytes = new BufferedInputStream(input);
+    bytes.mark(Integer.MAX_VALUE);
+    if (isPipe) {
+      BufferedReader in = Text.decoded(bytes);
+      JsonRows.Form form = JsonRows.formOf(in);
+      if (form == JsonRows.Form.LINES || form == JsonRows.Form.SPREAD) {
+        bytes.mark(0);
+        new JsonRows(in, columns, sink).read(form);
+        return;
+      }
+    }
+    bytes.reset();
+    bytes.mark(0);
+    try (Text text = Text.spooled(bytes, isPipe, folder)) {
+      read(text, sink);
+    }
+  }
+
+  private void read(Text text, Sink sink) throws IOException, InterruptedException {
+    try {
+      JsonRows.Form form = JsonRows.formOf(text.open());
+      if (form == null) {
+        CsvRows.read(text, columns, marks, sink);
+      } else {
+        new JsonRows(text.open(), columns, null).read(form);
+        new JsonRows(text.open(), columns, sink).read(form);
+      }
+    } catch (CharacterCodingException _) {
+      throw new Refusal(text.firstUndecodableLine(), "the file " + NOT_UTF_8);
+    }
   }
 }

@@ -14,7 +14,10 @@ public final class Typed {
   /** No value here reaches 1,000, so a comma can only be a decimal mark. */
   private static final String NUMBER = "[-+]?(?:\\d+[.,]?\\d*|[.,]\\d+)(?:[eE][-+]?\\d{1,2})?";
 
-  private static final Pattern DEGREES = Pattern.compile("(" + NUMBER + ") ?°? ?([NSEWnsew]?)");
+  private static final Pattern DEGREES =
+      Pattern.compile("([NSEWnsew]?) ?(" + NUMBER + ") ?°? ?([NSEWnsew]?)");
+
+  private static final Pattern COMPASS = Pattern.compile("(?i)[NSEW]|north|south|east|west");
   private static final Pattern WHOLE = Pattern.compile("([-+]?\\d{1,9})(?:[.,]0{1,2})?");
   private static final Pattern BETWEEN_KEYWORDS =
       Pattern.compile("[;|\\r\\n，、；،]|(?<!\\d),|,(?!\\d)");
@@ -48,24 +51,45 @@ public final class Typed {
         || Character.getType(c) == Character.FORMAT;
   }
 
-  /** Decimal degrees, with a point or a comma, and a sign or a compass letter. */
+  /** Decimal degrees, with a point or a comma, and a sign or a compass letter on either side. */
   static BigDecimal degrees(String field, String text) {
     Matcher parts = DEGREES.matcher(plain(text));
-    String letters = field.equals("lat") ? "NnSs" : "EeWw";
-    if (!parts.matches()) {
+    if (!parts.matches() || !(parts.group(1).isEmpty() || parts.group(3).isEmpty())) {
       throw notDegrees(field, '"' + text + '"');
     }
-    BigDecimal value = new BigDecimal(parts.group(1).replace(',', '.'));
-    String letter = parts.group(2);
-    if (!letters.contains(letter)) {
-      throw new IllegalArgumentException(
-          "%s cannot be \"%s\"; are latitude and longitude swapped?".formatted(field, text));
-    }
-    if (!letter.isEmpty() && value.signum() < 0) {
+    BigDecimal value = new BigDecimal(parts.group(2).replace(',', '.'));
+    String letter = parts.group(1) + parts.group(3);
+    if (letter.isEmpty()) {
+      return value;
+    } else if (value.signum() < 0) {
       throw new IllegalArgumentException(
           "%s takes a sign or a compass letter, not both, got \"%s\"".formatted(field, text));
     }
-    return letters.indexOf(letter) >= 2 ? value.negate() : value;
+    return isNegative(field, letter, text) ? value.negate() : value;
+  }
+
+  /** Degrees whose compass letter or word stands apart. A sign may say the same again. */
+  static BigDecimal degrees(String field, String text, String compass) {
+    BigDecimal value = degrees(field, text);
+    String both = text + " " + compass;
+    if (!COMPASS.matcher(trim(compass)).matches()) {
+      throw notDegrees(field, '"' + both + '"');
+    } else if (isNegative(field, trim(compass).substring(0, 1), both)) {
+      return value.abs().negate();
+    } else if (value.signum() < 0) {
+      throw new IllegalArgumentException(
+          "the sign and the compass letter of %s disagree, got \"%s\"".formatted(field, both));
+    }
+    return value;
+  }
+
+  private static boolean isNegative(String field, String letter, String text) {
+    int at = (field.equals("lat") ? "NnSs" : "EeWw").indexOf(letter);
+    if (at < 0) {
+      throw new IllegalArgumentException(
+          "%s cannot be \"%s\"; are latitude and longitude swapped?".formatted(field, text));
+    }
+    return at >= 2;
   }
 
   /** Whether the text has the form of degrees, of latitude or of longitude. */

@@ -3,9 +3,6 @@ package org.nearwatch.cli.user;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.apache.commons.io.input.BoundedInputStream;
@@ -34,16 +31,6 @@ final class WholeGzip extends GZIPInputStream {
     boolean isGzip = (in.read() | in.read() << 8) == GZIP_MAGIC;
     in.reset();
     return isGzip ? new WholeGzip(BoundedInputStream.builder().setInputStream(in).get()) : in;
-  }
-
-  /** Throws if this is damaged gzip. Its checksum comes last, when wrong rows would be stored. */
-  static void check(Path file) throws IOException {
-    try (InputStream bytes = Files.newInputStream(file);
-        InputStream in = unpacked(bytes)) {
-      if (in instanceof WholeGzip) {
-        in.transferTo(OutputStream.nullOutputStream());
-      }
-    }
   }
 
   @Override

@@ -51,7 +51,8 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
       paramLabel = "DIR",
       defaultValue = "${env:NEARWATCH_RUNS:-/var/tmp}",
       description =
-          "Where --resume finds what a run has sent, or set NEARWATCH_RUNS (${DEFAULT-VALUE}).")
+          "Where runs keep their records and piped input, or set NEARWATCH_RUNS"
+              + " (${DEFAULT-VALUE}).")
   Path runs;
 
   @Option(
@@ -59,6 +60,8 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
       paramLabel = "FIELD=NAME",
       description = "Take a field from this column of FILE, as in lat=Y or text=Headline,Body.")
   List<String> columns = new ArrayList<>();
+
+  @Mixin Marks marks;
 
   @Option(
       names = "--dry-run",
@@ -105,15 +108,16 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
   /** If it fails, the client is not closed, which would wait out every batch still queued. */
   private int importFile(Path source, PrintWriter out, PrintWriter err)
       throws IOException, InterruptedException {
-    var named = new Columns(kind(), columns, err);
+    var reader = new Rows(new Columns(kind(), columns, err), marks);
     UUID run = resume == null ? RowNames.newRun() : resume;
     if (dryRun) {
-      return new FileImport(new Destination.DryRun(), named, runs, run, resume != null, out, err)
+      return new FileImport(new Destination.DryRun(), reader, runs, run, resume != null, out, err)
           .run(source);
     }
     Nearwatch client = connection.open();
     var job =
-        new FileImport(new Destination.Cluster(client), named, runs, run, resume != null, out, err);
+        new FileImport(
+            new Destination.Cluster(client), reader, runs, run, resume != null, out, err);
     var lastWord = new Thread(job::explainResuming);
     Runtime.getRuntime().addShutdownHook(lastWord);
     int status = job.run(source);

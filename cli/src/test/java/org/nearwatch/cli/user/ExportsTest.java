@@ -32,6 +32,11 @@ class ExportsTest {
             + "}",
         "{'id':'31','lat':38.72,'lon':-9.14,'text':'Desk\\n"
             + "Pine','data':{},'size':'M','keywords':null}",
+        "{'id':31,'location':{'type':'Point','coordinates':[-9.14,38.72]},'text':'Desk\\n"
+            + "Pine','size':'M'}",
+        "{'id':31,'geometry':{'location':{'lat':38.72,'lng':-9.14}},'text':'Desk\\n"
+            + "Pine','size':'M'}",
+        "id,lat,lon,text,size\n31,N 38.72°,w9.14,'Desk\nPine',M",
         FEATURE,
         "\u001e" + FEATURE + "\n",
         "[" + FEATURE + "]",
@@ -149,6 +154,127 @@ class ExportsTest {
             row -> assertThat(row).endsWith("but it ends too soon"),
             row -> assertThat(row).isEqualTo("4 text must be one plain value, got [\"a\"]"),
             row -> assertThat(row).isEqualTo("5 {'lat':1}"));
+  }
+
+  @Test
+  void aDatabasesEscapesAreReadOnceTheUserSaysThatTheyAreSo() throws Exception {
+    String file = "lat\tlon\ttext\n1\t2\tSale:\\nsofa\\tC:\\\\new\n";
+    assertThat(RowsTest.refusal(file)).startsWith("line 2: \\n may be an escape");
+    assertThat(read(POST, file, "--backslashes=escape"))
+        .containsExactly("2 {'lat':1,'lon':2,'text':'Sale:\\nsofa\\tC:\\\\new'}");
+    assertThat(read(POST, file, "--backslashes=text").getFirst()).contains("Sale:\\\\nsofa");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1,2,'TV 32\\', black\\\nnew'\n", "1,2,TV 32'\\, black\\\nnew\n"})
+  void mySqlsEscapesOfQuotesDelimitersAndLineBreaksAreRead(String row) throws Exception {
+    String file = "lat,lon,text\n" + row;
+    assertThat(RowsTest.refusal(file.replace('\'', '"'))).contains("--backslashes escape");
+    assertThat(read(POST, file, "--backslashes=escape"))
+        .containsExactly("2 {'lat':1,'lon':2,'text':'TV 32\\', black\\nnew'}");
+  }
+
+  @Test
+  void anEscapedLineBreakInsideQuotesIsAskedAboutToo() {
+    assertThat(RowsTest.refusal("lat,lon,text\n1,2,\"Oak\\\ndesk\"\n"))
+        .contains("may be an escape");
+  }
+
+  @Test
+  void aTableThatIsLaidOutForReadingIsRefusedSinceItWrapsValues() {
+    assertThat(RowsTest.refusal("|lat|lon|text|\n|---|---|---|\n|1|2|Oak|\n|||desk|\n"))
+        .startsWith("line 2: a rule shows");
+  }
+
+  @Test
+  void backslashesThatNoDatabaseWritesAreText() throws Exception {
+    assertThat(read(POST, "lat,lon,text\n1,2,'C:\\new\nb'").getFirst()).contains("C:\\\\new");
+    assertThat(read(POST, "lat,lon,text\n1,2,C:\\new\n1,2,AC\\DC").getFirst())
+        .contains("C:\\\\new");
+    assertThat(read(POST, "lat,lon,text,data\n1,2,a,'{''b'':''c\\nd''}'").getFirst())
+        .contains("'data':{'b':'c\\nd'}");
+  }
+
+  @Test
+  void aNullMarkIsNeverStoredForATextUnlessItIsOne() throws Exception {
+    String file = "id,lat,lon,text,note\nNULL,1,2,'NULL',\\N\n";
+    assertThat(RowsTest.refusal(file.replace('\'', '"'))).startsWith("line 2: NULL may be");
+    assertThat(read(POST, file, "--null=missing"))
+        .containsExactly("2 {'lat':1,'lon':2,'text':'NULL'}");
+    assertThat(read(POST, file, "--null=text").getFirst())
+        .contains("'id':'NULL'")
+        .doesNotContain("note");
+    assertThat(read(POST, "id,lat,lon,text\n\\N,1,2,null"))
+        .containsExactly("2 {'lat':1,'lon':2,'text':'null'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[\"m\\u00f6bel\", \"a, b\", null]",
+        "['möbel', 'a, b']",
+        "('möbel', 'a, b')",
+        "c(\"möbel\", \"a, b\")",
+        "{möbel,\"a, b\",NULL}"
+      })
+  void aListInOneCellGivesItsElements(String list) throws Exception {
+    assertThat(
+            RowsTest.read(
+                SUBSCRIBE, "lat,lon,k,keywords\n1,2,3,\"" + list.replace("\"", "\"\"") + "\""))
+        .containsExactly("2 {'lat':1,'lon':2,'keywords':['möbel','a, b'],'k':3}");
+  }
+
+  @Test
+  void onlyKeywordsAreTakenForAListAndABrokenOneIsRejected() throws Exception {
+    String file = "lat;lon;text;keywords\n1;2;[a, b];[new] sofa [red]\n1;2;a;{}\n1;2;a;['a' 'b']";
+    assertThat(read(POST, file))
+        .satisfiesExactly(
+            row -> assertThat(row).endsWith("'text':'[a, b]','keywords':['[new] sofa [red]']}"),
+            row -> assertThat(row).endsWith("'text':'a','keywords':[]}"),
+            row -> assertThat(row).startsWith("4 keywords looks like a list"));
+  }
+
+  @Test
+  void aCompassLetterMayHaveAColumnOfItsOwn() throws Exception {
+    String file =
+        "lat,N/S,lon,GPSLongitudeRef,text\n1,S,2,West,a\n-1,S,2,E,b\n-1,N,2,E,c\n1,N,2,O,d";
+    assertThat(read(POST, file))
+        .satisfiesExactly(
+            row -> assertThat(row).startsWith("2 {'lat':-1,'lon':-2,"),
+            row -> assertThat(row).startsWith("3 {'lat':-1,'lon':2,"),
+            row -> assertThat(row).contains("disagree"),
+            row -> assertThat(row).contains("got \"2 O\""));
+    assertThat(read(POST, "lat,size,lon,text\n1,S,2,a").getFirst()).startsWith("2 {'lat':1,");
+  }
+
+  @Test
+  void aNestedLocationMustSayWhichNumberIsWhichAndBeTheOnlyOne() throws Exception {
+    String file =
+        """
+        {'location':[1,2]}
+        {'geo':{'lat':1,'lon':2},'position':{'lat':3,'lon':4}}
+        {'location':{'lat':1,'lon':2,'city':'Ulm'}}
+        {'lat':3,'lon':4,'location':'Ulm'}
+        """;
+    assertThat(read(POST, file))
+        .satisfiesExactly(
+            row -> assertThat(row).startsWith("1 location must be a GeoJSON Point"),
+            row -> assertThat(row).startsWith("2 the row has several locations"),
+            row -> assertThat(row).startsWith("3 {'lat':1,'lon':2,").contains("Ulm"),
+            row -> assertThat(row).startsWith("4 {'lat':3,'lon':4,"));
+    assertThat(read(POST, "{'Seller':{'y':1,'x':2}}", "lat=Seller.y", "lon=Seller.x").getFirst())
+        .startsWith("1 {'lat':1,'lon':2,");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "],'crs':'EPSG:4269'}",
+        ",{'type':'Feature','geometry':{'type':'Point','crs':'EPSG:4269','coordinates':[1,2]}}]}"
+      })
+  void anotherSystemRefusesTheFeaturesAboveItToo(String rest) {
+    String file = "{'type':'FeatureCollection','features':[" + FEATURE + rest;
+    assertThat(RowsTest.refusal(file.replace('\'', '"'))).contains("export them as EPSG:4326");
   }
 
   private static List<String> read(WriteKind kind, String file, String... choices)

@@ -1,7 +1,6 @@
 package org.nearwatch.cli.user;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.stream.Collectors.joining;
@@ -79,7 +78,7 @@ class FileImportTest {
     assertThat(err.toString()).contains("1 stored, 2 there already, 0 rejected");
   }
 
-  /** A row is its latitude and its text, and one at latitude 99 is rejected. */
+  /** A row is its latitude and its text, and 99 stands for none, so that row is rejected. */
   @ParameterizedTest
   @CsvSource({
     "1a 99x 2b 3c, 1a 2b 3c",
@@ -163,7 +162,7 @@ class FileImportTest {
   @Test
   void rowsWithIdsMayBeMendedAndDeletedBesideRowsWithout() throws Exception {
     String head = "id,lat,lon,text\n";
-    assertThat(post(head + "p1,1,2,a\np1,1,2,b\np3,99,2,c\n,1,2,d\n", UTF_8)).isOne();
+    assertThat(post(head + "p1,1,2,a\np1,1,2,b\np3,,2,c\n,1,2,d\n", UTF_8)).isOne();
     assertThat(post(head + "p1,1,2,a\np2,1,2,b\n,1,2,c\n,1,2,d\n", UTF_8)).isZero();
     assertThat(post(head + "p5,1,2,e\n,1,2,c\n,1,2,d\n", UTF_8)).isZero();
     assertThat(stored()).containsExactlyInAnyOrder("1a", "1b", "1c", "1d", "1e");
@@ -225,7 +224,7 @@ class FileImportTest {
   @Test
   void aResumedRunGivesEachUserOfEqualSearchesTheIdThatTheyHad() throws Exception {
     String file = "who,lat,lon,keywords,k\nCarol,%s,2,bike,5\nAda,1,2,bike,5\nBob,1,2,bike,5\n";
-    assertThat(send(WriteKind.SUBSCRIBE, file.formatted(99), UTF_8)).isOne();
+    assertThat(send(WriteKind.SUBSCRIBE, file.formatted(""), UTF_8)).isOne();
     List<String> first = out.toString().lines().toList();
     out.getBuffer().setLength(0);
 
@@ -252,7 +251,7 @@ class FileImportTest {
       var job =
           new FileImport(
               new Destination.Cluster(client),
-              columns(WriteKind.POST),
+              reader(WriteKind.POST),
               folder,
               run,
               false,
@@ -266,7 +265,8 @@ class FileImportTest {
   }
 
   private static String table(String rows) {
-    return "lat,lon,text\n" + (rows + " ").replaceAll("(\\d+)(\\w+) ", "$1,50,$2\n");
+    return ("lat,lon,text\n" + (rows + " ").replaceAll("(\\d+)(\\w+) ", "$1,50,$2\n"))
+        .replace("\n99,", "\n,");
   }
 
   private List<String> stored() {
@@ -276,13 +276,11 @@ class FileImportTest {
   }
 
   @Test
-  void aWrongEncodingFarDownCanBeResumed() throws Exception {
+  void nothingIsSentOfAFileWithAFaultFarDown() throws Exception {
     String file = TWINS + "1,2,bike\n".repeat(5000) + "1,2,Café\n";
-    assertThatThrownBy(() -> post(file, ISO_8859_1))
-        .hasMessageContaining("is not UTF-8 text somewhere after line");
-    assertThat(positions).isNotEmpty();
-    assertThat(post(file, UTF_8)).isZero();
-    assertThat(positions).hasSize(5003);
+    assertThat(post(file, ISO_8859_1)).isOne();
+    assertThat(err.toString()).contains("line 5004: the file is not UTF-8", "nothing was sent");
+    assertThat(positions).isEmpty();
   }
 
   @Test
@@ -293,8 +291,8 @@ class FileImportTest {
   }
 
   @Test
-  void aRunThatStoredNothingDoesNotOfferToResume() {
-    assertThatThrownBy(() -> post(TWINS, UTF_16)).hasMessageContaining("is not UTF-8 text;");
+  void aRunThatStoredNothingDoesNotOfferToResume() throws Exception {
+    assertThat(post(TWINS + "1,2\n", UTF_8)).isOne();
     status = 401;
     run = RowNames.newRun();
     assertThatThrownBy(() -> post(TWINS, UTF_8)).hasMessage("HTTP status 401");
@@ -330,12 +328,26 @@ class FileImportTest {
 
   @Test
   void aDryRunAppliesTheGatewaysRulesAndPrintsTheWrites() throws Exception {
-    byte[] file = "lat,lon,Title\n1,2,Desk\n120,2,Lamp\n".getBytes(UTF_8);
+    byte[] file = "lat,lon,Title\n1,2,Desk\n1,2,\n".getBytes(UTF_8);
     assertThat(run(new Destination.DryRun(), WriteKind.POST, file)).isOne();
     assertThat(out).hasToString("{\"lat\":1,\"lon\":2,\"text\":\"Desk\"}\n");
     assertThat(err.toString())
-        .contains("line 3: lat must be from -90 to 90", "1 good, 1 rejected; nothing was sent")
+        .contains("line 3: a post must have text", "1 good, 1 rejected; nothing was sent")
         .doesNotContain("--resume");
+  }
+
+  @Test
+  void aDryRunTakesTheRowsThatARealOneTakes() throws Exception {
+    String file =
+        "id,user,lat,lon,keywords,k\n"
+            + ",ada,1,2,bike,5\n".repeat(200)
+            + "q,bo,1,2,bike,5\n".repeat(2)
+            + "q,cy,1,2,sofa,5\n";
+    assertThat(run(new Destination.DryRun(), WriteKind.SUBSCRIBE, file.getBytes(UTF_8))).isOne();
+    assertThat(err.toString())
+        .contains("line 204: an earlier row has the key", "202 good, 1 rejected");
+    assertThat(send(WriteKind.SUBSCRIBE, file, UTF_8)).isOne();
+    assertThat(err.toString()).contains("201 stored, 1 there already, 1 rejected");
   }
 
   @Test
@@ -364,13 +376,13 @@ class FileImportTest {
     assertThat(out.toString()).isEmpty();
   }
 
-  private Columns columns(WriteKind kind) {
-    return new Columns(kind, List.of(), new PrintWriter(err));
+  private Rows reader(WriteKind kind) {
+    return new Rows(new Columns(kind, List.of(), new PrintWriter(err)), new Marks());
   }
 
   private int run(Destination to, WriteKind kind, byte[] content)
       throws IOException, InterruptedException {
-    var job = new FileImport(to, columns(kind), folder, run, false, ids, new PrintWriter(err));
+    var job = new FileImport(to, reader(kind), folder, run, false, ids, new PrintWriter(err));
     int exit = job.run(Files.write(folder.resolve("rows"), content));
     job.explainResuming();
     return exit;
@@ -387,7 +399,7 @@ class FileImportTest {
       var job =
           new FileImport(
               new Destination.Cluster(client),
-              columns(kind),
+              reader(kind),
               folder,
               run,
               !begun.add(run),

@@ -1,8 +1,10 @@
 package org.nearwatch.cli.user;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import java.io.ByteArrayInputStream;
@@ -14,16 +16,20 @@ import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.nearwatch.testkit.KnownBug;
+import picocli.CommandLine;
 
 class RowsTest {
   @ParameterizedTest
@@ -59,13 +65,11 @@ class RowsTest {
 
   @Test
   void aBadRowFailsAloneAndNamesItsLine() throws Exception {
-    String file =
-        "Sale\nlat,lon,text,price\n1,2,\"two\nlines\",80\n\n13.4 E,52 N,x\n1,2,a,b,c\n3,4,y";
+    String file = "Sale\nlat,lon,text,price\n1,2,\"two\nlines\",80\n\nn/a,52 E,x,\n\n3,4,y,";
     assertThat(read(WriteKind.POST, file))
         .containsExactly(
             "3 {'lat':1,'lon':2,'text':'two\\nlines','data':{'price':'80'}}",
-            "6 lat cannot be \"13.4 E\"; are latitude and longitude swapped?",
-            "7 the row has 5 cells and the header 4; put quotes round a value with a \",\" in it",
+            "6 lat must be decimal degrees such as 52.52, got \"n/a\"",
             "8 {'lat':3,'lon':4,'text':'y'}");
   }
 
@@ -94,20 +98,18 @@ class RowsTest {
   }
 
   @Test
-  void anArrayNamesItsLinesAndStopsWhereItIsBroken() throws Exception {
-    String file = "[{'k':1},\n{'lat':'n/a'},\nnull,\n{'k':2},\n{'k':3} {'k':4}]".replace('\'', '"');
-    assertThat(read(WriteKind.SUBSCRIBE, file))
-        .hasSize(6)
-        .startsWith(
+  void anArrayNamesItsLinesAndIsRefusedIfItIsBroken() throws Exception {
+    String file = "[{'k':1},\n{'lat':'n/a'},\nnull,\n{'k':2},\n{'k':3}".replace('\'', '"');
+    assertThat(read(WriteKind.SUBSCRIBE, file + "]"))
+        .containsExactly(
             "1 {'k':1}",
             "2 lat must be decimal degrees such as 52.52, got \"n/a\"",
             "3 each row must be one JSON object",
             "4 {'k':2}",
-            "5 {'k':3}")
-        .last()
-        .asString()
-        .startsWith("5 the file is broken here");
-    assertThat(read(WriteKind.SUBSCRIBE, "[{}")).last().asString().contains("broken here");
+            "5 {'k':3}");
+    assertThat(refusal(file + " {}]")).startsWith("line 5: the file is broken here");
+    assertThat(refusal("[{}")).contains("it ends too soon");
+    assertThat(refusal("[{}] {}")).contains("nothing may follow");
   }
 
   @Test
@@ -124,7 +126,7 @@ class RowsTest {
       strings = {
         "1,2,\"27\" screen\"\n",
         "1,2,\"27\" wide, black\"\n",
-        "1,2,\"bike\n1,2,lamp\n",
+        "1,2,\"bike\n",
         "1,2,\"27\" wide, 12\"\n",
         "1,2,\"TV 32\\\" from 2019\"\n",
         "1,2,\"The \"Best\" TV, 32\"\n"
@@ -146,61 +148,20 @@ class RowsTest {
   @ParameterizedTest
   @ValueSource(strings = {",", "\t"})
   void quotedWordsMayStandBesideInches(String delimiter) throws Exception {
-    String rows = "1,2,\"Like new\" TV,32\"\n3,4,\"Like new\" TV 32\"\n5,6,\"TV\n32\"\n";
-    assertThat(read(WriteKind.POST, ("lat,lon,text,size\n" + rows).replace(",", delimiter)))
-        .containsExactly(
-            "2 {'lat':1,'lon':2,'text':'\\'Like new\\' TV','data':{'size':'32\\''}}",
-            "3 {'lat':3,'lon':4,'text':'\\'Like new\\' TV 32\\''}",
-            "4 {'lat':5,'lon':6,'text':'TV\\n32'}");
+    String table = "lat,lon,text,size\n1,2,\"Like new\" TV,32\"\n".replace(",", delimiter);
+    assertThat(read(WriteKind.POST, table))
+        .containsExactly("2 {'lat':1,'lon':2,'text':'\\'Like new\\' TV','data':{'size':'32\\''}}");
+    String mayBeQuoted = table + "3,4,\"Like new\" TV 32\",\n".replace(",", delimiter);
+    assertThat(refusal(mayBeQuoted)).contains("--quotes text");
+    assertThat(read(WriteKind.POST, mayBeQuoted, "--quotes=text"))
+        .endsWith("3 {'lat':3,'lon':4,'text':'\\'Like new\\' TV 32\\''}");
   }
 
   @Test
-  @KnownBug(
-      value = "a quote that opens a value and is not closed ends the import",
-      failsWith = "line 2: a quote is not closed")
   void aValueMayBeginWithALoneQuoteInATableWithoutQuoting() throws Exception {
     assertThat(read(WriteKind.POST, "lat\tlon\ttext\n1\t2\t\"Old bike\n3\t4\tb\n"))
-        .filteredOn(row -> row.contains("'lat':"))
-        .hasSize(2);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"lat,lon,text\n", "# mine\n{}\n", "[\n  {}"})
-  @Timeout(60)
-  void aPipeIsReadWithoutWaitingForMore(String start) throws IOException {
-    try (var writer = new PipedOutputStream();
-        var pipe = new PipedInputStream(writer)) {
-      writer.write(start.getBytes(UTF_8));
-      assertThat(
-              Rows.in(
-                  pipe,
-                  true,
-                  new Columns(WriteKind.POST, List.of(), new PrintWriter(Writer.nullWriter()))))
-          .isInstanceOf(start.startsWith("lat") ? CsvRows.class : JsonRows.class);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"lat,lon,text,size\n1,2,Desk,\n", "lat,lon,text\r\n1,2,Desk\r\n"})
-  @Timeout(60)
-  void aWholeRowDoesNotWaitForTheNextOnASlowPipe(String table) throws IOException {
-    try (var writer = new PipedOutputStream();
-        var pipe = new PipedInputStream(writer)) {
-      writer.write(table.getBytes(UTF_8));
-      var columns = new Columns(WriteKind.POST, List.of(), new PrintWriter(Writer.nullWriter()));
-      var stopAtOnce =
-          new Rows.Sink() {
-            @Override
-            public void accept(Rows.Row row) throws IOException {
-              throw new IOException("took line " + row.line());
-            }
-
-            @Override
-            public void reject(long line, String cause) {}
-          };
-      assertThatThrownBy(() -> Rows.in(pipe, true, columns).readInto(stopAtOnce))
-          .hasMessage("took line 2");
-    }
+        .containsExactly(
+            "2 {'lat':1,'lon':2,'text':'\\'Old bike'}", "3 {'lat':3,'lon':4,'text':'b'}");
   }
 
   @Test
@@ -210,39 +171,44 @@ class RowsTest {
   }
 
   @Test
-  void aRowWithMoreCellsThanTheHeaderIsRejectedEvenIfTheLastIsEmpty() throws Exception {
-    assertThat(read(WriteKind.POST, "text,size,lat,lon,who\nDesk, oak,40,1,2,\n"))
-        .singleElement(STRING)
-        .startsWith("2 the row has 6 cells and the header 5");
+  void aRowWithMoreCellsThanTheHeaderIsRefusedEvenIfTheLastIsEmpty() throws Exception {
+    assertThat(refusal("text,size,lat,lon,who\nDesk, oak,40,1,2,\n"))
+        .startsWith("line 2: the row has 6 cells and the header 5");
   }
 
   @Test
-  void aRowAboveTheHeaderIsRejectedAndATitleIsNot() throws Exception {
-    assertThat(read(WriteKind.POST, "Rows,2\ndesk,1,2\nlamp,,2\ntext,lat,lon\nvase,3,4\n"))
+  void aRowAboveTheHeaderIsRefusedAndATitleIsNot() throws Exception {
+    assertThat(refusal("Rows,2\ndesk,1,2\nlamp,,2\ntext,lat,lon\nvase,3,4\n").lines())
         .containsExactly(
-            "2 the row stands above the header, which is on line 4",
-            "3 the row stands above the header, which is on line 4",
-            "5 {'lat':3,'lon':4,'text':'vase'}");
+            "line 2: the row stands above the header, which is on line 4; move the header to the"
+                + " top",
+            "line 3: the row stands above the header, which is on line 4; move the header to the"
+                + " top");
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {"lon,lat,text", "\uFEFF\"Lng\",\"Latitude\",\"title\"", "lon,lat,text,who"})
   void anotherHeaderHoldsForTheRowsBelowIt(String header) throws Exception {
-    assertThat(read(WriteKind.POST, "lat,lon,text\n1,2,a\n" + header + "\n4,3,b\n"))
+    assertThat(
+            read(
+                WriteKind.POST,
+                "lat,lon,text\n1,2,a\n"
+                    + header
+                    + (header.endsWith("who") ? "\n4,3,b,\n" : "\n4,3,b\n")))
         .containsExactly("2 {'lat':1,'lon':2,'text':'a'}", "4 {'lat':3,'lon':4,'text':'b'}");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"\nx,y,text", "lon,lat,text", "id,lon,lat,text"})
-  void anotherHeaderThatCannotBeReadEndsTheFile(String header) {
-    assertThatThrownBy(() -> read(WriteKind.POST, "lat,lon,text\n1,2,a" + header + "\n4,3,b\n"))
-        .hasMessageContaining("seems to hold another header");
+  void anotherHeaderThatCannotBeReadRefusesTheFile(String header) {
+    assertThat(refusal("lat,lon,text\n1,2,a" + header + "\n4,3,b\n"))
+        .startsWith(header.startsWith("\n") ? "line 3: lat must be" : "line 2: the row has");
   }
 
   @Test
   void aRowThatOnlyMentionsColumnsIsNoHeader() throws Exception {
-    String file = "lat,lon,text,keywords\n1,2,lat,long\ndeg,deg,,\nn/a,n/a,a,long\n3,4,b,\n";
+    String file = "lat,lon,text,keywords\n1,2,lat,long\n-,-,,\nn/a,n/a,a,long\n3,4,b,\n";
     assertThat(read(WriteKind.POST, file))
         .hasSize(4)
         .startsWith("2 {'lat':1,'lon':2,'text':'lat','keywords':['long']}")
@@ -250,7 +216,7 @@ class RowsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {",,a,Garden,Pool", "N/A,N/A,a,Garden,Pool", "1,x,a,Garden,Pool"})
+  @ValueSource(strings = {",,a,Garden,Pool", "N/A,N/A,a,Garden,Pool", "1,,a,Garden,Pool"})
   void aBadRowWhoseTickedBoxesRepeatTheirHeadingsStopsNoOther(String bad) throws Exception {
     String file = "lat,lon,text,Garden,Pool\n1,2,a,,Pool\n" + bad + "\n3,4,b,Garden,\n";
     assertThat(read(WriteKind.POST, file)).hasSize(3).last(STRING).startsWith("4 {'lat':3");
@@ -258,21 +224,10 @@ class RowsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {
-        "NA,NA,Pool,NA",
-        "NA,NA,Pool, heated,NA",
-        "NA,NA,lat,long",
-        "unknown,n/a,desk,Pool"
-      })
+      strings = {"NA,NA,Pool,NA", "NULL,\\N,Pool,no", "NA,NA,lat,long", "unknown,n/a,desk,Pool"})
   void aRowWithoutALocationStopsNoOther(String bad) throws Exception {
     String file = "lat,lon,text,Pool\n1,2,a,yes\n" + bad + "\n3,4,b,no\n";
     assertThat(read(WriteKind.POST, file)).hasSize(3).last(STRING).startsWith("4 {'lat':3");
-  }
-
-  @Test
-  void aRowOfLabelsUnderTheHeaderStopsNoOther() throws Exception {
-    String file = "title,lat,lon,price\nTitle,North (deg),East (deg),Price\na,1,2,5\n";
-    assertThat(read(WriteKind.POST, file)).hasSize(2).last(STRING).startsWith("3 {'lat':1");
   }
 
   @ParameterizedTest
@@ -289,73 +244,25 @@ class RowsTest {
         "Total: 2\n"
       })
   void aFooterThatCountsTheRowsIsSkipped(String footer) throws Exception {
-    String table = "lat,lon,text\n1,2,a\n3,4,b\n";
-    assertThat(read(WriteKind.POST, table + footer)).isEqualTo(read(WriteKind.POST, table));
-    var pipe = new ByteArrayInputStream((table + footer + "\n").getBytes(UTF_8));
-    assertThat(read(WriteKind.POST, pipe, true)).isEqualTo(read(WriteKind.POST, table));
+    String delimiter = footer.contains("Zeilen") ? "|" : ",";
+    boolean mayBeText = footer.matches("(?s)\\(2 rows\\)\n(?!Time).*|Total.*");
+    String table =
+        (mayBeText ? "text,lat,lon\na,1,2\nb,3,4\n" : "lat,lon,text\n1,2,a\n3,4,b\n")
+            .replace(",", delimiter);
+    assertThat(read(WriteKind.POST, table + footer))
+        .hasSize(2)
+        .isEqualTo(read(WriteKind.POST, table));
+    assertThat(read(WriteKind.POST, table + footer + "\n", true))
+        .isEqualTo(read(WriteKind.POST, table));
   }
 
   @Test
-  void eachTableHasItsOwnFooterWhichCountsBadAndCutRowsToo() throws Exception {
+  void eachTableHasItsOwnFooterWhichCountsBadRowsToo() throws Exception {
     String first = "text|lat|lon\na|1|2\n(1 row)\n";
-    String second = "lat|lon|text\n||b\n1|2|Oak\ndesk\n3|4|c\n(3 rows)\n";
+    String second = "lat|lon|text\n||b\n3|4|c\n(2 rows)\n";
     assertThat(read(WriteKind.POST, first + second))
-        .hasSize(5)
-        .filteredOn(row -> row.contains("'lat':"))
-        .containsExactly("2 {'lat':1,'lon':2,'text':'a'}", "8 {'lat':3,'lon':4,'text':'c'}");
-  }
-
-  @Test
-  void aCountAboveALineThatCannotBeReadIsNoFooter() {
-    List<Long> rejected = new ArrayList<>();
-    var bytes = new ByteArrayInputStream("lat,lon,text\n1,2,a\n(1 row)\n\"b\n".getBytes(UTF_8));
-    var columns = new Columns(WriteKind.POST, List.of(), new PrintWriter(Writer.nullWriter()));
-    var sink =
-        new Rows.Sink() {
-          @Override
-          public void accept(Rows.Row row) {}
-
-          @Override
-          public void reject(long line, String cause) {
-            rejected.add(line);
-          }
-        };
-    assertThatThrownBy(() -> Rows.in(bytes, false, columns).readInto(sink))
-        .hasMessageStartingWith("line 4: a quote");
-    assertThat(rejected).containsExactly(2L, 3L);
-  }
-
-  /** The same bytes are also one row whose price has a line break in it. */
-  @Test
-  void aShortRowAboveASubtotalIsRejectedWithBothCuresAndReadOnceThatIsDeleted() throws Exception {
-    String table = "lat,lon,text,price,note\n1,2,desk,86\n";
-    assertThat(read(WriteKind.POST, table + "Total,86\n"))
-        .first(STRING)
-        .contains("2 the row seems to go on in line 3", "put quotes", "delete it");
-    assertThat(read(WriteKind.POST, table)).singleElement(STRING).startsWith("2 {'lat':1");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "lat,lon,text,price,note\n1,2,desk,86\nTotal,86\n",
-        "lat,lon,text\n1,2,desk\nFurniture\n"
-      })
-  @KnownBug(
-      value = "a good row has the same bytes as one that a line break has cut",
-      failsWith = "2 the row seems to go on in line 3")
-  void aRowAboveASubtotalOrAHeadingIsRead(String table) throws Exception {
-    assertThat(read(WriteKind.POST, table)).first(STRING).startsWith("2 {'lat':1");
-  }
-
-  @Test
-  @KnownBug(
-      value = "a row below a heading has the same bytes as one that is cut in its first column",
-      failsWith = "Expected size: 2 but was: 1")
-  void aRowBelowAHeadingIsRead() throws Exception {
-    assertThat(read(WriteKind.POST, "text,lat,lon\na,1,2\nFurniture\nb,3,4\n"))
-        .filteredOn(row -> row.contains("'lat':"))
-        .hasSize(2);
+        .containsExactly(
+            "2 {'lat':1,'lon':2,'text':'a'}", "5 {'text':'b'}", "6 {'lat':3,'lon':4,'text':'c'}");
   }
 
   @ParameterizedTest
@@ -374,55 +281,32 @@ class RowsTest {
         "text,lat,lon,note\nOak\ndesk,1,2,Ask\nAda\nLamp,3,4,\nVase,5,6,\n",
       })
   void noPartOfARowThatIsCutInItsFirstOrLastColumnIsRead(String table) throws Exception {
-    assertThat(read(WriteKind.POST, table))
-        .filteredOn(row -> row.contains("{"))
-        .singleElement(STRING)
-        .contains("'lat':5,'lon':6,'text':'Vase'");
-    var pipe = new ByteArrayInputStream(table.getBytes(UTF_8));
-    assertThat(read(WriteKind.POST, pipe, true)).isEqualTo(read(WriteKind.POST, table));
+    assertThat(refusal(table)).startsWith("line ").contains("quote");
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
         "lat,lon,text\n1,2,Desk\nwide, low, oiled\n",
+        "lat,lon,text\n1,2,Desk\n120,80,oiled\n",
+        "lat,lon,text\n1,2,\"Sizes\n38,40,42\"\n1,2,\"Like new\" sofa\n",
+        "lat,lon,text\n1,2,Oak\ndesk\n",
+        "lat,lon,text\n5,6,Vase\n1,2,Cinema seats\n(2 rows)\n",
+        "lat,lon,text\n1,2,Cinema seats\n(1 row)\nlat,lon,text\n5,6,Vase\n",
+        "lat|lon|text\n1|2|Cinema seats\n(1 row)\n(1 row)\n",
         "lat,lon,text,price,note\n1,2,Boots in size\n42,30,new\n",
         "lat,lon,text,address\n1,2,Desk,12\nMain Street\n"
       })
-  @KnownBug(
-      value = "the parts of a cut row have the same bytes as rows of their own",
-      failsWith = "this element did: \"2 {'lat':1")
   void noPartOfARowIsReadIfItsRestLooksLikeARow(String table) throws Exception {
-    assertThat(read(WriteKind.POST, table)).noneMatch(row -> row.contains("{"));
-  }
-
-  @Test
-  @KnownBug(
-      value = "a row with all its cells is sent once its pipe pauses",
-      failsWith = "this element did: \"2 {'lat':1,'lon':2,'text':'Oak'}")
-  void noPartOfARowIsReadIfItsPipePausesAtTheBreak() throws Exception {
-    assertThat(read(WriteKind.POST, "lat,lon,text\n1,2,Oak\ndesk\n", true))
-        .noneMatch(row -> row.contains("{"));
-  }
-
-  @Test
-  void theFirstHalfOfARowThatALineBreakCutsIsRejectedToo() throws Exception {
-    assertThat(read(WriteKind.POST, "lat,lon,text,size\n1,2,Oak\ndesk,40\n3,4,Lamp\n5,6,Vase\n"))
-        .hasSize(4)
-        .endsWith("4 {'lat':3,'lon':4,'text':'Lamp'}", "5 {'lat':5,'lon':6,'text':'Vase'}")
-        .first(STRING)
-        .startsWith("2 the row seems to go on in line 3");
+    assertThat(refusal(table)).startsWith("line ").contains("quote");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"\n", "\r\n", "\r"})
-  void aPipeThatEndsInsideARowLosesOnlyThatRow(String end) throws Exception {
+  void aPipeThatEndsInsideARowIsRefused(String end) throws Exception {
     String table = String.join(end, "text,lat,lon", "a,1,2", "b,3,4");
-    assertThat(read(WriteKind.POST, table, true))
-        .hasSize(2)
-        .startsWith("2 {'lat':1,'lon':2,'text':'a'}")
-        .last(STRING)
-        .startsWith("3 the input ends without a line break");
+    assertThat(refusal(table.getBytes(UTF_8), true))
+        .startsWith("line 3: the input ends without a line break");
     assertThat(read(WriteKind.POST, table + end, true))
         .isEqualTo(read(WriteKind.POST, table))
         .endsWith("3 {'lat':3,'lon':4,'text':'b'}");
@@ -445,27 +329,16 @@ class RowsTest {
         "text\tlat\tlon\n\"Old bike\t1\t2\nScreen 27\"\t3\t4\nVase\t5\t6\n",
       })
   void noPartOfARowThatIsCutOrEnclosesOthersIsRead(String table) throws Exception {
-    for (boolean isPipe : List.of(false, true)) {
-      assertThat(read(WriteKind.POST, table, isPipe))
-          .filteredOn(row -> row.contains("{"))
-          .singleElement(STRING)
-          .contains("'lat':5,'lon':6,'text':'Vase'");
-    }
+    assertThat(refusal(table)).startsWith("line ").contains("quote");
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "lat,lon,text,price,note\n1,2,a\n3,4,b\n",
-        "text,lat,lon,price,url\na,1,2\nb,3,4\n",
-        "id,lat,lon,text,price\nx,1,2,a\ny,3,4,b\n",
-        "id,text,lat,lon\nx,a,1,2\nFurniture\ny,b,3,4\n",
-        "lat,lon,text,price\n1,2,a,5\n3,4,b,6\n2 rows\n",
-        "lat,lon,text\n1,2,a\nFurniture,,\n3,4,b\nTotal,86\n",
         "lat,lon,text\n1,2,\"Sizes\n38,40,42\"\n3,4,b\n",
         "lat\tlon\ttext\n1\t2\t\"two\nlines\"\n3\t4\tb\n"
       })
-  void shortRowsAndQuotedLineBreaksAreRead(String table) throws Exception {
+  void quotedLineBreaksAreRead(String table) throws Exception {
     assertThat(read(WriteKind.POST, table)).filteredOn(row -> row.contains("'lat':")).hasSize(2);
   }
 
@@ -475,9 +348,8 @@ class RowsTest {
     try (var gzip = new GZIPOutputStream(packed)) {
       gzip.write("text,lat,lon\nSofa,48.137,1".getBytes(UTF_8));
     }
-    assertThat(read(WriteKind.POST, packed.toByteArray(), true))
-        .singleElement(STRING)
-        .startsWith("2 the input ends without a line break");
+    assertThat(refusal(packed.toByteArray(), true))
+        .startsWith("line 2: the input ends without a line break");
   }
 
   @ParameterizedTest
@@ -510,6 +382,104 @@ class RowsTest {
     assertThatThrownBy(() -> read(WriteKind.POST, "1,2,bike\n")).hasMessageContaining("header row");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lat,lon,text,price,note\n1,2,a,5,\n1,2,desk,86\nTotal,86\n",
+        "lat,lon,text\n1,2,desk\nFurniture\n",
+        "text,lat,lon\na,1,2\nFurniture\nb,3,4\n",
+        "title,lat,lon\n\nTitle,North (deg),East (deg)\na,1,2\n",
+        "lat,lon,text\n1,2,a\n(1 row)\n\"b\n"
+      })
+  void aLineThatIsNoRowIsNamedWithItsCure(String table) {
+    assertThat(refusal(table))
+        .containsPattern("line [34]: ")
+        .containsAnyOf("delete", "a quote is not closed");
+  }
+
+  @Test
+  void aRefusalNamesTheFirstTenLines() {
+    assertThat(refusal("lat,lon,text\n" + "1,2,a\n1,2\n".repeat(50)).lines())
+        .hasSize(11)
+        .allMatch(
+            line ->
+                line.matches(
+                    "line \\d+: the row has 2 cells and the header 3;.*|the lines from 22 on .*"));
+  }
+
+  @Test
+  void aQuoteThatIsNeverClosedDoesNotFillMemory() {
+    assertThat(refusal("lat,lon,text\n1,2,\"" + "word\n".repeat(1_000_000)))
+        .startsWith("line 2: the row is far too long, or a quote is not closed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"# mine\n{}\n", "{\n}\n"})
+  @Timeout(60)
+  void aFeedOfObjectsIsReadWithoutWaitingForMore(String start, @TempDir Path folder)
+      throws IOException {
+    try (var writer = new PipedOutputStream();
+        var pipe = new PipedInputStream(writer)) {
+      writer.write(start.getBytes(UTF_8));
+      var stopAtOnce =
+          new Rows.Sink() {
+            @Override
+            public void accept(Rows.Row row) throws IOException {
+              throw new IOException("took a row");
+            }
+
+            @Override
+            public void reject(long line, String cause) {}
+          };
+      assertThatThrownBy(() -> reader(WriteKind.POST).read(pipe, true, folder, stopAtOnce))
+          .hasMessage("took a row");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+  void aByteOrderMarkNamesTheEncoding(String encoding) throws Exception {
+    byte[] file = "\uFEFFlat\tlon\ttext\r\n1\t2\tCafé\r\n".getBytes(Charset.forName(encoding));
+    assertThat(read(WriteKind.POST, file, true))
+        .containsExactly("2 {'lat':1,'lon':2,'text':'Café'}");
+  }
+
+  @Test
+  void anotherEncodingIsRefusedWithItsLine() {
+    byte[] file = ("{}\n".repeat(5000) + "{\"text\":\"Café\"}").getBytes(ISO_8859_1);
+    assertThatThrownBy(() -> read(WriteKind.POST, file, false))
+        .hasMessageStartingWith("line 5001: the file is not UTF-8");
+  }
+
+  /** Why a file of posts is refused, which must come before any row, and be the same for a pipe. */
+  static String refusal(String file, String... options) {
+    String cause = refusal(file.getBytes(UTF_8), false, options);
+    assertThat(refusal(file.getBytes(UTF_8), true, options)).startsWith(cause);
+    return cause;
+  }
+
+  private static String refusal(byte[] file, boolean isPipe, String... options) {
+    List<String> rows = new ArrayList<>();
+    Refusal refusal =
+        catchThrowableOfType(
+            Refusal.class,
+            () ->
+                read(
+                    reader(WriteKind.POST, options), new ByteArrayInputStream(file), isPipe, rows));
+    assertThat(rows).isEmpty();
+    return String.valueOf(refusal.getMessage());
+  }
+
+  /** Each option is one of {@link Marks}, or a value of {@code --column}. */
+  private static Rows reader(WriteKind kind, String... options) {
+    var marks = new Marks();
+    new CommandLine(marks)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .parseArgs(Stream.of(options).filter(each -> each.startsWith("--")).toArray(String[]::new));
+    List<String> choices = Stream.of(options).filter(each -> !each.startsWith("--")).toList();
+    return new Rows(new Columns(kind, choices, new PrintWriter(Writer.nullWriter())), marks);
+  }
+
   static List<String> read(WriteKind kind, String file, String... choices)
       throws IOException, InterruptedException {
     return read(kind, file, false, choices);
@@ -535,27 +505,27 @@ class RowsTest {
             return isPipe ? 0 : super.available();
           }
         };
-    return read(kind, bytes, isPipe, choices);
+    return read(reader(kind, choices), bytes, isPipe, new ArrayList<>());
   }
 
   private static List<String> read(
-      WriteKind kind, InputStream bytes, boolean isPipe, String... choices)
+      Rows reader, InputStream bytes, boolean isPipe, List<String> rows)
       throws IOException, InterruptedException {
-    List<String> rows = new ArrayList<>();
-    PrintWriter notes = new PrintWriter(Writer.nullWriter());
-    Rows.in(bytes, isPipe, new Columns(kind, List.of(choices), notes))
-        .readInto(
-            new Rows.Sink() {
-              @Override
-              public void accept(Rows.Row row) {
-                rows.add(row.line() + " " + row.fields().toString().replace('"', '\''));
-              }
+    reader.read(
+        bytes,
+        isPipe,
+        Path.of(System.getProperty("java.io.tmpdir")),
+        new Rows.Sink() {
+          @Override
+          public void accept(Rows.Row row) {
+            rows.add(row.line() + " " + row.fields().toString().replace('"', '\''));
+          }
 
-              @Override
-              public void reject(long line, String cause) {
-                rows.add(line + " " + cause);
-              }
-            });
+          @Override
+          public void reject(long line, String cause) {
+            rows.add(line + " " + cause);
+          }
+        });
     return rows;
   }
 }
