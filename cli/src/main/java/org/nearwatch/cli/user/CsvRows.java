@@ -137,7 +137,7 @@ final class CsvRows {
       return;
     }
     String misfit = misfitOf(line);
-    if ((misfit != null || degreesIn(line) == 0) && isHeader(line)) {
+    if ((misfit != null || Typed.trim(latitudeIn(line)).isEmpty()) && isHeader(line)) {
       skipFooter();
       footer = new Footer();
       lastRow = null;
@@ -175,7 +175,7 @@ final class CsvRows {
     List<String> cells = line.cells();
     if (lastRow == null && RULE.matcher(String.join("", cells)).matches()) {
       return "a rule shows a table that is laid out for reading, whose values may be wrapped or"
-                 + " cut; export it as CSV, or if they are whole, delete this line";
+          + " cut; export it as CSV, or if they are whole, delete this line";
     } else if (cells.size() != width()) {
       String cure =
           cells.size() < width()
@@ -194,7 +194,7 @@ final class CsvRows {
               dialect.hintFor(line));
     }
     try {
-      checkDegrees("lat", cells.get(layout.placeColumns().getFirst()), 90);
+      checkDegrees("lat", latitudeIn(line), 90);
       checkDegrees("lon", cells.get(layout.placeColumns().getLast()), 180);
       return null;
     } catch (IllegalArgumentException e) {
@@ -204,6 +204,10 @@ final class CsvRows {
           + " mend or delete the line, or if it goes on from the line above, put quotes round that"
           + " value";
     }
+  }
+
+  private String latitudeIn(Line line) {
+    return line.cells().get(layout.placeColumns().getFirst());
   }
 
   private static void checkDegrees(String field, String cell, int most) {
