@@ -25,6 +25,7 @@
     <module>common/delivery</module>
     <module>common/changes</module>
     <module>common/placement</module>
+    <module>common/replica</module>
     <module>common/store</module>
     <module>roles/log</module>
     <module>roles/log-raft</module>

@@ -30,6 +30,7 @@ class ArchitectureTest {
     "runtime, core",
     "feed, core",
     "engine, core",
+    "replica, core feed",
     "log, core feed",
     "raft, core feed log",
     "delivery, core engine",
@@ -38,7 +39,7 @@ class ArchitectureTest {
     "placement, core engine feed",
     "router, core engine feed routing",
     "planner, core engine feed placement",
-    "matcher, core engine feed routing delivery changes placement storage",
+    "matcher, core engine feed routing delivery changes placement replica storage",
     "gateway, core words feed delivery changes storage",
     "bench, workload cli",
   })
@@ -67,6 +68,7 @@ class ArchitectureTest {
                 "delivery..",
                 "changes..",
                 "placement..",
+                "replica..",
                 "storage..",
                 "matcher..",
                 "core.plan")

@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.log.FeedBackup;
-import org.nearwatch.matcher.store.ClusterMark;
 import org.nearwatch.matcher.store.FeedMark;
 import org.nearwatch.raft.Seed;
 import org.nearwatch.runtime.Durably;
@@ -188,8 +187,7 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private static Map<String, byte[]> marks(FeedBackup.Origin origin) {
-    return ClusterMark.ofBackup(
-        origin.cluster(), new FeedMark.Point(origin.end(), origin.checksum()));
+    return FeedMark.ofBackup(origin.cluster(), new FeedMark.Point(origin.end(), origin.checksum()));
   }
 
   private static void markMatcher(Path draft, FeedBackup.Origin origin) throws IOException {

@@ -3,6 +3,7 @@ package org.nearwatch.matcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.io.Address;
@@ -15,9 +16,9 @@ import org.nearwatch.engine.Engine;
 import org.nearwatch.matcher.store.Checkpoint;
 import org.nearwatch.matcher.store.Claims;
 import org.nearwatch.matcher.store.Storage;
-import org.nearwatch.matcher.transfer.Fetcher;
-import org.nearwatch.matcher.transfer.Handover;
+import org.nearwatch.matcher.transfer.GroupFetcher;
 import org.nearwatch.matcher.transfer.RemnantFetcher;
+import org.nearwatch.replica.Handover;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +37,7 @@ import org.slf4j.LoggerFactory;
  *   nothing   given to this matcher   wait for an ancestor, else fetch, else rebuild from the feed
  * </pre>
  */
-final class Reconciler implements Fetcher.Listener, Handover.Listener {
+final class Reconciler implements GroupFetcher.Listener, Handover.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
 
   /** As often as a matcher reports, so a pass that finds something is soon known. */
@@ -53,7 +54,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
   private final Storage storage;
   private final Copies copies;
   private final Matching matching;
-  private final Fetcher fetcher;
+  private final GroupFetcher fetcher;
   private final Rebuilder rebuilder;
   private final Handover handover;
   private final Forebears forebears;
@@ -79,7 +80,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
     this.storage = storage;
     this.copies = copies;
     this.matching = matching;
-    fetcher = new Fetcher(env, logs, self.name(), storage, this);
+    fetcher = new GroupFetcher(env, logs, self.name(), storage, this);
     rebuilder = new Rebuilder(env, logs, matching, this::onRebuilt);
     forebears =
         new Forebears(
@@ -124,7 +125,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
     return plan;
   }
 
-  Fetcher fetcher() {
+  GroupFetcher fetcher() {
     return fetcher;
   }
 
@@ -221,7 +222,7 @@ final class Reconciler implements Fetcher.Listener, Handover.Listener {
     }
     if (loop.nowMillis() >= nextOfferAtMillis) {
       nextOfferAtMillis = loop.nowMillis() + PASS_MILLIS / 2;
-      handover.offer(plan, spares);
+      handover.offer(plan, spares.stream().collect(Collectors.toMap(Group::id, Group::matchers)));
     }
     seekCopies();
   }

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.plan.Step;
-import org.nearwatch.matcher.store.Space;
+import org.nearwatch.replica.Space;
 import org.nearwatch.testkit.SimDisk;
 
 /**

@@ -28,7 +28,6 @@ import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.log.FeedBackup;
 import org.nearwatch.log.ModelConsensus;
-import org.nearwatch.matcher.store.ClusterMark;
 import org.nearwatch.matcher.store.FeedMark;
 import org.nearwatch.matcher.transfer.GroupBackup;
 import org.nearwatch.testkit.SimDisk;
@@ -148,7 +147,7 @@ final class Histories {
       for (String holder : group.matchers()) {
         SimDisk disk = disks.computeIfAbsent(cluster.named(holder), _ -> new SimDisk());
         copy(env, groups.get(group.id()).files(), disk);
-        for (var mark : ClusterMark.ofBackup(origin.cluster(), end).entrySet()) {
+        for (var mark : FeedMark.ofBackup(origin.cluster(), end).entrySet()) {
           disk.writeAtomically(mark.getKey(), mark.getValue(), mark.getValue().length);
         }
       }

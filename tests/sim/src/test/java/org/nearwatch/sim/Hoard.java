@@ -9,7 +9,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.Bytes;
-import org.nearwatch.matcher.store.Space;
+import org.nearwatch.replica.Space;
 import org.nearwatch.testkit.SimDisk;
 
 /**

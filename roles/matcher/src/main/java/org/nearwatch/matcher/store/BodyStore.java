@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.replica.DiskWork;
+import org.nearwatch.replica.Space;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

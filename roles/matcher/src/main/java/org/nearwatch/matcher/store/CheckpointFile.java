@@ -7,6 +7,8 @@ import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.replica.Frames;
+import org.nearwatch.replica.Space;
 
 /**
  * The layout of a checkpoint. All methods block, and the readers throw {@link MalformedException}

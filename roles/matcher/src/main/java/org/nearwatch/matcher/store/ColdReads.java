@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.replica.DiskWork;
 
 /**
  * Reads bodies from files for those who wait, off the loop. Fetches take turns, a slice each, and

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.matcher.store.Census.Usage;
+import org.nearwatch.replica.Space;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

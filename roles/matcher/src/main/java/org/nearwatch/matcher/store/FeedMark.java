@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -14,6 +15,9 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.ClusterKey;
+import org.nearwatch.replica.ClusterMark;
+import org.nearwatch.replica.MarkFile;
 
 /**
  * Which history a disk belongs to, since a log that has forgotten writes gives their positions out
@@ -54,6 +58,13 @@ public final class FeedMark {
     Objects.requireNonNullElse(file.read(FeedMark::readPoints), List.<Point>of())
         .forEach(this::addFound);
     marked.putAll(atStart);
+  }
+
+  /** The files that tie a folder to the backup of a cluster, whose feed ends at {@code end}. */
+  public static Map<String, byte[]> ofBackup(ClusterKey cluster, Point end) {
+    return Map.ofEntries(
+        ClusterMark.ofBackup(cluster),
+        Map.entry(FILE, MarkFile.frame(FORMAT, end.write(new WireWriter())).toBytes()));
   }
 
   private static List<Point> readPoints(WireReader in) {

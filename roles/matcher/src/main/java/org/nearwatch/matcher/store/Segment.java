@@ -12,6 +12,8 @@ import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.replica.Frames;
+import org.nearwatch.replica.Space;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -21,6 +21,7 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.replica.ClusterMark;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -13,9 +13,11 @@ import org.nearwatch.matcher.store.BodyStore;
 import org.nearwatch.matcher.store.FeedMark;
 import org.nearwatch.matcher.store.PositionList;
 import org.nearwatch.matcher.store.Snapshot;
+import org.nearwatch.replica.Lender;
+import org.nearwatch.replica.Message;
 
 /** Sends one snapshot, a chunk for each credit. It writes nothing, so it works on a full disk. */
-final class Export {
+final class Export implements Lender.Upload {
   private final Link link;
   private final BodyStore bodies;
   private final Snapshot snapshot;
@@ -57,12 +59,14 @@ final class Export {
     send();
   }
 
-  void onCredit() {
+  @Override
+  public void onCredit() {
     credits = Math.min(credits + 1, Message.WINDOW_CHUNKS);
     send();
   }
 
-  void cancel() {
+  @Override
+  public void cancel() {
     over = true;
   }
 

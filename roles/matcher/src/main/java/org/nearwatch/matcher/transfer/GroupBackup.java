@@ -14,6 +14,7 @@ import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.replica.Download;
 
 /**
  * One group's part of a backup: a checkpoint and its bodies, in a matcher's own formats. The files
@@ -39,9 +40,9 @@ public record GroupBackup(long position, List<String> files) {
       Consumer<@Nullable GroupBackup> done) {
     Corner corner = new Corner(env.disk(), serial);
     Env own = new Env(env.loop(), env.network(), corner);
-    Consumer<Import.Outcome> ended =
+    Consumer<Download.Outcome> ended =
         outcome -> {
-          if (outcome == Import.Failure.OWN_DISK) {
+          if (outcome == Download.Failure.OWN_DISK) {
             throw new UncheckedIOException(new IOException("the backup's disk takes no more"));
           }
           corner.closeFiles();

@@ -9,8 +9,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
-import org.nearwatch.core.io.Link;
-import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
@@ -25,31 +23,20 @@ import org.nearwatch.matcher.store.PositionList;
 import org.nearwatch.matcher.store.Segment;
 import org.nearwatch.matcher.store.Snapshot;
 import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.replica.Download;
+import org.nearwatch.replica.Message;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One try to take a group's snapshot from one matcher, and to make it a checkpoint here. */
-final class Import implements LinkHandler, FeedCheck.Listener {
+final class Import extends Download implements FeedCheck.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Import.class);
-
-  /** Longer than a source's ordinary pauses, and short beside a repair. */
-  private static final long PATIENCE_MILLIS = 3000;
 
   /** While this many files of bodies wait for the disk, the source gets no credit. */
   private static final int MAX_WRITES = 2;
 
-  /** How a try ended. */
-  sealed interface Outcome {}
-
   /** {@code lacking} are bodies that the checkpoint names, and that the source could not give. */
   record Fetched(Engine engine, Checkpoint checkpoint, PositionList lacking) implements Outcome {}
-
-  enum Failure implements Outcome {
-    ABSENT,
-    LATER,
-    UNREACHABLE,
-    OWN_DISK
-  }
 
   /** The source may have slept while the log forgot writes, so {@code logs} must vouch for it. */
   record Request(
@@ -63,9 +50,6 @@ final class Import implements LinkHandler, FeedCheck.Listener {
   private final Loop loop;
   private final Storage storage;
   private final Request request;
-  private final Consumer<Outcome> done;
-  private final Link link;
-  private final Loop.Timer watchdog;
   private final WireWriter state = new WireWriter();
   private final LongArrayList positions = new LongArrayList();
   private final LongArrayList lacking = new LongArrayList();
@@ -79,26 +63,23 @@ final class Import implements LinkHandler, FeedCheck.Listener {
 
   private int stateBytes;
   private int writes;
-  private int creditsOwed;
-  private long heardAtMillis;
   private boolean received;
-  private boolean over;
 
   Import(Env env, Storage storage, Address source, Request request, Consumer<Outcome> done) {
+    super(
+        env,
+        source,
+        "group " + request.group(),
+        request.kind().start().varint(request.group()).varint(request.leastPosition()),
+        done);
     this.env = env;
     this.loop = env.loop();
     this.storage = storage;
     this.request = request;
-    this.done = done;
-    heardAtMillis = loop.nowMillis();
-    link = env.network().connect(source, Message.SERVICE, this);
-    watchdog = loop.every(PATIENCE_MILLIS / 4, this::checkPatience);
   }
 
-  /** Stops, and leaves nothing on the disk. The callback hears no more. */
-  void cancel() {
-    over = true;
-    hangUp();
+  @Override
+  protected void discard() {
     if (check != null) {
       check.close();
     }
@@ -106,25 +87,14 @@ final class Import implements LinkHandler, FeedCheck.Listener {
   }
 
   @Override
-  public void onOpen(Link opened) {
-    opened.send(request.kind().start().varint(request.group()).varint(request.leastPosition()));
+  protected boolean hasRoomForChunk() {
+    return writes < MAX_WRITES;
   }
 
   @Override
-  public void onMessage(Link from, WireReader in) {
-    heardAtMillis = loop.nowMillis();
-    try {
-      receive(Message.read(in), in);
-    } catch (MalformedException e) {
-      onUnusable(e);
-    }
-  }
-
-  private void receive(Message kind, WireReader in) {
+  protected void receive(Message kind, WireReader in) {
     boolean begun = position >= 0;
     switch (kind) {
-      case ABSENT -> fail(Failure.ABSENT);
-      case LATER -> fail(Failure.LATER);
       case BEGIN -> {
         position = in.varlong();
         stateBytes = in.varint();
@@ -148,14 +118,8 @@ final class Import implements LinkHandler, FeedCheck.Listener {
         writeBodies();
         checkOnceWritten();
       }
-      case FETCH, MORE, OFFER, SAFE, BORROW, LENT, REMNANT ->
-          throw new MalformedException(kind + " is out of turn");
+      default -> throw new MalformedException(kind + " is out of turn");
     }
-  }
-
-  @Override
-  public void onClosed(Link closed) {
-    fail(Failure.UNREACHABLE);
   }
 
   @Override
@@ -194,18 +158,6 @@ final class Import implements LinkHandler, FeedCheck.Listener {
     onChunk();
   }
 
-  private void onChunk() {
-    creditsOwed++;
-    payCredits();
-  }
-
-  private void payCredits() {
-    for (; creditsOwed > 0 && writes < MAX_WRITES; creditsOwed--) {
-      heardAtMillis = loop.nowMillis();
-      link.send(Message.MORE.start());
-    }
-  }
-
   private void writeBodies() {
     if (!bodies.isEmpty()) {
       writes++;
@@ -217,7 +169,7 @@ final class Import implements LinkHandler, FeedCheck.Listener {
   private void onWritten(Segment file) {
     writes--;
     files.add(file);
-    if (over) {
+    if (isOver()) {
       cancel();
     } else {
       payCredits();
@@ -225,20 +177,10 @@ final class Import implements LinkHandler, FeedCheck.Listener {
     }
   }
 
-  private void onDiskFailure(IOException cause) {
-    LOG.warn("cannot store a copy of group {}: {}", request.group(), cause.toString());
-    fail(Failure.OWN_DISK);
-  }
-
   private void checkOnceWritten() {
     if (received && writes == 0 && check == null) {
       loop.offloadChore(this::decode, this::install, this::onUnusable);
     }
-  }
-
-  private void onUnusable(Exception cause) {
-    LOG.warn("a snapshot of group {} is unusable: {}", request.group(), cause.getMessage());
-    fail(Failure.UNREACHABLE);
   }
 
   /** Runs off the loop, once nothing more can arrive. */
@@ -254,7 +196,7 @@ final class Import implements LinkHandler, FeedCheck.Listener {
   }
 
   private void install(Engine engine) {
-    if (over) {
+    if (isOver()) {
       return;
     }
     storage.install(
@@ -269,43 +211,18 @@ final class Import implements LinkHandler, FeedCheck.Listener {
         takeFiles(),
         request.planPosition(),
         checkpoint -> {
-          if (over) {
+          if (isOver()) {
             storage.delete(checkpoint);
           } else {
-            over = true;
-            done.accept(new Fetched(engine, checkpoint, PositionList.of(lacking.toLongArray())));
+            succeed(new Fetched(engine, checkpoint, PositionList.of(lacking.toLongArray())));
           }
         },
         () -> fail(Failure.OWN_DISK));
-  }
-
-  private void checkPatience() {
-    if (creditsOwed == 0 && loop.nowMillis() - heardAtMillis > PATIENCE_MILLIS) {
-      fail(Failure.UNREACHABLE);
-    }
-  }
-
-  private void fail(Failure failure) {
-    if (!over) {
-      cancel();
-      done.accept(failure);
-    }
-  }
-
-  private void hangUp() {
-    watchdog.cancel();
-    link.close();
   }
 
   private List<Segment> takeFiles() {
     List<Segment> taken = List.copyOf(files);
     files.clear();
     return taken;
-  }
-
-  private static void require(boolean rule, String otherwise) {
-    if (!rule) {
-      throw new MalformedException(otherwise);
-    }
   }
 }

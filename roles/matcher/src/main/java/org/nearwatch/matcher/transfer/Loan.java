@@ -9,6 +9,7 @@ import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.replica.Message;
 
 /** Asks one matcher for the bodies that are missing here, a few at a time, until none is left. */
 public final class Loan implements LinkHandler {

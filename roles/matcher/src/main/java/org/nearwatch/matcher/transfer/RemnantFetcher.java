@@ -12,6 +12,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.matcher.store.Checkpoint;
 import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.replica.Message;
 
 /** Copies the remnants of lost groups from whichever matcher has them, one at a time. */
 public final class RemnantFetcher {

@@ -8,6 +8,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.replica.Message;
 
 /**
  * Asks matchers, one at a time, whether they have state of a group. It fetches a position that no

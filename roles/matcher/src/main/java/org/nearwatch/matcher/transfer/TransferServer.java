@@ -1,29 +1,22 @@
 package org.nearwatch.matcher.transfer;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
-import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.matcher.store.BodyStore;
 import org.nearwatch.matcher.store.Snapshot;
+import org.nearwatch.replica.Lender;
+import org.nearwatch.replica.Message;
 
 /** Answers other matchers. It sends a few snapshots at a time, and tells the rest to come later. */
 public final class TransferServer {
-  /** Each holds a whole snapshot in the heap, and takes time from the feed. */
-  private static final int MAX_EXPORTS = 3;
-
   /** The matcher's copies, as its peers may see them. */
-  public interface Source {
-    /** Whether there is state here that is, or may soon become, a copy of the group. */
-    boolean mayHave(int group);
-
+  public interface Source extends Lender.Holdings {
     /** The present state of a live copy, or null if there is none at or past the position. */
     @Nullable Snapshot snapshot(int group, long leastPosition);
 
@@ -37,15 +30,12 @@ public final class TransferServer {
 
     /** Whether this disk is known to be of the log's history, so that its bodies may be lent. */
     boolean isVouchedFor();
-
-    /** Hears that a matcher has a spare copy, and says whether it may drop it. */
-    boolean onOffer(int group, NodeSpec from, long planVersion);
   }
 
   private final Env env;
   private final BodyStore bodies;
   private final Source source;
-  private int exports;
+  private final Lender.Slots slots = new Lender.Slots();
 
   public TransferServer(Env env, BodyStore bodies, Source source) {
     this.env = env;
@@ -54,69 +44,54 @@ public final class TransferServer {
     env.network().serve(Message.SERVICE, _ -> new Caller());
   }
 
-  private final class Caller implements LinkHandler {
-    private @Nullable Export export;
+  private final class Caller extends Lender {
     private boolean lending;
 
-    /** It counts among the exports, from before a remnant has been read. */
-    private boolean exporting;
-
-    @Override
-    public void onMessage(Link link, WireReader in) {
-      Message kind = Message.read(in);
-      if (export != null && kind == Message.MORE) {
-        export.onCredit();
-      } else if (!exporting && kind == Message.REMNANT) {
-        onRemnant(link, in.varint(), in.varlong());
-      } else if (!exporting && kind == Message.FETCH) {
-        onFetch(link, in.varint(), in.varlong());
-      } else if (!exporting && kind == Message.OFFER) {
-        onOffer(link, NodeSpec.read(in), in.varlong(), in.list(WireReader::varint));
-      } else if (!exporting && !lending && kind == Message.BORROW) {
-        onBorrow(link, in);
-      } else {
-        throw new MalformedException(kind + " is out of turn");
-      }
+    Caller() {
+      super(slots, source);
     }
 
-    private void onFetch(Link link, int group, long leastPosition) {
-      Snapshot snapshot = exports < MAX_EXPORTS ? source.snapshot(group, leastPosition) : null;
-      if (snapshot == null) {
-        link.send((source.mayHave(group) ? Message.LATER : Message.ABSENT).start());
-        return;
+    @Override
+    protected @Nullable Upload upload(Link link, int group, long leastPosition) {
+      Snapshot snapshot = source.snapshot(group, leastPosition);
+      return snapshot == null ? null : export(link, snapshot);
+    }
+
+    @Override
+    protected void onOther(Message kind, Link link, WireReader in) {
+      if (kind == Message.REMNANT) {
+        onRemnant(link, in.varint(), in.varlong());
+      } else if (!lending && kind == Message.BORROW) {
+        onBorrow(link, in);
+      } else {
+        super.onOther(kind, link, in);
       }
-      exports++;
-      exporting = true;
-      send(link, snapshot);
     }
 
     private void onRemnant(Link link, int group, long position) {
-      if (exports >= MAX_EXPORTS) {
+      if (!takeSlot()) {
         link.send(Message.LATER.start());
         return;
       }
-      exports++;
-      exporting = true;
       source.remnant(
           group,
           position,
           snapshot -> {
             if (snapshot == null) {
               link.send(Message.ABSENT.start());
-            } else if (exporting) {
-              send(link, snapshot);
+            } else if (hasSlot()) {
+              begin(export(link, snapshot));
             }
           });
     }
 
-    private void send(Link link, Snapshot snapshot) {
-      export =
-          new Export(
-              env.loop(),
-              link,
-              bodies,
-              snapshot,
-              (positions, done) -> source.fetch(snapshot.group(), positions, done));
+    private Upload export(Link link, Snapshot snapshot) {
+      return new Export(
+          env.loop(),
+          link,
+          bodies,
+          snapshot,
+          (positions, done) -> source.fetch(snapshot.group(), positions, done));
     }
 
     private void onBorrow(Link link, WireReader in) {
@@ -141,23 +116,6 @@ public final class TransferServer {
         answer.bytes(record == null ? new byte[0] : record);
       }
       link.send(answer);
-    }
-
-    private void onOffer(Link link, NodeSpec from, long planVersion, List<Integer> groups) {
-      List<Integer> safe =
-          groups.stream().filter(group -> source.onOffer(group, from, planVersion)).toList();
-      WireWriter answer = Message.SAFE.start();
-      link.send(answer.list(safe, (group, out) -> out.varint(group)));
-    }
-
-    @Override
-    public void onClosed(Link link) {
-      if (export != null) {
-        export.cancel();
-        export = null;
-      }
-      exports -= exporting ? 1 : 0;
-      exporting = false;
     }
   }
 }

@@ -1,10 +1,9 @@
 /**
  * What matchers say to each other. One that lacks a copy takes a fresh snapshot, with its bodies,
- * from one that has it: {@link org.nearwatch.matcher.transfer.Fetcher}. One that the plan has
- * relieved of a copy asks the holders whether it may let go: {@link
- * org.nearwatch.matcher.transfer.Handover}. One with half of a merge asks who has the other: {@link
- * org.nearwatch.matcher.transfer.Search}. {@link org.nearwatch.matcher.transfer.TransferServer}
- * answers them all.
+ * from one that has it: {@link org.nearwatch.replica.Fetcher}. One that the plan has relieved of a
+ * copy asks the holders whether it may let go: {@link org.nearwatch.replica.Handover}. One with
+ * half of a merge asks who has the other: {@link org.nearwatch.matcher.transfer.Search}. {@link
+ * org.nearwatch.matcher.transfer.TransferServer} answers them all.
  *
  * <p>Either side may die at any moment. A source keeps no record of a transfer, and a target has
  * nothing until its checkpoint is durable, so the only recovery is to ask again.

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.feed.ClusterKey;
+import org.nearwatch.replica.ClusterMark;
 import org.nearwatch.testkit.SimWorld;
 
 class ClusterMarkTest {
@@ -21,7 +22,7 @@ class ClusterMarkTest {
   void aRestoredFolderFitsOnlyItsBackupsClusterAndThenOnlyTheRestoreThatItJoined()
       throws IOException {
     FeedMark.Point end = new FeedMark.Point(70, 9);
-    for (var file : ClusterMark.ofBackup(ORIGIN, end).entrySet()) {
+    for (var file : FeedMark.ofBackup(ORIGIN, end).entrySet()) {
       env.disk().writeAtomically(file.getKey(), file.getValue(), file.getValue().length);
     }
     assertThat(new FeedMark(env).atStart()).containsExactly(end);

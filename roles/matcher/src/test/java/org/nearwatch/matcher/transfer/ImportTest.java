@@ -18,6 +18,8 @@ import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.matcher.store.Snapshot;
 import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.replica.Download;
+import org.nearwatch.replica.Message;
 import org.nearwatch.testkit.SimNode;
 import org.nearwatch.testkit.SimWorld;
 
@@ -32,7 +34,7 @@ class ImportTest {
   private final Env targetEnv = target.boot();
   private final Storage sourceStorage = open(sourceEnv);
   private final Storage targetStorage = open(targetEnv);
-  private final List<Import.Outcome> outcomes = new ArrayList<>();
+  private final List<Download.Outcome> outcomes = new ArrayList<>();
   private final Engine engine = new Engine();
 
   @Test
@@ -56,7 +58,7 @@ class ImportTest {
   void aSnapshotFromBeforeTheCopyWasAddedIsRefused() {
     serve(10);
 
-    assertThat(fetch(11)).isEqualTo(Import.Failure.UNREACHABLE);
+    assertThat(fetch(11)).isEqualTo(Download.Failure.UNREACHABLE);
   }
 
   @Test
@@ -69,7 +71,7 @@ class ImportTest {
           }
         });
 
-    assertThat(fetch(1)).isEqualTo(Import.Failure.UNREACHABLE);
+    assertThat(fetch(1)).isEqualTo(Download.Failure.UNREACHABLE);
 
     world.await("the files to go", 1000, () -> target.disk().list().isEmpty());
   }
@@ -79,7 +81,7 @@ class ImportTest {
     serve(SUBSCRIPTIONS);
     target.disk().setCapacityBytes(12 << 20);
 
-    assertThat(fetch(1)).isEqualTo(Import.Failure.OWN_DISK);
+    assertThat(fetch(1)).isEqualTo(Download.Failure.OWN_DISK);
 
     world.await("the files to go", 1000, () -> target.disk().list().isEmpty());
   }
@@ -107,12 +109,12 @@ class ImportTest {
                 });
 
     for (int trial = 0; trial < 2000; trial++) {
-      assertThat(fetch(1)).isInstanceOf(Import.Failure.class);
+      assertThat(fetch(1)).isInstanceOf(Download.Failure.class);
     }
     world.await("the files to go", 1000, () -> target.disk().list().isEmpty());
   }
 
-  private Import.Outcome fetch(long leastPosition) {
+  private Download.Outcome fetch(long leastPosition) {
     Import.Request request = new Import.Request(1, leastPosition, 1, List.of());
     var _ = new Import(targetEnv, targetStorage, source.address(), request, outcomes::add);
     world.await("the import", 120_000, () -> !outcomes.isEmpty());

@@ -1,4 +1,4 @@
-package org.nearwatch.matcher.transfer;
+package org.nearwatch.replica;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,27 +9,22 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
-import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
-import org.nearwatch.engine.Engine;
-import org.nearwatch.matcher.store.Checkpoint;
-import org.nearwatch.matcher.store.PositionList;
-import org.nearwatch.matcher.store.Storage;
 
 /**
- * Gets the copies that this matcher lacks, a few at a time. For each it goes round the other
- * holders, and any matcher that has offered a spare copy, again and again until one has it.
+ * Gets the copies that this node lacks, a few at a time. For each it goes round the other holders,
+ * and any node that has offered a spare copy, again and again until one has it.
  */
 public final class Fetcher {
-  /** Each holds a whole snapshot in the heap, and takes time from the feed. */
+  /** Each may hold a whole snapshot in the heap, and takes time from the feed. */
   private static final int MAX_IMPORTS = 3;
 
   /** A busy source is soon asked again, without a stream of questions. */
@@ -38,32 +33,39 @@ public final class Fetcher {
   /** How long a source that failed is passed over, so that a frozen one cannot fill every slot. */
   private static final long SHUN_MILLIS = 2000;
 
-  /** Each try sends a whole group, which a disk that is still full would waste. */
+  /** Each try sends a whole copy, which a disk that is still full would waste. */
   private static final long DISK_RETRY_MILLIS = 2000;
 
-  /** Hears how fetches end. */
-  public interface Listener {
-    /** The engine's state is that of the checkpoint, which is durable. */
-    void onFetched(Engine engine, Checkpoint checkpoint);
+  /** Knows what is fetched: a matcher's ids, or a store node's shards. */
+  public interface Client {
+    List<String> holders(int id);
+
+    /** Whether the copy can also be put together from two halves, of which one is asked for. */
+    default boolean comesInHalves(int id) {
+      return false;
+    }
+
+    /** Begins one try. */
+    Download download(int id, boolean half, Address source, Consumer<Download.Outcome> done);
+
+    /** Hears an outcome that is no failure. The copy is no longer wanted. */
+    void onFetched(Download.Outcome fetched);
 
     /**
-     * A round has found no matcher that has the group, and none that may only have paused. More
-     * rounds follow while it is wanted.
+     * A round has found no node that has the copy, and none that may only have paused. More rounds
+     * follow while it is wanted.
      */
-    void onNoSource(Group group);
-
-    /** A parent of a merged group that is not here, to ask for while nobody has the whole. */
-    int missingParent(Group merged);
+    void onNoSource(int id);
 
     /** No fetch begins while this is false. */
     boolean hasRoom();
   }
 
   private static final class Want {
-    final int group;
+    final int id;
     final ArrayDeque<Address> untried = new ArrayDeque<>();
     final Set<Address> offeredBy = new LinkedHashSet<>();
-    @Nullable Import current;
+    @Nullable Download current;
     boolean inRound;
     boolean promised;
 
@@ -75,17 +77,15 @@ public final class Fetcher {
 
     long notBeforeMillis;
 
-    Want(int group, long nowMillis) {
-      this.group = group;
+    Want(int id, long nowMillis) {
+      this.id = id;
       notBeforeMillis = nowMillis;
     }
   }
 
   private final Env env;
-  private final List<Address> logs;
   private final String self;
-  private final Storage storage;
-  private final Listener listener;
+  private final Client client;
   private final SortedMap<Integer, Want> wants = new TreeMap<>();
   private final Map<Address, Long> shunnedUntilMillis = new HashMap<>();
 
@@ -97,27 +97,25 @@ public final class Fetcher {
   private boolean scheduled;
   private long fetched;
 
-  public Fetcher(Env env, List<Address> logs, String self, Storage storage, Listener listener) {
+  public Fetcher(Env env, String self, Client client) {
     this.env = env;
-    this.logs = logs;
     this.self = self;
-    this.storage = storage;
-    this.listener = listener;
+    this.client = client;
   }
 
-  /** Sets the groups to fetch, all of which the plan gives to this matcher, and drops any other. */
-  public void want(Plan latest, List<Integer> groups) {
+  /** Sets the copies to fetch, all of which the plan gives to this node, and drops any other. */
+  public void want(Plan latest, List<Integer> ids) {
     plan = latest;
     for (Want want : List.copyOf(wants.values())) {
-      if (!groups.contains(want.group)) {
-        wants.remove(want.group);
+      if (!ids.contains(want.id)) {
+        wants.remove(want.id);
         if (want.current != null) {
           want.current.cancel();
         }
       }
     }
-    for (int group : groups) {
-      wants.putIfAbsent(group, new Want(group, env.loop().nowMillis()));
+    for (int id : ids) {
+      wants.putIfAbsent(id, new Want(id, env.loop().nowMillis()));
     }
     if (wants.isEmpty()) {
       failed.clear();
@@ -127,9 +125,9 @@ public final class Fetcher {
     }
   }
 
-  /** Notes a matcher outside the plan's holders that has state of the group. */
-  public void offer(int group, Address from) {
-    Want want = wants.get(group);
+  /** Notes a node outside the plan's holders that has state of the copy. */
+  public void offer(int id, Address from) {
+    Want want = wants.get(id);
     if (want != null) {
       want.offeredBy.add(from);
     }
@@ -143,7 +141,7 @@ public final class Fetcher {
   private void advance() {
     long now = env.loop().nowMillis();
     shunnedUntilMillis.values().removeIf(until -> until <= now);
-    // The longest wait goes first, so that groups with no source cannot starve the others.
+    // The longest wait goes first, so that copies with no source cannot starve the others.
     List<Want> due =
         wants.values().stream()
             .filter(want -> want.current == null && want.notBeforeMillis <= now)
@@ -151,7 +149,7 @@ public final class Fetcher {
             .toList();
     long free = MAX_IMPORTS - wants.values().stream().filter(want -> want.current != null).count();
     for (Want want : due) {
-      if (free > 0 && isWanted(want) && listener.hasRoom() && tryNextSource(want)) {
+      if (free > 0 && isWanted(want) && client.hasRoom() && tryNextSource(want)) {
         free--;
       }
     }
@@ -168,16 +166,15 @@ public final class Fetcher {
   }
 
   private boolean isWanted(Want want) {
-    return want.equals(wants.get(want.group));
+    return want.equals(wants.get(want.id));
   }
 
   private boolean tryNextSource(Want want) {
-    Group group = Objects.requireNonNull(plan.groups().get(want.group));
     if (!want.inRound) {
       want.inRound = true;
       want.promised = false;
       want.doubtful = false;
-      want.untried.addAll(sources(group, want));
+      want.untried.addAll(sources(want));
     }
     want.doubtful |=
         want.untried.stream()
@@ -187,27 +184,21 @@ public final class Fetcher {
     if (source == null) {
       want.inRound = false;
       want.notBeforeMillis = env.loop().nowMillis() + ROUND_MILLIS;
-      want.byHalves = !want.byHalves && !want.promised && group.parents().size() == 2;
+      want.byHalves = !want.byHalves && !want.promised && client.comesInHalves(want.id);
       if (!want.promised && !want.doubtful) {
-        listener.onNoSource(group);
+        client.onNoSource(want.id);
       }
       return false;
     }
-    // The log keeps the feed for this matcher from the record that made it a holder, no earlier.
-    long since = Objects.requireNonNull(group.holder(self)).since();
-    Import.Request request =
-        want.byHalves
-            ? new Import.Request(
-                listener.missingParent(group), group.bornAt() - 1, plan.position(), logs)
-            : new Import.Request(want.group, since, plan.position(), logs);
     want.current =
-        new Import(env, storage, source, request, outcome -> onOutcome(want, source, outcome));
+        client.download(
+            want.id, want.byHalves, source, outcome -> onOutcome(want, source, outcome));
     return true;
   }
 
-  private List<Address> sources(Group group, Want want) {
+  private List<Address> sources(Want want) {
     List<Address> sources = new ArrayList<>();
-    for (String name : group.matchers()) {
+    for (String name : client.holders(want.id)) {
       Member member = plan.members().get(name);
       if (member != null && !name.equals(self)) {
         sources.add(member.node().address());
@@ -215,16 +206,16 @@ public final class Fetcher {
     }
     Collections.shuffle(sources, env.loop().random());
     sources.addAll(want.offeredBy);
-    if (want.byHalves || group.parents().size() < 2) {
+    if (want.byHalves || !client.comesInHalves(want.id)) {
       want.offeredBy.clear();
     }
     return sources;
   }
 
-  private void onOutcome(Want want, Address source, Import.Outcome outcome) {
+  private void onOutcome(Want want, Address source, Download.Outcome outcome) {
     want.current = null;
     long now = env.loop().nowMillis();
-    if (outcome != Import.Failure.UNREACHABLE) {
+    if (outcome != Download.Failure.UNREACHABLE) {
       failed.remove(source);
       failedAgain.remove(source);
     } else if (!shunnedUntilMillis.containsKey(source) && !failed.add(source)) {
@@ -232,18 +223,17 @@ public final class Fetcher {
     }
     want.doubtful |= failed.contains(source) && !failedAgain.contains(source);
     switch (outcome) {
-      case Import.Fetched(Engine engine, Checkpoint checkpoint, PositionList lacking) -> {
-        storage.bodies().missing().addAll(lacking);
-        wants.remove(want.group);
-        fetched++;
-        listener.onFetched(engine, checkpoint);
-      }
-      case Import.Failure.ABSENT -> {}
-      case Import.Failure.LATER -> want.promised = true;
-      case Import.Failure.UNREACHABLE -> shunnedUntilMillis.put(source, now + SHUN_MILLIS);
-      case Import.Failure.OWN_DISK -> {
+      case Download.Failure.ABSENT -> {}
+      case Download.Failure.LATER -> want.promised = true;
+      case Download.Failure.UNREACHABLE -> shunnedUntilMillis.put(source, now + SHUN_MILLIS);
+      case Download.Failure.OWN_DISK -> {
         want.promised = true;
         want.notBeforeMillis = now + DISK_RETRY_MILLIS;
+      }
+      default -> {
+        wants.remove(want.id);
+        fetched++;
+        client.onFetched(outcome);
       }
     }
     advance();

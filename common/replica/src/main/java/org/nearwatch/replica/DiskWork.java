@@ -1,4 +1,4 @@
-package org.nearwatch.matcher.store;
+package org.nearwatch.replica;
 
 import java.io.IOException;
 import java.util.SortedMap;
@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
 
 /** The work of one kind that is at the disk, so that a disk which hangs or fails is noticed. */
-final class DiskWork {
+public final class DiskWork {
   private final Loop loop;
 
   /** When each piece began, by its number. */
@@ -17,19 +17,19 @@ final class DiskWork {
   private long begun;
   private @Nullable Long failedAtMillis;
 
-  DiskWork(Loop loop) {
+  public DiskWork(Loop loop) {
     this.loop = loop;
   }
 
   /** Returns what to run when the work has ended. */
-  Runnable begin() {
+  public Runnable begin() {
     long number = begun++;
     beganAtMillis.put(number, loop.nowMillis());
     return () -> beganAtMillis.remove(number);
   }
 
   /** {@link Loop#offloadChore}, counted here. */
-  <T> void chore(Loop.Work<T> work, Consumer<T> done, Consumer<IOException> failed) {
+  public <T> void chore(Loop.Work<T> work, Consumer<T> done, Consumer<IOException> failed) {
     Runnable end = begin();
     loop.offloadChore(
         work,
@@ -48,12 +48,12 @@ final class DiskWork {
   }
 
   /** Whether the last chore failed, and less than this long ago. */
-  boolean hasFailedWithin(long millis) {
+  public boolean hasFailedWithin(long millis) {
     return failedAtMillis != null && loop.nowMillis() - failedAtMillis < millis;
   }
 
   /** How long the oldest piece has taken so far, or 0 if there is none. */
-  long longestMillis() {
+  public long longestMillis() {
     return beganAtMillis.isEmpty() ? 0 : loop.nowMillis() - beganAtMillis.firstEntry().getValue();
   }
 }

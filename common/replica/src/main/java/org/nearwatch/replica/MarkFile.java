@@ -1,4 +1,4 @@
-package org.nearwatch.matcher.store;
+package org.nearwatch.replica;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A file of one small frame, whose latest content is written until the disk takes it. */
-final class MarkFile {
+public final class MarkFile {
   private static final Logger LOG = LoggerFactory.getLogger(MarkFile.class);
 
   /** Nothing waits for a mark that has been refused, so a full disk is not pressed. */
@@ -28,14 +28,14 @@ final class MarkFile {
   private @Nullable WireWriter unwritten;
   private boolean refused;
 
-  MarkFile(Env env, String name, Format format) {
+  public MarkFile(Env env, String name, Format format) {
     this.env = env;
     this.name = name;
     this.format = format;
   }
 
   /** Null if the file is missing or damaged. It blocks. */
-  <T> @Nullable T read(Function<WireReader, T> decode) throws IOException {
+  public <T> @Nullable T read(Function<WireReader, T> decode) throws IOException {
     if (!env.disk().list().contains(name)) {
       return null;
     }
@@ -51,14 +51,14 @@ final class MarkFile {
     }
   }
 
-  static WireWriter frame(Format format, WireWriter fields) {
+  public static WireWriter frame(Format format, WireWriter fields) {
     WireWriter content = format.write(new WireWriter()).raw(fields.array(), 0, fields.size());
     WireWriter frame = new WireWriter();
     Frames.write(frame, content.array(), 0, content.size());
     return frame;
   }
 
-  void write(WireWriter fields) {
+  public void write(WireWriter fields) {
     boolean idle = unwritten == null;
     unwritten = frame(format, fields);
     if (idle) {
@@ -66,7 +66,7 @@ final class MarkFile {
     }
   }
 
-  void afterWriting(Runnable task) {
+  public void afterWriting(Runnable task) {
     waiting.add(task);
     release();
   }

@@ -1,4 +1,4 @@
-package org.nearwatch.matcher.store;
+package org.nearwatch.replica;
 
 import java.io.IOException;
 import org.nearwatch.core.io.DiskFile;
@@ -11,22 +11,22 @@ import org.nearwatch.core.wire.WireWriter;
  * A checksummed part of a file: {@code length:4 crc32c:4 content}. Every file opens with a frame
  * that names its format, in all versions, so damage is never taken for an unknown version.
  */
-final class Frames {
-  static final int HEADER_BYTES = 2 * Integer.BYTES;
+public final class Frames {
+  public static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private Frames() {}
 
-  static void write(WireWriter out, byte[] content, int from, int length) {
+  public static void write(WireWriter out, byte[] content, int from, int length) {
     writeHeader(out, content, from, length);
     out.raw(content, from, length);
   }
 
-  static void writeHeader(WireWriter out, byte[] content, int from, int length) {
+  public static void writeHeader(WireWriter out, byte[] content, int from, int length) {
     out.i32(length).i32(Bytes.checksum(content, from, length));
   }
 
   /** The content of the frame that ends a file, and is followed by its own length. */
-  static WireReader readLast(DiskFile file) throws IOException {
+  public static WireReader readLast(DiskFile file) throws IOException {
     long end = file.size() - Integer.BYTES;
     byte[] length = new byte[Integer.BYTES];
     if (end > 0) {
@@ -40,7 +40,7 @@ final class Frames {
   }
 
   /** The content of the frame at an offset. Throws {@link MalformedException} if it is damaged. */
-  static WireReader read(DiskFile file, long offset) throws IOException {
+  public static WireReader read(DiskFile file, long offset) throws IOException {
     long room = file.size() - offset - HEADER_BYTES;
     if (room < 0) {
       throw new MalformedException("the file is cut short");

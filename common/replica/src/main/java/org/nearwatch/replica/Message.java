@@ -1,11 +1,14 @@
-package org.nearwatch.matcher.transfer;
+package org.nearwatch.replica;
 
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
-/** The messages between matchers. A link carries one request, and the caller closes it. */
-enum Message {
+/**
+ * The messages between nodes that hold copies: matchers of groups, or store nodes of shards. A link
+ * carries one request, and the caller closes it. Store nodes send no bodies, loans or remnants.
+ */
+public enum Message {
   /** {@code group, least position}: asks for a snapshot. */
   FETCH,
 
@@ -15,10 +18,13 @@ enum Message {
   /** The source has some, but is busy, loading or behind. */
   LATER,
 
-  /** {@code position, bytes of state, the snapshot's point}: a snapshot follows. */
+  /**
+   * {@code position, bytes of state, the snapshot's point}, or a shard's checkpoint: its state
+   * follows.
+   */
   BEGIN,
 
-  /** A chunk of the engine's state. */
+  /** A chunk of the engine's state, or of a shard's files. */
   STATE,
 
   /**
@@ -44,27 +50,27 @@ enum Message {
   /** {@code group, position}: asks for that very checkpoint, and is answered like a fetch. */
   REMNANT;
 
-  static final Format SERVICE = new Format("nearwatch-copies", 4);
+  public static final Format SERVICE = new Format("nearwatch-copies", 4);
 
   /** Single bodies go this many at a time, which keeps a message of the longest near the window. */
-  static final int SINGLE_BODIES = 64;
+  public static final int SINGLE_BODIES = 64;
 
   /*
    * The window is one megabyte. That fills an 80 MB/s link at a round trip of 12 ms, and bounds both
    * the target's memory and the queue that the feed may have to wait behind.
    */
-  static final int CHUNK_BYTES = 256 << 10;
+  public static final int CHUNK_BYTES = 256 << 10;
 
   /** Enough to keep the link busy while a credit is on its way. */
-  static final int WINDOW_CHUNKS = 4;
+  public static final int WINDOW_CHUNKS = 4;
 
   private static final Message[] ALL = values();
 
-  WireWriter start() {
+  public WireWriter start() {
     return new WireWriter().u8(ordinal());
   }
 
-  static Message read(WireReader in) {
+  public static Message read(WireReader in) {
     return in.oneOf(ALL);
   }
 }

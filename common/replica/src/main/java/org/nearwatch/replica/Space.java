@@ -1,12 +1,13 @@
-package org.nearwatch.matcher.store;
+package org.nearwatch.replica;
 
 import java.io.IOException;
 import org.nearwatch.core.io.Disk;
 
 /**
- * Every file of a matcher is written through here, so none is begun that would not fit. Each kind
- * leaves the space that a more urgent kind needs: new copies leave it to new bodies, those to the
- * bodies of a checkpoint that frees space, and those to compaction and checkpoints.
+ * Every file of a matcher, and every small one of a store node, is written through here, so none is
+ * begun that would not fit. Each kind leaves the space that a more urgent kind needs: new copies
+ * leave it to new bodies, those to the bodies of a checkpoint that frees space, and those to
+ * compaction and checkpoints.
  */
 public final class Space {
   /** The matcher cannot go on without the file that did not fit. Admission is to prevent this. */
@@ -18,7 +19,7 @@ public final class Space {
   }
 
   /** A file that can wait did not fit. That says nothing against the disk. */
-  static final class PutOffException extends IOException {
+  public static final class PutOffException extends IOException {
     PutOffException() {
       super("the disk is nearly full");
     }
@@ -29,14 +30,14 @@ public final class Space {
    *
    * @param canWait the matcher's copies go on without the file, as with a fetch or a compaction
    */
-  record Margin(long bytes, boolean canWait) {
-    static final Margin NONE = ofNeeded(0);
+  public record Margin(long bytes, boolean canWait) {
+    public static final Margin NONE = ofNeeded(0);
 
-    static Margin ofNeeded(long bytes) {
+    public static Margin ofNeeded(long bytes) {
       return new Margin(bytes, false);
     }
 
-    static Margin ofOptional(long bytes) {
+    public static Margin ofOptional(long bytes) {
       return new Margin(bytes, true);
     }
   }
@@ -44,13 +45,14 @@ public final class Space {
   private Space() {}
 
   /** Blocks. Writes a file whole, or throws rather than leave less than the margin. */
-  static void write(Disk disk, String name, byte[] head, byte[] data, int length, Margin margin)
+  public static void write(
+      Disk disk, String name, byte[] head, byte[] data, int length, Margin margin)
       throws IOException {
     write(disk, name, head, data, length, new byte[0], margin);
   }
 
   /** The same, for a file that has a tail after its data. */
-  static void write(
+  public static void write(
       Disk disk, String name, byte[] head, byte[] data, int length, byte[] tail, Margin margin)
       throws IOException {
     long left = disk.freeBytes() - head.length - length - tail.length;

@@ -1,4 +1,4 @@
-package org.nearwatch.matcher.store;
+package org.nearwatch.replica;
 
 import java.io.IOException;
 import java.util.HexFormat;
@@ -48,18 +48,15 @@ public final class ClusterMark {
   private @Nullable Mark mark;
 
   /** Reads the disk, and blocks. */
-  ClusterMark(Env env) throws IOException {
+  public ClusterMark(Env env) throws IOException {
     file = new MarkFile(env, FILE, FORMAT);
     mark = file.read(Mark::read);
   }
 
-  /** The files that tie a folder to the backup of a cluster, whose feed ends at {@code end}. */
-  public static Map<String, byte[]> ofBackup(ClusterKey cluster, FeedMark.Point end) {
-    return Map.of(
-        FILE,
-        MarkFile.frame(FORMAT, Mark.of(cluster, ANY_RESTORE).fields()).toBytes(),
-        FeedMark.FILE,
-        MarkFile.frame(FeedMark.FORMAT, end.write(new WireWriter())).toBytes());
+  /** The file, by its name, that ties a folder to the backup of a cluster. */
+  public static Map.Entry<String, byte[]> ofBackup(ClusterKey cluster) {
+    return Map.entry(
+        FILE, MarkFile.frame(FORMAT, Mark.of(cluster, ANY_RESTORE).fields()).toBytes());
   }
 
   /** Marks the disk as this cluster's, or throws if it is another's. */
@@ -70,7 +67,7 @@ public final class ClusterMark {
       file.write(present.fields());
     } else if (!mark.equals(present)) {
       throw new IllegalStateException(
-          "this matcher's folder holds the data of another cluster than the log nodes do, and a"
+          "this node's folder holds the data of another cluster than the log nodes do, and a"
               + " restored cluster is another one; give it its own folder, or an empty one");
     }
   }

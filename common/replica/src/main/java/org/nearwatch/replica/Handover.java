@@ -1,8 +1,9 @@
-package org.nearwatch.matcher.transfer;
+package org.nearwatch.replica;
 
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -10,7 +11,6 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
-import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.wire.MalformedException;
@@ -18,14 +18,14 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
- * Offers the copies that the plan no longer gives to this matcher to their holders.
+ * Offers the copies that the plan no longer gives to this node to their holders.
  *
  * <p>The plan alone is no ground for dropping one: it may be stale, and its holders may have lost
- * their disks since. A holder that has the group, live and durable, says so; one that lacks it
+ * their disks since. A holder that has the copy, live and durable, says so; one that lacks it
  * learns where to fetch it.
  */
 public final class Handover {
-  /** Hears that a holder has a group. */
+  /** Hears that a holder has a group, or a shard. */
   public interface Listener {
     /** The answer holds only while the plan is still of the version that the offer named. */
     void onSafeElsewhere(int group, long planVersion);
@@ -44,12 +44,12 @@ public final class Handover {
     this.listener = listener;
   }
 
-  /** Asks once. Call it again for as long as there are spare copies. */
-  public void offer(Plan plan, List<Group> spares) {
+  /** Asks once. Call it again for as long as there are spare copies, each with its holders. */
+  public void offer(Plan plan, Map<Integer, List<String>> spares) {
     SortedMap<String, List<Integer>> byHolder = new TreeMap<>();
-    for (Group group : spares) {
-      for (String holder : group.matchers()) {
-        byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(group.id());
+    for (Map.Entry<Integer, List<String>> spare : new TreeMap<>(spares).entrySet()) {
+      for (String holder : spare.getValue()) {
+        byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(spare.getKey());
       }
     }
     byHolder.forEach(
