@@ -120,6 +120,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 ## Health and operating
 
 - [health-late-feed](health-late-feed.md): Proving freshness before saying `healthy`.
+- [health-unanswered-calls](health-unanswered-calls.md): How a node that is up but takes no calls is noticed.
 - [health-causes-first](health-causes-first.md): Listing causes before their consequences in `problems`.
 - [operating](operating.md): Draining, replacing and restarting under load. **Partly superseded** by [caveats-reread](caveats-reread.md), for moving a log node.
 - [duplicate-names](duplicate-names.md): Two processes under one name.
