@@ -6,14 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.testkit.Market;
+import org.nearwatch.testkit.Trade;
 
 class SnapshotTest {
   private static final Format FORMAT = new Format("engine snapshot", 2);
@@ -35,18 +43,35 @@ class SnapshotTest {
     return snapshot(engine);
   }
 
-  @Test
-  void everyTruncationIsMalformed() {
-    byte[] whole = sample();
+  /** One with spares, open widens, caps and filters. */
+  private static byte[] marketSample() {
+    Random random = new Random(2);
+    Market market = new Market(0, _ -> 1);
+    var places = new World(3, 0, 3, 20, 0, 1).places(random);
+    Trade trade = new Trade(market, new Trade.Kind(true, 8, World.WORDS, places), random);
+    IntStream.range(0, 30).forEach(_ -> trade.tick());
+    Follower copy = new Follower(market, Tuning.DEFAULT);
+    copy.step();
+    assertThat(copy.engine.wantCount()).isPositive();
+    return snapshot(copy.engine);
+  }
+
+  static List<byte[]> samples() {
+    return List.of(sample(), marketSample());
+  }
+
+  @ParameterizedTest
+  @MethodSource("samples")
+  void everyTruncationIsMalformed(byte[] whole) {
     for (int length = 0; length < whole.length; length++) {
       WireReader in = new WireReader(Arrays.copyOf(whole, length));
       assertThatThrownBy(() -> Engine.read(in)).isInstanceOf(MalformedException.class);
     }
   }
 
-  @Test
-  void damagedBytesAreRefusedOrGiveAnEngineThatStillWorks() {
-    byte[] whole = sample();
+  @ParameterizedTest
+  @MethodSource("samples")
+  void damagedBytesAreRefusedOrGiveAnEngineThatStillWorks(byte[] whole) {
     int header = FORMAT.write(new WireWriter()).size();
     Random random = new Random(1);
     Event.Decoder decoder = new Event.Decoder();
@@ -67,6 +92,8 @@ class SnapshotTest {
       engine.apply(
           decoder.batch(List.of(new Event.Post(later, new Event.Place(0, 0), List.of("bike")))));
       engine.summarize((_, _) -> {});
+      engine.drainWants(
+          Integer.MAX_VALUE, want -> Records.check(want.subscribe(), 0, want.subscribe().length));
       assertThat(Engine.read(new WireReader(snapshot(engine))).size()).isEqualTo(engine.size());
       for (long position : engine.referencedPositions()) {
         if (engine.contains(position)) {
@@ -99,6 +126,19 @@ class SnapshotTest {
     assertThatThrownBy(() -> Engine.read(new WireReader(future)))
         .isInstanceOf(Format.UnknownVersionException.class)
         .hasMessageContaining("engine snapshot version 5");
+  }
+
+  @Test
+  void version3OpensWithItsLastMatchAsItsReachAndEachMatchEnteredWhenPosted() {
+    WireWriter out = new Format(FORMAT.name(), 3).write(new WireWriter()).varint(9);
+    out.varint(1).u16(1).u8('a').varint(1);
+    new SubscriptionKey(5, 0, 0, 0, 0).write(out);
+    out.u8(1).u8(1).i32(Terms.of("a")).u16(0).u8(1);
+    out.i64(Results.key(0.25) << 5).i32(7).u16(0).varint(0).varint(0);
+    var view = Objects.requireNonNull(Engine.read(new WireReader(out.toBytes())).view(5));
+    assertThat(view.bound()).isEqualTo(0.25);
+    assertThat(view.result())
+        .isEqualTo(new Result(List.of(new Match(7, 0.25, 7, false, Match.NO_SHARD)), 0, false));
   }
 
   @Test

@@ -21,7 +21,7 @@ public final class ReadProtocol {
   public static final Format SERVICE = new Format("feed-read", 4);
 
   /** The same, with each tick's {@code outline} in its place. */
-  public static final Format OUTLINES = new Format("feed-outline", 2);
+  public static final Format OUTLINES = new Format("feed-outline", 3);
 
   /**
    * For a {@link TickFetcher}. It sends the end of the tick that it wants. The reply repeats that

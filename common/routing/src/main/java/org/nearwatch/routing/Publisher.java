@@ -112,7 +112,10 @@ final class Publisher {
               out.u8(Request.SUMMARY_PHRASE.ordinal())
                   .varint(order.source())
                   .bytes(phrases.get(i)));
-      link.request(Request.SUMMARY_END).varint(order.source()).varint(route.position);
+      link.request(Request.SUMMARY_END)
+          .varint(order.source())
+          .varint(route.position)
+          .varint(exactAt(route));
       link.flush();
     }
   }
@@ -134,6 +137,11 @@ final class Publisher {
     }
   }
 
+  /** An inexact copy's circles may be too small, and then so are its boxes until it is exact. */
+  private static long exactAt(ClientRoute route) {
+    return route.exactAt > route.position && route.engine.mayUndershoot() ? route.exactAt : 0;
+  }
+
   private static boolean owesStamp(ClientRoute route) {
     return route.engine.arrivals() - route.arrivalsAtStamp >= ARRIVALS_TO_A_STAMP;
   }
@@ -141,7 +149,7 @@ final class Publisher {
   private void queue(ClientRoute route) {
     route.arrivalsAtStamp = route.engine.arrivals();
     boxesSent += boxes.size();
-    encoded.clear().varint(route.position).varint(route.engine.termCount());
+    encoded.clear().varint(route.position).varint(exactAt(route)).varint(route.engine.termCount());
     boxes.write(encoded, 0, boxes.size());
     route.audience.forEach(
         (link, source) ->

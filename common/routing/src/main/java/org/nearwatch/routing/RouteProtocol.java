@@ -7,7 +7,7 @@ import org.nearwatch.core.wire.Format;
  * kind. A matcher's message is any number of requests, and a router's is one reply.
  */
 public final class RouteProtocol {
-  public static final Format SERVICE = new Format("routes", 7);
+  public static final Format SERVICE = new Format("routes", 8);
 
   /** The most ticks that a matcher asks for ahead of a copy. It covers a router's worst turn. */
   public static final int WINDOW_TICKS = 64;
@@ -44,10 +44,14 @@ public final class RouteProtocol {
     SUMMARY_BOXES,
     /** Source, phrase: a keyword of several words, after the summary's boxes. */
     SUMMARY_PHRASE,
-    /** Source, stamp: the summary is complete, and was true at that position. */
+    /**
+     * Source, stamp, exactAt: the summary is complete, and was true at that position. The last is 0
+     * unless the source is inexact, and its boxes may be too small until there.
+     */
     SUMMARY_END,
     /**
-     * Source, stamp, the group's count of terms, terms, boxes: the changes that are worth saying.
+     * Source, stamp, exactAt, the group's count of terms, terms, boxes: the changes that are worth
+     * saying.
      */
     NARROW
   }

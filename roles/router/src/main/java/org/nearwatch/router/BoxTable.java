@@ -146,8 +146,17 @@ final class BoxTable {
   }
 
   void put(int slot, int term, long box) {
+    enqueue(slot, term, box, /* adds= */ false);
+  }
+
+  /** Makes the slot's box for a term hold another as well. */
+  void widen(int slot, int term, long box) {
+    enqueue(slot, term, box, /* adds= */ box != Box.EVERYWHERE);
+  }
+
+  private void enqueue(int slot, int term, long box, boolean adds) {
     begun.set(slot);
-    queue.add(slot, term, box);
+    queue.add(slot, term, box, adds);
     if (queue.size() >= queueLimit) {
       flush();
     }
@@ -207,7 +216,9 @@ final class BoxTable {
               ? withRoomFor(list, (int) Math.min(homes.limit(), growth * (before + run)))
               : entry;
       for (int next = runStarts[i]; next < runStarts[i + 1]; next++) {
-        after = change(after, queue.slot(next), queue.box(next));
+        int slot = queue.slot(next);
+        long box = queue.box(next);
+        after = change(after, slot, queue.adds(next) ? Box.union(boxOf(after, slot), box) : box);
       }
       replace(runTerms[i], entry, before, after);
       moved |= after.equals(entry) ? 0 : bit;
@@ -231,6 +242,14 @@ final class BoxTable {
             : changeList((short[]) entry, slot, box);
     boxesBySlot[slot] += size(after) - before;
     return after;
+  }
+
+  private static long boxOf(Object entry, int slot) {
+    if (entry instanceof byte[] roll) {
+      return slot < BoxRoll.capacity(roll) ? BoxRoll.box(roll, slot) : Box.EMPTY;
+    }
+    int place = BoxList.find((short[]) entry, slot);
+    return place < 0 ? Box.EMPTY : BoxList.box((short[]) entry, place);
   }
 
   private static int size(Object entry) {

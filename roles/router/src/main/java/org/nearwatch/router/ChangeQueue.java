@@ -9,9 +9,12 @@ final class ChangeQueue {
   /** Two passes of the sort. Terms that share these bits are few, and merely come mixed. */
   private static final int SORTED_BITS = 22;
 
+  /** The change's box joins the one that is there, and does not replace it. */
+  private static final long ADDS = 1L << 31;
+
   private final int usualCapacity;
 
-  /** For each change: its term, and below that the index of its slot and box. */
+  /** For each change: its term, and below that {@link #ADDS} and the index of its slot and box. */
   private long[] keys;
 
   private char[] slots;
@@ -25,11 +28,11 @@ final class ChangeQueue {
     boxes = new long[usualCapacity];
   }
 
-  void add(int slot, int term, long box) {
+  void add(int slot, int term, long box, boolean adds) {
     if (size == keys.length) {
       resize(2 * size);
     }
-    keys[size] = (long) term << Integer.SIZE | size;
+    keys[size] = (long) term << Integer.SIZE | (adds ? ADDS : 0) | size;
     slots[size] = (char) slot;
     boxes[size++] = box;
   }
@@ -43,11 +46,19 @@ final class ChangeQueue {
   }
 
   int slot(int change) {
-    return slots[(int) keys[change]];
+    return slots[index(change)];
   }
 
   long box(int change) {
-    return boxes[(int) keys[change]];
+    return boxes[index(change)];
+  }
+
+  boolean adds(int change) {
+    return (keys[change] & ADDS) != 0;
+  }
+
+  private int index(int change) {
+    return (int) (keys[change] & (ADDS - 1));
   }
 
   /** A run is one term's new boxes. A removal stands alone, since it may end its term. */

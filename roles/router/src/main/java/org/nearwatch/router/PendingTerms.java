@@ -1,13 +1,15 @@
 package org.nearwatch.router;
 
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Room;
+import org.nearwatch.core.geo.Box;
 
 /**
- * The keywords of a group's subscribes that its boxes do not cover yet, oldest first. Every router
- * queues every one, so a word makes no object.
+ * The terms of a group's subscribes and widens that its boxes do not cover yet, oldest first. Every
+ * router queues every one, so a word makes no object.
  */
 final class PendingTerms {
   /** Small, since most summaries have few terms waiting. */
@@ -19,6 +21,10 @@ final class PendingTerms {
   /** Marks a term whose bytes are in {@link #phrases}. */
   private static final long PHRASE = 1L << Integer.SIZE;
 
+  /** Marks a term whose box is in {@link #boxes}, and not everywhere. */
+  private static final long BOXED = 2 * PHRASE;
+
+  private final LongArrayFIFOQueue boxes = new LongArrayFIFOQueue(0);
   private final ArrayDeque<byte[]> phrases = new ArrayDeque<>(0);
 
   /** A position and then a term, for each from {@code head} up to {@code tail}. */
@@ -28,12 +34,18 @@ final class PendingTerms {
   private int head;
   private int tail;
 
-  void add(long position, int term, byte @Nullable [] phrase) {
+  void add(long position, int term, long box, byte @Nullable [] phrase) {
     if (tail == pairs.length) {
       makeRoom();
     }
     pairs[tail++] = position;
-    pairs[tail++] = Integer.toUnsignedLong(term) | (phrase == null ? 0 : PHRASE);
+    pairs[tail++] =
+        Integer.toUnsignedLong(term)
+            | (phrase == null ? 0 : PHRASE)
+            | (box == Box.EVERYWHERE ? 0 : BOXED);
+    if (box != Box.EVERYWHERE) {
+      boxes.enqueue(box);
+    }
     if (phrase != null) {
       phrases.add(phrase);
       phraseBytes += Room.ofPhraseOnRouter(phrase.length);
@@ -61,9 +73,16 @@ final class PendingTerms {
     return (int) pairs[head + 1];
   }
 
+  long firstBox() {
+    return (pairs[head + 1] & BOXED) == 0 ? Box.EVERYWHERE : boxes.firstLong();
+  }
+
   /** Returns its bytes, if it was a phrase. */
   byte @Nullable [] removeFirst() {
     boolean phrase = (pairs[head + 1] & PHRASE) != 0;
+    if ((pairs[head + 1] & BOXED) != 0) {
+      boxes.dequeueLong();
+    }
     head += 2;
     if (head == tail) {
       head = 0;
@@ -81,12 +100,16 @@ final class PendingTerms {
 
   /** What its terms take of the heap, or will in the table if all are new there. */
   long bytes() {
-    return (long) Long.BYTES * pairs.length + (long) Room.TERM_ON_ROUTER * size() + phraseBytes;
+    return (long) Long.BYTES * pairs.length + (long) Room.TERM_ON_ROUTER * size() + extraBytes();
   }
 
   /** About what the terms themselves take while they wait, in an array that has just doubled. */
   long waitingBytes() {
-    return 4L * Long.BYTES * size() + phraseBytes;
+    return 4L * Long.BYTES * size() + extraBytes();
+  }
+
+  private long extraBytes() {
+    return phraseBytes + 2L * Long.BYTES * boxes.size();
   }
 
   int size() {

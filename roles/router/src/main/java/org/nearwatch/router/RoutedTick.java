@@ -5,7 +5,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.record.WholeTick;
 import org.nearwatch.engine.Picks;
@@ -13,14 +12,14 @@ import org.nearwatch.engine.Picks;
 /**
  * A tick, and what each group needs of it. It never changes, so it can serve any copy at any time.
  *
- * <p>An <em>item</em> is a subscribe, an unsubscribe, or one term of a post. Items are numbered in
- * the order of the tick, and only those that some group needs are kept.
+ * <p>An <em>item</em> is one term of a post or a remove, or a record of one group. Items are
+ * numbered in the order of the tick, and only those that some group needs are kept.
  */
 public final class RoutedTick {
   /** An estimate of what a group's entry takes of the heap. */
   private static final int SHARE_BYTES = 48;
 
-  /** The rising items from {@code items[from]} up to {@code to}, and the summary's stamp. */
+  /** The rising items from {@code items[from]} up to {@code to}, and the summary's exactAt. */
   record Share(int[] items, int from, int to, long stamp) {
     static final Share NOTHING = new Share(new int[0], 0, 0, 0);
 
@@ -110,7 +109,7 @@ public final class RoutedTick {
     for (int i = share.from(); i < share.to(); i++) {
       int item = share.items()[i];
       int record = record(item);
-      if (batch.kind(record) != Records.POST) {
+      if (!batch.isPostOrRemove(record)) {
         picks.add(record);
         continue;
       }

@@ -77,9 +77,11 @@ final class Session implements LinkHandler {
             draft.addPhrase(phrase);
           }
         }
-        case SUMMARY_END -> coverage.sources.complete(this, in.varlong(), position(in));
+        case SUMMARY_END ->
+            coverage.sources.complete(this, in.varlong(), position(in), position(in));
         case NARROW ->
-            coverage.sources.narrow(this, in.varlong(), position(in), in.varint(), boxes.read(in));
+            coverage.sources.narrow(
+                this, in.varlong(), position(in), position(in), in.varint(), boxes.read(in));
       }
     }
     if (declined.size() > 1) {

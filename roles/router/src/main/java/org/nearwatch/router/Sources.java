@@ -290,13 +290,14 @@ final class Sources {
     return source == null ? null : source.draft;
   }
 
-  void complete(Session from, long id, long stamp) {
+  void complete(Session from, long id, long stamp, long exactAt) {
     Source source = find(from, id);
-    if (source != null && table.isLost(stamp)) {
+    if (source != null && isLost(stamp, exactAt)) {
       relieve(byGroup.get(source.holder.group));
     } else if (source != null && source.draft != null) {
       requireRising(source, stamp);
       table.install(source.holder.group, stamp, source.draft);
+      table.doubtUntil(source.holder.group, exactAt);
       source.draft = null;
       awaited--;
       source.stamp = stamp;
@@ -304,15 +305,20 @@ final class Sources {
     }
   }
 
-  void narrow(Session from, long id, long stamp, int terms, Boxes boxes) {
+  void narrow(Session from, long id, long stamp, long exactAt, int terms, Boxes boxes) {
     Source source = find(from, id);
-    if (source != null && source.draft == null && isInTable(source) && !table.isLost(stamp)) {
+    if (source != null && source.draft == null && isInTable(source) && !isLost(stamp, exactAt)) {
       requireRising(source, stamp);
       table.narrow(source.holder.group, stamp, boxes);
+      table.doubtUntil(source.holder.group, exactAt);
       source.stamp = stamp;
       source.terms = terms;
       narrowedBoxes += boxes.size();
     }
+  }
+
+  private boolean isLost(long stamp, long exactAt) {
+    return table.isLost(stamp) || table.isLost(exactAt);
   }
 
   private @Nullable Source find(Session from, long id) {

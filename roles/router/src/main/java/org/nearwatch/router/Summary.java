@@ -11,11 +11,12 @@ import org.nearwatch.routing.Boxes;
 /**
  * One group's boxes in a router, and the rules by which they change.
  *
- * <p>The boxes cover the group's subscriptions as they were at the {@link #stamp}. Radii only
- * shrink, so that is enough for any later post, but for the subscribes since. Each of those waits
- * until a tick at or past it is routed, and then <em>widens</em> its terms to everywhere. A
- * narrowing that is older than the subscribe is ignored for those terms. So no narrowing is ever
- * needed for a right answer, and a matcher sends only those that pay.
+ * <p>The boxes cover the group's subscriptions as they were at the {@link #stamp}. Only a subscribe
+ * or a widen makes a circle larger, so that is enough for any later post or remove, but for those
+ * since. Each of them waits until a tick at or past it is routed, and then <em>widens</em> its
+ * terms: it adds its circle to their boxes, which for a subscribe with no cap is everywhere. A
+ * narrowing that is older than it is ignored for those terms. So no narrowing is ever needed for a
+ * right answer, and a matcher sends only those that pay.
  */
 final class Summary {
   /** The {@link #readThrough} of a group that has been split or merged. */
@@ -32,7 +33,10 @@ final class Summary {
   /** The position at which the boxes were true. For a tick before it they are from the future. */
   long stamp;
 
-  /** It knows of each of the group's subscribes through here. */
+  /** See {@link SummaryTable#doubtUntil}. */
+  long sourceExactAt;
+
+  /** It knows of each of the group's subscribes and widens through here. */
   long readThrough;
 
   /** The number of the last tick that it read before it was told to {@link #rest}. */
@@ -55,7 +59,7 @@ final class Summary {
   /** For a term, the stamp of a box that came before the subscribes that it covers were read. */
   private final Int2LongOpenHashMap narrowedAhead = new Int2LongOpenHashMap(0);
 
-  /** The position of the last subscribe that widened anything. */
+  /** The position of the last record that widened anything. */
   private long widenedThrough;
 
   /** How many widenings were left when the old ones were last cleared out. */
@@ -72,10 +76,15 @@ final class Summary {
     readThrough = stamp;
   }
 
-  /** Takes note of a keyword of a subscribe. They come in the order of the feed. */
-  void arrive(long position, int term, byte @Nullable [] phrase) {
+  /** The position from which a copy that is fed from these boxes is exact. */
+  long exactAt() {
+    return Math.max(stamp, sourceExactAt);
+  }
+
+  /** Takes note of a term of a subscribe or a widen. They come in the order of the feed. */
+  void arrive(long position, int term, long box, byte @Nullable [] phrase) {
     if (narrowedAhead.isEmpty() || position > narrowedAhead.get(term)) {
-      arrivals.add(position, term, phrase);
+      arrivals.add(position, term, box, phrase);
     } else {
       learnPhrase(term, phrase);
     }
@@ -125,8 +134,12 @@ final class Summary {
     while (arrivals.hasAnyThrough(end)) {
       int term = arrivals.firstTerm();
       widenedThrough = arrivals.firstPosition();
-      if (widenedAt.put(term, arrivals.firstPosition()) == 0) {
-        table.put(slot, term, Box.EVERYWHERE);
+      long box = arrivals.firstBox();
+      boolean open = box == Box.EVERYWHERE;
+      if (widenedAt.put(term, open ? widenedThrough : -widenedThrough) <= 0) {
+        table.widen(slot, term, box);
+      } else if (!open) {
+        widenedAt.put(term, widenedThrough);
       }
       learnPhrase(term, removeArrival());
     }
@@ -143,13 +156,13 @@ final class Summary {
       widenedAt.clear();
       widenedAt.trim(Widenings.KEPT_PLACES);
     } else if (widenedAt.size() > 2 * widenedAtKept + Widenings.KEPT_PLACES) {
-      widenedAt.values().removeIf(position -> position <= newStamp);
+      widenedAt.values().removeIf(position -> Math.abs(position) <= newStamp);
       widenedAtKept = widenedAt.size();
     }
     boxes.forEach(
         (term, box) -> {
           long widened = widenedAt.isEmpty() ? 0 : widenedAt.remove(term);
-          if (widened > newStamp) {
+          if (Math.abs(widened) > newStamp) {
             widenedAt.put(term, widened);
             return;
           }
@@ -166,7 +179,8 @@ final class Summary {
     table.release(slot);
     slot = newSlot;
     parents = List.of();
-    widenedAt.values().removeIf(position -> position <= newStamp);
+    sourceExactAt = 0;
+    widenedAt.values().removeIf(position -> Math.abs(position) <= newStamp);
     widenedAt.keySet().forEach((int term) -> table.put(slot, term, Box.EVERYWHERE));
     readThrough = Math.max(readThrough, newStamp);
     stamp = newStamp;
@@ -202,7 +216,10 @@ final class Summary {
     return OWN_BYTES + arrivals.bytes() + widenedAt.bytes() + NOTE_BYTES * narrowedAhead.size();
   }
 
-  /** For a term, the last subscribe that widened it. Only those after the stamp matter. */
+  /**
+   * For a term, the position at which it was last widened, negated unless its box is known to be
+   * everywhere. Only those after the stamp matter.
+   */
   @SuppressWarnings("serial")
   private static final class Widenings extends Int2LongOpenHashMap {
     /** It does not shrink below this, or a bulk load would make it anew for each narrowing. */

@@ -13,13 +13,16 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.record.Widen;
 import org.nearwatch.routing.Boxes;
 
 /**
@@ -31,8 +34,9 @@ import org.nearwatch.routing.Boxes;
  *
  * <p>A summary may be from the future of the tick, and then withholds posts that enter a result and
  * leave it again before the summary's stamp. Each member of a result lies within its final radius,
- * so a copy that is fed from such a summary is exact again once it has reached that stamp. Until
- * then it must show its results to nobody; see {@link RoutedTick#exactAt}.
+ * so a copy that is fed from such a summary is exact again once it has reached that stamp. That
+ * holds for removes too. Until then it must show its results to nobody; see {@link
+ * RoutedTick#exactAt}.
  */
 public final class SummaryTable {
   private final Phrases phrases = new Phrases();
@@ -108,6 +112,16 @@ public final class SummaryTable {
     summary.narrow(stamp, boxes);
   }
 
+  /**
+   * Says that the boxes which were just taken came from a copy that is exact only at this position.
+   * It may hold a post whose remove was withheld, and so have too small a reach, but none that is
+   * smaller than the true one gets by then. So the boxes count as being from there.
+   */
+  public void doubtUntil(int group, long exactAt) {
+    Summary summary = Objects.requireNonNull(byGroup.get(group), "the group has no summary");
+    summary.sourceExactAt = Math.max(summary.sourceExactAt, exactAt);
+  }
+
   private static void requireRising(Summary summary, long stamp) {
     if (stamp < summary.stamp) {
       throw new IllegalArgumentException("a stamp of " + stamp + " follows " + summary.stamp);
@@ -152,13 +166,23 @@ public final class SummaryTable {
     long start = tick.startPosition();
     if (previous < start) {
       gaps.add(new Losses.Gap(previous, start));
-      forget(group -> isLost(stamp(group)));
+      forget(group -> isLost(stamp(group)) || isLost(byGroup.get(group).exactAt()));
     }
     if (!tick.isPlan()) {
       tick.forEach(
           (position, data, at, length) -> {
-            if (length > 0 && Records.kind(data, at) == Records.SUBSCRIBE) {
-              arrive(previous, start, position, data, at);
+            byte kind = length == 0 ? 0 : Records.kind(data, at);
+            Summary summary =
+                kind == Records.SUBSCRIBE || kind == Records.WIDEN
+                    ? byGroup.get(Records.group(data, at))
+                    : null;
+            if (summary == null || !summary.readsOnFrom(previous, start)) {
+              return;
+            }
+            if (kind == Records.SUBSCRIBE) {
+              readSubscribe(summary, position, data, at);
+            } else {
+              readWiden(summary, position, Widen.read(data, at, length));
             }
           });
     }
@@ -215,15 +239,26 @@ public final class SummaryTable {
     return !steps.isEmpty() && steps.stream().anyMatch(step -> step.retires(group));
   }
 
-  private void arrive(long previous, long start, long position, byte[] data, int at) {
-    Summary summary = byGroup.get(Records.group(data, at));
-    if (summary != null && summary.readsOnFrom(previous, start)) {
-      int last = Records.wordsTo(data, at);
-      for (int from = Records.wordsFrom(data, at), to; from < last; from = to + 1) {
-        to = Terms.fieldEnd(data, from, last);
-        boolean phrase = Phrases.isPhrase(data, from, to);
-        summary.arrive(
-            position, Terms.of(data, from, to), phrase ? Arrays.copyOfRange(data, from, to) : null);
+  private static void readSubscribe(Summary summary, long position, byte[] data, int at) {
+    long box =
+        Records.hasFacts(data, at)
+            ? Box.ofCircle(
+                Records.latE7(data, at), Records.lonE7(data, at), SubscribeFacts.of(data, at).cap())
+            : Box.EVERYWHERE;
+    int last = Records.wordsTo(data, at);
+    for (int from = Records.wordsFrom(data, at), to; from < last; from = to + 1) {
+      to = Terms.fieldEnd(data, from, last);
+      byte[] phrase = Phrases.isPhrase(data, from, to) ? Arrays.copyOfRange(data, from, to) : null;
+      summary.arrive(position, Terms.of(data, from, to), box, phrase);
+    }
+  }
+
+  /** Its phrases are known already, since their terms have boxes while the subscription lasts. */
+  private static void readWiden(Summary summary, long position, Widen widen) {
+    for (Widen.Entry entry : widen.entries()) {
+      long box = Box.ofCircle(entry.latE7(), entry.lonE7(), entry.rank());
+      for (int term : entry.terms()) {
+        summary.arrive(position, term, box, null);
       }
     }
   }

@@ -88,9 +88,9 @@ public final class TickMessageWriter {
       }
       out.varint(record - previous);
       previous = record;
-      if (Records.kind(data, routed.offset(record)) == Records.POST) {
+      if (Records.isPostOrRemove(data, routed.offset(record))) {
         writePost(routed, record, first, end);
-        posts++;
+        posts += Records.kind(data, routed.offset(record)) == Records.POST ? 1 : 0;
       } else {
         out.bytes(data, routed.offset(record), routed.length(record));
       }
@@ -98,8 +98,8 @@ public final class TickMessageWriter {
   }
 
   /**
-   * A post's words are left out, but for the terms that passed, unless its body needs them or it is
-   * long.
+   * The words of a post or a remove are left out, but for the terms that passed, unless its body
+   * needs them or it is long.
    */
   private void writePost(RoutedTick routed, int record, int first, int end) {
     byte[] data = routed.tick.data();

@@ -111,19 +111,18 @@ final class TickRouter {
     return new RoutedTick(
         WholeTick.of(tick, phrases),
         posts,
-        shares(groups, tick.endPosition(), summary -> RoutedTick.Share.whole(summary.stamp)));
+        shares(groups, tick.endPosition(), summary -> RoutedTick.Share.whole(summary.exactAt())));
   }
 
   private void take(long position, byte[] data, int at, int length) {
-    boolean post = Records.kind(data, at) == Records.POST;
-    posts += post ? 1 : 0;
+    posts += Records.kind(data, at) == Records.POST ? 1 : 0;
     overflowed = overflowed || !batch.tryAdd(position, data, at, length, MOST_ITEMS);
     if (overflowed) {
       return;
     }
-    if (post) {
+    if (Records.isPostOrRemove(data, at)) {
       routePost(batch.size() - 1);
-    } else {
+    } else if (Records.kind(data, at) != Records.NOTE) {
       routeChange(batch.size() - 1);
     }
     if (batch.firstTerm(batch.size()) >= BATCH_TERMS) {
@@ -268,7 +267,7 @@ final class TickRouter {
     int from = firstPick(summary, slotEnds);
     int to = slotEnds[summary.slot];
     if (summary.parents.isEmpty()) {
-      return new RoutedTick.Share(picks, from, to, summary.stamp);
+      return new RoutedTick.Share(picks, from, to, summary.exactAt());
     }
     IntArrayList all = new IntArrayList(picks, from, to - from);
     for (Summary parent : summary.parents) {
@@ -276,6 +275,6 @@ final class TickRouter {
       all.addElements(all.size(), share.items(), share.from(), share.to() - share.from());
     }
     int[] merged = all.intStream().sorted().distinct().toArray();
-    return new RoutedTick.Share(merged, 0, merged.length, summary.stamp);
+    return new RoutedTick.Share(merged, 0, merged.length, summary.exactAt());
   }
 }

@@ -131,13 +131,13 @@ class BadMessagesTest {
     boxes.accept(12_345, Box.EVERYWHERE);
     WireWriter summary = request(Request.SUMMARY_BOXES).varint(source);
     boxes.write(summary, 0, 1);
-    WireWriter narrow = request(Request.NARROW).varint(source).varint(position).varint(1);
+    WireWriter narrow = request(Request.NARROW).varint(source).varint(position).varint(0).varint(1);
     boxes.write(narrow, 0, 1);
     WireWriter ask = request(Request.ASK).varint(position).varint(tick).varint(1).varint(group);
     return List.of(
         request(Request.OPEN).varint(group).varint(position).i32(0),
         summary,
-        request(Request.SUMMARY_END).varint(source).varint(position),
+        request(Request.SUMMARY_END).varint(source).varint(position).varint(0),
         ask.varint(2).varint(1).varint(tick + 1).bool(false).varint(2).varint(tick + 2).bool(true),
         narrow,
         request(Request.CANCEL).varint(2));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class NeverMissesTest {
@@ -43,6 +44,28 @@ class NeverMissesTest {
       wholeSteps += model.wholeSteps;
     }
     assertThat(wholeSteps).isGreaterThan(10L * SEEDS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void withFiltersAndRemovalsEachAlsoHasTheReachesOfACopyThatGetsEverything(
+      boolean store, boolean wholeTicks) {
+    long withheld = 0;
+    long inexactSteps = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      int mostPicks = wholeTicks ? seed % 16 : Integer.MAX_VALUE;
+      var model =
+          new PoolModel(seed, PoolModel.Bug.NONE, mostPicks, TradingFeed.random(seed, store));
+      try {
+        model.run();
+      } catch (AssertionError e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+      withheld += model.withheld;
+      inexactSteps += model.inexactSteps;
+    }
+    assertThat(inexactSteps).as("steps on a summary from the future").isGreaterThan(SEEDS);
+    assertThat(withheld).as("steps in which a box withheld a post").isGreaterThan(10L * SEEDS);
   }
 
   @ParameterizedTest

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +23,7 @@ import org.nearwatch.routing.TickMessage;
 /**
  * Real tables and engines with no protocol between them: each move is drawn at random, so ticks are
  * routed late, again and out of order, by routers whose outlines and narrowings lag apart. Whenever
- * a copy counts as exact, all its results are held to the {@link ShiftingFeed}'s brute force.
+ * a copy counts as exact, all its results are held to the {@link CheckedFeed}'s brute force.
  */
 final class PoolModel {
   /** A fault to plant. */
@@ -54,7 +53,7 @@ final class PoolModel {
     }
   }
 
-  private record Narrowing(long stamp, Boxes boxes) {}
+  private record Narrowing(long stamp, long exactAt, Boxes boxes) {}
 
   /** A copy that narrows for a router, and what it has on the way there. */
   private record Source(Copy copy, ArrayDeque<Narrowing> underWay) {}
@@ -77,7 +76,7 @@ final class PoolModel {
   int withheld;
   int wholeSteps;
 
-  private final ShiftingFeed feed;
+  private final CheckedFeed feed;
   private final Bug bug;
   private final int mostPicks;
   private final SplittableRandom random;
@@ -93,12 +92,16 @@ final class PoolModel {
 
   /** Its routers send a tick whole if it has more than {@code mostPicks}. */
   PoolModel(long seed, Bug bug, int mostPicks) {
+    this(seed, bug, mostPicks, new ShiftingFeed(seed));
+  }
+
+  PoolModel(long seed, Bug bug, int mostPicks, CheckedFeed feed) {
     this.bug = bug;
     this.mostPicks = mostPicks;
     random = new SplittableRandom(seed);
-    feed = new ShiftingFeed(seed);
+    this.feed = feed;
     for (int i = 0; i < ROUTERS; i++) {
-      routers.add(new Router(feed.ticks.size(), new SummaryTable(mostPicks)));
+      routers.add(new Router(feed.ticks().size(), new SummaryTable(mostPicks)));
     }
     copies.add(new Copy(1, new Engine(), 0));
     copies.add(new Copy(1, new Engine(), 0));
@@ -106,7 +109,7 @@ final class PoolModel {
 
   /** Runs until every copy has taken the whole feed. */
   void run() {
-    int last = feed.ticks.size();
+    int last = feed.ticks().size();
     for (int moves = 0; copies.stream().anyMatch(copy -> copy.taken < last); moves++) {
       assertThat(moves).as("moves without reaching the end").isLessThan(2_000_000);
       Router router = any(routers);
@@ -140,12 +143,12 @@ final class PoolModel {
   }
 
   private long position(int taken) {
-    return taken == 0 ? 0 : feed.ticks.get(taken - 1).endPosition();
+    return taken == 0 ? 0 : feed.ticks().get(taken - 1).endPosition();
   }
 
   private void readOutline(Router router) {
     if (router.read < published) {
-      router.table.read(position(router.read), feed.ticks.get(router.read++).outline());
+      router.table.read(position(router.read), feed.ticks().get(router.read++).outline());
     }
   }
 
@@ -163,10 +166,11 @@ final class PoolModel {
       copy.engine.forEachPhrase(draft::addPhrase);
     }
     router.table.install(copy.group, stamp, draft);
+    router.table.doubtUntil(copy.group, doubt(copy));
     router.sources.removeIf(source -> source.copy().group == copy.group);
     router.sources.add(new Source(copy, new ArrayDeque<>()));
     for (int tick = copy.taken; tick < router.read; tick++) {
-      router.table.read(position(tick), feed.ticks.get(tick).outline());
+      router.table.read(position(tick), feed.ticks().get(tick).outline());
     }
   }
 
@@ -180,11 +184,16 @@ final class PoolModel {
     }
   }
 
+  private static long doubt(Copy source) {
+    return source.engine.mayUndershoot() ? source.exactAt : 0;
+  }
+
   private void takeNarrowing(Router router) {
     Source source = router.sources.isEmpty() ? null : any(router.sources);
     Narrowing next = source == null ? null : source.underWay().poll();
     if (next != null) {
       router.table.narrow(source.copy().group, next.stamp(), next.boxes());
+      router.table.doubtUntil(source.copy().group, next.exactAt());
     }
   }
 
@@ -203,7 +212,7 @@ final class PoolModel {
     if (copy.taken >= router.read) {
       return;
     }
-    Tick tick = feed.ticks.get(copy.taken);
+    Tick tick = feed.ticks().get(copy.taken);
     RoutedTick routed = router.kept[copy.taken];
     if (routed == null || !routed.serves(copy.group) || random.nextInt(3) > 0) {
       IntList wanted = IntList.of(copy.group);
@@ -228,22 +237,30 @@ final class PoolModel {
     }
   }
 
-  private void apply(Copy copy, RoutedTick routed, Tick tick) {
-    WireReader in = new WireReader(writer.write(routed, 1, 1, new int[] {copy.group}).toBytes());
+  /** Takes a routed tick over the wire to an engine, and returns the message. */
+  static TickMessage deliver(
+      TickMessageWriter writer, RoutedTick routed, int group, Engine engine) {
+    WireReader in = new WireReader(writer.write(routed, 1, 1, new int[] {group}).toBytes());
     in.u8();
     TickMessage tickMessage = new TickMessage(in);
     RecordBatch batch = new RecordBatch(new Phrases());
     Picks picks = new Picks();
     tickMessage.addPicksTo(picks, 0, tickMessage.addRecordsTo(batch));
-    copy.engine.apply(batch, picks);
+    batch.endTick(routed.tick.endPosition());
+    engine.apply(batch, picks);
     if (tickMessage.whole != null) {
-      wholeSteps++;
       for (var slices = tickMessage.whole.slices(batch); slices.next(); ) {
         picks.clear();
-        picks.addAll(batch, copy.group);
-        copy.engine.apply(batch, picks);
+        picks.addAll(batch, group);
+        engine.apply(batch, picks);
       }
     }
+    return tickMessage;
+  }
+
+  private void apply(Copy copy, RoutedTick routed, Tick tick) {
+    TickMessage tickMessage = deliver(writer, routed, copy.group, copy.engine);
+    wholeSteps += tickMessage.whole == null ? 0 : 1;
     withheld += feed.wantedPosts(copy.group, tick) - writer.posts() > 0 ? 1 : 0;
     copy.exactAt = Math.max(copy.exactAt, tickMessage.exactAt(0));
     copy.taken++;
@@ -253,11 +270,11 @@ final class PoolModel {
     Boxes boxes = new Boxes();
     copy.engine.drainNarrowings(boxes);
     int ahead = bug == Bug.STAMPS_A_NARROWING_TOO_LATE ? 1 : 0;
-    long stamp = position(Math.min(feed.ticks.size(), copy.taken + ahead));
+    long stamp = position(Math.min(feed.ticks().size(), copy.taken + ahead));
     for (Router router : routers) {
       router.sources.stream()
           .filter(source -> source.copy().equals(copy) && boxes.size() > 0)
-          .forEach(source -> source.underWay().add(new Narrowing(stamp, boxes)));
+          .forEach(source -> source.underWay().add(new Narrowing(stamp, doubt(copy), boxes)));
     }
   }
 
@@ -289,16 +306,6 @@ final class PoolModel {
   }
 
   private void check(Copy copy) {
-    long position = position(copy.taken);
-    List<ShiftingFeed.Wish> wishes = feed.wishesOf(copy.group, position);
-    assertThat(copy.engine.size()).isEqualTo(wishes.size());
-    long[] result = new long[20];
-    for (ShiftingFeed.Wish wish : wishes) {
-      int size = copy.engine.result(wish.key.position(), result);
-      if (!Arrays.equals(Arrays.copyOf(result, Math.max(0, size)), feed.result(wish, position))) {
-        throw new AssertionError("a wrong result for " + wish.keywords + " at " + position);
-      }
-      checks++;
-    }
+    checks += feed.check(copy.group, position(copy.taken), copy.engine);
   }
 }

@@ -1,9 +1,11 @@
 package org.nearwatch.router;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.core.geo.Sphere.MAX_LAT_E7;
 import static org.nearwatch.core.geo.Sphere.MAX_LON_E7;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -11,18 +13,16 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import org.nearwatch.core.geo.Sphere;
-import org.nearwatch.core.plan.Branch;
-import org.nearwatch.core.plan.Split;
-import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.engine.Engine;
 
 /**
  * A random feed whose one group is split and merged again and again, and a brute force for it. It
  * leans on ties, the date line, the poles, phrases, repeated words, and words with one hash.
  */
-final class ShiftingFeed {
+final class ShiftingFeed implements CheckedFeed {
   private static final int TICKS = 70;
   private static final int[][] ANCHORS = {
     {0, MAX_LON_E7}, {MAX_LAT_E7, 0}, {-100_000_000, 0}, {525_200_000, 134_050_000}
@@ -30,7 +30,7 @@ final class ShiftingFeed {
   private static final int[] STRIDES = {0, 1, 27_466, 1_000_000, 20_000_000, 60_000_000};
 
   /** The last two share a term, and so do the phrases that they begin. */
-  private static final List<String> WORDS = words();
+  static final List<String> WORDS = words();
 
   private record Listing(long position, int latE7, int lonE7, String words) {}
 
@@ -56,24 +56,20 @@ final class ShiftingFeed {
     }
   }
 
-  final List<Tick> ticks = new ArrayList<>();
+  private final List<Tick> ticks = new ArrayList<>();
 
   private final FeedBuilder builder = new FeedBuilder();
   private final SplittableRandom random;
   private final List<Wish> wishes = new ArrayList<>();
   private final List<Listing> posts = new ArrayList<>();
 
-  /** For each group, the tree that it was a leaf of. */
-  private final Map<Integer, Branch> trees = new HashMap<>();
-
-  private Branch tree = new Branch.Leaf(1);
-  private int nextGroup = 2;
+  private final Shifts shifts = new Shifts();
 
   ShiftingFeed(long seed) {
     random = new SplittableRandom(seed);
-    trees.put(1, tree);
+
     while (ticks.size() < TICKS) {
-      ticks.add(random.nextInt(18) == 0 ? replan() : writes());
+      ticks.add(random.nextInt(18) == 0 ? builder.planTick(shifts.next()) : writes());
     }
   }
 
@@ -88,39 +84,27 @@ final class ShiftingFeed {
     }
   }
 
-  private Tick replan() {
-    Step step;
-    if (tree instanceof Branch.Leaf(int group)) {
-      tree =
-          new Branch.Fork(
-              new Split.Latitude(100_000_000),
-              new Branch.Leaf(nextGroup++),
-              new Branch.Leaf(nextGroup++));
-      step = new Step.SplitGroup(group, tree, "");
-    } else {
-      List<Integer> parents = tree.groups();
-      tree = new Branch.Leaf(nextGroup);
-      step = new Step.MergeGroups(parents.get(0), parents.get(1), nextGroup++, "");
-    }
-    tree.groups().forEach(group -> trees.put(group, tree));
-    return builder.planTick(step);
+  /** A latitude and a longitude. */
+  static int[] place(SplittableRandom random) {
+    int[] anchor = ANCHORS[random.nextInt(ANCHORS.length)];
+    long stride = STRIDES[random.nextInt(STRIDES.length)];
+    int lat = Math.clamp(anchor[0] + stride * random.nextInt(-2, 3), -MAX_LAT_E7, MAX_LAT_E7);
+    long east = anchor[1] + stride * random.nextInt(-2, 3);
+    return new int[] {lat, (int) (east > MAX_LON_E7 ? east - 2L * MAX_LON_E7 : east)};
   }
 
   private Tick writes() {
     for (int left = 1 + random.nextInt(60); left > 0; left--) {
-      int[] anchor = ANCHORS[random.nextInt(ANCHORS.length)];
-      long stride = STRIDES[random.nextInt(STRIDES.length)];
-      int lat = Math.clamp(anchor[0] + stride * random.nextInt(-2, 3), -MAX_LAT_E7, MAX_LAT_E7);
-      long east = anchor[1] + stride * random.nextInt(-2, 3);
-      int lon = (int) (east > MAX_LON_E7 ? east - 2L * MAX_LON_E7 : east);
+      int[] place = place(random);
+
       List<Wish> live = wishes.stream().filter(wish -> wish.endedAt == Long.MAX_VALUE).toList();
       if (random.nextInt(50) == 0) {
-        subscribe(lat, lon);
+        subscribe(place[0], place[1]);
       } else if (random.nextInt(400) < live.size()) {
         Wish gone = live.get(random.nextInt(live.size()));
-        gone.endedAt = builder.unsubscribe(tree.locate(gone.key), gone.key.position());
+        gone.endedAt = builder.unsubscribe(shifts.groupOf(gone.key), gone.key.position());
       } else {
-        post(lat, lon, live);
+        post(place[0], place[1], live);
       }
     }
     return builder.tick();
@@ -129,7 +113,7 @@ final class ShiftingFeed {
   private void subscribe(int lat, int lon) {
     SubscriptionKey key = new SubscriptionKey(builder.position() + 1, lat, lon, 0, 0);
     Wish wish = new Wish(key, 1 + random.nextInt(3), text(1 + random.nextInt(3), 2));
-    builder.subscribe(tree.locate(key), lat, lon, wish.k, wish.keywords);
+    builder.subscribe(shifts.groupOf(key), lat, lon, wish.k, wish.keywords);
     wishes.add(wish);
   }
 
@@ -156,14 +140,33 @@ final class ShiftingFeed {
     return words.toString();
   }
 
-  List<Wish> wishesOf(int group, long position) {
+  @Override
+  public List<Tick> ticks() {
+    return ticks;
+  }
+
+  @Override
+  public int check(int group, long position, Engine engine) {
+    List<Wish> own = wishesOf(group, position);
+    assertThat(engine.size()).isEqualTo(own.size());
+    long[] result = new long[20];
+    for (Wish wish : own) {
+      int size = engine.result(wish.key.position(), result);
+      if (!Arrays.equals(Arrays.copyOf(result, Math.max(0, size)), result(wish, position))) {
+        throw new AssertionError("a wrong result for " + wish.keywords + " at " + position);
+      }
+    }
+    return own.size();
+  }
+
+  private List<Wish> wishesOf(int group, long position) {
     return wishes.stream()
         .filter(wish -> wish.key.position() <= position && position < wish.endedAt)
-        .filter(wish -> trees.get(group).locate(wish.key) == group)
+        .filter(wish -> shifts.owns(group, wish.key))
         .toList();
   }
 
-  long[] result(Wish wish, long position) {
+  private long[] result(Wish wish, long position) {
     return wish.matches.stream()
         .mapToLong(Match::position)
         .filter(post -> post <= position)
@@ -171,8 +174,8 @@ final class ShiftingFeed {
         .toArray();
   }
 
-  /** How many of a tick's posts mention a keyword of the group, however far away. */
-  long wantedPosts(int group, Tick tick) {
+  @Override
+  public long wantedPosts(int group, Tick tick) {
     List<Wish> live = wishesOf(group, tick.startPosition());
     return posts.stream()
         .filter(

@@ -63,14 +63,14 @@ public abstract class RouteTap implements SimNetwork.Tap {
         case CLOSE, CANCEL -> copyNumber(in, out);
         case ASK -> copyAsks(in, out);
         case SUMMARY_PHRASE -> out.varint(in.varlong()).bytes(phrase(in.bytes()));
-        case SUMMARY_END -> out.varint(in.varlong()).varint(in.varlong());
+        case SUMMARY_END -> out.varint(in.varlong()).varint(in.varlong()).varint(in.varlong());
         case SUMMARY_BOXES -> {
           copyNumber(in, out);
           Boxes boxes = new Boxes().read(in);
           boxes.write(out, 0, boxes.size());
         }
         case NARROW -> {
-          out.varint(in.varlong()).varint(in.varlong()).varint(in.varint());
+          out.varint(in.varlong()).varint(in.varlong()).varint(in.varlong()).varint(in.varint());
           for (long left = copyNumber(in, out); left > 0; left--) {
             out.i32(in.i32()).i64(narrowed(in.i64()));
           }
@@ -124,7 +124,7 @@ public abstract class RouteTap implements SimNetwork.Tap {
     List<Boolean> arePosts = new ArrayList<>();
     for (int items = in.varint(); arePosts.size() < items; ) {
       skipNumbers(in, 1);
-      boolean post = in.bytes()[0] == Records.POST;
+      boolean post = Records.isPostOrRemove(in.bytes(), 0);
       for (int left = post ? in.varint() : 1; left > 0; left--) {
         skipNumbers(in, post ? 2 : 0);
         arePosts.add(post);

@@ -96,8 +96,9 @@ public record Tick(
   }
 
   /**
-   * This tick with only what changes who wants which posts: a plan record, or the subscribes
-   * without their bodies. Every other record is empty. The checksums are still the whole tick's.
+   * This tick with only what changes who wants which posts: a plan record, or the widens, and the
+   * subscribes without their bodies. Every other record is empty. The checksums are still the whole
+   * tick's.
    */
   public Tick outline() {
     if (isHeartbeat() || isPlan()) {
@@ -105,9 +106,14 @@ public record Tick(
     }
     WireWriter out = new WireWriter(2 * count);
     forEach(
-        (_, bytes, at, _) -> {
-          boolean wanted = Records.kind(bytes, at) == Records.SUBSCRIBE;
-          out.bytes(bytes, at, wanted ? Records.bodyFrom(bytes, at) - at : 0);
+        (_, bytes, at, size) -> {
+          int kept =
+              switch (Records.kind(bytes, at)) {
+                case Records.SUBSCRIBE -> Records.bodyFrom(bytes, at) - at;
+                case Records.WIDEN -> size;
+                default -> 0;
+              };
+          out.bytes(bytes, at, kept);
         });
     return new Tick(
         number,
