@@ -32,6 +32,7 @@ paths:
         "408": { $ref: "#/components/responses/Stalled" }
         "409": { $ref: "#/components/responses/Conflict" }
         "412": { $ref: "#/components/responses/Late" }
+        "428": { $ref: "#/components/responses/Undated" }
         "429": { $ref: "#/components/responses/Busy" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /v1/subscriptions:
@@ -58,6 +59,7 @@ paths:
         "408": { $ref: "#/components/responses/Stalled" }
         "409": { $ref: "#/components/responses/Conflict" }
         "412": { $ref: "#/components/responses/Late" }
+        "428": { $ref: "#/components/responses/Undated" }
         "429": { $ref: "#/components/responses/Busy" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /v1/subscriptions/{id}:
@@ -68,6 +70,7 @@ paths:
       parameters:
         - { $ref: "#/components/parameters/Id" }
         - { $ref: "#/components/parameters/MinPosition" }
+        - { $ref: "#/components/parameters/Run" }
       responses:
         "200":
           description: The exact result as of its position.
@@ -103,6 +106,7 @@ paths:
       parameters:
         - { $ref: "#/components/parameters/Id" }
         - { $ref: "#/components/parameters/MinPosition" }
+        - { $ref: "#/components/parameters/Run" }
         - { $ref: "#/components/parameters/ProgressMs" }
         - { $ref: "#/components/parameters/LastEventId" }
         - { $ref: "#/components/parameters/LastEventIdInQuery" }
@@ -152,6 +156,7 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "408": { $ref: "#/components/responses/Stalled" }
         "412": { $ref: "#/components/responses/Late" }
+        "428": { $ref: "#/components/responses/Undated" }
         "413": { $ref: "#/components/responses/TooLarge" }
         "429": { $ref: "#/components/responses/Busy" }
         "503": { $ref: "#/components/responses/Unavailable" }
@@ -194,6 +199,7 @@ paths:
       security: [{ changes: [] }, { operate: [] }]
       parameters:
         - { $ref: "#/components/parameters/ChangesAfter" }
+        - { $ref: "#/components/parameters/Run" }
         - { $ref: "#/components/parameters/Part" }
         - { $ref: "#/components/parameters/EveryMs" }
         - { $ref: "#/components/parameters/LastEventId" }
@@ -214,6 +220,7 @@ paths:
       security: [{ operate: [] }]
       parameters:
         - { $ref: "#/components/parameters/After" }
+        - { $ref: "#/components/parameters/Run" }
         - { $ref: "#/components/parameters/Limit" }
       responses:
         "200":
@@ -433,6 +440,7 @@ components:
       in: query
       description: Settle for this position or any later one, instead of the newest.
       schema: { $ref: "#/components/schemas/Position" }
+    Run: { name: run, in: query, description: The run that came with the position., schema: { $ref: "#/components/schemas/Run" } }
     LastEventId:
       name: Last-Event-ID
       in: header
@@ -490,6 +498,9 @@ components:
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Late:
       description: The feed is far past Nearwatch-Seen. Nothing was stored.
+      content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+    Undated:
+      description: The cluster has require_seen, and a post or a subscribe came without Nearwatch-Seen. Nothing was stored.
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Gone:
       description: Unsubscribed, given up as lost, or older than the retained feed.
@@ -601,6 +612,12 @@ components:
         keywords: { $ref: "#/components/schemas/Strings" }
         k: { $ref: "#/components/schemas/K" }
         matches: { $ref: "#/components/schemas/Matches" }
+    Run:
+      type: string
+      pattern: "^r[A-Za-z0-9_-]{43}$"
+      description: >-
+        Says which history a position is of. Answers have it in the header Nearwatch-Run. If a request's history is lost,
+        its positions are set aside, and the answer has the header Nearwatch-Afresh.
     Watch:
       type: object
       required: [subscriptions]
@@ -608,6 +625,7 @@ components:
       properties:
         subscriptions: { type: array, minItems: 1, maxItems: 100000, items: { $ref: "#/components/schemas/Name" } }
         min_position: { $ref: "#/components/schemas/Position" }
+        run: { $ref: "#/components/schemas/Run" }
         delta: { type: boolean, default: false }
         compact: { type: boolean, default: false, description: Send results events in place of result events. }
         known_at:
@@ -633,6 +651,7 @@ components:
         position: { $ref: "#/components/schemas/Position" }
         order: { type: array, items: { $ref: "#/components/schemas/Position" } }
         added: { $ref: "#/components/schemas/Matches" }
+        run: { $ref: "#/components/schemas/Run" }
     ResultsEvent:
       type: object
       required: [position, changes, posts]
@@ -659,6 +678,7 @@ components:
       additionalProperties: false
       properties:
         position: { $ref: "#/components/schemas/Position" }
+        run: { $ref: "#/components/schemas/Run" }
     EndEvent:
       type: object
       required: [id, position, reason]

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as turn } from "node:timers/promises";
-import { answer, delta, end, event, hanging, hear, match, scripted } from "./scripted.js";
+import { answer, closing, delta, end, event, hanging, hear, match, scripted } from "./scripted.js";
 
 const LIMIT = { timeout: 60_000 };
 
@@ -100,4 +100,34 @@ test("turns that are held up take two connections at most, and make way", { time
   };
   await Promise.all(Array.from({ length: 4 }, () => new Promise(watchOne)));
   assert.ok(askedAtEachEnd[0] <= 2, `${askedAtEachEnd}`);
+});
+
+test("a watch that comes from a lost history starts afresh, and shows the other post", LIMIT, async (t) => {
+  const afresh = (response) => {
+    response.writeHead(200, { "nearwatch-afresh": "true", "nearwatch-run": "new" });
+    response.end(event("result", { id: "s", position: 5, matches: [{ ...match(5), id: "other" }] }));
+  };
+  const lost = closing(delta(5, [5], [5]), event("progress", { position: 9, run: "old" }));
+  const { client, requests } = await scripted(t, [lost, afresh, hanging(end(6))]);
+  const { results } = await hear(client, "s");
+  assert.deepEqual(results, [
+    [5, "p5"],
+    [5, "other"],
+  ]);
+  assert.deepEqual(
+    requests
+      .map(({ body }) => JSON.parse(body))
+      .map(({ min_position, known_at, run }) => [min_position, known_at, run]),
+    [
+      [undefined, undefined, undefined],
+      [9, 9, "old"],
+      [5, undefined, "new"],
+    ],
+  );
+});
+
+test("a watch goes on from a saved run, with the position of its last result", LIMIT, async (t) => {
+  const { client, requests } = await scripted(t, [hanging(end(13))]);
+  await hear(client, "s", { known: { position: 5, run: "old", results: [{ id: "s", position: 7, matches: [] }] } });
+  assert.match(requests[0].body, /"min_position":7,"known_at":5,"run":"old"/);
 });

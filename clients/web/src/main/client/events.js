@@ -7,6 +7,12 @@ import { NearwatchError } from "./error.js";
 /** Stands among the events where the stream turned out to be held up. No event's name has a line break. */
 export const HELD_UP = "held\nup";
 
+/** Comes before a connection's events, with its run as data. */
+export const BEGUN = "has\nbegun";
+
+/** The same, where the gateway has set the request's positions aside, so that lower ones may follow. */
+export const AFRESH = "begun\nafresh";
+
 /**
  * The events of one connection, until it throws because that was closed, fell silent or stalled.
  * @param {(inTime: InTime) => Promise<Response>} open
@@ -23,13 +29,15 @@ export async function* events(open, connection, pulse, silenceMs, openSilenceMs)
     const timer = setTimeout(silent, ms);
     return pending.finally(() => clearTimeout(timer));
   };
-  const reader = (await open(inTime)).body?.getReader();
+  const { body, headers } = await open(inTime);
+  const reader = body?.getReader();
   limitMs = openSilenceMs;
   const decoder = new TextDecoder();
   let rest = "";
   let name = "";
   let data = "";
   pulse.connected();
+  yield { name: headers.has("nearwatch-afresh") ? AFRESH : BEGUN, data: headers.get("nearwatch-run") ?? "" };
   for (;;) {
     const askedAt = performance.now();
     const chunk = reader && (await inTime(reader.read())).value;

@@ -48,10 +48,10 @@ export { NearwatchError };
  */
 
 /**
- * @typedef {object} Listener Positions never fall, even across reconnects. If a call returns a promise, the
- *   next waits for it.
+ * @typedef {object} Listener Positions never fall, even across reconnects, unless the cluster has lost the
+ *   history that they were in. If a call returns a promise, the next waits for it.
  * @property {(result: Result) => void} onResult First for each subscription, then on each change.
- * @property {(position: number) => void} [onProgress] Every latest result is still exact as of here.
+ * @property {(position: number, run?: string) => void} [onProgress] Every latest result is still exact as of here.
  * @property {(position: number) => void} [onHeldUp] The connection lives, but has had no progress for too long:
  *   results may be missing after here. A feed that only rests does not cause this. The next `onProgress` ends it.
  * @property {(id: string, reason: "unsubscribed" | "lost" | "unknown") => void} [onEnd] The id's last call. It
@@ -67,6 +67,8 @@ export { NearwatchError };
 /**
  * @typedef {object} Known What a caller kept from an earlier watch of the same ids.
  * @property {number} position Of the last `onProgress` whose earlier results were all kept.
+ * @property {string} [run] What came with it. With this, results that the cluster has since lost are never taken
+ *   for known.
  * @property {Iterable<Result>} [results] The latest that was heard for each id. With all of them the watch asks
  *   for deltas; otherwise each change comes as a whole result, which takes more bytes.
  */

@@ -1,6 +1,6 @@
 import { isWhole, matchOf, parseResult, restored } from "./data-json.js";
 import { NearwatchError } from "./error.js";
-import { events, HELD_UP } from "./events.js";
+import { AFRESH, BEGUN, events, HELD_UP } from "./events.js";
 import { Patience } from "./patience.js";
 import { Pulse } from "./pulse.js";
 import { takeSlot, takeTurn } from "./stream-slots.js";
@@ -26,6 +26,8 @@ export class ResultStream {
   #position = 0;
   /** As of here the listener has every result; 0 before the first progress. */
   #knownAt;
+  /** Says which history the two positions are of. */
+  #run;
   /**
    * The ids of the present connection, which its events name by their index.
    * @type {string[]}
@@ -65,9 +67,14 @@ export class ResultStream {
     this.#knownAt = options.known.position;
     // The stream of a read token always begins with its result.
     const kept = options.readToken === undefined ? options.known.results : [];
-    for (const { id, matches } of kept ?? []) {
+    let last = this.#knownAt;
+    for (const { id, position, matches } of kept ?? []) {
       if (live.has(id)) this.#latest.set(id, Array.from(matches, restored));
+      last = Math.max(last, position);
     }
+    this.#run = options.known.run;
+    // With it, the gateway can tell that the results are sound though the log has a new leader.
+    if (this.#run && this.#latest.size === live.size) this.#position = last || 0;
     if (typeof options.readToken === "string") this.#token = options.readToken;
   }
 
@@ -125,7 +132,7 @@ export class ResultStream {
       if (!slot) return yield* this.#turn(gateway);
       const stream = events((inTime) => this.#open(gateway, inTime), connection, this.#pulse, silenceMs, silenceMs);
       for await (const { name, data } of stream) {
-        yield* this.#take(name, data);
+        if (!this.#begins(name, data)) yield* this.#take(name, data);
         if (this.live.size === 0) return;
       }
     } catch (cause) {
@@ -185,6 +192,7 @@ export class ResultStream {
       const beganAt = performance.now();
       const stream = events((inTime) => this.#open(gateway, inTime), connection, this.#pulse, silenceMs, turnSilenceMs);
       for await (const { name, data } of stream) {
+        if (this.#begins(name, data)) continue;
         const held = this.#latest.size;
         for (const step of this.#take(name, data)) steps.push(step);
         if (headwayAt === undefined || this.#latest.size > held) headwayAt = performance.now();
@@ -229,6 +237,7 @@ export class ResultStream {
       compact: this.#knownAt === 0 || this.#asked.every((id) => this.#latest.get(id)?.every(isWhole)),
       min_position: minPosition,
       known_at: this.#knownAt || undefined,
+      run: this.#run,
     });
     const path = `/v1/watch?progress_ms=${progressMs}`;
     return this.#upload.send(whole, this.options.silenceMs, async (query, body, waitMs) => {
@@ -246,8 +255,25 @@ export class ResultStream {
     const { progressMs, minPosition } = this.#start;
     const query = new URLSearchParams({ token, progress_ms: String(progressMs) });
     if (minPosition) query.set("min_position", String(minPosition));
+    if (this.#run) query.set("run", this.#run);
     const [id] = this.live;
     return this.gateways.send(gateway, `/v1/subscriptions/${encodeURIComponent(id)}/events?${query}`, { signal });
+  }
+
+  /**
+   * Takes in the beginning of a connection, and says whether this was that.
+   * @param {string} name
+   * @param {string} run
+   */
+  #begins(name, run) {
+    if (name === AFRESH) {
+      this.#position = 0;
+      this.#knownAt = 0;
+      this.#run = undefined;
+    }
+    const begins = name === AFRESH || name === BEGUN;
+    if (begins) this.#run ??= run || undefined;
+    return begins;
   }
 
   /**
@@ -267,8 +293,9 @@ export class ResultStream {
     this.#position = position;
     if (name === "progress") {
       this.#knownAt = position;
+      this.#run = event.run;
       this.#patience = new Patience(Infinity);
-      if (this.#pulse.progressed(position)) yield () => this.listener.onProgress?.(position);
+      if (this.#pulse.progressed(position)) yield () => this.listener.onProgress?.(position, event.run);
     } else if (name === "end") {
       this.live.delete(id);
       this.#latest.delete(id);
@@ -297,9 +324,20 @@ export class ResultStream {
     const before = this.#latest.get(id);
     if (this.#knownAt === 0 && !before) this.#pulse.madeHeadway();
     this.#latest.set(id, Object.freeze(matches));
-    const same = before?.length === matches.length && before.every((old, i) => old.position === matches[i].position);
+    const same = before?.length === matches.length && before.every((old, i) => isSameMatch(old, matches[i]));
     if (!same) yield () => this.listener.onResult({ id, position, matches });
   }
+}
+
+/**
+ * A lost history may have had another post at the same position.
+ * @param {Match} old
+ * @param {Match} match
+ */
+function isSameMatch(old, match) {
+  const fields = (/** @type {Match} */ each) =>
+    JSON.stringify([each.id, each.lat, each.lon, each.text, each.keywords, each.data]);
+  return old === match || (old.position === match.position && fields(old) === fields(match));
 }
 
 /**

@@ -29,7 +29,7 @@ const ENDINGS = {
 
 export class Nearest {
   #session;
-  /** @type {Map<number, HTMLElement>} */
+  /** @type {Map<string, HTMLElement>} */
   #rows = new Map();
   /** @type {{search: Search, watch: Watch} | undefined} */
   #current;
@@ -235,8 +235,10 @@ export class Nearest {
    * @param {readonly Match[]} matches
    */
   #list(matches) {
-    const rows = new Map(matches.map((match) => [match.position, this.#rows.get(match.position) ?? row(match)]));
-    for (const [position, old] of this.#rows) if (!rows.has(position)) old.remove();
+    // A lost history may have had another post at the same position.
+    const keyOf = (/** @type {Match} */ { position, id, text, distance_m }) => [position, id, text, distance_m].join();
+    const rows = new Map(matches.map((match) => [keyOf(match), this.#rows.get(keyOf(match)) ?? row(match)]));
+    for (const [key, old] of this.#rows) if (!rows.has(key)) old.remove();
     const list = byId("matches");
     for (const [i, each] of [...rows.values()].entries()) {
       each.children[0].textContent = String(i + 1);

@@ -1,11 +1,13 @@
 package org.nearwatch.cli.user;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.Known;
 import org.nearwatch.client.Match;
@@ -42,6 +44,14 @@ public final class WatchCommand implements Callable<Integer>, WatchListener {
       description = "Skip the results that have not changed since this position.")
   long knownAt;
 
+  @Option(
+      names = "--run",
+      paramLabel = "RUN",
+      description =
+          "The run that was printed with that position. If the cluster has lost that history,"
+              + " nothing is skipped.")
+  @Nullable String run;
+
   @Option(names = "--progress", description = "Print the positions that --known-at can go on from.")
   boolean progress;
 
@@ -51,9 +61,9 @@ public final class WatchCommand implements Callable<Integer>, WatchListener {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (once && (knownAt != 0 || progress)) {
+    if (once && (knownAt != 0 || run != null || progress)) {
       throw new IllegalArgumentException(
-          "--once reads every result, so it takes neither --known-at nor --progress");
+          "--once reads every result, so it takes neither --known-at nor --progress, nor --run");
     }
     try (Nearwatch client = connection.open()) {
       if (once) {
@@ -62,7 +72,7 @@ public final class WatchCommand implements Callable<Integer>, WatchListener {
         }
         return 0;
       }
-      try (Watch watch = client.watch(ids, Known.at(knownAt), this)) {
+      try (Watch watch = client.watch(ids, Known.at(knownAt).inRun(run), this)) {
         watch.done().join();
       }
     }
@@ -116,17 +126,23 @@ public final class WatchCommand implements Callable<Integer>, WatchListener {
   }
 
   @Override
-  public void onProgress(long position) {
+  public void onProgress(long position, @Nullable String inRun) {
     if (progress && shownSinceProgress) {
       shownSinceProgress = false;
-      spec.commandLine()
-          .getOut()
-          .println(json ? "{\"known_at\":" + position + "}" : "known at " + position);
+      spec.commandLine().getOut().println(knownAtLine(position, inRun));
     }
     if (heldUp) {
       heldUp = false;
       spec.commandLine().getErr().println("moving again, at position " + position);
     }
+  }
+
+  private String knownAtLine(long position, @Nullable String inRun) {
+    if (!json) {
+      return (inRun == null ? "" : "run " + Typed.printable(inRun) + "\n") + "known at " + position;
+    }
+    ObjectNode line = Json.MAPPER.createObjectNode().put("known_at", position);
+    return (inRun == null ? line : line.put("run", inRun)).toString();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.nearwatch.client;
 
+import org.jspecify.annotations.Nullable;
+
 /** Hears the changes of all subscriptions, on one thread. While it is busy, the stream waits. */
 public interface ChangeListener {
   /** After an interruption, the changes since the last resumable position may come again. */
@@ -13,6 +15,11 @@ public interface ChangeListener {
    * too slow to get any.
    */
   default void onResumable(long position) {}
+
+  /** The same, with the run to store beside the position for {@link ChangeQuery#inRun}. */
+  default void onResumable(long position, @Nullable String run) {
+    onResumable(position);
+  }
 
   /** The connection was lost, and is being made again. */
   default void onInterruption(NearwatchException cause) {}

@@ -1,15 +1,25 @@
 package org.nearwatch.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which changes to follow, such as {@code ChangeQuery.after(stored).inPart(2, 8)}.
  *
  * @param after empty for the present
  * @param every changes within this time may be merged
+ * @param run what came with {@code after}
  */
-public record ChangeQuery(OptionalLong after, int part, int parts, Duration every) {
+public record ChangeQuery(
+    OptionalLong after, int part, int parts, Duration every, @Nullable String run) {
+  public ChangeQuery(OptionalLong after, int part, int parts, Duration every) {
+    this(after, part, parts, every, null);
+  }
+
   /** All subscriptions' matches from now on, about once a second. */
   public static ChangeQuery fromNow() {
     return new ChangeQuery(OptionalLong.empty(), 0, 1, Duration.ofSeconds(1));
@@ -22,20 +32,29 @@ public record ChangeQuery(OptionalLong after, int part, int parts, Duration ever
 
   /** Only one of so many parts, counted from 0. A subscription never changes its part. */
   public ChangeQuery inPart(int index, int count) {
-    return new ChangeQuery(after, index, count, every);
+    return new ChangeQuery(after, index, count, every, run);
   }
 
   /** Lets changes within this time, at most an hour, come as one. That sends fewer of them. */
   public ChangeQuery mergedWithin(Duration time) {
-    return new ChangeQuery(after, part, parts, time);
+    return new ChangeQuery(after, part, parts, time, run);
+  }
+
+  /**
+   * With the run that was stored beside the position. If the cluster has lost that history, every
+   * match that is in a result comes again.
+   */
+  public ChangeQuery inRun(@Nullable String value) {
+    return new ChangeQuery(after, part, parts, every, value);
   }
 
   ChangeQuery resumed(long position) {
-    return new ChangeQuery(OptionalLong.of(position), part, parts, every);
+    return new ChangeQuery(OptionalLong.of(position), part, parts, every, run);
   }
 
   String path() {
     String path = "/v1/changes?part=" + part + "/" + parts + "&every_ms=" + every.toMillis();
+    path += run == null ? "" : "&run=" + URLEncoder.encode(run, UTF_8);
     return after.isPresent() ? path + "&after=" + after.getAsLong() : path;
   }
 }

@@ -1,15 +1,19 @@
 package org.nearwatch.client;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stream of all changes that outlives its connections. It resumes from the id of its last event
  * until it is closed, and keeps nothing else.
  */
 public final class Changes implements AutoCloseable {
-  private record Progress(long position) {}
+  /** The data of either event. */
+  private record Event(
+      String id, long position, List<Long> order, List<Match> added, @Nullable String run) {}
 
   private final ChangeListener listener;
   private final EventReader reader;
@@ -45,24 +49,27 @@ public final class Changes implements AutoCloseable {
     @Override
     public void take(String event, String id, String json) {
       if (event.equals("change")) {
-        Change change = Json.answer(json, Change.class);
+        Event data = Json.answer(json, Event.class);
+        var change = new Change(data.id(), data.position(), data.order(), data.added());
         reader.tell(() -> listener.onChange(change));
         if (id.matches("\\d{1,18}")) {
-          resumeFrom(Long.parseLong(id));
+          resumeFrom(Long.parseLong(id), data.run());
         }
       } else if (event.equals("progress")) {
-        long position = Json.answer(json, Progress.class).position();
-        resumeFrom(position);
+        Event data = Json.answer(json, Event.class);
+        long position = data.position();
+        resumeFrom(position, data.run());
         pulse.progressed(position);
         reader.tell(() -> listener.onProgress(position));
       }
     }
 
-    private void resumeFrom(long position) {
+    private void resumeFrom(long position, @Nullable String run) {
+      query = run == null ? query : query.inRun(run);
       if (!query.after().equals(OptionalLong.of(position))) {
         query = query.resumed(position);
         pulse.madeHeadway();
-        reader.tell(() -> listener.onResumable(position));
+        reader.tell(() -> listener.onResumable(position, query.run()));
       }
     }
 

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
+import org.jspecify.annotations.Nullable;
 
 /** Reads server-sent events on a thread of its own, and connects again until it is closed. */
 final class EventReader {
@@ -15,6 +16,13 @@ final class EventReader {
   interface Source {
     /** For the next connection. */
     Request request();
+
+    /**
+     * A connection's stream begins.
+     *
+     * @param afresh the gateway has set the request's positions aside, so lower ones may follow
+     */
+    default void begin(boolean afresh, @Nullable String run) {}
 
     /** A {@link NearwatchException} ends the connection. */
     void take(String event, String id, String json);
@@ -134,6 +142,9 @@ final class EventReader {
       String data = "";
       upload.streamBegan();
       pulse.connected();
+      source.begin(
+          answer.headers().firstValue("Nearwatch-Afresh").isPresent(),
+          answer.headers().firstValue("Nearwatch-Run").orElse(null));
       while (goesOn()) {
         long askedNanos = System.nanoTime();
         String line = lines.next(silence);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A stream of results that outlives its connections. It reconnects until it is closed. */
 public final class Watch implements AutoCloseable {
@@ -23,7 +24,8 @@ public final class Watch implements AutoCloseable {
       List<Match> matches,
       List<double[]> changes,
       List<Match> posts,
-      String reason) {}
+      String reason,
+      @Nullable String run) {}
 
   private final EventReader reader;
   private final Pulse pulse;
@@ -34,6 +36,9 @@ public final class Watch implements AutoCloseable {
 
   /** As of here the listener has every result; 0 before the first progress. */
   private long knownAt;
+
+  /** Says which history the two positions are of. */
+  private @Nullable String run;
 
   /** The ids of the present connection, which its events name by their index. */
   private List<String> asked = List.of();
@@ -52,6 +57,11 @@ public final class Watch implements AutoCloseable {
       if (live.contains(kept.id())) {
         latest.put(kept.id(), List.copyOf(kept.matches()));
       }
+    }
+    run = known.run();
+    if (run != null && latest.keySet().containsAll(live)) {
+      // With it, the gateway can tell that the results are sound though the log has a new leader.
+      position = known.results().stream().mapToLong(Result::position).reduce(knownAt, Math::max);
     }
     reader = new EventReader(gateways, silence, pulse, new Source());
     reader.start("nearwatch-watch");
@@ -74,6 +84,15 @@ public final class Watch implements AutoCloseable {
     @Override
     public EventReader.Request request() {
       return new EventReader.Request("POST", "/v1/watch", body());
+    }
+
+    @Override
+    public void begin(boolean afresh, @Nullable String named) {
+      if (afresh) {
+        position = 0;
+        knownAt = 0;
+      }
+      run = afresh || run == null ? named : run;
     }
 
     @Override
@@ -109,6 +128,9 @@ public final class Watch implements AutoCloseable {
     if (knownAt > 0) {
       request.put("known_at", knownAt);
     }
+    if (run != null) {
+      request.put("run", run);
+    }
     return request.toString().getBytes(UTF_8);
   }
 
@@ -128,8 +150,9 @@ public final class Watch implements AutoCloseable {
       case "results" -> data.changes().forEach(change -> takeChange(change, data.posts()));
       case "progress" -> {
         knownAt = at;
+        run = data.run();
         if (pulse.progressed(at)) {
-          reader.tell(() -> listener.onProgress(at));
+          reader.tell(() -> listener.onProgress(at, data.run()));
         }
       }
       case "end" -> {

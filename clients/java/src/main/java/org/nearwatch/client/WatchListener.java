@@ -1,12 +1,22 @@
 package org.nearwatch.client;
 
-/** Hears a watch, on the watch's own thread. Positions never fall, even across reconnects. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hears a watch, on the watch's own thread. Positions never fall, even across reconnects, unless
+ * the cluster has lost the history that they were in.
+ */
 public interface WatchListener {
   /** A whole result: first for each subscription, then on each change. */
   void onResult(Result result);
 
   /** Every latest result is still exact as of this position. */
   default void onProgress(long position) {}
+
+  /** The same, with the run to keep beside the position for {@link Known#inRun}. */
+  default void onProgress(long position, @Nullable String run) {
+    onProgress(position);
+  }
 
   /**
    * The connection lives, but has had no progress for too long: results may be missing after this

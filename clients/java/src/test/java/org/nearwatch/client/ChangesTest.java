@@ -24,8 +24,8 @@ class ChangesTest {
   void itResumesFromTheLastEventsIdAndNotFromAChangesPosition() throws IOException {
     List<String> answers =
         List.of(
-            "event: progress\ndata: {'position':9}\n\n" + CHANGE,
-            "id: 10\n" + CHANGE,
+            "event: progress\ndata: {'position':9,'run':'a'}\n\n" + CHANGE,
+            "id: 10\n" + CHANGE.replace("]}", "],'run':'b'}"),
             "{'detail':'no'}");
     List<String> queries = new CopyOnWriteArrayList<>();
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -62,7 +62,7 @@ class ChangesTest {
     }
 
     String first = "part=1/4&every_ms=1000";
-    assertThat(queries).containsExactly(first, first + "&after=9", first + "&after=10");
+    assertThat(queries).containsExactly(first, first + "&run=a&after=9", first + "&run=b&after=10");
     assertThat(resumable).containsExactly("9 after 0", "10 after 2");
     assertThat(seen).hasSize(2);
     assertThat(seen.get(0).order()).containsExactly(11L, 3L);

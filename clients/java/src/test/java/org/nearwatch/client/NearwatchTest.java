@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +35,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The client against a scripted server, which stands in for two gateways under two paths. */
 @Timeout(60)
 class NearwatchTest {
-  private record Answer(int status, String body, boolean hangs) {}
+  private record Answer(int status, String body, boolean hangs, Map<String, String> headers) {
+    Answer(int status, String body, boolean hangs) {
+      this(status, body, hangs, Map.of());
+    }
+  }
 
   private static final String END =
       "event: end\ndata: {'id':'s','position':99,'reason':'unsubscribed'}\n\n";
@@ -64,6 +69,7 @@ class NearwatchTest {
     paths.add(exchange.getRequestURI().getPath());
     bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
     Answer answer = script.remove();
+    answer.headers().forEach(exchange.getResponseHeaders()::add);
     exchange.sendResponseHeaders(answer.status(), 0);
     exchange.getResponseBody().write(answer.body().replace('\'', '"').getBytes(UTF_8));
     exchange.getResponseBody().flush();
@@ -144,6 +150,25 @@ class NearwatchTest {
     assertThat(bodies.get(0))
         .contains("\"known_at\":10", "\"compact\":false")
         .doesNotContain("min_position");
+  }
+
+  @Test
+  void aWatchThatComesFromALostHistoryStartsAfresh() {
+    String progress = "event: progress\ndata: {'position':10,'run':'old'}\n\n";
+    var afresh = Map.of("Nearwatch-Afresh", "true", "Nearwatch-Run", "new");
+    script.add(new Answer(200, delta(10, 1, 9) + progress, false));
+    script.add(new Answer(200, delta(6, 1, 5), false, afresh));
+    script.add(new Answer(200, END, true));
+    assertThat(heard(Known.NOTHING)).containsExactly(List.of(9L), List.of(5L));
+    assertThat(bodies.get(1)).endsWith("\"min_position\":10,\"known_at\":10,\"run\":\"old\"}");
+    assertThat(bodies.get(2)).endsWith("\"min_position\":6,\"run\":\"new\"}");
+  }
+
+  @Test
+  void aCallerThatKeptARunSendsItWithThePositionOfItsLastResult() {
+    script.add(new Answer(200, END, true));
+    heard(new Known(5, List.of(new Result("s", 7, List.of()))).inRun("old"));
+    assertThat(bodies.get(0)).endsWith("\"min_position\":7,\"known_at\":5,\"run\":\"old\"}");
   }
 
   private List<List<Long>> heard(Known known) {

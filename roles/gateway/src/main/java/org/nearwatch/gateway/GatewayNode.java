@@ -19,6 +19,7 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.RosterClient;
+import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Member;
@@ -37,8 +38,8 @@ import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.feed.Write;
 
 /**
- * The logic of a gateway. Confined to its loop, but for {@link #loop}, {@link #seal} and {@link
- * #addStreamer}.
+ * The logic of a gateway. Confined to its loop, but for {@link #loop}, {@link #seal}, {@link
+ * #history} and {@link #addStreamer}.
  */
 public final class GatewayNode implements Node {
   /** In place of a least position: past every write acknowledged and every position shown. */
@@ -60,6 +61,8 @@ public final class GatewayNode implements Node {
   private final Loop loop;
   private final NodeSpec self;
   private final FeedWriter writer;
+  private final HistoryGuard history;
+  private final LateWrites lateWrites;
   private final int seat;
   private final Limits limits;
   private final AtomicInteger watches = new AtomicInteger();
@@ -98,6 +101,8 @@ public final class GatewayNode implements Node {
     this.self = self;
     int listed = cluster.withRole(Role.GATEWAY).indexOf(self);
     writer = new FeedWriter(env, cluster.logAddresses());
+    history = new HistoryGuard(loop, writer, this::dropResults);
+    lateWrites = new LateWrites(writer, cluster.settings().get(Setting.REQUIRE_SEEN) > 0);
     this.limits = limits;
     seat = listed >= 0 ? listed : loop.random().nextInt(1 << 16);
     trunks = new Trunks(env);
@@ -192,8 +197,12 @@ public final class GatewayNode implements Node {
     return refusal;
   }
 
+  public HistoryGuard history() {
+    return history;
+  }
+
   public LateWrites lateWrites() {
-    return new LateWrites(writer);
+    return lateWrites;
   }
 
   /** What {@link #write} would refuse for lag just now. Safe on any thread. */
@@ -334,6 +343,7 @@ public final class GatewayNode implements Node {
     counts.forEach(status::figure);
     status.figure(
         "linger_millis", streamers.stream().mapToInt(Streamer::lingerMillis).max().orElse(0));
+    history.report(status);
     room.report(status);
     fullDisks.report(status);
     parts.forEach(part -> part.report(status));
@@ -449,10 +459,16 @@ public final class GatewayNode implements Node {
     streamers.forEach(Streamer::startOver);
   }
 
+  /** The plan is guarded by its own checksum, but results have none. */
+  private void dropResults() {
+    startOver();
+    follow(plans.plan());
+  }
+
   private void follow(Plan plan) {
     byte[] secret = plans.sealKey();
     if (seal == null && secret != null) {
-      seal = new Seal(secret);
+      seal = history.unlock(secret);
     }
     eventTimes.follow(plan, loop.wallMillis());
     delivery.follow(plan);

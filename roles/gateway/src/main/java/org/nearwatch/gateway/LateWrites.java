@@ -1,8 +1,11 @@
 package org.nearwatch.gateway;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.feed.FeedEnd;
 import org.nearwatch.feed.FeedWriter;
+import org.nearwatch.feed.Write;
 
 /**
  * Refuses a request that may have been held up for so long that its caller has stored it by another
@@ -15,9 +18,25 @@ public final class LateWrites {
   static final String PAUSED = "this gateway has just woken from a pause";
 
   private final FeedWriter writer;
+  private final boolean requiresDates;
 
-  LateWrites(FeedWriter writer) {
+  LateWrites(FeedWriter writer, boolean requiresDates) {
+    this.requiresDates = requiresDates;
     this.writer = writer;
+  }
+
+  /** Why writes are refused whose sender has not dated them, or null. */
+  public @Nullable Problem refusalOfUndated(List<Write> writes) {
+    return requiresDates && writes.stream().anyMatch(LateWrites::canBeDoubled)
+        ? new Problem(
+            428,
+            "Nearwatch-Seen must come with this write, since the cluster has require_seen; nothing"
+                + " was stored. Give the last position that you were told, or 0")
+        : null;
+  }
+
+  private static boolean canBeDoubled(Write write) {
+    return Records.kind(write.record(), 0) != Records.UNSUBSCRIBE;
   }
 
   /** Why a write or an order whose request began to arrive so long ago is refused, or null. */

@@ -1,91 +1,91 @@
 package org.nearwatch.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
-import java.util.Base64;
-import javax.crypto.Cipher;
-import javax.crypto.IllegalBlockSizeException;
-import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.Runs;
 
 /**
  * Turns a subscription's key into its public id, and back. Safe on any thread.
  *
- * <p>An id is the letter {@code s}, which names this version of the format, and 32 bytes in
- * base64url: the AES key wrap (RFC 3394) of position:8 lat:4 lon:4 anchor:4 lane:2 zero:2. Key wrap
- * is deterministic, so a retry through any gateway gets the same id, and authenticated, so a guess
- * passes once in 2^80 tries.
+ * <p>An id is the letter {@code s}, which names this version of the format, and the {@link Wrap} of
+ * position:8 lat:4 lon:4 anchor:4 lane:2 tag:2. The <em>tag</em> stands for the {@link Runs run}
+ * that gave the position out. It has 11 more bits at the top of the position, and is 0 in the ids
+ * from before there were runs.
  */
 public final class Seal {
+  /**
+   * Stands for every subscription of a lost history. A feed begins with a plan, so no subscription
+   * has this key, and to unsubscribe it ends none.
+   */
+  public static final SubscriptionKey LOST = new SubscriptionKey(1, 0, 0, Integer.MIN_VALUE, 0);
+
   private static final String VERSION = "s";
-  private static final int ID_CHARS = 44;
-  private static final int PLAIN_BYTES = 24;
-  private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
+  private static final int POSITION_BITS = 53;
+  private static final int TAGS = 1 << (Long.SIZE - POSITION_BITS + Short.SIZE);
 
-  private record Ciphers(Cipher sealer, Cipher opener) {}
+  /** Knows the runs. */
+  interface Origins {
+    long runAt(long position);
 
-  @SuppressWarnings("ThreadLocalUsage") // A process has one seal, and a cipher serves one thread.
-  private final ThreadLocal<Ciphers> ciphers;
+    /** Whether an id is of a lost history. It throws a {@link Problem} if it cannot tell yet. */
+    boolean isLost(long position, int tag);
+  }
 
-  /** Takes the secret that the log made for this cluster. */
+  private static final Origins NO_RUNS =
+      new Origins() {
+        @Override
+        public long runAt(long position) {
+          return Runs.UNNAMED;
+        }
+
+        @Override
+        public boolean isLost(long position, int tag) {
+          return false;
+        }
+      };
+
+  private final Wrap wrap;
+  private final Origins origins;
+
+  /** For a feed that has no runs. */
   public Seal(byte[] secret) {
-    SecretKeySpec key = derive(secret);
-    ciphers =
-        ThreadLocal.withInitial(
-            () -> new Ciphers(cipher(Cipher.ENCRYPT_MODE, key), cipher(Cipher.DECRYPT_MODE, key)));
+    this(secret, NO_RUNS);
   }
 
+  Seal(byte[] secret, Origins origins) {
+    wrap = new Wrap(secret, "nearwatch subscription id");
+    this.origins = origins;
+  }
+
+  static int tagOf(long run) {
+    return run == Runs.UNNAMED ? 0 : 1 + Math.floorMod(run, TAGS - 1);
+  }
+
+  /** The log must have answered this gateway from the key's position or later. */
   public String idOf(SubscriptionKey key) {
-    WireWriter plain = new WireWriter(PLAIN_BYTES).i64(key.position());
-    plain.i32(key.latE7()).i32(key.lonE7()).i32(key.anchor()).u16(key.lane()).u16(0);
-    try {
-      return VERSION + BASE64.encodeToString(ciphers.get().sealer().doFinal(plain.array()));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("cannot seal an id", e);
-    }
+    long tag = tagOf(origins.runAt(key.position()));
+    var plain = new WireWriter(Wrap.PLAIN_BYTES);
+    plain.i64(key.position() | ((tag >>> Short.SIZE) << POSITION_BITS));
+    plain.i32(key.latE7()).i32(key.lonE7()).i32(key.anchor()).u16(key.lane());
+    return VERSION + wrap.seal(plain.u16((int) (tag & 0xffff)));
   }
 
-  /** The key inside an id, or null if this cluster never issued it in just that spelling. */
+  /**
+   * The key inside an id, {@link #LOST}, or null if this cluster never issued it.
+   *
+   * @throws Problem if the log must be asked first; see {@link HistoryGuard#attempt}
+   */
   public @Nullable SubscriptionKey open(String id) {
-    if (id.length() != ID_CHARS || !id.startsWith(VERSION)) {
+    WireReader in = id.startsWith(VERSION) ? wrap.open(id.substring(VERSION.length())) : null;
+    if (in == null) {
       return null;
     }
-    String text = id.substring(VERSION.length());
-    try {
-      byte[] sealed = Base64.getUrlDecoder().decode(text);
-      // The last character has two spare bits, which a decoder ignores.
-      if (!BASE64.encodeToString(sealed).equals(text)) {
-        return null;
-      }
-      var in = new WireReader(ciphers.get().opener().doFinal(sealed));
-      var key = new SubscriptionKey(in.i64(), in.i32(), in.i32(), in.i32(), in.u16());
-      return in.u16() == 0 ? key : null;
-    } catch (IllegalArgumentException | IllegalBlockSizeException forged) {
-      return null;
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("cannot open an id", e);
-    }
-  }
-
-  private static SecretKeySpec derive(byte[] secret) {
-    MessageDigest digest = Bytes.sha256();
-    digest.update("nearwatch subscription id".getBytes(UTF_8));
-    return new SecretKeySpec(digest.digest(secret), "AES");
-  }
-
-  private static Cipher cipher(int mode, SecretKeySpec key) {
-    try {
-      Cipher cipher = Cipher.getInstance("AES/KW/NoPadding");
-      cipher.init(mode, key);
-      return cipher;
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("this JDK lacks AES key wrap", e);
-    }
+    long first = in.i64();
+    long position = first & ((1L << POSITION_BITS) - 1);
+    var key = new SubscriptionKey(position, in.i32(), in.i32(), in.i32(), in.u16());
+    int tag = ((int) (first >>> POSITION_BITS) << Short.SIZE) | in.u16();
+    return origins.isLost(position, tag) ? LOST : key;
   }
 }

@@ -26,6 +26,7 @@ import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.Watching;
 import org.nearwatch.feed.FeedWriter;
+import org.nearwatch.feed.History;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.GatewayNode;
@@ -35,7 +36,6 @@ import org.nearwatch.log.SimLog;
 import org.nearwatch.matcher.MatcherNode;
 import org.nearwatch.planner.PlannerNode;
 import org.nearwatch.router.RouterNode;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimWorld;
 
@@ -200,20 +200,20 @@ class ForcedLogTest {
   }
 
   @Test
-  @KnownBug(
-      value =
-          "a log that has forgotten writes uses their positions again if no node that saw them is"
-              + " up",
-      failsWith = "2L not to be equal to: 2L")
-  void noPositionIsUsedAgainThoughAllWhoSawItAreDown() {
+  void aPositionIsNeverUsedAgainInItsRunThoughAllWhoSawItAreDown() {
     long entries = log.consensus().nextIndex();
+    List<History> told = new ArrayList<>();
+    log.writer().onHistory(told::add);
     long lost = post(100);
+    long run = told.getLast().runs().at(lost);
     others.forEach(node -> world.node(node.address()).kill());
     log.restartWriter();
+    log.writer().onHistory(told::add);
     forgetFrom(entries);
     log.specs().forEach(log::start);
 
-    assertThat(post(200)).isNotEqualTo(lost);
+    assertThat(post(200)).isEqualTo(lost);
+    assertThat(told.getLast().runs().at(lost)).isNotEqualTo(run);
   }
 
   @Test

@@ -16,6 +16,9 @@ import org.nearwatch.delivery.EventSink;
 import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.Watching;
 import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.gateway.HistoryGuard;
+import org.nearwatch.gateway.Problem;
+import org.nearwatch.gateway.Resume;
 
 /** A client that keeps its results whatever becomes of the cluster, and resumes with them. */
 final class Resumer {
@@ -23,6 +26,7 @@ final class Resumer {
   private final Lineages truth;
   private final Dice dice;
   private final int progressMillis;
+  private final boolean sendsRun;
   private final Map<SubscriptionKey, List<Long>> results = new LinkedHashMap<>();
 
   /** An event may overtake the answer to a write, so it is checked later. */
@@ -31,6 +35,7 @@ final class Resumer {
   private Stream stream;
   private long position;
   private long knownAt;
+  private String lastRun;
 
   Resumer(Cluster cluster, Lineages truth, Dice dice, List<SubscriptionKey> keys) {
     this.cluster = cluster;
@@ -38,6 +43,7 @@ final class Resumer {
     this.dice = dice;
     // With rare progress, it holds results from well after the position that it resumes with.
     progressMillis = dice.of(50, 2000);
+    sendsRun = dice.oneIn(2);
     keys.forEach(key -> results.put(key, null));
     position = truth.highest();
     resumeIfBroken();
@@ -69,8 +75,22 @@ final class Resumer {
     Stream(NodeSpec node) {
       this.node = node;
       run = cluster.gateway(node);
+      cluster.call(node, _ -> judge(() -> run.history().attempt(this::judge, this::open)));
+    }
+
+    private void judge(Runnable work) {
+      try {
+        work.run();
+      } catch (Problem unsure) {
+        refused = true;
+      }
+    }
+
+    private void open(HistoryGuard.Asked asked) {
+      var resume = new Resume(position, knownAt, sendsRun ? lastRun : null);
+      HistoryGuard.Start start = run.history().start(resume, asked);
       Watching request =
-          new Watching(new ArrayList<>(keys), position, knownAt, true, progressMillis);
+          new Watching(new ArrayList<>(keys), start.least(), start.knownAt(), true, progressMillis);
       cluster.watch(node, request, this, _ -> {});
     }
 
@@ -102,6 +122,7 @@ final class Resumer {
     public void progress(long at) {
       reach(at);
       knownAt = at;
+      lastRun = run.history().run();
       results.forEach(
           (key, held) -> checks.add(() -> truth.checkResult(PROGRESS_IS_TRUE, key, at, held)));
     }

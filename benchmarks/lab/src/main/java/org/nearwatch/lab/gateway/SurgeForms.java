@@ -119,6 +119,6 @@ final class SurgeForms {
   }
 
   Events events(boolean compact) {
-    return new Events(new WatchRequest(ids, 0, true, compact, 0), seal);
+    return new Events(new WatchRequest(ids, 0, true, compact, 0, null), seal);
   }
 }

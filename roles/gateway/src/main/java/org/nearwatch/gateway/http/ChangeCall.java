@@ -2,6 +2,7 @@ package org.nearwatch.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.Unpooled;
@@ -17,7 +18,9 @@ import org.nearwatch.changes.gateway.ChangeStream;
 import org.nearwatch.changes.protocol.Page;
 import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.gateway.HistoryGuard;
 import org.nearwatch.gateway.Problem;
+import org.nearwatch.gateway.Resume;
 import org.nearwatch.gateway.Seal;
 import org.nearwatch.gateway.access.Caller;
 import org.nearwatch.gateway.access.Right;
@@ -43,18 +46,24 @@ final class ChangeCall implements ChangeSink {
 
   private static final ThreadLocal<JsonOut> SCRATCH = ThreadLocal.withInitial(JsonOut::new);
 
+  /** Between a gateway's questions to a log that has no leader. */
+  private static final long ASK_AGAIN_MILLIS = 100;
+
+  private record Item(long position, Consumer<JsonOut> render) {}
+
   private final Shared shared;
   private final Exchange exchange;
   private final Caller caller;
   private final Channel channel;
   private final Seal seal;
+  private final HistoryGuard history;
 
   private @Nullable ChangeStream stream;
 
   private final ChangeEvents events = new ChangeEvents();
 
   /** The stream's window bounds it. */
-  private final ArrayDeque<Consumer<JsonOut>> unwritten = new ArrayDeque<>();
+  private final ArrayDeque<Item> unwritten = new ArrayDeque<>();
 
   private ChangeCall(Shared shared, Exchange exchange, Caller caller) {
     this.shared = shared;
@@ -62,6 +71,7 @@ final class ChangeCall implements ChangeSink {
     this.caller = caller;
     channel = exchange.channel();
     seal = shared.node().seal();
+    history = shared.node().history();
   }
 
   static void start(Shared shared, Exchange exchange, Caller caller, Query query) {
@@ -73,8 +83,16 @@ final class ChangeCall implements ChangeSink {
     int everyMillis = (int) query.number("every_ms", 0, SLOWEST_EVERY_MILLIS, EVERY_MILLIS);
     var call = new ChangeCall(shared, exchange, caller);
     StreamThread thread = shared.threadOf(call.channel);
+    var resume = new Resume(after, 0, query.text("run"));
     // Not from inside the decoder, which a stream takes out of the pipeline.
-    exchange.onEventLoop(() -> thread.streamer().changes(after, part, everyMillis, call));
+    exchange.onEventLoop(
+        () ->
+            exchange.judge(
+                asked -> {
+                  boolean lost = after != GatewayNode.NEWEST && call.history.isLost(resume, asked);
+                  exchange.setAfresh(lost);
+                  thread.streamer().changes(lost ? 0 : after, part, everyMillis, call);
+                }));
   }
 
   private static Part part(@Nullable String text) {
@@ -104,12 +122,14 @@ final class ChangeCall implements ChangeSink {
   @Override
   public void changes(Page page) {
     long resumeAfter = requireNonNull(stream).known();
-    send(out -> events.render(out, page, resumeAfter, seal));
+    send(
+        new Item(
+            page.position(), out -> events.render(out, page, resumeAfter, history.run(), seal)));
   }
 
   @Override
   public void progress(long position) {
-    send(out -> Events.progress(out, position));
+    send(new Item(position, out -> Events.progress(out, position, history.run())));
   }
 
   @Override
@@ -126,7 +146,7 @@ final class ChangeCall implements ChangeSink {
     exchange.fail(Problem.busy(reason));
   }
 
-  private void send(Consumer<JsonOut> item) {
+  private void send(Item item) {
     exchange.onEventLoop(
         () -> {
           unwritten.add(item);
@@ -137,9 +157,14 @@ final class ChangeCall implements ChangeSink {
   }
 
   private void writeNext() {
+    // A change's id has its run in it, and a run that is too old would cost a reader everything.
+    if (!history.knowsThrough(unwritten.getFirst().position())) {
+      history.ask(this::writeAfter);
+      return;
+    }
     JsonOut out = SCRATCH.get().clear();
     try {
-      unwritten.getFirst().accept(out);
+      unwritten.getFirst().render().accept(out);
     } catch (RuntimeException e) {
       // Nothing may follow a page that is lost, least of all a progress.
       channel.pipeline().fireExceptionCaught(e);
@@ -159,6 +184,14 @@ final class ChangeCall implements ChangeSink {
         .addListener(_ -> channel.eventLoop().schedule(this::onWritten, 0, NANOSECONDS));
   }
 
+  private void writeAfter(HistoryGuard.Asked asked) {
+    if (channel.isActive()) {
+      long millis = asked == HistoryGuard.Asked.ANSWERED ? 0 : ASK_AGAIN_MILLIS;
+      exchange.onEventLoop(
+          () -> channel.eventLoop().schedule(this::writeNext, millis, MILLISECONDS));
+    }
+  }
+
   private void onWritten() {
     if (channel.isActive()) {
       unwritten.removeFirst();
@@ -171,7 +204,8 @@ final class ChangeCall implements ChangeSink {
 
   /** Every few seconds: keeps proxies from timing out a stream that waits. */
   private void sweep() {
-    if (unwritten.isEmpty() && channel.isWritable()) {
+    boolean waits = unwritten.isEmpty() || !history.knowsThrough(unwritten.getFirst().position());
+    if (waits && channel.isWritable()) {
       channel.writeAndFlush(Unpooled.wrappedBuffer(COMMENT));
     }
   }

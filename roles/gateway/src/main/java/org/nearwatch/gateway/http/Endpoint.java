@@ -15,15 +15,15 @@ enum Endpoint {
   SUBSCRIBE("POST /v1/subscriptions", Right.SUBSCRIBE),
   UNSUBSCRIBE("DELETE /v1/subscriptions/{id}", Right.SUBSCRIBE),
   BATCH("POST /v1/batch", Right.POST, Right.SUBSCRIBE),
-  RESULT("GET /v1/subscriptions/{id}?min_position&token", Right.SUBSCRIBE, READ),
+  RESULT("GET /v1/subscriptions/{id}?min_position&run&token", Right.SUBSCRIBE, READ),
   EVENTS(
-      "GET /v1/subscriptions/{id}/events?min_position&lastEventId&progress_ms&token",
+      "GET /v1/subscriptions/{id}/events?min_position&lastEventId&run&progress_ms&token",
       Right.SUBSCRIBE,
       READ),
   WATCH("POST /v1/watch?lastEventId&progress_ms&upload&piece&pieces", Right.SUBSCRIBE),
   READ_TOKEN("POST /v1/subscriptions/{id}/token?ttl_s", Right.SUBSCRIBE),
-  CHANGES("GET /v1/changes?after&part&every_ms&lastEventId", Right.CHANGES),
-  FEED("GET /v1/feed?after&limit", OPERATE),
+  CHANGES("GET /v1/changes?after&part&every_ms&lastEventId&run", Right.CHANGES),
+  FEED("GET /v1/feed?after&limit&run", OPERATE),
   CLUSTER("GET /v1/cluster", OPERATE),
   PLAN("GET /v1/plan", OPERATE),
   PAUSE("POST /v1/planner/pause", OPERATE),
@@ -58,6 +58,14 @@ enum Endpoint {
     int brace = template.indexOf('{');
     prefix = brace < 0 ? template : template.substring(0, brace);
     suffix = brace < 0 ? null : template.substring(template.indexOf('}') + 1);
+  }
+
+  /** Whether a client may come back with a position from its answer. */
+  boolean givesPositions() {
+    return switch (this) {
+      case POST, SUBSCRIBE, UNSUBSCRIBE, BATCH, RESULT, EVENTS, WATCH, CHANGES, FEED -> true;
+      default -> false;
+    };
   }
 
   /** What stands in the path for the template's variable, empty if none, or null if no match. */

@@ -132,7 +132,7 @@ final class EventStream implements EventSink {
   @Override
   public void progress(long position) {
     events().flush(unflushed);
-    Events.progress(unflushed, position);
+    Events.progress(unflushed, position, shared.node().history().run());
   }
 
   @Override

@@ -23,9 +23,11 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.gateway.HistoryGuard;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.json.Answers;
 import org.nearwatch.gateway.json.JsonOut;
@@ -39,6 +41,9 @@ import org.slf4j.LoggerFactory;
 final class Exchange {
   static final String JSON = "application/json";
   static final String NDJSON = "application/x-ndjson";
+
+  static final String RUN = "Nearwatch-Run";
+  static final String AFRESH = "Nearwatch-Afresh";
 
   private static final String EVENT_STREAM = "text/event-stream; charset=utf-8";
   private static final String NO_ROOM =
@@ -151,6 +156,26 @@ final class Exchange {
     }
   }
 
+  /** Runs work that judges ids or positions. It may run again later, on the event loop. */
+  void judge(Consumer<HistoryGuard.Asked> work) {
+    shared.node().history().attempt(this::onEventLoop, work);
+  }
+
+  /** Tells the client whether its position was set aside, so that lower ones may follow. */
+  void setAfresh(boolean afresh) {
+    if (afresh) {
+      headers.set(AFRESH, "true");
+    }
+  }
+
+  /** Called as the answer leaves, so that the run is no older than any position in that. */
+  private void nameRun() {
+    String run = shared.node().history().run();
+    if (run != null && endpoint != null && endpoint.givesPositions()) {
+      headers.set(RUN, run);
+    }
+  }
+
   void onEventLoop(Runnable work) {
     on(channel().eventLoop(), work);
   }
@@ -255,6 +280,8 @@ final class Exchange {
             headers.set(RETRY_AFTER, "1");
           } else if (status == 401) {
             headers.set(WWW_AUTHENTICATE, "Bearer");
+          } else if (status < 300) {
+            nameRun();
           }
           var response =
               new DefaultFullHttpResponse(
@@ -275,6 +302,7 @@ final class Exchange {
         () -> {
           if (finish()) {
             shared.metrics().answered(200);
+            nameRun();
             headers.set(CONTENT_TYPE, EVENT_STREAM).set("x-accel-buffering", "no");
             var head =
                 new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers);

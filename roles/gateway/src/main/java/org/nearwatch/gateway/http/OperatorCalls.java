@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.plan.Member;
@@ -13,6 +14,7 @@ import org.nearwatch.core.record.Tick;
 import org.nearwatch.gateway.ClusterView;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.Problem;
+import org.nearwatch.gateway.Resume;
 import org.nearwatch.gateway.Seal;
 import org.nearwatch.gateway.json.ClusterJson;
 import org.nearwatch.gateway.json.JsonOut;
@@ -55,14 +57,18 @@ final class OperatorCalls {
     long after = query.number("after", 0, Limits.POSITION, 0);
     int limit = (int) query.number("limit", 1, MOST_FEED_LINES, FEED_LINES);
     Seal seal = node.seal();
+    var resume = new Resume(after, 0, query.text("run"));
+    Consumer<List<Tick>> answer =
+        ticks -> exchange.onWorker(() -> answerFeed(exchange, ticks, after, limit, seal));
     exchange.requireRoomToAnswer();
-    exchange.onNode(
-        () ->
-            node.feed(
-                after,
-                limit,
-                ticks -> exchange.onWorker(() -> answerFeed(exchange, ticks, after, limit, seal)),
-                exchange::fail));
+    exchange.judge(
+        asked -> {
+          if (resume.run() != null && node.history().isLost(resume, asked)) {
+            throw new Problem(
+                410, "after must be of this feed's history, but its run did not come to " + after);
+          }
+          exchange.onNode(() -> node.feed(after, limit, answer, exchange::fail));
+        });
   }
 
   void cluster(Exchange exchange) {

@@ -2,6 +2,7 @@ package org.nearwatch.gateway.http;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -9,7 +10,9 @@ import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.Watching;
 import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.gateway.HistoryGuard;
 import org.nearwatch.gateway.Problem;
+import org.nearwatch.gateway.Resume;
 import org.nearwatch.gateway.Seal;
 import org.nearwatch.gateway.access.Caller;
 import org.nearwatch.gateway.access.Tokens;
@@ -51,46 +54,67 @@ final class ReadCalls {
   }
 
   void result(Exchange exchange, String id, Query query) {
-    long minPosition = minPosition(query);
-    SubscriptionKey key = open(id);
-    exchange.onNode(
-        () -> shared.node().read(key, minPosition, outcome -> answer(exchange, id, key, outcome)));
+    var resume = new Resume(minPosition(query), 0, query.text("run"));
+    exchange.judge(
+        asked -> {
+          SubscriptionKey key = open(id);
+          HistoryGuard.Start start = shared.node().history().start(resume, asked);
+          if (key.equals(Seal.LOST)) {
+            throw lost(id, "in a history that the log lacks");
+          }
+          exchange.setAfresh(start.afresh());
+          exchange.onNode(
+              () ->
+                  shared
+                      .node()
+                      .read(key, start.least(), outcome -> answer(exchange, id, key, outcome)));
+        });
   }
 
   void events(Exchange exchange, Caller caller, String id, Query query) {
     int progressMillis = progressMillis(query, EVENTS_PROGRESS_MILLIS);
     long minPosition = Math.max(minPosition(query), lastEventId(exchange, query));
-    Seal seal = shared.node().seal();
-    var events = new Events(new WatchRequest(List.of(id), minPosition, false), seal);
-    if (events.keys().getFirst() == null) {
-      throw Problem.neverIssued(id);
-    }
-    start(exchange, caller, events, minPosition, 0, progressMillis);
+    var resume = new Resume(minPosition, 0, query.text("run"));
+    var request = new WatchRequest(List.of(id), minPosition, false);
+    exchange.judge(
+        asked -> {
+          open(id);
+          HistoryGuard.Start start = shared.node().history().start(resume, asked);
+          start(exchange, caller, new Events(request, shared.node().seal()), start, progressMillis);
+        });
   }
 
   void watch(Exchange exchange, Caller caller, Query query) {
     int progressMillis = progressMillis(query, WATCH_PROGRESS_MILLIS);
     long lastEventId = lastEventId(exchange, query);
     Seal seal = shared.node().seal();
+    HistoryGuard history = shared.node().history();
     WatchPieces.Piece piece = WatchPieces.Piece.of(query);
     Consumer<WireWriter> begin =
         body -> {
+          boolean isShort = body.size() <= SHORT_WATCH_BYTES;
+          Executor thread = isShort ? exchange::onEventLoop : exchange::onWorker;
           Runnable parse =
               () -> {
                 WatchRequest request = WatchRequest.parse(body.array(), body.size());
                 long minPosition = Math.max(request.minPosition(), lastEventId);
-                var events = new Events(request, seal);
-                exchange.onEventLoop(
-                    () -> {
-                      exchange.charge((long) ID_BYTES * events.keys().size());
-                      start(
-                          exchange, caller, events, minPosition, request.knownAt(), progressMillis);
+                var resume = new Resume(minPosition, request.knownAt(), request.run());
+                history.attempt(
+                    thread,
+                    asked -> {
+                      HistoryGuard.Start start = history.start(resume, asked);
+                      var events = new Events(request, seal);
+                      exchange.onEventLoop(
+                          () -> {
+                            exchange.charge((long) ID_BYTES * events.keys().size());
+                            start(exchange, caller, events, start, progressMillis);
+                          });
                     });
               };
-          if (body.size() <= SHORT_WATCH_BYTES) {
+          if (isShort) {
             parse.run();
           } else {
-            exchange.onWorker(parse);
+            thread.execute(parse);
           }
         };
     if (piece == null) {
@@ -129,6 +153,10 @@ final class ReadCalls {
 
   void readToken(Exchange exchange, Caller caller, String id, Query query) {
     long seconds = query.number("ttl_s", 1, Tokens.LONGEST_READ_SECONDS, READ_TOKEN_SECONDS);
+    exchange.judge(_ -> issue(exchange, caller, id, seconds));
+  }
+
+  private void issue(Exchange exchange, Caller caller, String id, long seconds) {
     open(id);
     Tokens.ReadToken issued = shared.tokens().issue(caller, id, seconds);
     JsonOut out = new JsonOut().raw("{\"token\":").string(issued.token());
@@ -140,16 +168,17 @@ final class ReadCalls {
       Exchange exchange,
       Caller caller,
       Events events,
-      long minPosition,
-      long knownAt,
+      HistoryGuard.Start start,
       int progressMillis) {
     StreamThread thread = shared.threadOf(exchange.channel());
     if (!thread.streamer().hasRoomToWatch(events.keys().size())) {
       throw Problem.busy("this gateway watches as many subscriptions as it can");
     }
+    exchange.setAfresh(start.afresh());
     var stream = new EventStream(shared, exchange, caller, events, thread);
     var request =
-        new Watching(events.keys(), minPosition, knownAt, events.isDelta(), progressMillis);
+        new Watching(
+            events.keys(), start.least(), start.knownAt(), events.isDelta(), progressMillis);
     // Not from inside the decoder, which a stream takes out of the pipeline.
     exchange.onEventLoop(() -> thread.streamer().watch(request, stream, stream::started));
   }
@@ -164,15 +193,17 @@ final class ReadCalls {
           exchange.fail(
               new Problem(410, "id \"" + id + "\" was unsubscribed by position " + position));
       case ReadOutcome.Lost(long position) ->
-          exchange.fail(
-              new Problem(
-                  410,
-                  ("id \"%s\" was lost at position %d or in a later loss, with any record of"
-                       + " whether it had been unsubscribed; if it is still wanted, subscribe again"
-                       + " with a new key")
-                      .formatted(id, position)));
+          exchange.fail(lost(id, "at position " + position + " or in a later loss"));
       case ReadOutcome.Unavailable(String reason) -> exchange.fail(Problem.unavailable(reason));
     }
+  }
+
+  private static Problem lost(String id, String how) {
+    return new Problem(
+        410,
+        ("id \"%s\" was lost %s, with any record of whether it had been unsubscribed; if it is"
+                + " still wanted, subscribe again with a new key")
+            .formatted(id, how));
   }
 
   private SubscriptionKey open(String id) {

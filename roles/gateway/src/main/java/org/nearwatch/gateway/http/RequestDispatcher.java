@@ -93,7 +93,13 @@ final class RequestDispatcher {
     if (origins.admit(exchange.request.headers().get(HOST), origin)) {
       exchange.headers.set(ACCESS_CONTROL_ALLOW_ORIGIN, origin).set(VARY, "Origin");
       exchange.headers.set(
-          ACCESS_CONTROL_EXPOSE_HEADERS, "Location, Retry-After, " + WatchPieces.WHOLE_HEADER);
+          ACCESS_CONTROL_EXPOSE_HEADERS,
+          String.join(
+              ", ",
+              "Location, Retry-After",
+              WatchPieces.WHOLE_HEADER,
+              Exchange.RUN,
+              Exchange.AFRESH));
     }
   }
 

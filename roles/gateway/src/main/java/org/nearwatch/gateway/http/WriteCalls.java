@@ -65,7 +65,8 @@ final class WriteCalls {
 
   void unsubscribe(Exchange exchange, String id) {
     Seal seal = shared.node().seal();
-    store(exchange, new WriteSender(shared, exchange), Line.unsubscribe(id, seal), seal);
+    var sender = new WriteSender(shared, exchange);
+    exchange.judge(_ -> store(exchange, sender, Line.unsubscribe(id, seal), seal));
   }
 
   void batch(Exchange exchange, Caller caller) {

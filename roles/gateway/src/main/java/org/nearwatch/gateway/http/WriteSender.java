@@ -87,6 +87,9 @@ final class WriteSender {
     }
     long takenMillis = now - beganMillis;
     Problem late = node.lateWrites().refusal(exchange.ageMillis(), dated);
+    if (late == null && seen == LateWrites.UNDATED) {
+      late = node.lateWrites().refusalOfUndated(writes);
+    }
     if (late != null) {
       return late;
     }

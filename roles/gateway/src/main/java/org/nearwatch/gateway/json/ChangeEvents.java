@@ -1,5 +1,6 @@
 package org.nearwatch.gateway.json;
 
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.protocol.Page;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.gateway.Seal;
@@ -9,8 +10,12 @@ public final class ChangeEvents {
   private final Results results = new Results();
   private final double[] pin = new double[3];
 
-  /** The events' id is {@code resumeAfter}, since a client comes back with the last that it saw. */
-  public void render(JsonOut out, Page page, long resumeAfter, Seal seal) {
+  /**
+   * The events' id is {@code resumeAfter}, since a client comes back with the last that it saw. The
+   * first also has the run that goes with that.
+   */
+  public void render(JsonOut out, Page page, long resumeAfter, @Nullable String run, Seal seal) {
+    int start = out.size();
     byte[] head =
         new JsonOut()
             .raw("event: change\nid: ")
@@ -21,13 +26,14 @@ public final class ChangeEvents {
         new JsonOut().raw("\",\"position\":").number(page.position()).raw(",\"order\":[").toBytes();
     page.forEach(
         (key, order, added) -> {
+          boolean first = out.size() == start;
           out.raw(head).raw(seal.idOf(key)).raw(middle);
           for (int i = 0; i < order.length; i++) {
             (i == 0 ? out : out.raw(',')).number(order[i]);
           }
           Sphere.unitVector(key.latE7(), key.lonE7(), pin, 0);
           results.matches(out.raw("],\"added\":"), added, pin, 0, /* inStream= */ true);
-          out.raw("}\n\n");
+          Events.close(out, first ? run : null);
         });
   }
 }

@@ -1,6 +1,7 @@
 package org.nearwatch.gateway.json;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Sphere;
@@ -19,6 +20,10 @@ public final class Events {
   private final List<@Nullable SubscriptionKey> keys;
   private final byte[][] quotedIds;
   private final double[] pins;
+
+  /** The ids of a lost history. Delivery takes them for ids that were never issued. */
+  private final BitSet lost = new BitSet(0);
+
   private final boolean delta;
   private final boolean compact;
   private @Nullable CompactRun run;
@@ -34,7 +39,8 @@ public final class Events {
     for (int i = 0; i < count; i++) {
       String id = request.ids().get(i);
       SubscriptionKey key = seal.open(id);
-      keys.add(key);
+      lost.set(i, Seal.LOST.equals(key));
+      keys.add(lost.get(i) ? null : key);
       quotedIds[i] = scratch.clear().string(id).toBytesForLineReaders();
       if (key != null) {
         Sphere.unitVector(key.latE7(), key.lonE7(), pins, 3 * i);
@@ -42,7 +48,7 @@ public final class Events {
     }
   }
 
-  /** The key of each id in turn, or null for one that was never issued or has ended. */
+  /** The key of each id in turn, or null for one that was never issued, is lost or has ended. */
   public List<@Nullable SubscriptionKey> keys() {
     return keys;
   }
@@ -94,16 +100,21 @@ public final class Events {
     quotedIds[index] = ENDED;
     keys.set(index, null);
     out.raw(
-        switch (reason) {
+        switch (lost.get(index) ? EventSink.Ending.LOST : reason) {
           case UNSUBSCRIBED -> ",\"reason\":\"unsubscribed\"}\n\n";
           case LOST -> ",\"reason\":\"lost\"}\n\n";
           case UNKNOWN -> ",\"reason\":\"unknown\"}\n\n";
         });
   }
 
-  public static void progress(JsonOut out, long position) {
+  public static void progress(JsonOut out, long position, @Nullable String run) {
     out.raw("event: progress\nid: ").number(position);
-    out.raw("\ndata: {\"position\":").number(position).raw("}\n\n");
+    close(out.raw("\ndata: {\"position\":").number(position), run);
+  }
+
+  /** Ends an event, with the run as its last field if there is one. */
+  static void close(JsonOut out, @Nullable String run) {
+    (run == null ? out : out.raw(",\"run\":\"").raw(run).raw('"')).raw("}\n\n");
   }
 
   private CompactRun runAt(JsonOut out, long position) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.Problem;
 
@@ -14,15 +15,21 @@ import org.nearwatch.gateway.Problem;
  * @param minPosition or {@link GatewayNode#NEWEST}
  * @param compact whether deltas come in runs that share their posts
  * @param knownAt the position as of which the client holds every result, or 0 if it holds none
+ * @param run the one that goes with the positions
  */
 public record WatchRequest(
-    List<String> ids, long minPosition, boolean delta, boolean compact, long knownAt) {
+    List<String> ids,
+    long minPosition,
+    boolean delta,
+    boolean compact,
+    long knownAt,
+    @Nullable String run) {
   private static final List<String> FIELDS =
-      List.of("subscriptions", "min_position", "delta", "compact", "known_at");
+      List.of("subscriptions", "min_position", "delta", "compact", "known_at", "run");
 
   /** For a client that holds no results. */
   public WatchRequest(List<String> ids, long minPosition, boolean delta) {
-    this(ids, minPosition, delta, false, 0);
+    this(ids, minPosition, delta, false, 0, null);
   }
 
   /** Reads the body of {@code POST /v1/watch}. */
@@ -37,7 +44,8 @@ public record WatchRequest(
         fields.minPosition,
         fields.delta || fields.compact,
         fields.compact,
-        fields.knownAt);
+        fields.knownAt,
+        fields.run);
   }
 
   private static final class Fields implements ObjectReader.FieldHandler {
@@ -46,6 +54,7 @@ public record WatchRequest(
     private boolean delta;
     private boolean compact;
     private long knownAt;
+    private @Nullable String run;
 
     @Override
     public void field(String name, ObjectReader value) throws IOException {
@@ -57,6 +66,7 @@ public record WatchRequest(
         case "delta" -> delta = value.bool();
         case "compact" -> compact = value.bool();
         case "known_at" -> knownAt = value.wholeNumber(0, Limits.POSITION);
+        case "run" -> run = value.name();
         default -> readIds(value);
       }
     }

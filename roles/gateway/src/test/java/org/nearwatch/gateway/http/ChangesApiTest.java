@@ -84,7 +84,7 @@ class ChangesApiTest {
       return stream
           .lines()
           .lines()
-          .takeWhile(line -> !line.equals("data: {\"position\":" + position + "}"))
+          .takeWhile(line -> !line.startsWith("data: {\"position\":" + position + ","))
           .filter(line -> line.startsWith("data: {\"id\""))
           .map(line -> OpenApi.parse(line.substring(6)).get("id").asText())
           .toList();

@@ -19,6 +19,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.nearwatch.changes.matcher.ChangeServer;
 import org.nearwatch.core.cluster.ClusterSpec;
@@ -154,6 +155,20 @@ final class TestCluster implements AutoCloseable {
   private long leaptTo() {
     return CompletableFuture.supplyAsync(() -> node.view().plan().losses().leaptTo(), tasks::add)
         .join();
+  }
+
+  /** Restarts all log nodes. Clusters that draw other amounts of chance first get other runs. */
+  void restartLog(int draws) {
+    Runnable restart =
+        () -> {
+          IntStream.range(0, draws).forEach(_ -> world.random().nextLong());
+          log.addresses().forEach(each -> world.node(each).kill());
+          log.specs().forEach(log::start);
+          log.awaitReady();
+          world.await("the gateway", 30_000, () -> isReady(node));
+          world.runFor(1000);
+        };
+    CompletableFuture.runAsync(restart, tasks::add).join();
   }
 
   /** Stops the gateway's node for so many simulated milliseconds. */

@@ -21,7 +21,7 @@ class CompactRunTest {
   private final Results results = new Results();
   private final JsonOut out = new JsonOut();
   private final List<String> ids = List.of(subscription(0), subscription(1));
-  private final Events events = new Events(new WatchRequest(ids, 0, true, true, 0), seal);
+  private final Events events = new Events(new WatchRequest(ids, 0, true, true, 0, null), seal);
 
   @Test
   void aPostThatEntersTwoResultsIsSentOnceWithADistanceForEach() throws IOException {
