@@ -17,6 +17,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [log-storage](log-storage.md): Why the feed has its own files beside Raft's, and how retries are recognised.
 - [log-acknowledgements](log-acknowledgements.md): How Ratis could acknowledge entries that were not on disk, and the cure.
 - [log-forks](log-forks.md): Why two log nodes must agree on a checksum before anything leaves them.
+- [log-recover-command](log-recover-command.md): Forced recovery is a command, and no disk gives up a write.
 - [log-start-gate](log-start-gate.md): Why a log node that starts waits for both others.
 - [log-cluster-id](log-cluster-id.md): Detecting a disk from another cluster.
 - [log-bad-disk](log-bad-disk.md): Going on when the leader's disk is lost or full.

@@ -12,7 +12,7 @@ beyond it. Adding a stride, as for a feed that is ahead, would have put every la
 **Test.** `ReturningWitnessTest.aLeapByAClockThatIsSetBackLandsPastWhatRunningNodesHaveSeen`.
 
 **What cannot be fixed.** Take a disk and a clock, with no node running that saw more. In one history this is the first leap. In another, an earlier leap from that disk went past wherever this one would land, as
-it does if its clock was far enough ahead. The node sees the same in both, so no target is right for both. A restore is always in this case, since the old cluster's nodes are strangers to it. `LeapClockTest` is expected to fail.
+it does if its clock was far enough ahead. The node sees the same in both, so no target is right for both. A restore is always in this case, since the old cluster's nodes are strangers to it. `LeapClockTest` shows it.
 When a node of the higher history returns, the log takes no writes, and the next forced recovery passes it.
 
 **Cost.** Version 7 of the feed's rules.

@@ -8,6 +8,6 @@
 and must take writes in the first case. Only the operator knows.
 
 **What holds all the same.** The forced log's positions are past all that the two can reach. A writer takes no answer that goes back, and the two take no writes once a node reports from the other side. When the
-sides meet, the two rejoin, and their positions lie in the gap, so their ids read as lost and streams begin again. `LeftBehindTest` shows the meeting on real Raft, and has the writes before it as a case that is expected to fail.
+sides meet, the two stop and [keep their writes](log-recover-command.md). Their positions lie in the gap, so their ids read as lost and streams begin again. `LeftBehindTest` shows the writes and the meeting on real Raft.
 
 **The second** is the same in every byte as a restart, like [two old disks](bug-two-old-logs.md), where the one possible fix was tried. Both copies are sound by themselves, and only a client that uses both is misled.

@@ -16,6 +16,7 @@ import org.nearwatch.cli.cluster.BackupCommand;
 import org.nearwatch.cli.cluster.DemoCommand;
 import org.nearwatch.cli.cluster.KeysCommand;
 import org.nearwatch.cli.cluster.NodeCommand;
+import org.nearwatch.cli.cluster.RecoverCommand;
 import org.nearwatch.cli.cluster.RestoreCommand;
 import org.nearwatch.cli.cluster.UpCommand;
 import org.nearwatch.cli.user.GiveUpCommand;
@@ -50,6 +51,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       KeysCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      RecoverCommand.class,
       WriteCommand.SubscribeCommand.class,
       WriteCommand.PostCommand.class,
       WatchCommand.class,

@@ -28,6 +28,8 @@ class MainTest {
         "keys DIR/keys --api-host https://localhost | 1 | no scheme or port",
         "keys DIR/keys --api-host localhost:7700 | 1 | no scheme or port",
         "up --dir DIR --origin localhost | 1 | must be a scheme and a host",
+        "node --name log-1 --dir DIR --without log-2,log-3 | 1 | run `nearwatch recover` once",
+        "recover --cluster DIR/c.json --name log-1 --dir DIR | 2 | --without",
       })
   void aMistakeGetsAShortAnswer(String command, int status, String message) {
     StringWriter err = new StringWriter();

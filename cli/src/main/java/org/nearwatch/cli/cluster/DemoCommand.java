@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.apache.commons.io.FileUtils;
 import org.nearwatch.client.Nearwatch;
@@ -62,8 +61,7 @@ public final class DemoCommand implements Callable<Integer> {
     DemoTraffic traffic = new DemoTraffic(Nearwatch.at(url).connect());
     var buttons = new DemoButtons(traffic, processes, cluster.withRole(Role.MATCHER));
     Path gatewayDir = Files.createDirectory(dir.resolve(gateway.name()));
-    new Wiring(cluster, gateway, gatewayDir, null, List.of(), Set.of())
-        .start(DemoCommand::stop, buttons);
+    new Wiring(cluster, gateway, gatewayDir, null, List.of()).start(DemoCommand::stop, buttons);
     Machine.awaitHealthy(url, null, processes);
     System.out.println("ready " + url);
     System.err.println("Open that address in a browser. Ctrl-C ends the demo.");

@@ -8,8 +8,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
@@ -64,15 +62,16 @@ public final class NodeCommand implements Callable<Integer> {
       description = "The three log nodes, if there is no file.")
   Map<String, String> logs = new LinkedHashMap<>();
 
-  @Option(
-      names = "--without",
-      split = ",",
-      paramLabel = "NAME",
-      description = "Go on without log nodes that are gone for good. What only they held is lost.")
-  Set<String> without = new TreeSet<>();
+  @Option(names = "--without", hidden = true, arity = "0..1")
+  @Nullable String without;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (without != null) {
+      throw new IllegalArgumentException(
+          "`node` takes no --without: remove it. To go on without log nodes that are gone for good,"
+              + " run `nearwatch recover` once on this node's folder");
+    }
     ClusterFile file = describe();
     ClusterSpec cluster = file.toSpec();
     NodeSpec self =
@@ -86,7 +85,7 @@ public final class NodeCommand implements Callable<Integer> {
                             .formatted(name)));
     OwnAddress.HERE.check(self, cluster.nodes());
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> stop(cause));
-    new Wiring(cluster, self, dir, keys(keysDir, self), file.allowedOrigins(), without)
+    new Wiring(cluster, self, dir, keys(keysDir, self), file.allowedOrigins())
         .start(NodeCommand::stop, null);
     // Every other end halts, and has given its reason.
     Runtime.getRuntime().addShutdownHook(new Thread(NodeCommand::saySignalled));

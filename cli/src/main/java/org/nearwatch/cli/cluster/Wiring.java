@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,12 +34,7 @@ import org.slf4j.LoggerFactory;
  * node must survive a crash; a gateway only answers what it owes first.
  */
 record Wiring(
-    ClusterSpec cluster,
-    NodeSpec self,
-    Path dir,
-    @Nullable Keys keys,
-    List<String> origins,
-    Set<String> without) {
+    ClusterSpec cluster, NodeSpec self, Path dir, @Nullable Keys keys, List<String> origins) {
 
   void start(Consumer<Throwable> fatal, @Nullable DemoControls demo) throws IOException {
     RestoreCommand.requireFinished(dir);
@@ -89,7 +83,7 @@ record Wiring(
 
   private Node boot(Env env) {
     return switch (self.role()) {
-      case LOG -> RaftLogNode.start(env, cluster, self, dir, keys, without);
+      case LOG -> RaftLogNode.start(env, cluster, self, dir, keys);
       case GATEWAY -> new GatewayNode(env, cluster, self);
       case ROUTER -> new RouterNode(env, cluster, self);
       case MATCHER -> new MatcherNode(env, cluster, self);

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nearwatch.core.cluster.ClusterSpec;
@@ -24,7 +23,7 @@ class RestoreCommandTest {
     Files.createDirectory(folder.resolve("restoring"));
     NodeSpec self = new NodeSpec("planner", Role.PLANNER, "a", new Address("127.0.0.1", 1), 0);
     var cluster = new ClusterSpec(List.of(self), Settings.DEFAULTS);
-    var wiring = new Wiring(cluster, self, folder, null, List.of(), Set.of());
+    var wiring = new Wiring(cluster, self, folder, null, List.of());
 
     assertThatThrownBy(() -> wiring.start(_ -> {}, null)).hasMessageContaining("did not finish");
     assertThat(folder.toFile().list()).as("so it can be run again").containsExactly("restoring");

@@ -66,8 +66,9 @@ public final class FeedCheck {
             if (!same) {
               throw new IllegalStateException(
                   ("the log has lost acknowledged writes: at position %d it has another feed than"
-                       + " this node has seen. Go on with --without, so that clients drop what they"
-                       + " saw. Then start this node again, on an empty folder if this repeats")
+                       + " this node has seen. Use `nearwatch recover`, so that clients drop what"
+                       + " they saw. Then start this node again, on an empty folder if this"
+                       + " repeats")
                       .formatted(position));
             }
             done.run();

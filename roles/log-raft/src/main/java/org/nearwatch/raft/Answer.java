@@ -2,6 +2,7 @@ package org.nearwatch.raft;
 
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.log.FeedSpan;
 import org.nearwatch.log.LogPoint;
 
 /**
@@ -14,6 +15,7 @@ import org.nearwatch.log.LogPoint;
  * @param fit its disk works and has room, so it may be given the lead
  * @param cluster whose log it has
  * @param ordered it waits at the gate with an order to go on alone
+ * @param feed the span of its feed, once it has applied all that was committed when it started
  */
 record Answer(
     Standing standing,
@@ -24,10 +26,15 @@ record Answer(
     long run,
     boolean fit,
     ClusterId cluster,
-    boolean ordered) {
+    boolean ordered,
+    FeedSpan feed) {
   /** From a node whose server is not running. */
   static Answer resting(Standing standing, LogPoint floor, ClusterId cluster, boolean ordered) {
-    return new Answer(standing, floor, false, -1, -1, 0, false, cluster, ordered);
+    return new Answer(standing, floor, false, -1, -1, 0, false, cluster, ordered, FeedSpan.NONE);
+  }
+
+  boolean isOf(Descent descent) {
+    return standing.descent().equals(descent);
   }
 
   void write(WireWriter out) {
@@ -40,6 +47,7 @@ record Answer(
         .bool(fit)
         .i64(cluster.number())
         .bool(ordered);
+    feed.write(out);
   }
 
   static Answer read(WireReader in) {
@@ -52,6 +60,7 @@ record Answer(
         in.i64(),
         in.bool(),
         new ClusterId(in.i64()),
-        in.bool());
+        in.bool(),
+        FeedSpan.read(in));
   }
 }

@@ -29,7 +29,7 @@ import org.nearwatch.log.LogPoint;
  * </pre>
  */
 final class Members {
-  private static final Format SERVICE = new Format("log-members", 4);
+  private static final Format SERVICE = new Format("log-members", 5);
 
   /** A running node asks four times in this time. */
   private static final long RECENT_MILLIS = 1000;

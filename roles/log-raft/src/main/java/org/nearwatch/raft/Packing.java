@@ -5,6 +5,7 @@ import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.nearwatch.core.wire.Bytes;
+import org.nearwatch.log.Entry;
 
 /**
  * Large entries cross the network, and lie in the Raft log, as Zstandard frames of about half their
@@ -43,8 +44,17 @@ final class Packing {
     return entry.length < LEAST_BYTES ? entry : Zstd.compress(entry, LEVEL);
   }
 
+  /** It needs no library, which a full disk has no room for. Only writes make an entry large. */
+  static boolean hasWrites(byte[] stored) {
+    return isPacked(stored) || Entry.hasWrites(stored);
+  }
+
+  private static boolean isPacked(byte[] stored) {
+    return stored.length > Integer.BYTES && Bytes.getInt(stored, 0) == FRAME_MAGIC;
+  }
+
   static byte[] unpack(byte[] stored) {
-    return stored.length > Integer.BYTES && Bytes.getInt(stored, 0) == FRAME_MAGIC
+    return isPacked(stored)
         ? Zstd.decompress(stored, Math.toIntExact(Zstd.getFrameContentSize(stored)))
         : stored;
   }

@@ -1,6 +1,7 @@
 package org.nearwatch.raft;
 
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.wire.Bytes;
@@ -16,15 +17,19 @@ import org.slf4j.LoggerFactory;
  * Says whose folder this is. No other node could mend it, so it is kept twice. Every call blocks.
  *
  * @param released the Raft log must be whole after this entry
+ * @param without the nodes that a {@link ForcedRecovery} names, until a start has used it up
  */
-record PeerFile(Peer peer, LogPoint released, ClusterId cluster) {
+record PeerFile(
+    Peer peer, LogPoint released, ClusterId cluster, Descent descent, List<String> without) {
   static final String NAME = "raft.peer";
 
   /** It is written first and deleted first, so it is never the older of the two. */
   static final String COPY = "peer.copy";
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerFile.class);
-  private static final Format FORMAT = new Format("raft-peer", 2);
+
+  /** Version 2 ends after the cluster's id. */
+  private static final Format FORMAT = new Format("raft-peer", 3);
 
   /** Null if the folder has none. Throws if it is damaged or unreadable, and the copy is too. */
   static @Nullable PeerFile read(Disk disk) throws IOException {
@@ -51,8 +56,13 @@ record PeerFile(Peer peer, LogPoint released, ClusterId cluster) {
     }
     try {
       WireReader in = new WireReader(data, 0, length);
-      FORMAT.expect(in);
-      return new PeerFile(Peer.read(in), LogPoint.read(in), new ClusterId(in.i64()));
+      boolean whole = FORMAT.expectSince(2, in) > 2;
+      return new PeerFile(
+          Peer.read(in),
+          LogPoint.read(in),
+          new ClusterId(in.i64()),
+          whole ? Descent.read(in) : Descent.FIRST,
+          whole ? in.list(WireReader::string) : List.of());
     } catch (MalformedException e) {
       throw new IOException(e.getMessage(), e);
     }
@@ -62,7 +72,8 @@ record PeerFile(Peer peer, LogPoint released, ClusterId cluster) {
     WireWriter out = FORMAT.write(new WireWriter());
     peer.write(out);
     released.write(out);
-    out.i64(cluster.number());
+    descent.write(out.i64(cluster.number()));
+    out.list(without, (name, _) -> out.string(name));
     out.i32(Bytes.checksum(out.array(), 0, out.size()));
     disk.writeAtomically(COPY, out.array(), out.size());
     disk.writeAtomically(NAME, out.array(), out.size());

@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -15,7 +17,7 @@ import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.wire.Text;
-import org.nearwatch.log.LogNode;
+import org.nearwatch.log.FeedSpan;
 import org.nearwatch.log.LogPoint;
 import org.nearwatch.log.Restoration;
 import org.slf4j.Logger;
@@ -28,10 +30,11 @@ import org.slf4j.LoggerFactory;
 final class PeerStore {
   private static final Logger LOG = LoggerFactory.getLogger(PeerStore.class);
 
-  private static final String ORDER_SPENT = "raft.order-spent";
+  /** The least by which a forced recovery raises the term; no log has so many elections. */
+  static final long FORCED_TERMS = 1_000_000;
 
-  /** More than the nodes that were left behind can have got through. */
-  private static final long FORCED_TERMS = 1_000_000;
+  /** It adds up to this many more at random, so that no two children of a log share a term. */
+  private static final long DRAWN_TERMS = 1L << 40;
 
   /** Emptying such a disk could lose the log, if two nodes' disks were merely swapped. */
   static final class ForeignDiskException extends RuntimeException {
@@ -48,6 +51,9 @@ final class PeerStore {
   private @Nullable LogEntryProto appliedMembers;
   private volatile LogPoint released = LogPoint.NONE;
   private volatile ClusterId cluster = ClusterId.UNKNOWN;
+  private volatile Descent descent = Descent.FIRST;
+  private volatile List<String> without = List.of();
+  private volatile Holdings holdings = Holdings.NONE;
 
   PeerStore(String name, Disk disk, Path folder, List<Peer> founders) {
     this.name = name;
@@ -76,6 +82,21 @@ final class PeerStore {
     return cluster;
   }
 
+  /** It never blocks. */
+  Descent descent() {
+    return descent;
+  }
+
+  /** The nodes that an {@link #order} names, until it is used up. It never blocks. */
+  Set<String> without() {
+    return new TreeSet<>(without);
+  }
+
+  /** What the last {@link #inspect} found. It never blocks. */
+  Holdings holdings() {
+    return holdings;
+  }
+
   /** Reads the disk, and cuts off whatever is torn or corrupt. A read that fails is thrown. */
   Standing inspect() throws IOException {
     return inspect(/* mayGiveUp= */ false);
@@ -86,16 +107,18 @@ final class PeerStore {
     appliedMembers = null;
     readPeer(mayGiveUp);
     sprout();
+    FeedSpan span = FeedSpan.checkpointed(disk);
+    LogPoint feed = span.applied();
+    holdings = new Holdings(span, LogPoint.NONE);
     if (peer == null) {
       return Standing.EMPTY;
     }
     if (!peer.name().equals(name)) {
       throw new ForeignDiskException("the log node " + Text.printable(peer.name()), name);
     }
-    stepOverDamage(peer, mayGiveUp);
+    stepOverDamage(peer, feed, mayGiveUp);
     try {
       RatisFiles.Log log = ratis.mend(released, mayGiveUp);
-      LogPoint feed = LogNode.checkpointed(disk);
       if (log.end().isBefore(feed)) {
         // The feed has only committed entries, which may be the last of their kind. Nothing else
         // is written yet, since a full disk must answer at the gate too.
@@ -107,13 +130,22 @@ final class PeerStore {
       LogEntryProto configuration = log.configuration();
       List<Peer> members = configuration == null ? firstMembers(peer) : peersOf(configuration);
       appliedMembers = log.applied();
+      // Entries that were released may have had writes, and only a checkpoint could tell.
+      LogPoint lastWrite = log.lastWrite().max(released);
+      holdings = new Holdings(span, feed.isBefore(lastWrite) ? lastWrite : LogPoint.NONE);
+      if (!without.isEmpty() && configuration != null && isOwnRecovery(configuration, members)) {
+        LogPoint kept = log.beforeConfiguration().max(released);
+        descent = descent.then(new Descent.Recovery(kept, configuration.getTerm()));
+        without = List.of();
+        write(members.getFirst(), released);
+      }
       long term = Math.max(ratis.term(), log.end().term());
-      Standing standing = new Standing(peer, term, log.end(), members);
+      Standing standing = new Standing(peer, term, log.end(), members, descent);
       Peer founder = standing.isJustRestored() ? restoredFounder(cluster) : peer;
       if (founder.id().equals(peer.id()) && !founder.equals(peer)) {
         // It has moved before any log named its members, which then come from the cluster file.
         becomeRestored(cluster);
-        return new Standing(founder, term, log.end(), firstMembers(founder));
+        return new Standing(founder, term, log.end(), firstMembers(founder), descent);
       }
       return standing;
     } catch (RatisFiles.MembersLostException e) {
@@ -121,6 +153,14 @@ final class PeerStore {
       cluster = ClusterId.UNKNOWN;
       return Standing.EMPTY;
     }
+  }
+
+  /** Whether {@link #goOnAlone} made this entry, and nothing has followed from it yet. */
+  private boolean isOwnRecovery(LogEntryProto configuration, List<Peer> members) {
+    return configuration.getTerm() > ratis.term()
+        && members.size() == 1
+        && members.getFirst().name().equals(name)
+        && !members.contains(peer);
   }
 
   /** The log that is about to go may alone name the members, if their record was lost too. */
@@ -135,7 +175,7 @@ final class PeerStore {
    * Damage to entries that the feed's checkpoint covers costs no later ones, which may be the last
    * of their kind. The log begins after the damage instead.
    */
-  private void stepOverDamage(Peer self, boolean mayGiveUp) throws IOException {
+  private void stepOverDamage(Peer self, LogPoint feed, boolean mayGiveUp) throws IOException {
     List<SoundRuns.Run> runs;
     try {
       runs = ratis.soundRuns(released);
@@ -148,7 +188,7 @@ final class PeerStore {
     if (runs.size() <= 1 && runs.stream().noneMatch(run -> run.afterDamage() || leavesGap(run))) {
       return;
     }
-    LogPoint covered = released.max(LogNode.checkpointed(disk));
+    LogPoint covered = released.max(feed);
     for (SoundRuns.Run run : runs) {
       if (run.entries().contains(covered) && (run.afterDamage() || leavesGap(run))) {
         LOG.warn(
@@ -185,14 +225,13 @@ final class PeerStore {
   /** The first step of giving up a peer. A crash after it finds an empty disk. */
   synchronized void forget() throws IOException {
     appliedMembers = null;
-    peer = null;
-    released = LogPoint.NONE;
-    cluster = ClusterId.UNKNOWN;
+    clear();
     PeerFile.delete(disk);
     ratis.deleteAll();
   }
 
-  synchronized void become(Peer fresh, ClusterId of) throws IOException {
+  synchronized void become(Peer fresh, ClusterId of, Descent line) throws IOException {
+    descent = line;
     cluster = of;
     write(fresh, LogPoint.NONE);
   }
@@ -215,23 +254,56 @@ final class PeerStore {
   }
 
   /**
-   * Ends the log with two entries of a far higher term: one that makes this peer the only member,
-   * and {@code leap}. Ratis then elects it, and commits them before anything else.
+   * Notes an operator's word that these nodes are gone for good. A feed is enough to go on from, so
+   * one that has no peer is given one, in a log of its own.
+   */
+  synchronized Standing order(Set<String> gone) throws IOException {
+    Standing found = inspect();
+    LogPoint feed = holdings.feed().applied();
+    if (found.end().max(feed).index() < 0) {
+      throw new IOException("the folder holds no log to go on from; recover another log node's");
+    }
+    without = List.copyOf(gone);
+    if (peer == null) {
+      cluster = ClusterId.draw(new SecureRandom());
+      write(restoredFounder(cluster), feed);
+    } else {
+      write(peer, released);
+    }
+    return inspect();
+  }
+
+  synchronized void dropOrder() throws IOException {
+    without = List.of();
+    write(Objects.requireNonNull(peer), released);
+  }
+
+  /**
+   * Carries out the order. It ends the log with two entries of a far higher term: one that makes
+   * {@code fresh} the only member, and {@code leap}. Ratis then elects that peer, and commits them
+   * before anything else. One rename adds both, and from then on any {@link #inspect} does the
+   * rest.
    *
+   * @param fresh a peer that the nodes which are left behind do not know, and so cannot call
    * @param feed how far the replica has come. It ignores entries up to there, so a log that ends
    *     sooner, as after damage, is given up for it.
    */
-  synchronized void goOnAlone(
-      Peer self, LogPoint logEnd, LogPoint feed, long highestTerm, byte[] leap) throws IOException {
-    write(self, released);
+  synchronized Standing goOnAlone(
+      Peer fresh, LogPoint logEnd, LogPoint feed, long highestTerm, byte[] leap)
+      throws IOException {
+    Peer old = Objects.requireNonNull(peer);
+    write(old, released);
     LogPoint end = logEnd;
     if (feed.index() > logEnd.index()) {
-      release(self, feed);
+      release(old, feed);
       end = inspect().end();
     }
-    long term = Math.max(highestTerm, feed.term()) + FORCED_TERMS;
+    long term =
+        Math.max(highestTerm, feed.term())
+            + FORCED_TERMS
+            + new SecureRandom().nextLong(DRAWN_TERMS);
     LogEntryProto.Builder entry = LogEntryProto.newBuilder().setTerm(term);
-    var alone = RaftConfigurationProto.newBuilder().addPeers(self.toRaft().getRaftPeerProto());
+    var alone = RaftConfigurationProto.newBuilder().addPeers(fresh.toRaft().getRaftPeerProto());
     var data =
         StateMachineLogEntryProto.newBuilder()
             .setClientId(ClientId.randomId().toByteString())
@@ -241,29 +313,7 @@ final class PeerStore {
         List.of(
             entry.clone().setIndex(end.index() + 1).setConfigurationEntry(alone).build(),
             entry.clone().setIndex(end.index() + 2).setStateMachineLogEntry(data).build()));
-    ratis.enterTerm(entry.getTerm(), self);
-  }
-
-  /** The order has been carried out, or has turned out not to be needed. */
-  synchronized void spendOrder() throws IOException {
-    disk.writeAtomically(ORDER_SPENT, new byte[0], 0);
-  }
-
-  /**
-   * Whether an order to go on alone is still to be carried out. An order that is left in a service
-   * file must not act at every start, so it acts again only after a start without it.
-   */
-  synchronized boolean hasOrder(boolean given) throws IOException {
-    if (!given) {
-      disk.delete(ORDER_SPENT);
-    }
-    boolean spent = given && disk.list().contains(ORDER_SPENT);
-    if (spent) {
-      LOG.warn(
-          "--without is ignored, since it has been given before and acts only once. Remove it; to"
-              + " use it again, first start this node without it");
-    }
-    return given && !spent;
+    return inspect();
   }
 
   /** Makes a restored folder a founder's, whose log is to go on from the backup's state. */
@@ -292,15 +342,23 @@ final class PeerStore {
         .restoredIn(of);
   }
 
-  private void readPeer(boolean mayGiveUp) throws IOException {
+  private void clear() {
     peer = null;
     released = LogPoint.NONE;
     cluster = ClusterId.UNKNOWN;
+    descent = Descent.FIRST;
+    without = List.of();
+  }
+
+  private void readPeer(boolean mayGiveUp) throws IOException {
+    clear();
     try {
       PeerFile file = PeerFile.read(disk);
       if (file != null) {
         cluster = file.cluster();
         released = file.released();
+        descent = file.descent();
+        without = file.without();
         peer = file.peer();
       }
     } catch (IOException e) {
@@ -320,7 +378,7 @@ final class PeerStore {
   }
 
   private void write(Peer owner, LogPoint point) throws IOException {
-    new PeerFile(owner, point, cluster).write(disk);
+    new PeerFile(owner, point, cluster, descent, without).write(disk);
     peer = owner;
     released = point;
   }

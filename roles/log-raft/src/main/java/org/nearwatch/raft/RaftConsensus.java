@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
@@ -65,7 +65,7 @@ final class RaftConsensus implements Consensus {
   private final NodeSpec self;
   private final Settings settings;
   private final @Nullable Keys keys;
-  private final Set<String> ordered;
+  private final int nodes;
   private final Replica replica;
   private final PeerStore store;
   private final StartGate gate;
@@ -78,12 +78,18 @@ final class RaftConsensus implements Consensus {
   private volatile LogPoint floor = LogPoint.NONE;
   private volatile boolean closed;
   private volatile @Nullable RatisRun toClose;
-  private Set<String> without = Set.of();
 
   /** From when the server has stopped until the disk has been read. */
   private @Nullable Absence absence;
 
   private @Nullable Standing atGate;
+
+  /** Why it waits at the gate for an operator. */
+  private @Nullable String held;
+
+  /** Why it did not go on alone, until it takes part all the same. */
+  private @Nullable String droppedOrder;
+
   private StartGate.@Nullable Resume resuming;
   private @Nullable Running running;
   private long leadingTerm;
@@ -97,24 +103,18 @@ final class RaftConsensus implements Consensus {
   private boolean vouchedAtGate;
 
   RaftConsensus(
-      Env env,
-      ClusterSpec spec,
-      NodeSpec self,
-      Path folder,
-      @Nullable Keys keys,
-      Set<String> without,
-      Replica replica) {
+      Env env, ClusterSpec spec, NodeSpec self, Path folder, @Nullable Keys keys, Replica replica) {
     this.loop = env.loop();
     this.network = env.network();
     this.self = self;
     this.settings = spec.settings();
     this.keys = keys;
-    this.ordered = without;
     this.replica = replica;
     List<NodeSpec> logs = spec.withRole(Role.LOG);
     List<NodeSpec> others = logs.stream().filter(log -> !log.name().equals(self.name())).toList();
     store =
         new PeerStore(self.name(), env.disk(), folder, logs.stream().map(Peer::founder).toList());
+    nodes = logs.size();
     gate = new StartGate(self, others);
     members = new Members(env, others, new Conversation());
     probe = new DiskProbe(env, this::noteProbe);
@@ -168,7 +168,9 @@ final class RaftConsensus implements Consensus {
   public boolean isBehind() {
     long applied = running == null ? -1 : running.appliedIndex();
     return members.answers().values().stream()
-        .anyMatch(answer -> answer.appliedIndex() > applied + BEHIND_INDEXES);
+        .anyMatch(
+            answer ->
+                answer.isOf(store.descent()) && answer.appliedIndex() > applied + BEHIND_INDEXES);
   }
 
   @Override
@@ -181,6 +183,9 @@ final class RaftConsensus implements Consensus {
     status.figure("raft_term", running == null ? 0 : running.ratis().term());
     status.figure("raft_at_gate", atGate == null ? 0 : 1);
     status.figure("raft_starts_total", starts);
+    Stream.of(held, droppedOrder)
+        .filter(Objects::nonNull)
+        .forEach(words -> status.trouble(Trouble.Harm.AT_RISK, words));
     boolean failing = refused || probe.isFailing() || (running != null && running.isStalled());
     status.figure("disk_failing", failing ? 1 : 0);
     if (failing) {
@@ -226,16 +231,15 @@ final class RaftConsensus implements Consensus {
     absence.noteReadBegun();
     boolean mayGiveUp = absence.mayGiveUp(probe.isSound());
     offLoop(
-        () -> new Inspected(store.inspect(mayGiveUp), store.hasOrder(!ordered.isEmpty())),
-        inspected -> {
+        () -> store.inspect(mayGiveUp),
+        standing -> {
           absence = null;
           vouchedAtGate = false;
           members.forget();
           // The gate finds it anew, and the only log that reached it may be gone.
           floor = LogPoint.NONE;
           triedBorrowing = false;
-          atGate = inspected.standing();
-          without = inspected.ordered() ? ordered : Set.of();
+          atGate = standing;
           gateSinceMillis = loop.nowMillis();
           complainedAtMillis = gateSinceMillis - COMPLAIN_MILLIS + GONE_AFTER_MILLIS;
           poll();
@@ -247,8 +251,6 @@ final class RaftConsensus implements Consensus {
       absence.noteProbe(passed);
     }
   }
-
-  private record Inspected(Standing standing, boolean ordered) {}
 
   private void poll() {
     // A node that cannot write or start still answers, since no other can start without that.
@@ -279,7 +281,7 @@ final class RaftConsensus implements Consensus {
 
   /** The feed may be what has filled the disk. One that is to be given up is not vouched for. */
   private void trimIfOurs(Standing own) {
-    StartGate.Verdict verdict = gate.decide(own, store.cluster(), members.answers(), without);
+    StartGate.Verdict verdict = decide(own);
     if (verdict instanceof StartGate.Resume) {
       vouchedAtGate = true;
       replica.reach(store.released().index(), _ -> {});
@@ -288,32 +290,54 @@ final class RaftConsensus implements Consensus {
     }
   }
 
+  private StartGate.Verdict decide(Standing own) {
+    return gate.decide(own, store.cluster(), store.holdings(), members.answers(), store.without());
+  }
+
   private boolean couldStart() {
     return probe.isSound() && !refused;
   }
 
   private void tryGate(Standing own) {
     boolean patient = loop.nowMillis() - gateSinceMillis < GONE_AFTER_MILLIS;
-    if (patient && !without.isEmpty()) {
+    if (patient && !store.without().isEmpty()) {
       return;
     }
-    switch (gate.decide(own, store.cluster(), members.answers(), without)) {
+    StartGate.Verdict verdict = decide(own);
+    String heldBefore = held;
+    held = verdict instanceof StartGate.Hold(String reason) ? reason : null;
+    switch (verdict) {
+      case StartGate.Hold(String reason) -> {
+        if (!reason.equals(heldBefore)) {
+          LOG.error("this node waits for an operator: {}", reason);
+          resuming = null;
+          vouchedAtGate = false;
+          replica.withhold();
+        }
+      }
       case StartGate.Wait(String reason) -> complain(reason);
+      case StartGate.DropOrder(String reason) -> {
+        droppedOrder = "its forced recovery was dropped, since " + reason;
+        LOG.error("{}", droppedOrder);
+        leaveGate();
+        offLoop(store::dropOrder, this::inspect);
+      }
       case StartGate.Foreign() ->
           throw new PeerStore.ForeignDiskException(
               "another cluster than the other log nodes' folders do", self.name());
       case StartGate.Found(ClusterId heard) -> {
         ClusterId cluster = heard.isKnown() ? heard : ClusterId.draw(loop.random());
-        replaceDisk(Peer.founder(self), cluster, this::inspect);
+        replaceDisk(Peer.founder(self), cluster, Descent.FIRST, this::inspect);
       }
       case StartGate.JoinRestore(ClusterId cluster) -> {
         leaveGate();
         offLoop(() -> store.becomeRestored(cluster), this::inspect);
       }
-      case StartGate.Rejoin(String reason, ClusterId cluster, List<Peer> known, LogPoint best) -> {
-        Peer fresh = Peer.successor(self, known, loop.random().nextLong());
-        LOG.warn("{}: rejoining the log as {} at {}", reason, fresh.id(), fresh.address());
-        replaceDisk(fresh, cluster, () -> start(fresh, 0, best));
+      case StartGate.Rejoin rejoin -> {
+        Peer fresh = Peer.successor(self, rejoin.known(), loop.random().nextLong());
+        LOG.warn("{}: rejoining the log as {} at {}", rejoin.reason(), fresh.id(), fresh.address());
+        replaceDisk(
+            fresh, rejoin.cluster(), rejoin.descent(), () -> start(fresh, 0, rejoin.floor()));
       }
       case StartGate.Resume resume -> {
         NodeSpec lender = gate.lender(own, resume.floor(), members.answers());
@@ -327,7 +351,8 @@ final class RaftConsensus implements Consensus {
         complain("this disk has one member, and lacks entries of " + lender.name());
         borrow(lender, own.end());
       }
-      case StartGate.GoOnAlone(long term) -> goOnAlone(own, term);
+      case StartGate.GoOnAlone(long term, List<Peer> known) ->
+          goOnAlone(own, term, Peer.successor(self, known, loop.random().nextLong()));
     }
   }
 
@@ -396,29 +421,26 @@ final class RaftConsensus implements Consensus {
     resuming = null;
   }
 
-  private void replaceDisk(Peer fresh, ClusterId cluster, Runnable then) {
+  private void replaceDisk(Peer fresh, ClusterId cluster, Descent descent, Runnable then) {
     leaveGate();
     offLoop(
         store::forget,
-        () -> replica.reset(() -> offLoop(() -> store.become(fresh, cluster), then)));
+        () -> replica.reset(() -> offLoop(() -> store.become(fresh, cluster, descent), then)));
   }
 
-  private void goOnAlone(Standing own, long term) {
+  private void goOnAlone(Standing own, long term, Peer fresh) {
     LOG.warn(
-        "going on without {}. Acknowledged writes that this node lacks are lost, and positions"
-            + " leap. The other log nodes will fetch this one's feed.",
-        without);
+        "going on without {}. The log will lack acknowledged writes that this node lacks, and"
+            + " positions leap. The other log nodes will fetch this one's feed.",
+        store.without());
     leaveGate();
-    Peer peer = Objects.requireNonNull(own.peer());
     replica.reach(
         store.released().index(),
         feed -> {
           byte[] leap = replica.leapEntry();
-          // Forced logs may know nothing of each other. If two meet, the later leap must win.
-          long highestTerm = Math.max(term, replica.leapTarget());
           offLoop(
-              () -> store.goOnAlone(peer, own.end(), feed, highestTerm, leap),
-              () -> offLoop(store::inspect, forced -> start(peer, forced.term(), forced.end())));
+              () -> store.goOnAlone(fresh, own.end(), feed, term, leap),
+              forced -> start(fresh, forced.term(), forced.end()));
         });
   }
 
@@ -429,9 +451,6 @@ final class RaftConsensus implements Consensus {
     Relay relay = new Relay(loop, replica, store, peer, this::poll);
     offLoop(
         () -> {
-          if (!ordered.isEmpty()) {
-            store.spendOrder();
-          }
           store.enterTerm(peer, term);
           RatisRun run = new RatisRun(peer, relay, store, settings, keys, () -> floor, whereabouts);
           toClose = run;
@@ -440,6 +459,7 @@ final class RaftConsensus implements Consensus {
         run -> {
           running = new Running(loop, control, run, store, joinPoint);
           starts++;
+          droppedOrder = null;
           poll();
         });
   }
@@ -573,7 +593,9 @@ final class RaftConsensus implements Consensus {
   private final class Conversation implements Members.Listener {
     @Override
     public void asked(Members.Question question, Consumer<Answer> reply) {
-      floor = floor.max(question.floor());
+      if (question.asker().descent().equals(store.descent())) {
+        floor = floor.max(question.floor());
+      }
       Peer asker = question.asker().peer();
       if (asker != null && whereabouts.note(asker, question.from()) && running != null) {
         running.ratis().reconnect(asker);
@@ -581,8 +603,9 @@ final class RaftConsensus implements Consensus {
       if (absence != null && absence.isExcused(probe.isSound())) {
         reply.accept(Answer.resting(Standing.EMPTY, floor, ClusterId.UNKNOWN, false));
       } else if (atGate != null) {
-        reply.accept(Answer.resting(atGate, floor, store.cluster(), !without.isEmpty()));
+        reply.accept(Answer.resting(atGate, floor, store.cluster(), !store.without().isEmpty()));
       } else if (running != null) {
+        running.noteFeed(replica.span());
         running.answer(question, floor, isFit(), reply);
         handOverIfStarving(running, question);
       }
@@ -590,8 +613,9 @@ final class RaftConsensus implements Consensus {
 
     @Override
     public void answered(Answer answer, @Nullable Answer before, long silenceMillis) {
-      if (running != null && running.isLeftOut(answer)) {
+      if (running != null && running.isLeftOut(members.recentAnswers(_ -> true), nodes)) {
         restart(running, "the other log nodes have gone on without this one");
+        replica.withhold();
       } else if (running != null) {
         running.noticeReturn(answer, before, silenceMillis);
         running.judgeHeir(answer);

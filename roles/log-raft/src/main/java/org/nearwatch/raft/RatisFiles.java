@@ -44,9 +44,20 @@ final class RatisFiles {
   private static final String TERM = "term";
   private static final String VOTED_FOR = "votedFor";
 
-  /** The end of the log, its newest configuration entry, and the last one that was applied. */
+  /**
+   * What was found of the log.
+   *
+   * @param configuration its newest configuration entry
+   * @param beforeConfiguration the entry before that one, if the log still has both
+   * @param applied the last configuration entry that was applied
+   * @param lastWrite the last entry that has writes
+   */
   record Log(
-      LogPoint end, @Nullable LogEntryProto configuration, @Nullable LogEntryProto applied) {}
+      LogPoint end,
+      @Nullable LogEntryProto configuration,
+      LogPoint beforeConfiguration,
+      @Nullable LogEntryProto applied,
+      LogPoint lastWrite) {}
 
   /** Nothing on the disk says reliably who the log's members are. */
   static final class MembersLostException extends IOException {
@@ -218,12 +229,13 @@ final class RatisFiles {
       }
     }
     if (scan.end.index() >= released.index() && !scan.contradictsReleased) {
-      return new Log(scan.end, scan.configuration, scan.applied);
+      return new Log(
+          scan.end, scan.configuration, scan.beforeConfiguration, scan.applied, scan.lastWrite);
     }
     for (LogSegmentPath segment : segments()) {
       Files.delete(segment.getPath());
     }
-    return new Log(released, scan.applied, scan.applied);
+    return new Log(released, scan.applied, LogPoint.NONE, scan.applied, LogPoint.NONE);
   }
 
   /**
@@ -311,6 +323,11 @@ final class RatisFiles {
     return new LogPoint(entry.getTerm(), entry.getIndex());
   }
 
+  private static boolean hasWrites(LogEntryProto entry) {
+    return entry.hasStateMachineLogEntry()
+        && Packing.hasWrites(entry.getStateMachineLogEntry().getLogData().toByteArray());
+  }
+
   private static int storedBytes(LogEntryProto entry) {
     int size = entry.getSerializedSize();
     return CodedOutputStream.computeUInt32SizeNoTag(size) + size + Integer.BYTES;
@@ -389,6 +406,8 @@ final class RatisFiles {
   private final class Scan {
     private final LogPoint released;
     private LogPoint end = LogPoint.NONE;
+    private LogPoint beforeConfiguration = LogPoint.NONE;
+    private LogPoint lastWrite = LogPoint.NONE;
     private @Nullable LogEntryProto configuration;
     private @Nullable LogEntryProto applied;
     private boolean contradictsReleased;
@@ -434,6 +453,7 @@ final class RatisFiles {
     private long take(List<LogEntryProto> entries) {
       long bytes = 0;
       for (LogEntryProto entry : entries) {
+        LogPoint before = end;
         end = pointOf(entry);
         contradictsReleased |= end.index() == released.index() && !end.equals(released);
         if (entry.hasConfigurationEntry()) {
@@ -442,10 +462,17 @@ final class RatisFiles {
           applied = recorded ? entry : applied;
           if (recorded || configuration == null || entry.getIndex() > configuration.getIndex()) {
             configuration = entry;
+            beforeConfiguration = before;
           }
         }
         bytes += storedBytes(entry);
       }
+      lastWrite =
+          entries.reversed().stream()
+              .filter(RatisFiles::hasWrites)
+              .map(RatisFiles::pointOf)
+              .findFirst()
+              .orElse(lastWrite);
       return bytes;
     }
   }

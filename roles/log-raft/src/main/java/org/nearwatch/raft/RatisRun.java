@@ -157,7 +157,7 @@ final class RatisRun {
       return null;
     }
     List<Peer> members = division.getRaftConf().getAllPeers().stream().map(Peer::of).toList();
-    return new Standing(peer, term(), end, members);
+    return new Standing(peer, term(), end, members, store.descent());
   }
 
   /** The same, without the entries that a follower has not synced. */
@@ -174,7 +174,7 @@ final class RatisRun {
       return null;
     }
     LogPoint end = synced == null ? LogPoint.NONE : new LogPoint(synced.getTerm(), index);
-    return new Standing(peer, all.term(), end.max(store.released()), all.members());
+    return new Standing(peer, all.term(), end.max(store.released()), all.members(), all.descent());
   }
 
   /** Whether it leads, ready or not. */

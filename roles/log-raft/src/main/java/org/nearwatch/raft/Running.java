@@ -11,6 +11,7 @@ import org.apache.ratis.protocol.RaftClientReply;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.log.FeedSpan;
 import org.nearwatch.log.LogPoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +63,7 @@ final class Running {
   private final Heirs heirs;
   private final Spell unsynced = new Spell(LONGEST_POLL_MILLIS);
   private final Spell heldUp = new Spell(LONGEST_POLL_MILLIS);
+  private FeedSpan feed = FeedSpan.NONE;
   private long doubts;
   private long awaitedIndex = -1;
   private long handedOverAtMillis;
@@ -138,29 +140,43 @@ final class Running {
         _ -> releasing = false);
   }
 
+  /** The last span is kept, since mending the feed may need a node that waits to hear of it. */
+  void noteFeed(FeedSpan span) {
+    if (hasJoined() && !span.equals(FeedSpan.NONE)) {
+      feed = span;
+    }
+  }
+
   void answer(Members.Question question, LogPoint floor, boolean fit, Consumer<Answer> reply) {
     Standing standing = isStalled() ? ratis.promised() : ratis.standing();
     if (standing == null) {
       return;
     }
-    Peer asker = question.asker().peer();
+    // To swap in a peer of another descent would have Ratis overwrite its log.
+    Peer asker =
+        question.asker().descent().equals(store.descent()) ? question.asker().peer() : null;
     boolean leading = ratis.isLeading();
     if (leading && asker != null && question.starved() && !standing.members().contains(asker)) {
       swapIn(asker);
     }
     long acknowledged = leading && asker != null ? ratis.acknowledgedBy(asker) : -1;
-    Answer answer =
-        new Answer(
-            standing,
-            floor,
-            leading,
-            acknowledged,
-            appliedIndex(),
-            id,
-            fit,
-            store.cluster(),
-            false);
+    Answer answer = answerOf(standing, floor, leading, acknowledged, fit);
     replyOnceSynced(answer, reply, loop.nowMillis() + SYNC_PATIENCE_MILLIS);
+  }
+
+  private Answer answerOf(
+      Standing standing, LogPoint floor, boolean leading, long acknowledged, boolean fit) {
+    return new Answer(
+        standing,
+        floor,
+        leading,
+        acknowledged,
+        appliedIndex(),
+        id,
+        fit,
+        store.cluster(),
+        false,
+        feed);
   }
 
   /**
@@ -204,15 +220,25 @@ final class Running {
   }
 
   /**
-   * Whether the others have gone on without this peer, which still believes that it is a member.
+   * Whether the others have gone on without this peer, which still believes that it is a member or
+   * is about to be one.
+   *
+   * @param nodes how many log nodes the cluster has
    */
-  boolean isLeftOut(Answer answer) {
+  boolean isLeftOut(Collection<Answer> answers, int nodes) {
     Standing own = ratis.standing();
-    return own != null
-        && own.isMember()
-        && answer.leading()
-        && answer.standing().term() > own.term()
-        && !answer.standing().members().contains(ratis.peer());
+    if (own == null) {
+      return false;
+    }
+    Answer self = answerOf(own, LogPoint.NONE, ratis.isLeading(), -1, false);
+    return !own.descent().equals(Descent.prevailing(self, answers, nodes))
+        || (own.isMember()
+            && answers.stream()
+                .filter(answer -> answer.leading() && answer.isOf(own.descent()))
+                .map(Answer::standing)
+                .anyMatch(
+                    leader ->
+                        leader.term() > own.term() && !leader.members().contains(own.peer())));
   }
 
   /**

@@ -13,9 +13,10 @@ import org.nearwatch.log.Restoration;
  * @param peer null if the disk is empty
  * @param end its last entry
  * @param members the peers of its newest configuration, both halves of one that is changing
+ * @param descent of the log that it has, or is being filled with
  */
-record Standing(@Nullable Peer peer, long term, LogPoint end, List<Peer> members) {
-  static final Standing EMPTY = new Standing(null, 0, LogPoint.NONE, List.of());
+record Standing(@Nullable Peer peer, long term, LogPoint end, List<Peer> members, Descent descent) {
+  static final Standing EMPTY = new Standing(null, 0, LogPoint.NONE, List.of(), Descent.FIRST);
 
   boolean isMember() {
     return peer != null && members.contains(peer);
@@ -42,11 +43,12 @@ record Standing(@Nullable Peer peer, long term, LogPoint end, List<Peer> members
       peer.write(out);
     }
     end.write(out.varint(term));
-    out.list(members, Peer::write);
+    descent.write(out.list(members, Peer::write));
   }
 
   static Standing read(WireReader in) {
     Peer peer = in.bool() ? Peer.read(in) : null;
-    return new Standing(peer, in.varlong(), LogPoint.read(in), in.list(Peer::read));
+    return new Standing(
+        peer, in.varlong(), LogPoint.read(in), in.list(Peer::read), Descent.read(in));
   }
 }

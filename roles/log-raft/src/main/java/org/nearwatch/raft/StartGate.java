@@ -12,9 +12,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.log.FeedSpan;
 import org.nearwatch.log.LogPoint;
 
 /** Decides, from its disk and the others' fresh answers, how a log node may start. */
@@ -35,6 +37,10 @@ final class StartGate {
    * A disk that is empty, or is seen to have forgotten, gives up its peer: a leader goes on counting
    * what a peer has once acknowledged, and does not refill it reliably.
    *
+   * But no disk gives up a write. It waits for a leader, and stays as it is if that lacks any.
+   *
+   * Logs are compared only within the descent that prevails. The others' nodes count as empty.
+   *
    * All that holds only among disks of one cluster. While two logs are of different clusters no node
    * starts, and none is emptied: two against one does not show which the operator wants.
    */
@@ -42,6 +48,9 @@ final class StartGate {
   sealed interface Verdict {}
 
   record Wait(String reason) implements Verdict {}
+
+  /** Wait for an operator, who is told why. */
+  record Hold(String reason) implements Verdict {}
 
   /** Stop: both other nodes have the log of one cluster, and this disk that of another. */
   record Foreign() implements Verdict {}
@@ -53,7 +62,7 @@ final class StartGate {
   record JoinRestore(ClusterId cluster) implements Verdict {}
 
   /** Empty the disk, take a new peer, and have the leader swap it in. */
-  record Rejoin(String reason, ClusterId cluster, List<Peer> known, LogPoint floor)
+  record Rejoin(String reason, ClusterId cluster, Descent descent, List<Peer> known, LogPoint floor)
       implements Verdict {}
 
   /** Start as the same peer, once the nodes in {@code mustHoldFloor} hold the floor. */
@@ -62,8 +71,15 @@ final class StartGate {
   /** Take the next entries of that node, and ask again. */
   record Borrow(NodeSpec lender) implements Verdict {}
 
-  /** Become the only member, and leap. */
-  record GoOnAlone(long term) implements Verdict {}
+  /** Forget the order to go on alone, so that it cannot act at a worse moment, and ask again. */
+  record DropOrder(String reason) implements Verdict {}
+
+  /** Take a new peer, become the only member, and leap. */
+  record GoOnAlone(long term, List<Peer> known) implements Verdict {}
+
+  private static final String NO_MEMBER =
+      "no log node's folder is a member of the log, but this one holds writes, so it keeps them:"
+          + " run `nearwatch recover` on the one that has the most";
 
   private final NodeSpec self;
   private final List<NodeSpec> others;
@@ -78,13 +94,17 @@ final class StartGate {
    * @param answers by name, to questions asked after {@code own} was read
    * @param gone nodes that an operator says are gone for good, and that have had time to answer
    */
-  Verdict decide(Standing own, ClusterId cluster, Map<String, Answer> answers, Set<String> gone) {
+  Verdict decide(
+      Standing own,
+      ClusterId cluster,
+      Holdings holdings,
+      Map<String, Answer> answers,
+      Set<String> gone) {
     SortedMap<ClusterId, List<String>> holders = new TreeMap<>();
     noteHolder(holders, self.name(), own, cluster);
     answers.forEach(
         (name, answer) -> noteHolder(holders, name, answer.standing(), answer.cluster()));
-    List<Standing> all = new ArrayList<>(List.of(own));
-    answers.values().forEach(answer -> all.add(answer.standing()));
+    List<Standing> all = standings(own, answers).toList();
     ClusterId common = holders.isEmpty() ? ClusterId.UNKNOWN : holders.firstKey();
     if (holders.size() > 1) {
       if (common.backup() != holders.lastKey().backup()
@@ -97,54 +117,74 @@ final class StartGate {
           : new Wait("waiting for the restored log nodes to agree on an id");
     }
 
+    Answer ours = Answer.resting(own, LogPoint.NONE, cluster, !gone.isEmpty());
+    Descent descent = Descent.prevailing(ours, answers.values(), others.size() + 1);
+    if (!gone.isEmpty()) {
+      String objection = ForcedRecovery.objection(self.name(), own, descent, answers, gone);
+      return objection != null ? new DropOrder(objection) : goOnAlone(own, answers, gone);
+    }
+    if (descent == null) {
+      return new Hold(
+          "the log nodes' folders come of different forced recoveries, so it takes no part: choose"
+              + " one log, and start the other's nodes on empty folders");
+    }
+    if (all.stream().allMatch(Standing::isBlank) && answers.size() == others.size()) {
+      return holdings.isEmpty() ? found(own, cluster, answers) : new Hold(NO_MEMBER);
+    }
+    boolean stranger = own.isBlank() && !cluster.equals(common);
+    return takePart(own, stranger, common, descent, holdings, answers);
+  }
+
+  private Verdict goOnAlone(Standing own, Map<String, Answer> answers, Set<String> gone) {
+    Wait wait = await(answers, other -> gone.contains(other.name()));
+    return wait != null
+        ? wait
+        : new GoOnAlone(highestTerm(own, own.descent(), answers), known(own, answers));
+  }
+
+  /** A {@code stranger} has founded no log, or another than the {@code common} one. */
+  private Verdict takePart(
+      Standing own,
+      boolean stranger,
+      ClusterId common,
+      Descent descent,
+      Holdings holdings,
+      Map<String, Answer> answers) {
+    Map<String, Answer> kin = descent.among(answers);
     Standing best =
-        all.stream()
+        standings(own, answers)
+            .filter(each -> each.descent().equals(descent))
             .max(Comparator.comparing(Standing::countedEnd).thenComparing(Standing::isMember))
             .orElseThrow();
-    long term = all.stream().mapToLong(Standing::term).max().orElseThrow();
-    boolean forced =
-        own.isMember()
-            && !gone.isEmpty()
-            && gone.stream().allMatch(name -> holdsNothing(answers, name));
-
-    List<String> awaited = new ArrayList<>();
-    for (NodeSpec other : others) {
-      boolean excused =
-          forced ? gone.contains(other.name()) : wasDropped(other, own, best, answers);
-      if (!answers.containsKey(other.name()) && !excused) {
-        awaited.add(other.name());
-      }
+    Wait wait = await(answers, other -> wasDropped(other, own, best, answers));
+    if (wait != null) {
+      return wait;
     }
-    if (!awaited.isEmpty()) {
-      return new Wait("waiting for an answer from " + String.join(" and ", awaited));
-    }
-    if (forced) {
-      return mayGoOn(own, best, answers)
-          ? new GoOnAlone(term)
-          : new Wait(
-              "another log node has a longer log, or one as long and --without too: go on from that"
-                  + " one, and start this one without the option");
-    }
-    if (all.stream().allMatch(Standing::isBlank)) {
-      return found(own, cluster, answers);
-    }
-    List<Peer> known = all.stream().flatMap(each -> each.members().stream()).toList();
-    if (own.peer() == null) {
-      return new Rejoin("the disk is empty", common, known, best.countedEnd());
-    }
-    if (own.isBlank() && !cluster.equals(common)) {
-      return new Rejoin("the disk has never had this log", common, known, best.countedEnd());
-    }
-    if (!best.members().contains(own.peer())) {
-      return new Rejoin("this disk's peer is not a member", common, known, best.countedEnd());
-    }
+    long term = highestTerm(own, descent, answers);
+    Answer leader =
+        kin.values().stream()
+            .filter(answer -> answer.leading() && answer.standing().term() == term)
+            .findAny()
+            .orElse(null);
     boolean wouldElectItself =
-        own.members().equals(List.of(own.peer())) && own.end().isBefore(best.countedEnd());
-    if (answers.values().stream()
-        .filter(answer -> answer.leading() && answer.standing().term() == term)
-        .anyMatch(leader -> wouldElectItself || leader.askerAcknowledged() > own.end().index())) {
-      return new Rejoin(
-          "the disk lacks entries that it acknowledged", common, known, best.countedEnd());
+        own.members().equals(Collections.singletonList(own.peer()))
+            && own.end().isBefore(best.countedEnd());
+    String unfit = null;
+    if (own.peer() == null) {
+      unfit = "the disk is empty";
+    } else if (stranger) {
+      unfit = "the disk has never had this log";
+    } else if (!own.descent().equals(descent) || !best.members().contains(own.peer())) {
+      unfit = "this disk's peer is not a member";
+    } else if (leader != null
+        && (wouldElectItself || leader.askerAcknowledged() > own.end().index())) {
+      unfit = "the disk lacks entries that it acknowledged";
+    }
+    if (unfit != null) {
+      Rejoin rejoin = new Rejoin(unfit, common, descent, known(own, answers), best.countedEnd());
+      return holdings.isEmpty()
+          ? rejoin
+          : best.isMember() ? unlessItHasMore(rejoin, own, holdings, leader) : new Hold(NO_MEMBER);
     }
     if (wouldElectItself) {
       // It keeps its peer, since the others may need that to elect anyone.
@@ -152,7 +192,49 @@ final class StartGate {
       return new Borrow(
           others.stream().filter(other -> other.name().equals(ahead)).findAny().orElseThrow());
     }
-    return new Resume(term, best.countedEnd(), List.copyOf(answers.keySet()));
+    return new Resume(term, best.countedEnd(), List.copyOf(kin.keySet()));
+  }
+
+  private static Verdict unlessItHasMore(
+      Rejoin rejoin, Standing own, Holdings holdings, @Nullable Answer leader) {
+    if (leader == null || leader.feed().equals(FeedSpan.NONE)) {
+      return new Wait("waiting for a leader to show that it has this disk's writes");
+    }
+    String lacking = holdings.beyond(own, leader);
+    return lacking == null
+        ? rejoin
+        : new Hold(
+            ("its folder holds %s, which the log that %s leads lacks, so it keeps them and takes no"
+                    + " part: choose between the two as \"Go on without log nodes\" in the manual"
+                    + " says")
+                .formatted(lacking, Objects.requireNonNull(leader.standing().peer()).name()));
+  }
+
+  private @Nullable Wait await(Map<String, Answer> answers, Predicate<NodeSpec> excused) {
+    List<String> awaited =
+        others.stream()
+            .filter(other -> !answers.containsKey(other.name()) && !excused.test(other))
+            .map(NodeSpec::name)
+            .toList();
+    return awaited.isEmpty()
+        ? null
+        : new Wait("waiting for an answer from " + String.join(" and ", awaited));
+  }
+
+  private static Stream<Standing> standings(Standing own, Map<String, Answer> answers) {
+    return Stream.concat(Stream.of(own), answers.values().stream().map(Answer::standing));
+  }
+
+  private static long highestTerm(Standing own, Descent descent, Map<String, Answer> answers) {
+    return standings(own, answers)
+        .filter(each -> each.descent().equals(descent))
+        .mapToLong(Standing::term)
+        .max()
+        .orElseThrow();
+  }
+
+  private static List<Peer> known(Standing own, Map<String, Answer> answers) {
+    return standings(own, answers).flatMap(each -> each.members().stream()).toList();
   }
 
   /**
@@ -161,10 +243,11 @@ final class StartGate {
    */
   @Nullable NodeSpec lender(Standing own, LogPoint floor, Map<String, Answer> answers) {
     List<NodeSpec> reaching = new ArrayList<>();
-    boolean leaderless = answers.values().stream().noneMatch(Answer::leading);
+    Map<String, Answer> kin = own.descent().among(answers);
+    boolean leaderless = kin.values().stream().noneMatch(Answer::leading);
     boolean unelectable = true;
     for (NodeSpec other : others) {
-      Answer answer = answers.get(other.name());
+      Answer answer = kin.get(other.name());
       if (answer != null && !answer.standing().countedEnd().isBefore(floor)) {
         reaching.add(other);
         unelectable &=
@@ -174,15 +257,6 @@ final class StartGate {
     return own.end().isBefore(floor) && reaching.size() == 1 && unelectable
         ? reaching.getFirst()
         : null;
-  }
-
-  /** Of two with the same log and an order each, only the first by name may go on. */
-  private boolean mayGoOn(Standing own, Standing best, Map<String, Answer> answers) {
-    return !own.end().isBefore(best.countedEnd())
-        && answers.entrySet().stream()
-            .filter(other -> other.getKey().compareTo(self.name()) < 0)
-            .map(Map.Entry::getValue)
-            .noneMatch(other -> other.ordered() && other.standing().countedEnd().equals(own.end()));
   }
 
   private static void noteHolder(
@@ -201,11 +275,6 @@ final class StartGate {
         : new Wait(
             "the log nodes' folders are from different clusters, %s: give each its own, or an empty one"
                 .formatted(sides.stream().map(List::toString).collect(joining(" against "))));
-  }
-
-  private static boolean holdsNothing(Map<String, Answer> answers, String name) {
-    Answer answer = answers.get(name);
-    return answer == null || answer.standing().countedEnd().equals(LogPoint.NONE);
   }
 
   /**

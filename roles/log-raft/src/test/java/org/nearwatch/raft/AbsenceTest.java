@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.log.FeedSpan;
 import org.nearwatch.log.LogPoint;
 
 class AbsenceTest {
@@ -78,10 +79,11 @@ class AbsenceTest {
   }
 
   private Answer running(int node, long end, boolean leads) {
-    return new Answer(standing(node, end), LogPoint.NONE, leads, -1, end, 1, true, CLUSTER, false);
+    return new Answer(
+        standing(node, end), LogPoint.NONE, leads, -1, end, 1, true, CLUSTER, false, FeedSpan.NONE);
   }
 
   private Standing standing(int node, long end) {
-    return new Standing(peers.get(node), 1, new LogPoint(1, end), peers);
+    return new Standing(peers.get(node), 1, new LogPoint(1, end), peers, Descent.FIRST);
   }
 }

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.log.Forks;
 import org.nearwatch.log.Samples;
-import org.nearwatch.testkit.KnownBug;
 
 /** The histories in which plain Raft loses acknowledged writes. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -88,9 +87,13 @@ class ForgetfulDiskTest {
       assertThat(log.read(B, 0, end).records.headMap(1L << 40)).hasSize(200);
       assertThat(log.read(B, 300, end).trimmedTo).as("one who saw lost writes").isZero();
 
-      // The order acts once, and the lost node gives up its own history if it turns up after all.
+      // If the lost node turns up after all, it keeps what only it has, and holds up nobody.
       log.stop(C);
-      log.startWithout(C, Set.of("log-0"));
+      log.start(C, A);
+      log.awaitReady(B, C);
+      assertThat(log.awaitTrouble(A, "so it keeps them")).contains("after position 200");
+      log.stop(A);
+      log.wipe(A);
       log.start(A);
       log.awaitReady(A, B, C);
       assertThat(log.write(1)).isEqualTo(end + 1);
@@ -119,7 +122,7 @@ class ForgetfulDiskTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void anImageOfASoleSurvivorDoesNotElectItself(int replacements) throws IOException {
+  void anImageOfASoleSurvivorDoesNotElectItself(int replacements) throws Exception {
     try (RealLog log = new RealLog(root)) {
       Path image = imageAAlone(log);
       int[] members = IntStream.rangeClosed(A, replacements).toArray();
@@ -136,7 +139,7 @@ class ForgetfulDiskTest {
   }
 
   @Test
-  void norBesideTheSecondReplacementWhileTheFirstIsDown() throws IOException {
+  void norBesideTheSecondReplacementWhileTheFirstIsDown() throws Exception {
     try (RealLog log = new RealLog(root)) {
       Path image = imageAAlone(log);
       log.start(B);
@@ -154,61 +157,13 @@ class ForgetfulDiskTest {
     }
   }
 
-  @Test
-  void aSurvivorThatTheOthersHaveGoneOnWithoutSinceRejoinsThem() throws IOException {
-    try (RealLog log = new RealLog(root)) {
-      log.start(A, B, C);
-      log.awaitReady(A, B, C);
-      log.stop(A, B, C);
-      log.startWithout(A, Set.of("log-1", "log-2"));
-      log.awaitReady(A);
-      // Twice, so that its log is the newer one by any count but the clock.
-      log.stop(A);
-      goOnAloneAgain(log);
-      log.stop(A);
-      log.wipe(C);
-      log.start(C);
-      log.startWithout(B, Set.of("log-0"));
-      log.awaitReady(B, C);
-      long end = log.write(100);
-
-      log.start(A);
-      log.awaitReady(A, B, C);
-      assertThat(log.figure(B, "raft_starts_total")).isOne();
-      log.assertNothingLost(end - 100, A, B, C);
-    }
-  }
-
-  @Test
-  @KnownBug(
-      value =
-          "a --without that was left on a dropped node acts late, and erases the log that serves",
-      failsWith = "[acknowledged writes that node 1 lacks]")
-  void anOrderThatWasLeftOnADroppedNodeLosesNothing() throws IOException {
-    try (RealLog log = new RealLog(root)) {
-      log.start(A, B, C);
-      log.awaitReady(A, B, C);
-      log.stop(A, B, C);
-      log.wipe(C);
-      log.start(C);
-      log.startWithout(B, Set.of("log-0"));
-      log.awaitReady(B, C);
-      log.write(100);
-      log.stop(B, C);
-      log.startWithout(A, Set.of("log-1", "log-2"));
-      log.awaitReady(A);
-      log.start(B);
-
-      log.awaitReady(A, B);
-      log.assertNothingLost(0, B);
-    }
-  }
-
   /** As a power cut can leave a folder of 0.1.0, which synced no names in Ratis's folder. */
   @Test
   void aSurvivorThatLostItsLastSegmentAndItsRecordOfTheMembersStillLeadsAlone() throws IOException {
     try (RealLog log = new RealLog(root)) {
-      byte[] oldMembers = goOnWithAAlone(log);
+      byte[] oldMembers = loseBAndC(log);
+      log.startWithout(A, Set.of("log-1", "log-2"));
+      log.awaitReady(A);
       long end = log.write(10);
       Path checkpoint = log.folder(A).resolve("files/feed.checkpoint");
       log.await(
@@ -226,22 +181,19 @@ class ForgetfulDiskTest {
   }
 
   /** Returns an image of A as the only member, and leaves it running so. */
-  private static Path imageAAlone(RealLog log) throws IOException {
-    goOnWithAAlone(log);
-    log.stop(A);
+  private static Path imageAAlone(RealLog log) throws Exception {
+    loseBAndC(log);
+    log.recover(A, Set.of("log-1", "log-2"));
+    log.spawn(A, List.of(), List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"));
+    log.awaitReady(A);
+    log.signal(A, "STOP");
     Path image = log.copyDisk(A);
-    goOnAloneAgain(log);
+    log.signal(A, "CONT");
     return image;
   }
 
-  private static void goOnAloneAgain(RealLog log) throws IOException {
-    Files.delete(log.folder(A).resolve("files/raft.order-spent"));
-    log.startWithout(A, Set.of("log-1", "log-2"));
-    log.awaitReady(A);
-  }
-
   /** Empties the other two, and returns A's record of the members from before. */
-  private static byte[] goOnWithAAlone(RealLog log) throws IOException {
+  private static byte[] loseBAndC(RealLog log) throws IOException {
     log.start(A, B, C);
     log.awaitReady(A, B, C);
     log.write(10);
@@ -250,8 +202,6 @@ class ForgetfulDiskTest {
     byte[] members = Files.readAllBytes(log.ratisFolder(A).resolve("raft-meta.conf"));
     log.wipe(B);
     log.wipe(C);
-    log.startWithout(A, Set.of("log-1", "log-2"));
-    log.awaitReady(A);
     return members;
   }
 

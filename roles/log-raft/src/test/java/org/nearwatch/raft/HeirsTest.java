@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.log.FeedSpan;
 import org.nearwatch.log.LogPoint;
 
 /** The leader here takes one index a millisecond, and hears its followers every 250 ms. */
@@ -73,7 +74,8 @@ class HeirsTest {
       heirs.mark(now, now, now);
       acknowledged = now - logLag;
       if (now % 250 == 0) {
-        Standing standing = new Standing(follower, 1, new LogPoint(1, acknowledged), peers);
+        Standing standing =
+            new Standing(follower, 1, new LogPoint(1, acknowledged), peers, Descent.FIRST);
         latest.clear();
         latest.add(
             new Answer(
@@ -85,7 +87,8 @@ class HeirsTest {
                 run,
                 fit,
                 ClusterId.UNKNOWN,
-                false));
+                false,
+                FeedSpan.NONE));
         heirs.hear(latest.getFirst(), now);
       }
     }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.log.Samples;
-import org.nearwatch.testkit.KnownBug;
 
 /** Forced recoveries without nodes that matter, or that are not gone after all. */
 class LeftBehindTest {
@@ -38,40 +37,30 @@ class LeftBehindTest {
     }
   }
 
+  /**
+   * Silence cannot tell dead from cut off, so both sides take writes until they hear each other.
+   */
   @Test
-  void twoThatWentOnByThemselvesGiveWayAndTheirPositionsCountAsLost() throws Exception {
+  void twoThatWentOnByThemselvesStopOnceTheyHearOfTheRecoveryAndKeepTheirWrites() throws Exception {
     try (RealLog log = new RealLog(root)) {
       forceOnBesideTwoThatRun(log);
-      long lost = log.write(10);
+      long last = log.write(10);
 
       log.start(0);
-      log.await("both to rejoin", () -> hasFetched(log, 1) && hasFetched(log, 2));
-      log.awaitReady(0, 1, 2);
-
-      assertThat(log.write(1)).isGreaterThan(1L << 44);
-      assertThat(log.read(1, lost, Long.MAX_VALUE).trimmedTo).isZero();
-    }
-  }
-
-  @Test
-  @KnownBug(
-      value = "two log nodes that were out of reach when --without named them still take writes",
-      failsWith = "this element did: Outcome[status=STORED")
-  void twoThatWereLeftBehindTakeNoWrites() throws Exception {
-    try (RealLog log = new RealLog(root)) {
-      forceOnBesideTwoThatRun(log);
-      log.awaitReady(1, 2);
-
-      // One try may meet the election that follows the pause.
-      for (int tries = 0; tries < 5; tries++) {
-        assertThat(log.tryWrite(Samples.posts("old side " + tries, 1)))
-            .noneMatch(Outcome::isInFeed);
+      for (int node : List.of(1, 2)) {
+        assertThat(log.awaitTrouble(node, "so it keeps them"))
+            .contains("after position 10", "log-0 leads");
+        assertThat(log.figure(node, "raft_at_gate")).isOne();
       }
-    }
-  }
+      log.awaitReady(0);
+      assertThat(log.read(0, last, Long.MAX_VALUE).trimmedTo).isZero();
 
-  private static boolean hasFetched(RealLog log, int node) {
-    return log.figure(node, "raft_starts_total") > 1;
+      log.stop(0, 1, 2);
+      log.wipe(0);
+      log.start(0, 1, 2);
+      log.awaitReady(0, 1, 2);
+      log.assertNothingLost(0, 0, 1, 2);
+    }
   }
 
   /** Leaves the two running, with a writer that has seen nothing of the other side. */

@@ -53,7 +53,7 @@ class LoanTest {
     Peer peer = Peer.founder(NODE);
     PeerStore store =
         new PeerStore(NODE.name(), new SimDisk(), root.resolve(folder), List.of(peer));
-    store.become(peer, new ClusterId(1));
+    store.become(peer, new ClusterId(1), Descent.FIRST);
     var data =
         StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFrom(new byte[100_000]));
     List<LogEntryProto> run = new ArrayList<>();

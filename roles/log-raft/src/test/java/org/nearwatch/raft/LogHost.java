@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -39,21 +38,14 @@ final class LogHost implements Closeable {
   private final AtomicBoolean refusesAppends = new AtomicBoolean();
   private final AtomicLong mostFreeBytes = new AtomicLong(Long.MAX_VALUE);
 
-  LogHost(
-      ClusterSpec spec,
-      NodeSpec self,
-      Path folder,
-      Keys keys,
-      Set<String> without,
-      Consumer<Throwable> fatal)
+  LogHost(ClusterSpec spec, NodeSpec self, Path folder, Keys keys, Consumer<Throwable> fatal)
       throws IOException {
     runtime = new NodeRuntime(folder, keys, fatal);
     node =
         runtime.start(
             env -> {
               RaftLogNode started =
-                  RaftLogNode.start(
-                      withFaults(mishaps.wrap(env)), spec, self, folder, keys, without);
+                  RaftLogNode.start(withFaults(mishaps.wrap(env)), spec, self, folder, keys);
               Node timed = new ProcessFigures(started, env.loop(), folder);
               env.network().serve(STATUS, _ -> (link, _) -> tell(link, self, timed));
               PresenceReporter.start(env, spec, self, started);
@@ -116,7 +108,7 @@ final class LogHost implements Closeable {
         spec(Integer.parseInt(args[0]), Long.parseLong(args[1]), Long.parseLong(args[2]));
     NodeSpec self = spec.nodes().get(Integer.parseInt(args[3]));
     Keys keys = args.length > 5 ? new Keys(Path.of(args[5])) : null;
-    var _ = new LogHost(spec, self, Path.of(args[4]), keys, Set.of(), LogHost::die);
+    var _ = new LogHost(spec, self, Path.of(args[4]), keys, LogHost::die);
     // The pipe ends when the test's process does, however that happens.
     System.in.readAllBytes();
     Runtime.getRuntime().halt(0);

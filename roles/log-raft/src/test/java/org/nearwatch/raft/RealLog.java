@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -162,14 +163,22 @@ final class RealLog implements Closeable {
 
   void start(int... nodes) throws IOException {
     for (int node : nodes) {
-      startWithout(node, Set.of());
+      hosts.put(node, new LogHost(spec, spec.nodes().get(node), folder(node), keys, this::fail));
+      watch(node);
+    }
+  }
+
+  /** What {@code nearwatch recover} does to a stopped node's folder. */
+  void recover(int node, Set<String> gone) throws IOException {
+    try (NodeRuntime runtime = new NodeRuntime(folder(node), null, this::fail)) {
+      ForcedRecovery.order(
+          spec, spec.nodes().get(node), runtime.start(Env::disk), folder(node), gone);
     }
   }
 
   void startWithout(int node, Set<String> gone) throws IOException {
-    NodeSpec self = spec.nodes().get(node);
-    hosts.put(node, new LogHost(spec, self, folder(node), keys, gone, this::fail));
-    watch(node);
+    recover(node, gone);
+    start(node);
   }
 
   /** Starts a node as a process of its own, so that it can be frozen and killed. */
@@ -291,6 +300,19 @@ final class RealLog implements Closeable {
     return statuses.get(node).troubles().stream().map(Trouble::words).toList();
   }
 
+  /** Waits until a node reports a trouble with these words, and returns it. */
+  String awaitTrouble(int node, String words) {
+    String[] found = new String[1];
+    await(
+        "a trouble with " + words,
+        () -> {
+          List<String> all = statuses.containsKey(node) ? troubles(node) : List.of();
+          found[0] = all.stream().filter(each -> each.contains(words)).findAny().orElse(null);
+          return found[0] != null;
+        });
+    return found[0];
+  }
+
   /** Waits until these nodes are ready and just one of them leads, and returns that one. */
   int awaitReady(int... nodes) {
     int[] leader = new int[1];
@@ -367,6 +389,13 @@ final class RealLog implements Closeable {
     List<Write> writes = Samples.posts("batch " + batches++ + " post ", count);
     await("a write", () -> tryWrite(writes).stream().allMatch(Outcome::isInFeed));
     return tryWrite(writes.subList(count - 1, count)).getFirst().position();
+  }
+
+  /** The same without a retry after them, so that they are the log's last entry with writes. */
+  long writeOnce(int count) {
+    List<Write> writes = Samples.posts("batch " + batches++ + " post ", count);
+    await("a write", () -> tryWrite(writes).stream().allMatch(Outcome::isInFeed));
+    return Collections.max(acknowledged.keySet());
   }
 
   /** What one node has from {@code after} through {@code through}. */

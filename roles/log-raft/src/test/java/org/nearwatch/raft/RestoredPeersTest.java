@@ -126,7 +126,8 @@ class RestoredPeersTest {
       NodeSpec self = others.remove(i);
       Answer own = answers.remove(self.name());
       verdicts.add(
-          new StartGate(self, others).decide(own.standing(), own.cluster(), answers, Set.of()));
+          new StartGate(self, others)
+              .decide(own.standing(), own.cluster(), Holdings.NONE, answers, Set.of()));
       if (verdicts.getLast() instanceof StartGate.JoinRestore(ClusterId cluster)) {
         stores.get(i).becomeRestored(cluster);
         return settle(stores);

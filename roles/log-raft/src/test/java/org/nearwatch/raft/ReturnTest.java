@@ -319,7 +319,10 @@ class ReturnTest {
     Peer fresh = Peer.successor(node, List.of(Peer.founder(node)), 7);
     Members.Question question =
         new Members.Question(
-            new Standing(fresh, 0, LogPoint.NONE, List.of()), LogPoint.NONE, true, node.address());
+            new Standing(fresh, 0, LogPoint.NONE, List.of(), Descent.FIRST),
+            LogPoint.NONE,
+            true,
+            node.address());
     AtomicBoolean heard = new AtomicBoolean();
     Members.Listener listener =
         new Members.Listener() {

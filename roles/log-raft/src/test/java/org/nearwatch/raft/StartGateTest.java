@@ -6,12 +6,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import org.apache.ratis.proto.RaftProtos.RaftClientRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.plan.Losses;
+import org.nearwatch.log.FeedSpan;
 import org.nearwatch.log.LogPoint;
 
 class StartGateTest {
@@ -37,36 +40,46 @@ class StartGateTest {
   @Test
   void onlyTheLeaderOfTheHighestTermCanProveThatTheDiskForgot() {
     Answer leader =
-        new Answer(member(1, 2, 2, 30), LogPoint.NONE, true, 25, 30, 1, true, OURS, false);
+        new Answer(
+            member(1, 2, 2, 30), LogPoint.NONE, true, 25, 30, 1, true, OURS, false, FeedSpan.NONE);
     for (int term : new int[] {2, 3}) {
       Answer other = Answer.resting(member(2, term, 2, 30), LogPoint.NONE, OURS, false);
       assertThat(
               gate.decide(
-                  member(0, 2, 2, 20), OURS, Map.of("log-1", leader, "log-2", other), Set.of()))
+                  member(0, 2, 2, 20),
+                  OURS,
+                  Holdings.NONE,
+                  Map.of("log-1", leader, "log-2", other),
+                  Set.of()))
           .isInstanceOf(term == 2 ? StartGate.Rejoin.class : StartGate.Resume.class);
     }
   }
 
   @Test
   void aSoleMemberThatIsBehindNeverStartsAndIsEmptiedOnlyUnderALeader() {
-    Standing sole = new Standing(peers.getFirst(), 1, new LogPoint(1, 10), peers.subList(0, 1));
+    Standing sole =
+        new Standing(peers.getFirst(), 1, new LogPoint(1, 10), peers.subList(0, 1), Descent.FIRST);
     assertThat(decide(sole, Set.of(), Standing.EMPTY, Standing.EMPTY))
         .isInstanceOf(StartGate.Resume.class);
     assertThat(decide(sole, Set.of(), member(1, 1, 1, 11), member(2, 1, 1, 12)))
         .isEqualTo(new StartGate.Borrow(nodes.get(2)));
 
     Answer leader =
-        new Answer(member(1, 2, 2, 30), LogPoint.NONE, true, -1, 30, 1, true, OURS, false);
+        new Answer(
+            member(1, 2, 2, 30), LogPoint.NONE, true, -1, 30, 1, true, OURS, false, FeedSpan.NONE);
     Answer other = Answer.resting(member(2, 2, 2, 30), LogPoint.NONE, OURS, false);
-    assertThat(gate.decide(sole, OURS, Map.of("log-1", leader, "log-2", other), Set.of()))
+    assertThat(
+            gate.decide(
+                sole, OURS, Holdings.NONE, Map.of("log-1", leader, "log-2", other), Set.of()))
         .isInstanceOf(StartGate.Rejoin.class);
   }
 
   @Test
   void onlyAnotherMemberCanShowThatASilentNodeHasNotJoined() {
     Peer joined = Peer.successor(nodes.get(1), peers, 7);
-    Standing sole = new Standing(peers.getFirst(), 9, new LogPoint(9, 10), peers.subList(0, 1));
-    Standing joining = new Standing(joined, 9, new LogPoint(9, 10), sole.members());
+    Standing sole =
+        new Standing(peers.getFirst(), 9, new LogPoint(9, 10), peers.subList(0, 1), Descent.FIRST);
+    Standing joining = new Standing(joined, 9, new LogPoint(9, 10), sole.members(), Descent.FIRST);
     for (Standing outsider : List.of(Standing.EMPTY, joining, member(1, 1, 1, 8))) {
       assertThat(decide(sole, Set.of(), outsider))
           .isEqualTo(new StartGate.Wait("waiting for an answer from log-2"));
@@ -74,10 +87,12 @@ class StartGateTest {
     }
 
     List<Peer> two = List.of(peers.getFirst(), joined);
-    Standing own = new Standing(peers.getFirst(), 9, new LogPoint(9, 12), two);
-    assertThat(decide(own, Set.of(), new Standing(joined, 9, new LogPoint(9, 12), two)))
+    Standing own = new Standing(peers.getFirst(), 9, new LogPoint(9, 12), two, Descent.FIRST);
+    assertThat(
+            decide(own, Set.of(), new Standing(joined, 9, new LogPoint(9, 12), two, Descent.FIRST)))
         .isInstanceOf(StartGate.Resume.class);
-    Standing survivor = new Standing(peers.get(1), 9, new LogPoint(9, 10), peers.subList(1, 2));
+    Standing survivor =
+        new Standing(peers.get(1), 9, new LogPoint(9, 10), peers.subList(1, 2), Descent.FIRST);
     assertThat(decide(Standing.EMPTY, Set.of(), survivor)).isInstanceOf(StartGate.Rejoin.class);
   }
 
@@ -90,7 +105,16 @@ class StartGateTest {
     for (Peer best : List.of(fresh, peers.get(2))) {
       Answer running =
           new Answer(
-              new Standing(best, 1, floor, joint), floor, false, -1, 10, 1, true, OURS, false);
+              new Standing(best, 1, floor, joint, Descent.FIRST),
+              floor,
+              false,
+              -1,
+              10,
+              1,
+              true,
+              OURS,
+              false,
+              FeedSpan.NONE);
 
       assertThat(gate.lender(member(0, 1, 1, 10), floor, Map.of("log-1", behind, "log-2", running)))
           .isEqualTo(best.equals(fresh) ? nodes.get(2) : null);
@@ -99,9 +123,9 @@ class StartGateTest {
 
   @Test
   void anEmptyDiskFoundsALogOnlyIfNobodyHasEverVoted() {
-    Standing blank = new Standing(peers.get(1), 0, LogPoint.NONE, peers);
-    Standing voted = new Standing(peers.get(2), 1, LogPoint.NONE, peers);
-    Standing founder = new Standing(peers.get(0), 0, LogPoint.NONE, peers);
+    Standing blank = new Standing(peers.get(1), 0, LogPoint.NONE, peers, Descent.FIRST);
+    Standing voted = new Standing(peers.get(2), 1, LogPoint.NONE, peers, Descent.FIRST);
+    Standing founder = new Standing(peers.get(0), 0, LogPoint.NONE, peers, Descent.FIRST);
 
     assertThat(decide(Standing.EMPTY, Set.of(), blank, Standing.EMPTY))
         .isInstanceOf(StartGate.Found.class);
@@ -114,24 +138,74 @@ class StartGateTest {
     Set<String> gone = Set.of("log-2");
 
     assertThat(decide(member(0, 1, 1, 20), gone, member(1, 4, 1, 10)))
-        .isEqualTo(new StartGate.GoOnAlone(4));
+        .isInstanceOfSatisfying(
+            StartGate.GoOnAlone.class, alone -> assertThat(alone.term()).isEqualTo(4));
     assertThat(decide(member(0, 1, 1, 10), gone, member(1, 1, 1, 20)))
-        .isInstanceOf(StartGate.Wait.class);
-    assertThat(decide(member(0, 1, 1, 20), gone, member(1, 1, 1, 10), member(2, 1, 1, 30)))
-        .isInstanceOf(StartGate.Resume.class);
+        .isInstanceOfSatisfying(
+            StartGate.DropOrder.class,
+            drop -> assertThat(drop.reason()).contains("log-1 has more"));
+    assertThat(decide(member(0, 1, 1, 20), gone, member(1, 1, 1, 10), member(2, 1, 1, 10)))
+        .isInstanceOf(StartGate.DropOrder.class);
   }
 
   @Test
   void ofTwoSurvivorsWithTheSameLogAndAnOrderEachOnlyOneGoesOn() {
     assertThat(meetSurvivor(0, 1, true)).isInstanceOf(StartGate.GoOnAlone.class);
-    assertThat(meetSurvivor(1, 0, true)).isInstanceOf(StartGate.Wait.class);
+    assertThat(meetSurvivor(1, 0, true)).isInstanceOf(StartGate.DropOrder.class);
     assertThat(meetSurvivor(1, 0, false)).isInstanceOf(StartGate.GoOnAlone.class);
   }
 
   private StartGate.Verdict meetSurvivor(int self, int other, boolean otherIsOrdered) {
     Answer answer = Answer.resting(member(other, 1, 1, 20), LogPoint.NONE, OURS, otherIsOrdered);
     return new StartGate(nodes.get(self), List.of(nodes.get(other), nodes.get(2)))
-        .decide(member(self, 1, 1, 20), OURS, Map.of("log-" + other, answer), Set.of("log-2"));
+        .decide(
+            member(self, 1, 1, 20),
+            OURS,
+            Holdings.NONE,
+            Map.of("log-" + other, answer),
+            Set.of("log-2"));
+  }
+
+  @Test
+  void aDiskThatAnEarlierReleaseWentOnWithoutIsEmptiedOnlyIfTheLogHasItsWrites() {
+    LogPoint end = new LogPoint(2 * PeerStore.FORCED_TERMS, 50);
+    Standing survivor =
+        new Standing(peers.get(1), end.term(), end, peers.subList(1, 2), Descent.FIRST);
+    FeedSpan leapt = new FeedSpan(end, List.of(new Losses.Gap(7, 1000)), 1005);
+    Answer leader = new Answer(survivor, end, true, -1, 50, 1, true, OURS, false, leapt);
+    BiFunction<Integer, LogPoint, StartGate.Verdict> verdict =
+        (position, lastWrite) ->
+            gate.decide(
+                member(0, 1, 1, 30),
+                OURS,
+                new Holdings(new FeedSpan(new LogPoint(1, 20), List.of(), position), lastWrite),
+                Map.of("log-1", leader),
+                Set.of());
+
+    assertThat(verdict.apply(7, LogPoint.NONE)).isInstanceOf(StartGate.Rejoin.class);
+    assertThat(verdict.apply(9, LogPoint.NONE)).asString().contains("after position 7, through 9");
+    assertThat(verdict.apply(7, new LogPoint(1, 25))).isInstanceOf(StartGate.Hold.class);
+  }
+
+  @Test
+  void aChildEndsItsParentAndOfTwoChildrenOnlyAMajorityOrTheOnlyLeaderGoesOn() {
+    Descent one = Descent.FIRST.then(new Descent.Recovery(new LogPoint(1, 10), 70));
+    Descent two = Descent.FIRST.then(new Descent.Recovery(new LogPoint(1, 10), 90));
+    Answer parent = claim(Descent.FIRST, true);
+    Answer resting = claim(one, false);
+
+    assertThat(Descent.prevailing(parent, List.of(parent, resting), 3)).isEqualTo(one);
+    assertThat(Descent.prevailing(resting, List.of(claim(two, false)), 3)).isNull();
+    assertThat(Descent.prevailing(claim(one, true), List.of(claim(two, true)), 3)).isNull();
+    List<Answer> others = List.of(resting, claim(two, true));
+    assertThat(Descent.prevailing(resting, others, 3)).isEqualTo(one);
+    assertThat(Descent.prevailing(resting, others, 5)).isEqualTo(two);
+  }
+
+  private Answer claim(Descent descent, boolean leading) {
+    Standing standing = new Standing(peers.getFirst(), 1, new LogPoint(1, 10), peers, descent);
+    return new Answer(
+        standing, LogPoint.NONE, leading, -1, 10, 1, true, OURS, false, FeedSpan.NONE);
   }
 
   @Test
@@ -146,14 +220,14 @@ class StartGateTest {
     assertThat(meet(Standing.EMPTY, ClusterId.UNKNOWN, THEIRS, OURS))
         .isInstanceOf(StartGate.Wait.class);
     Answer foreign = Answer.resting(member(1, 1, 1, 5), LogPoint.NONE, THEIRS, false);
-    assertThat(gate.decide(own, OURS, Map.of("log-1", foreign), Set.of("log-2")))
+    assertThat(gate.decide(own, OURS, Holdings.NONE, Map.of("log-1", foreign), Set.of("log-2")))
         .as("nor does an order to go on")
         .isInstanceOf(StartGate.Wait.class);
   }
 
   @Test
   void aDiskWithNoLogTakesTheClusterOfTheOthers() {
-    Standing founder = new Standing(peers.getFirst(), 0, LogPoint.NONE, peers);
+    Standing founder = new Standing(peers.getFirst(), 0, LogPoint.NONE, peers, Descent.FIRST);
     for (var verdict :
         List.of(
             meet(Standing.EMPTY, ClusterId.UNKNOWN, ClusterId.UNKNOWN, OURS),
@@ -212,13 +286,15 @@ class StartGateTest {
   }
 
   private Standing member(int node, long term, long endTerm, long endIndex) {
-    return new Standing(peers.get(node), term, new LogPoint(endTerm, endIndex), peers);
+    return new Standing(
+        peers.get(node), term, new LogPoint(endTerm, endIndex), peers, Descent.FIRST);
   }
 
   private StartGate.Verdict meet(Standing own, ClusterId cluster, ClusterId one, ClusterId two) {
     return gate.decide(
         own,
         cluster,
+        Holdings.NONE,
         Map.of(
             "log-1", Answer.resting(member(1, 1, 1, 20), LogPoint.NONE, one, false),
             "log-2", Answer.resting(member(2, 1, 1, 20), LogPoint.NONE, two, false)),
@@ -229,6 +305,7 @@ class StartGateTest {
     return gate.decide(
         member(0, 0, 0, -1),
         own,
+        Holdings.NONE,
         Map.of(
             "log-1", Answer.resting(member(1, 0, 0, -1), LogPoint.NONE, one, false),
             "log-2", Answer.resting(member(2, 0, 0, -1), LogPoint.NONE, two, false)),
@@ -240,6 +317,6 @@ class StartGateTest {
     for (int i = 0; i < others.length; i++) {
       answers.put("log-" + (i + 1), Answer.resting(others[i], LogPoint.NONE, OURS, false));
     }
-    return gate.decide(own, OURS, answers, gone);
+    return gate.decide(own, OURS, Holdings.NONE, answers, gone);
   }
 }

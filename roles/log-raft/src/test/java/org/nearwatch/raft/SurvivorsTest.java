@@ -46,7 +46,7 @@ class SurvivorsTest {
     try (RealLog log = new RealLog(root)) {
       log.start(0, 1, 2);
       log.awaitReady(0, 1, 2);
-      long end = log.write(100);
+      long end = log.writeOnce(100);
       log.await("checkpoints", () -> checkpointed(log, 0) >= end && checkpointed(log, 1) >= end);
       log.stop(0, 1, 2);
       for (Path segment : log.segments(0)) {

@@ -51,8 +51,14 @@ public interface Consensus {
     /** The entry that must come next when the log is forced on, and entries may have been lost. */
     byte[] leapEntry();
 
-    /** About where that entry would take positions, which puts forced logs in order. */
-    long leapTarget();
+    /** Which positions the state has given out; {@link FeedSpan#NONE} while it is not open. */
+    FeedSpan span();
+
+    /**
+     * Keeps the disk as it is, and serves nothing more from it until the next call to {@link
+     * #reach}. Calls that are unanswered stay so.
+     */
+    void withhold();
 
     /** Whether an operator wants the log node of this name not to lead. */
     boolean isDraining(String node);

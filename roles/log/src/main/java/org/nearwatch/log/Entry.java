@@ -1,6 +1,7 @@
 package org.nearwatch.log;
 
 import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Runs;
@@ -23,7 +24,7 @@ import org.nearwatch.feed.Runs;
  * <p>The id lets the node that proposed an entry know it again. Before version 3, a fingerprint has
  * no digest.
  */
-final class Entry {
+public final class Entry {
   static final Format FORMAT = new Format("feed-entry", 3);
 
   enum Item {
@@ -47,6 +48,33 @@ final class Entry {
 
   static byte[] leap(long wallMillis, Rules rules, long seen) {
     return begin(0, wallMillis, rules, 1).u8(Item.LEAP_PAST.ordinal()).varint(seen).toBytes();
+  }
+
+  /** Whether applying the entry could give out a position. One that makes no sense could. */
+  public static boolean hasWrites(byte[] entry) {
+    WireReader in = new WireReader(entry);
+    try {
+      FORMAT.expectSince(1, in);
+      in.i64();
+      in.varlong();
+      boolean any = false;
+      while (!any && in.hasMore()) {
+        switch (in.oneOf(Item.values())) {
+          case RULES -> Rules.read(in);
+          case RUN -> in.i64();
+          case SEAL_KEY -> in.bytes();
+          case WRITES, WRITES_BUT_SUBSCRIBES -> any = in.varint() > 0;
+          case WRITES_OUTSIDE -> {
+            in.list(WireReader::varint);
+            any = in.varint() > 0;
+          }
+          case LEAP, LEAP_PAST -> any = true;
+        }
+      }
+      return any;
+    } catch (MalformedException | Format.UnknownVersionException e) {
+      return true;
+    }
   }
 
   /** Whether the items that come next name rules by which leaps go by the clock. It takes none. */

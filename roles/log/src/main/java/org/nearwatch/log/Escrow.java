@@ -52,7 +52,7 @@ final class Escrow {
           + " fetched theirs";
   private static final String DEADLOCK =
       "its feed differs from another log node's, and the third sides with neither, so no write is"
-          + " acknowledged: start the third, or choose one feed with --without";
+          + " acknowledged: start the third, or choose one feed with `nearwatch recover`";
 
   private record Held(long index, long position, int bytes, Runnable release) {}
 
@@ -153,7 +153,7 @@ final class Escrow {
           "it acknowledges no write until "
               + far.name()
               + " has it, since that is the only log node on another host: start that one, or go on"
-              + " with --without");
+              + " without it by `nearwatch recover`");
     }
     status.figure("feed_differs", mending || deadlocked ? 1 : 0);
     status.figure("feed_forks_total", forks);

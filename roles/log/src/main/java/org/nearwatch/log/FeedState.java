@@ -7,6 +7,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.plan.Admission;
 import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Step;
@@ -146,6 +147,11 @@ final class FeedState {
 
   Tick heartbeat() {
     return Tick.heartbeat(tickNumber, position, wallMillis).chainedTo(checksum);
+  }
+
+  FeedSpan span() {
+    var gaps = leaps.stream().map(leap -> new Losses.Gap(leap.from(), leap.to() + 1));
+    return new FeedSpan(applied, gaps.toList(), position);
   }
 
   /** Whether a leap passed over this position, so that whoever stands there saw what is lost. */

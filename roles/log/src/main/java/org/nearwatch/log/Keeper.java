@@ -187,6 +187,14 @@ final class Keeper {
     env.loop().execute(this::step);
   }
 
+  /** Goes back to how it was before the first {@link #reach}. */
+  void withhold() {
+    waiters.clear();
+    neededIndex = -1;
+    startOver();
+    toldWhatIsNeeded = false;
+  }
+
   /** Once the disk has been vouched for, checkpoints and fetches make room by themselves. */
   void makeRoom(long trimmedElsewhere) {
     long now = env.loop().nowMillis();

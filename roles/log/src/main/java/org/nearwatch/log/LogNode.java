@@ -12,7 +12,6 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceBoard;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Address;
-import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
@@ -98,12 +97,6 @@ public final class LogNode implements Node {
     DetourServer.start(env.network(), peers);
     appliedAtMillis = env.loop().nowMillis() - QUIET_MILLIS;
     shedding = new Shedding(env.loop(), spec, self, board, consensus, readers);
-  }
-
-  /** The last entry that the checkpoint on a node's disk covers, if it can be read. Blocks. */
-  public static LogPoint checkpointed(Disk disk) {
-    FeedState state = Checkpoint.ownState(disk);
-    return state == null ? LogPoint.NONE : state.applied();
   }
 
   /** Whether it is a full member that hears a leader and keeps up. */
@@ -311,17 +304,22 @@ public final class LogNode implements Node {
 
     @Override
     public byte[] leapEntry() {
-      return Entry.leap(env.loop().wallMillis(), rules, seenPosition());
+      NodeStatus furthest = board.furthest();
+      return Entry.leap(env.loop().wallMillis(), rules, furthest == null ? 0 : furthest.position());
     }
 
     @Override
-    public long leapTarget() {
-      return Leaps.targetPast(seenPosition(), appliedPosition(), env.loop().wallMillis());
+    public FeedSpan span() {
+      Ledger ledger = keeper.ledger();
+      return ledger == null ? FeedSpan.NONE : ledger.state().span();
     }
 
-    private long seenPosition() {
-      NodeStatus furthest = board.furthest();
-      return furthest == null ? 0 : furthest.position();
+    @Override
+    public void withhold() {
+      vouched = false;
+      showCluster();
+      readers.dismissReaders();
+      keeper.withhold();
     }
 
     @Override

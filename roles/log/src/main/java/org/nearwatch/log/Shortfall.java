@@ -40,7 +40,8 @@ final class Shortfall {
         suspicion == null || suspicion.position() <= end
             ? null
             : ("the log has lost acknowledged writes, so it takes no more: it ends at position %d,"
-                    + " but %s has seen %d. Put the right log disks back, or go on with --without")
+                    + " but %s has seen %d. Put the right log disks back, or use `nearwatch"
+                    + " recover`")
                 .formatted(end, suspicion.node().name(), suspicion.position());
     if (isProven() && !known) {
       LOG.error("{}", proof);

@@ -8,20 +8,33 @@ import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.log.Checkpoint.Listed;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The segments of a feed that this node has given up. One may have the only sound copy of a frame,
  * so it stays until its replacement is durable and has been checked. Its name says to what position
  * that feed had come. Every call blocks.
+ *
+ * <p>A feed that was outvoted may be the sound one, since two like faults look like one fault in
+ * the third node. It keeps its checkpoint too, and stays whole until an operator deletes it.
  */
 final class Spares {
+  private static final Logger LOG = LoggerFactory.getLogger(Spares.class);
+
   private static final String PREFIX = "spare-";
   private static final Pattern SPARE = Pattern.compile(PREFIX + "\\d{16}-(ticks|keys)-\\d{16}");
 
   /** The checkpoint takes such a name first, so that a crash leaves the rest to be done again. */
   private static final Pattern MARK = Pattern.compile(PREFIX + "\\d{16}-");
 
+  private static final Pattern KEPT =
+      Pattern.compile(MARK.pattern() + Pattern.quote(Checkpoint.FILE));
+
   private static final int MARK_LENGTH = PREFIX.length() + 17;
+
+  /** The first is the node's own word against the others'. Later ones began as copies of theirs. */
+  private static final int MOST_KEPT = 2;
 
   /** Frames of a feed that ended at a position. It may have gone on in a history that is lost. */
   record Found(long position, byte[] frames) {
@@ -50,6 +63,9 @@ final class Spares {
       mark = PREFIX + Checkpoint.digits(Math.min(soundThrough, position(disk, names))) + "-";
     }
     if (names.contains(Checkpoint.FILE)) {
+      if (soundThrough < Long.MAX_VALUE) {
+        keep(disk, mark);
+      }
       disk.rename(Checkpoint.FILE, mark);
     }
     disk.syncNames();
@@ -61,6 +77,21 @@ final class Spares {
     }
     disk.syncNames();
     disk.delete(mark);
+  }
+
+  private static void keep(Disk disk, String mark) throws IOException {
+    byte[] checkpoint;
+    try {
+      checkpoint = Checkpoint.readOwn(disk).encode();
+    } catch (Ledger.FlawedException damaged) {
+      return;
+    }
+    List<String> kept = disk.list().stream().filter(KEPT.asMatchPredicate()).toList();
+    if (kept.size() >= MOST_KEPT) {
+      disk.delete(kept.getLast());
+    }
+    disk.writeAtomically(mark + Checkpoint.FILE, checkpoint, checkpoint.length);
+    LOG.warn("the outvoted feed is kept as files/{}*, until you delete those", mark);
   }
 
   private static long position(Disk disk, List<String> names) {
@@ -80,13 +111,17 @@ final class Spares {
     }
   }
 
-  /** How the names begin of each feed that was given up. */
+  /** How the names begin of each feed that was given up, and may be deleted. */
   static List<String> marks(Disk disk) throws IOException {
-    return all(disk).stream().map(name -> name.substring(0, MARK_LENGTH)).distinct().toList();
+    return marksOf(deletable(disk));
+  }
+
+  private static List<String> marksOf(List<String> spares) {
+    return spares.stream().map(name -> name.substring(0, MARK_LENGTH)).distinct().toList();
   }
 
   static Found find(Disk disk, FrameSearch.Wanted wanted) throws IOException {
-    for (String mark : marks(disk).reversed()) {
+    for (String mark : marksOf(all(disk)).reversed()) {
       byte[] frames = FrameSearch.find(disk, mark, wanted);
       if (frames.length > 0) {
         return new Found(Checkpoint.startOf(mark.substring(0, MARK_LENGTH - 1)), frames);
@@ -101,7 +136,7 @@ final class Spares {
    * it ends.
    */
   static void dropReplaced(Disk disk, Checkpoint checkpoint) throws IOException {
-    List<String> spares = all(disk);
+    List<String> spares = deletable(disk);
     for (int at = 1; at < spares.size(); at++) {
       String spare = spares.get(at - 1);
       String series = spare.substring(0, spare.lastIndexOf('-'));
@@ -135,9 +170,16 @@ final class Spares {
   }
 
   static void dropAll(Disk disk) throws IOException {
-    for (String spare : all(disk)) {
+    for (String spare : deletable(disk)) {
       disk.delete(spare);
     }
+  }
+
+  private static List<String> deletable(Disk disk) throws IOException {
+    List<String> names = disk.list();
+    return all(disk).stream()
+        .filter(name -> !names.contains(name.substring(0, MARK_LENGTH) + Checkpoint.FILE))
+        .toList();
   }
 
   private static List<String> all(Disk disk) throws IOException {

@@ -53,7 +53,8 @@ public final class Forks {
           return nodes.stream()
               .allMatch(
                   node ->
-                      LogNode.checkpointed(world.node(node.address()).disk()).index() > audited);
+                      FeedSpan.checkpointed(world.node(node.address()).disk()).applied().index()
+                          > audited);
         });
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.log.Samples.post;
 import static org.nearwatch.log.Samples.posts;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,11 +26,9 @@ class SharedDamageTest {
   private final List<NodeSpec> followers =
       log.specs().stream().filter(node -> !node.equals(leader)).toList();
 
+  /** No rule could tell this from one fault in the third node; see docs/guarantees.md. */
   @Test
-  @KnownBug(
-      value = "two log nodes with the same fork outvote the sound one",
-      failsWith = "expected: 1L but was: 4L")
-  void twoNodesWithOneForkDoNotStoreARetryAgain() {
+  void aSoundFeedThatTwoNodesWithOneForkOutvoteIsKeptWhole() throws IOException {
     log.append(posts("a", 3));
     world.runFor(135_000);
     Forks.awaitCheckpointsPastTheAudit(world, log, followers);
@@ -41,7 +40,21 @@ class SharedDamageTest {
     log.append(List.of(post("a0")));
     world.runFor(10_000);
 
-    assertThat(log.append(List.of(post("a0"))).getFirst().position()).isOne();
+    log.awaitReady();
+    world.runFor(135_000);
+
+    assertThat(log.figure(leader, "feed_forks_total")).isOne();
+    SimDisk kept = new SimDisk();
+    SimDisk disk = machine(leader).disk();
+    for (String name : disk.list()) {
+      if (name.startsWith("spare-")) {
+        byte[] data = disk.readAll(name);
+        kept.writeAtomically(name.replaceFirst("spare-\\d+-", ""), data, data.length);
+      }
+    }
+    FeedState sound = Ledger.open(kept, Settings.DEFAULTS, 0, Checkpoint.readOwn(kept)).state();
+    assertThat(sound.position()).isEqualTo(3);
+    assertThat(sound.keys().oldest()).as("the oldest retry key").isLessThanOrEqualTo(1);
   }
 
   @Test

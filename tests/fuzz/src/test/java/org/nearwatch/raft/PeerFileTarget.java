@@ -51,7 +51,12 @@ public final class PeerFileTarget implements Target {
 
     StartGate gate = new StartGate(LOGS.getFirst(), LOGS.subList(1, 3));
     var verdict =
-        gate.decide(own, store.cluster(), Map.of("log-2", answer(1), "log-3", answer(2)), Set.of());
+        gate.decide(
+            own,
+            store.cluster(),
+            Holdings.NONE,
+            Map.of("log-2", answer(1), "log-3", answer(2)),
+            Set.of());
     if (verdict instanceof StartGate.Resume) {
       assertThat(own.peer()).isEqualTo(FOUNDERS.getFirst());
     }
@@ -73,14 +78,15 @@ public final class PeerFileTarget implements Target {
   }
 
   private static Answer answer(int node) {
-    Standing standing = new Standing(FOUNDERS.get(node), 3, new LogPoint(3, 9), FOUNDERS);
+    Standing standing =
+        new Standing(FOUNDERS.get(node), 3, new LogPoint(3, 9), FOUNDERS, Descent.FIRST);
     return Answer.resting(standing, LogPoint.NONE, CLUSTER, false);
   }
 
   private static byte[] fileOf(Peer peer) throws IOException {
     Disk disk = new SimDisk();
     PeerStore store = new PeerStore("log-1", disk, NO_RATIS_FILES, FOUNDERS);
-    store.become(peer, CLUSTER);
+    store.become(peer, CLUSTER, Descent.FIRST);
     store.release(peer, new LogPoint(2, 5));
     byte[] file = disk.readAll(PeerFile.NAME);
     return Arrays.copyOf(file, file.length - Integer.BYTES);

@@ -3,10 +3,12 @@ package org.nearwatch.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.fuzz.Target;
+import org.nearwatch.log.FeedSpan;
 import org.nearwatch.log.LogPoint;
 import org.nearwatch.log.SimLog;
 
@@ -15,10 +17,13 @@ public final class StandingTarget implements Target {
   @Override
   public List<byte[]> seeds() {
     List<Peer> peers = SimLog.threeNodes().stream().map(Peer::founder).toList();
-    Standing standing = new Standing(peers.getFirst(), 3, new LogPoint(3, 9), peers);
+    Descent descent = Descent.FIRST.then(new Descent.Recovery(new LogPoint(1, 4), 2));
+    FeedSpan feed = new FeedSpan(new LogPoint(3, 7), List.of(new Losses.Gap(3, 90)), 99);
+    Standing standing = new Standing(peers.getFirst(), 3, new LogPoint(3, 9), peers, descent);
     return List.of(
         bytesOf(
-            new Answer(standing, new LogPoint(2, 5), true, 8, 7, 6, true, new ClusterId(5), true)));
+            new Answer(
+                standing, new LogPoint(2, 5), true, 8, 7, 6, true, new ClusterId(5), true, feed)));
   }
 
   @Override

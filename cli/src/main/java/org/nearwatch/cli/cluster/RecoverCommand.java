@@ -1,0 +1,84 @@
+package org.nearwatch.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.raft.ForcedRecovery;
+import org.nearwatch.runtime.NodeRuntime;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code nearwatch recover}. */
+@Command(
+    name = "recover",
+    sortOptions = false,
+    description = {
+      "Have a stopped log node go on without log nodes that are gone for good.",
+      "Then start it as usual. The log will lack the writes that only they held."
+    })
+public final class RecoverCommand implements Callable<Integer> {
+  @Spec CommandSpec command;
+
+  @Option(
+      names = "--cluster",
+      required = true,
+      paramLabel = "FILE",
+      description = "The cluster's description.")
+  Path clusterFile;
+
+  @Option(names = "--name", required = true, description = "The log node that is to go on.")
+  String name;
+
+  @Option(names = "--dir", required = true, description = "That node's folder.")
+  Path dir;
+
+  @Option(
+      names = "--without",
+      required = true,
+      split = ",",
+      paramLabel = "NAME",
+      description = "The log nodes that are gone.")
+  Set<String> without = new TreeSet<>();
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterSpec cluster = ClusterFile.read(clusterFile).toSpec();
+    NodeSpec self =
+        cluster.withRole(Role.LOG).stream()
+            .filter(node -> node.name().equals(name))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "%s has no log node \"%s\"".formatted(clusterFile, name)));
+    RestoreCommand.requireFinished(dir);
+    if (!Files.isDirectory(dir.resolve(BackupManifest.FILES))) {
+      throw new IOException(dir + " is not a node's folder; give the --dir that the node has");
+    }
+    // The runtime takes the folder's lock, which a running node holds. It runs no logic here.
+    try (NodeRuntime runtime = new NodeRuntime(dir, null, _ -> {})) {
+      var extent = ForcedRecovery.order(cluster, self, runtime.start(Env::disk), dir, without);
+      command
+          .commandLine()
+          .getOut()
+          .printf(
+              "%s has the log through entry %d of term %d, and a checkpoint at position %d.%n"
+                  + "Start it as usual, and it goes on without %s.%n",
+              name,
+              extent.end().index(),
+              extent.end().term(),
+              extent.position(),
+              String.join(" and ", without));
+    }
+    return 0;
+  }
+}

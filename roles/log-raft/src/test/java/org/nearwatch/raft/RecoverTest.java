@@ -1,0 +1,238 @@
+package org.nearwatch.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.log.Forks;
+import org.nearwatch.runtime.NodeRuntime;
+
+/** Forced recoveries that were mistakes, or that meet further faults. No disk gives up a write. */
+@Execution(ExecutionMode.CONCURRENT)
+class RecoverTest {
+  private static final int A = 0;
+  private static final int B = 1;
+  private static final int C = 2;
+  private static final Set<String> B_AND_C = Set.of("log-1", "log-2");
+  private static final Set<String> A_AND_C = Set.of("log-0", "log-2");
+  private static final String KEEPS = "so it keeps them";
+
+  @TempDir Path root;
+
+  @Test
+  void aRecoveryFromAStaleFolderErasesNothingAndCanBeTakenBack() throws IOException {
+    try (RealLog log = startWithWrites()) {
+      log.stop(A);
+      log.write(100);
+      log.stop(B, C);
+      log.startWithout(A, B_AND_C);
+      log.awaitReady(A);
+      log.start(B, C);
+      for (int node : List.of(B, C)) {
+        assertThat(log.awaitTrouble(node, KEEPS)).contains("after position 10");
+      }
+
+      log.stop(A, B, C);
+      log.wipe(A);
+      log.start(A, B, C);
+      log.awaitReady(A, B, C);
+      log.assertNothingLost(0, A, B, C);
+    }
+  }
+
+  @Test
+  void nodesThatHaveOnlyEmptyEntriesMoreRejoinByThemselves() throws IOException {
+    try (RealLog log = startWithWrites()) {
+      log.stop(A);
+      long entries = log.figure(B, "feed_entries_total");
+      log.await("more entries", () -> log.figure(B, "feed_entries_total") > entries + 10);
+      log.stop(B, C);
+      log.startWithout(A, B_AND_C);
+      log.awaitReady(A);
+      log.start(B, C);
+
+      log.awaitReady(A, B, C);
+      log.assertNothingLost(0, A, B, C);
+    }
+  }
+
+  @Test
+  void aRecoveryThatFindsTheLogAtWorkIsDroppedForGood() throws IOException {
+    try (RealLog log = startWithWrites()) {
+      log.stop(A);
+      log.write(10);
+      log.startWithout(A, B_AND_C);
+      log.awaitReady(A, B, C);
+
+      assertThat(log.write(1)).isEqualTo(21);
+      log.stop(A);
+      assertThat(peerFile(log, A).without()).isEmpty();
+    }
+  }
+
+  @Test
+  void theShorterOfTwoSurvivorsNamesTheLongerAndThenRejoinsIt() throws IOException {
+    try (RealLog log = startWithWrites()) {
+      log.stop(A);
+      log.write(10);
+      log.stop(B, C);
+      log.start(B);
+      log.startWithout(A, Set.of("log-2"));
+      log.awaitTrouble(A, "log-1 has more of the log");
+
+      log.stop(B);
+      log.startWithout(B, Set.of("log-2"));
+      log.awaitReady(A, B);
+      log.assertNothingLost(0, A, B);
+    }
+  }
+
+  @Test
+  void anEarlierSurvivorKeepsItsWritesAndNeverHoldsUpTheLogThatServes() throws IOException {
+    try (RealLog log = startWithWrites()) {
+      log.stop(A, B, C);
+      log.startWithout(A, B_AND_C);
+      long lost = log.write(10);
+      awaitCheckpoint(log, A, lost);
+      log.stop(A);
+      log.wipe(C);
+      log.start(C);
+      log.startWithout(B, Set.of("log-0"));
+      log.awaitReady(B, C);
+      long end = log.write(100);
+
+      log.start(A);
+      assertThat(log.awaitTrouble(A, KEEPS)).contains("after position 10, through " + lost);
+      assertThat(log.figure(B, "raft_starts_total")).isOne();
+      log.stop(A, B, C);
+      log.start(A, B, C);
+      log.awaitReady(B, C);
+      log.awaitTrouble(A, KEEPS);
+      log.assertNothingLost(end - 100, B, C);
+    }
+  }
+
+  @Test
+  void anImageFromBeforeTheRecoveryWasCarriedOutBeginsAnotherLogAndErasesNothing()
+      throws IOException {
+    try (RealLog log = startWithWrites()) {
+      log.stop(A, B, C);
+      log.recover(A, B_AND_C);
+      Path armed = log.copyDisk(A);
+      log.start(A);
+      log.awaitReady(A);
+      log.start(B, C);
+      log.awaitReady(A, B, C);
+      log.write(100);
+      log.stop(A, B, C);
+
+      log.restore(A, armed);
+      log.start(A);
+      log.awaitReady(A);
+      log.start(B, C);
+      log.awaitTrouble(A, KEEPS);
+      log.awaitReady(B, C);
+
+      // The writer may have seen the image's later leap, which only another can pass.
+      log.stop(A, B, C);
+      log.startWithout(B, Set.of("log-0"));
+      log.start(C);
+      log.awaitReady(B, C);
+      log.assertNothingLost(0, B, C);
+    }
+  }
+
+  @Test
+  void aCrashBetweenTheRecoverysEntriesAndItsPeerFileFinishesIt() throws IOException {
+    try (RealLog log = startWithWrites()) {
+      log.stop(A, B, C);
+      log.recover(A, B_AND_C);
+      Path armed = log.copyDisk(A);
+      log.start(A);
+      log.awaitReady(A);
+      log.stop(A);
+      Descent descent = peerFile(log, A).descent();
+      long kept = descent.recoveries().getFirst().kept().index();
+      Path current = armed.resolve(log.folder(A).relativize(log.ratisFolder(A)));
+      try (var files = Files.newDirectoryStream(current, "log_*")) {
+        for (Path file : files) {
+          Files.delete(file);
+        }
+      }
+      for (Path segment : log.segments(A)) {
+        if (RealLog.firstIndex(segment) <= kept + 1) {
+          Files.copy(segment, current.resolve(segment.getFileName()));
+        }
+      }
+      log.restore(A, armed);
+
+      log.start(A, B, C);
+      log.awaitReady(A, B, C);
+      log.assertNothingLost(0, A, B, C);
+      log.stop(A);
+      assertThat(peerFile(log, A).descent()).isEqualTo(descent);
+    }
+  }
+
+  @Test
+  void aFeedThatIsNoMembersIsKeptWhenTheLastMemberIsLostAndCanBeGoneOnFrom() throws IOException {
+    try (RealLog log = startWithWrites()) {
+      awaitCheckpoint(log, B, 10);
+      log.stop(A, B, C);
+      log.wipe(A);
+      log.wipe(C);
+      Files.delete(log.folder(B).resolve("files/" + PeerFile.NAME));
+      log.start(A, B, C);
+      log.awaitTrouble(B, "no log node's folder is a member");
+
+      log.stop(B);
+      log.startWithout(B, A_AND_C);
+      log.awaitReady(A, B, C);
+      log.assertNothingLost(0, A, B, C);
+    }
+  }
+
+  @Test
+  void theFolderOfARunningNodeOrAnEmptyOneIsRefused() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      assertThatIOException()
+          .isThrownBy(() -> log.recover(A, B_AND_C))
+          .withMessageContaining("no log");
+      log.spawn(A, List.of(), List.of("-Xmx256m", "-XX:TieredStopAtLevel=1"));
+      log.await("the node", () -> log.figure(A, "raft_at_gate") == 1);
+      assertThatIOException()
+          .isThrownBy(() -> log.recover(A, B_AND_C))
+          .withMessageContaining("is running");
+    }
+  }
+
+  /** All three nodes have ten writes. */
+  private RealLog startWithWrites() throws IOException {
+    RealLog log = new RealLog(root);
+    log.start(A, B, C);
+    log.awaitReady(A, B, C);
+    long end = log.writeOnce(10);
+    List.of(A, B, C).forEach(node -> log.read(node, 0, end));
+    return log;
+  }
+
+  private static void awaitCheckpoint(RealLog log, int node, long position) {
+    Path checkpoint = log.folder(node).resolve("files/feed.checkpoint");
+    log.await("a checkpoint", () -> Forks.checkpointedPosition(checkpoint) >= position);
+  }
+
+  private static PeerFile peerFile(RealLog log, int node) throws IOException {
+    try (NodeRuntime runtime = new NodeRuntime(log.folder(node), null, _ -> {})) {
+      return PeerFile.read(runtime.start(Env::disk));
+    }
+  }
+}
