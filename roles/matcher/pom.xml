@@ -30,6 +30,11 @@
     </dependency>
     <dependency>
       <groupId>org.nearwatch</groupId>
+      <artifactId>nearwatch-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.nearwatch</groupId>
       <artifactId>nearwatch-routing</artifactId>
       <version>${project.version}</version>
     </dependency>

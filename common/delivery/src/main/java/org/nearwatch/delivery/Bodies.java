@@ -27,6 +27,16 @@ public interface Bodies {
    */
   void fetch(int group, long[] positions, Consumer<byte[] @Nullable []> done);
 
+  /**
+   * The same, where some may be posts that came by a fill, which only the store has.
+   *
+   * @param shards for each position its {@code Match.shard}, or {@code Match.NO_SHARD}
+   */
+  default void fetch(
+      int group, long[] positions, int[] shards, Consumer<byte[] @Nullable []> done) {
+    fetch(group, positions, done);
+  }
+
   /** For tests and benchmarks that hold every record in memory. */
   static Bodies inMemory(Executor loop, LongFunction<byte @Nullable []> records) {
     return new Bodies() {

@@ -192,6 +192,12 @@ public final class RouteClient {
     return route != null && route.caughtUp && route.position >= route.exactAt;
   }
 
+  /** Whether some router takes the group's summary from this copy. */
+  public boolean isSource(int group) {
+    ClientRoute route = routes.get(group);
+    return route != null && !route.audience.isEmpty();
+  }
+
   /** Whether a router is passing on the feed. */
   public boolean isServed() {
     return pool.isServed();
