@@ -35,6 +35,68 @@ paths:
         "428": { $ref: "#/components/responses/Undated" }
         "429": { $ref: "#/components/responses/Busy" }
         "503": { $ref: "#/components/responses/Unavailable" }
+  /v1/posts/{id}:
+    put:
+      operationId: put
+      summary: Add or replace the post with an id
+      security: [{ post: [] }, { operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+        - { $ref: "#/components/parameters/Seen" }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Put" } } }
+      responses:
+        "201":
+          description: Stored. No post had the id.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Receipt" } } }
+        "200":
+          description: It replaced a post, equals the live one, or was stored by an earlier try.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Receipt" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "408": { $ref: "#/components/responses/Stalled" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "412": { $ref: "#/components/responses/Late" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+    delete:
+      operationId: withdraw
+      summary: Withdraw the post with an id
+      security: [{ post: [] }, { operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+        - { name: key, in: query, description: Makes a retry safe., schema: { $ref: "#/components/schemas/Name" } }
+        - { $ref: "#/components/parameters/Seen" }
+      responses:
+        "200":
+          description: As of the position, no post with the id is live.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Receipt" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "412": { $ref: "#/components/responses/Late" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
+    get:
+      operationId: livePost
+      summary: Read the live post with an id
+      security: [{ post: [] }, { subscribe: [] }, { operate: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/Id" }
+      responses:
+        "200":
+          description: The post.
+          content: { application/json: { schema: { $ref: "#/components/schemas/LivePost" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
   /v1/subscriptions:
     post:
       operationId: subscribe
@@ -491,10 +553,10 @@ components:
       description: The wrong kind of token, or a foreign origin or host name.
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     NotFound:
-      description: No such subscription was ever issued, or no such node.
+      description: No such subscription was ever issued, no such post is live, or there is no such node.
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Conflict:
-      description: The id or key was used with other content, or the node cannot be forgotten yet.
+      description: The id or key was used with other content, the cluster has no store, or the node cannot be forgotten yet.
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Late:
       description: The feed is far past Nearwatch-Seen. Nothing was stored.
@@ -525,6 +587,18 @@ components:
     K: { type: integer, minimum: 1, maximum: 20 }
     Name: { type: string, minLength: 1, maxLength: 128, description: At most 128 bytes of UTF-8. }
     Strings: { type: array, items: { type: string } }
+    Expiry: { type: string, format: date-time, description: When the post leaves. It needs a store. }
+    Value: { type: [number, boolean, string], description: A string has at most 128 bytes. }
+    Attributes: { type: object, maxProperties: 32, additionalProperties: { $ref: "#/components/schemas/Value" } }
+    Where:
+      type: object
+      maxProperties: 8
+      additionalProperties:
+        oneOf:
+          - { $ref: "#/components/schemas/Value" }
+          - { type: array, minItems: 1, maxItems: 20, items: { $ref: "#/components/schemas/Value" } }
+          - { type: object, additionalProperties: false, properties: { min: { type: number }, max: { type: number } } }
+    Keywords: { type: array, maxItems: 5, items: { $ref: "#/components/schemas/Name" } }
     Post:
       type: object
       description: At most 16 KiB and 32 levels deep.
@@ -537,6 +611,12 @@ components:
         text: { type: string }
         keywords: { $ref: "#/components/schemas/Strings" }
         data: { description: Any JSON. It is returned but never searched. }
+        attributes: { $ref: "#/components/schemas/Attributes" }
+        expires_at: { $ref: "#/components/schemas/Expiry" }
+    Put:
+      allOf:
+        - { $ref: "#/components/schemas/Post" }
+        - { type: object, properties: { key: { $ref: "#/components/schemas/Name" } } }
     Subscription:
       type: object
       required: [lat, lon, keywords, k]
@@ -546,20 +626,35 @@ components:
         lon: { $ref: "#/components/schemas/Lon" }
         keywords: { type: array, minItems: 1, maxItems: 5, items: { $ref: "#/components/schemas/Name" } }
         k: { $ref: "#/components/schemas/K" }
+        within_m: { type: number, exclusiveMinimum: 0 }
+        where: { $ref: "#/components/schemas/Where" }
+        all: { $ref: "#/components/schemas/Keywords" }
+        none: { $ref: "#/components/schemas/Keywords" }
+        existing: { type: boolean }
+        owner: { $ref: "#/components/schemas/Name" }
     BatchLine:
       type: object
       required: [op]
       oneOf:
         - allOf: [{ properties: { op: { const: post } } }, { $ref: "#/components/schemas/Post" }]
+        - allOf: [{ required: [id], properties: { op: { const: put } } }, { $ref: "#/components/schemas/Put" }]
+        - { required: [id], properties: { op: { const: withdraw }, id: { $ref: "#/components/schemas/Name" }, key: { $ref: "#/components/schemas/Name" } } }
         - allOf: [{ properties: { op: { const: subscribe } } }, { $ref: "#/components/schemas/Subscription" }]
         - { required: [id], properties: { op: { const: unsubscribe }, id: { type: string } } }
     FeedLine:
       allOf:
-        - { $ref: "#/components/schemas/BatchLine" }
+        - oneOf: [{ $ref: "#/components/schemas/BatchLine" }, { $ref: "#/components/schemas/Removal" }]
         - required: [id, position]
           properties:
             id: { type: string }
             position: { $ref: "#/components/schemas/Position" }
+    Removal:
+      type: object
+      required: [op, post, reason]
+      properties:
+        op: { const: remove }
+        post: { $ref: "#/components/schemas/Position" }
+        reason: { enum: [withdrawn, replaced, expired] }
     Receipt:
       type: object
       required: [id, position]
@@ -567,6 +662,8 @@ components:
       properties:
         id: { type: string }
         position: { $ref: "#/components/schemas/Position" }
+        replaced: { $ref: "#/components/schemas/Position", description: "Of a put: the position of the post that it replaced." }
+        removed: { type: boolean, description: "Of a withdrawal: whether a post was live." }
         duplicate: { const: true }
     BatchAnswer:
       oneOf:
@@ -599,6 +696,12 @@ components:
           text: { type: string }
           keywords: { $ref: "#/components/schemas/Strings" }
           data: { description: Absent if the post had none. }
+          attributes: { $ref: "#/components/schemas/Attributes" }
+          expires_at: { $ref: "#/components/schemas/Expiry" }
+    LivePost:
+      allOf:
+        - { $ref: "#/components/schemas/Post" }
+        - { type: object, required: [id, position, text, keywords], properties: { position: { $ref: "#/components/schemas/Position" } } }
     Result:
       type: object
       required: [id, position, since, lat, lon, keywords, k, matches]
@@ -611,6 +714,12 @@ components:
         lon: { $ref: "#/components/schemas/Lon" }
         keywords: { $ref: "#/components/schemas/Strings" }
         k: { $ref: "#/components/schemas/K" }
+        within_m: { type: number, exclusiveMinimum: 0 }
+        where: { $ref: "#/components/schemas/Where" }
+        all: { $ref: "#/components/schemas/Keywords" }
+        none: { $ref: "#/components/schemas/Keywords" }
+        existing: { type: boolean }
+        owner: { $ref: "#/components/schemas/Name" }
         matches: { $ref: "#/components/schemas/Matches" }
     Run:
       type: string

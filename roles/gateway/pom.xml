@@ -17,6 +17,11 @@
   <dependencies>
     <dependency>
       <groupId>org.nearwatch</groupId>
+      <artifactId>nearwatch-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.nearwatch</groupId>
       <artifactId>nearwatch-words</artifactId>
       <version>${project.version}</version>
     </dependency>

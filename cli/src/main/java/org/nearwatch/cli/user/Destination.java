@@ -10,6 +10,7 @@ import org.nearwatch.client.Json;
 import org.nearwatch.client.Nearwatch;
 import org.nearwatch.client.Receipt;
 import org.nearwatch.feed.Write;
+import org.nearwatch.gateway.Keeping;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
 import org.nearwatch.gateway.json.Line;
@@ -33,7 +34,7 @@ sealed interface Destination {
     private static final int MOST_NAMES = 1_500_000;
 
     private final WriteParser parser =
-        new WriteParser(new SplittableRandom(), () -> new Seal(new byte[32]));
+        new WriteParser(new SplittableRandom(), () -> new Seal(new byte[32]), () -> Keeping.STORE);
 
     /** For each id or key, the digest of its first write. */
     private final Long2LongOpenHashMap digests = new Long2LongOpenHashMap();

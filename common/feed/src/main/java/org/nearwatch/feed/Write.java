@@ -121,6 +121,11 @@ public final class Write {
     return draft;
   }
 
+  /** The record that it would add to the feed: a draft's post if it has one, or else its own. */
+  public byte[] subject() {
+    return (draft == null || draft.post == null) ? record : draft.post;
+  }
+
   /** This draft, as the edit that its lookup gave. */
   public Write as(Edit edit) {
     return new Write(this, checked(edit.toRecord()), check);

@@ -10,6 +10,7 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.feed.FeedWriter;
+import org.nearwatch.gateway.json.RecordJson;
 
 /** Reads stretches of the feed for operators. A barrier tells where a page must end. */
 final class FeedPages {
@@ -75,9 +76,15 @@ final class FeedPages {
     @Override
     public void onTick(Tick tick) {
       if (!tick.isHeartbeat() && !tick.isPlan()) {
-        ticks.add(tick);
-        wanted -= tick.endPosition() - Math.max(after, tick.startPosition());
-        bytes += tick.length();
+        long before = wanted;
+        tick.forEach(
+            (position, record, at, _) ->
+                wanted -= (position > after && RecordJson.isShown(record, at)) ? 1 : 0);
+        // An empty page means the feed's end, so ticks that show nothing must not fill one.
+        if (wanted < before) {
+          ticks.add(tick);
+          bytes += tick.length();
+        }
       }
       if (wanted <= 0 || bytes >= PAGE_BYTES || tick.endPosition() >= end) {
         close();

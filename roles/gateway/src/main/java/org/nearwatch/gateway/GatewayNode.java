@@ -25,17 +25,22 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.delivery.Limits;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.client.DeliveryClient;
 import org.nearwatch.delivery.client.Trunks;
+import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.feed.Write;
+import org.nearwatch.storage.StoreClient;
+import org.nearwatch.storage.Stored;
 
 /**
  * The logic of a gateway. Confined to its loop, but for {@link #loop}, {@link #seal}, {@link
@@ -49,6 +54,9 @@ public final class GatewayNode implements Node {
   public static final long PATIENCE_MILLIS = 5000;
 
   static final String NO_LEADER = "the log has no leader just now";
+
+  /** It leaves a write time for the log, before its client gives the gateway up. */
+  private static final long STORE_PATIENCE_MILLIS = 3000;
 
   /** Twice for each review of the copies' lag, so that a valve opens in small steps. */
   private static final long THROTTLE_MILLIS = 50;
@@ -83,6 +91,9 @@ public final class GatewayNode implements Node {
   private final FullDisks fullDisks = new FullDisks();
   private final LostGroups lostGroups = new LostGroups();
   private final WriteCoalescer singles;
+  private final StoreClient store;
+  private final Editor editor;
+  private final long lifetimeMillis;
   private final List<Node> parts = new ArrayList<>();
 
   /** Serves reads, and tells how far every copy has come. */
@@ -90,6 +101,7 @@ public final class GatewayNode implements Node {
 
   private volatile @Nullable Seal seal;
   private volatile boolean logIsBehind;
+  private volatile Keeping.Store keeps = Keeping.Store.UNDECIDED;
 
   /** Starts a gateway whose reads and watches may fill part of this process's heap. */
   public GatewayNode(Env env, ClusterSpec cluster, NodeSpec self) {
@@ -108,6 +120,9 @@ public final class GatewayNode implements Node {
     trunks = new Trunks(env);
     newDelivery = () -> new DeliveryClient(trunks.own(), seat, limits, watches);
     delivery = newDelivery.get();
+    store = new StoreClient(env, STORE_PATIENCE_MILLIS);
+    editor = new Editor(loop, store::lookUp, writer::position, writer::mayBeAbandoned);
+    lifetimeMillis = 1000 * cluster.settings().get(Setting.POST_LIFETIME_SECONDS);
     plans = new PlanFollower(env, cluster.logAddresses(), this::follow, this::startOver);
     roster = new RosterClient(env, cluster);
     plans.relayWhile(roster::isCutOff);
@@ -149,6 +164,35 @@ public final class GatewayNode implements Node {
     return known;
   }
 
+  /** Safe on any thread. */
+  public Keeping keeping() {
+    return new Keeping(
+        keeps, lifetimeMillis == 0 ? PostFacts.NEVER : loop.wallMillis() + lifetimeMillis);
+  }
+
+  /**
+   * Gives the newest live post with an id, as of a position past all that was acknowledged or shown
+   * before, or null. The cluster must have a store.
+   */
+  public void livePost(byte[] id, Consumer<@Nullable Stored> done, Consumer<Problem> failed) {
+    StoreClient.Reply<List<Stored>> reply =
+        new StoreClient.Reply<>() {
+          @Override
+          public void onAnswer(List<Stored> live, long position) {
+            done.accept(live.isEmpty() ? null : live.getLast());
+          }
+
+          @Override
+          public void onUnavailable(int shard) {
+            failed.accept(Problem.unavailable(Editor.noCopyOf(shard)));
+          }
+        };
+    resolve(
+        NEWEST,
+        position -> store.lookUp(id, position, reply),
+        () -> failed.accept(Problem.unavailable(NO_LEADER)));
+  }
+
   /**
    * Appends writes in order, and gives an outcome for each.
    *
@@ -162,7 +206,7 @@ public final class GatewayNode implements Node {
   public @Nullable Problem write(
       List<Write> writes, long takenMillis, Consumer<List<Outcome>> done) {
     int posts = count(writes, Records.POST);
-    if (plans.plan().lanes().isEmpty() && posts < writes.size()) {
+    if (posts < writes.size() && !fitPlan(writes)) {
       // Whole, or its posts would stand before the subscribes that its sender must try again.
       Outcome rejected = new Outcome(Outcome.Status.REJECTED, 0, null);
       loop.execute(() -> done.accept(Collections.nCopies(writes.size(), rejected)));
@@ -188,10 +232,12 @@ public final class GatewayNode implements Node {
     Problem refusal = longPosts.refusal(LongPosts.excessBytes(writes));
     refusal = refusal == null ? throttle.admit(admits ? subscribes : 0, posts) : refusal;
     if (refusal == null) {
+      long beganMillis = loop.nowMillis() - takenMillis;
+      LongPosts.Log log = (run, answered) -> send(run, noRoom, answered);
       longPosts.send(
           writes,
           takenMillis,
-          (piece, answered) -> send(piece, noRoom, answered),
+          (piece, answered) -> editor.send(piece, beganMillis, log, answered),
           admits ? room.charge(price, writer::position, done) : done);
     }
     return refusal;
@@ -215,7 +261,9 @@ public final class GatewayNode implements Node {
       List<Write> writes, RoomGate.@Nullable Refusal refusal, Consumer<List<Outcome>> done) {
     if (refusal != null && refusal.groups() != null) {
       writer.appendOutside(writes, refusal.groups(), refusal.reason(), done);
-    } else if (refusal == null && writes.size() == 1) {
+    } else if (refusal == null
+        && writes.size() == 1
+        && !Edit.leads(writes.getFirst().record(), 0)) {
       singles.add(writes.getFirst(), done);
     } else {
       writer.appendAdmitted(writes, refusal == null ? null : refusal.reason(), done);
@@ -347,6 +395,7 @@ public final class GatewayNode implements Node {
     room.report(status);
     fullDisks.report(status);
     parts.forEach(part -> part.report(status));
+    status.figure("edits_overtaken_total", editor.racesLost());
     status.figure("write_queue_bytes", writer.queuedBytes());
     boolean keepsUp =
         delivery.reachesEveryGroup() && !defaultReads.anyIsLate() && freshness.isProven();
@@ -394,10 +443,22 @@ public final class GatewayNode implements Node {
     writer.closeGroups(lostGroups.unserved(), lostGroups.refusal());
   }
 
+  /** A subscribe that was parsed before the first plan may lack the spares that it must have. */
+  private boolean fitPlan(List<Write> writes) {
+    Plan plan = plans.plan();
+    for (Write write : writes) {
+      if (Records.kind(write.record(), 0) == Records.SUBSCRIBE
+          && (SubscribeFacts.spares(write.record(), 0) > 0) != plan.hasStore()) {
+        return false;
+      }
+    }
+    return !plan.lanes().isEmpty();
+  }
+
   private static int count(List<Write> writes, int kind) {
     int count = 0;
     for (Write write : writes) {
-      count += Records.kind(write.record(), 0) == kind ? 1 : 0;
+      count += Records.kind(write.subject(), 0) == kind ? 1 : 0;
     }
     return count;
   }
@@ -469,6 +530,10 @@ public final class GatewayNode implements Node {
     byte[] secret = plans.sealKey();
     if (seal == null && secret != null) {
       seal = history.unlock(secret);
+    }
+    store.onPlan(plan);
+    if (!plan.lanes().isEmpty()) {
+      keeps = plan.hasStore() ? Keeping.Store.PRESENT : Keeping.Store.ABSENT;
     }
     eventTimes.follow(plan, loop.wallMillis());
     delivery.follow(plan);

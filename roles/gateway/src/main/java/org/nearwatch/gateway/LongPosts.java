@@ -91,7 +91,7 @@ final class LongPosts {
   static long excessBytes(List<Write> writes) {
     long bytes = 0;
     for (Write write : writes) {
-      bytes += excessBytes(write.record());
+      bytes += excessBytes(write.subject());
     }
     return bytes;
   }
@@ -175,7 +175,7 @@ final class LongPosts {
     int from = batch.outcomes().size();
     int to = from;
     for (int bytes = 0; to < batch.writes().size() && bytes < PIECE_BYTES; ) {
-      bytes += excessBytes(batch.writes().get(to++).record());
+      bytes += excessBytes(batch.writes().get(to++).subject());
     }
     List<Write> piece = batch.writes().subList(from, to);
     long bytes = excessBytes(piece);

@@ -23,6 +23,7 @@ import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.RoomSurvey.Limit;
@@ -60,7 +61,7 @@ final class RoomGate {
       for (Write write : writes) {
         byte[] record = write.record();
         if (Records.kind(record, 0) == Records.SUBSCRIBE) {
-          int k = Records.k(record, 0);
+          int k = Records.k(record, 0) + SubscribeFacts.spares(record, 0);
           int from = Records.wordsFrom(record, 0);
           int to = Records.wordsTo(record, 0);
           int spellings = 0;
@@ -69,7 +70,10 @@ final class RoomGate {
             router += Room.TERM_ON_ROUTER;
             router += Phrases.isPhrase(record, start, end) ? Room.ofPhraseOnRouter(end - start) : 0;
           }
-          heap += 60 * Math.max(Records.MAX_KEYWORDS, spellings) + 26 * k + 2 * (to - from);
+          heap +=
+              60 * Math.max(Records.MAX_KEYWORDS, spellings)
+                  + 26 * k
+                  + 2 * (Records.bodyFrom(record, 0) - from);
           disk += 300 + 82 * k + 2L * record.length;
         }
       }

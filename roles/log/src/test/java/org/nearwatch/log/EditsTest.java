@@ -17,14 +17,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.nearwatch.core.cluster.NodeSpec;
-import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
-import org.nearwatch.core.io.Address;
-import org.nearwatch.core.plan.Member;
-import org.nearwatch.core.plan.PlanChange;
-import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.Records;
@@ -219,12 +213,7 @@ class EditsTest {
   }
 
   private void foundStore() {
-    var store = new NodeSpec("store", Role.STORE, "store", new Address("store", 1), 0);
-    List<Step> steps = new ArrayList<>();
-    steps.add(new Step.PutMember(new Member(store, false)));
-    steps.add(new Step.FoundStore(List.of(List.of(store.name()))));
-    steps.addAll(Samples.firstPlan().steps());
-    assertThat(log.propose(new PlanChange(0, steps)).status()).isEqualTo(STORED);
+    assertThat(log.propose(Samples.firstPlanWithStore()).status()).isEqualTo(STORED);
   }
 
   private Outcome append(Write write) {

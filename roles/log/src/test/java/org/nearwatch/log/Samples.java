@@ -2,6 +2,7 @@ package org.nearwatch.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -31,6 +32,16 @@ public final class Samples {
         List.of(
             new Step.PutMember(new Member(MATCHER, false)),
             new Step.AddLane(root, List.of(holders, holders))));
+  }
+
+  /** The same, with a store of one shard. */
+  public static PlanChange firstPlanWithStore() {
+    var store = new NodeSpec("store", Role.STORE, "store", new Address("store", 1), 0);
+    List<Step> steps = new ArrayList<>();
+    steps.add(new Step.PutMember(new Member(store, false)));
+    steps.add(new Step.FoundStore(List.of(List.of(store.name()))));
+    steps.addAll(firstPlan().steps());
+    return new PlanChange(0, steps);
   }
 
   public static byte[] postRecord(String body) {

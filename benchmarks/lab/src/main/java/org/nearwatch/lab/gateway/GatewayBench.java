@@ -128,7 +128,7 @@ public final class GatewayBench implements Callable<Integer> {
       bytes += record.length;
       SubscriptionKey key = line.op() == Op.SUBSCRIBE ? Records.key(record, 0, bytes) : null;
       var outcome = new Outcome(Outcome.Status.STORED, bytes, key);
-      Answers.receipt(out, Answers.id(line, outcome, seal), outcome);
+      Answers.receipt(out, line.op(), Answers.id(line, outcome, seal), outcome);
     }
     return bytes;
   }

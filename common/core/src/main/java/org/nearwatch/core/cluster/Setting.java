@@ -13,6 +13,9 @@ public enum Setting {
 
   /** How many shards the store has. Only a cluster's first plan goes by it. */
   STORE_SHARDS(8, 1, 256),
+  /** After how long a post with no expiry of its own leaves; 0 for never. It needs a store. */
+  POST_LIFETIME_SECONDS(0, 0, 1L << 32),
+
   /** How much of the newest feed is kept even when no checkpoint needs it. */
   RETENTION_BYTES(1L << 30, 0, Long.MAX_VALUE),
 

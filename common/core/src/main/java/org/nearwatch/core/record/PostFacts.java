@@ -1,6 +1,7 @@
 package org.nearwatch.core.record;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireReader;
@@ -54,6 +55,17 @@ public record PostFacts(
       attributes.add(new Attribute(in.string(), Value.read(in)));
     }
     return new PostFacts((flags & REPLACES) != 0, millis, given, attributes);
+  }
+
+  /** The same post, as one that takes another's place. */
+  public static byte[] replacing(byte[] post) {
+    PostFacts old = of(post, 0);
+    return Records.post(
+        Records.latE7(post, 0),
+        Records.lonE7(post, 0),
+        Arrays.copyOfRange(post, Records.wordsFrom(post, 0), Records.wordsTo(post, 0)),
+        new PostFacts(true, old.expiresAtMillis, old.expiresAt, old.attributes),
+        Arrays.copyOfRange(post, Records.bodyFrom(post, 0), post.length));
   }
 
   public static boolean replaces(byte[] data, int at) {

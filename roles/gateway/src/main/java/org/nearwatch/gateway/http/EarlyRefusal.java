@@ -23,7 +23,7 @@ final class EarlyRefusal implements Consumer<Op> {
 
   @Override
   public void accept(Op op) {
-    if (op == Op.POST && !hasPost) {
+    if (op.addsPost() && !hasPost) {
       hasPost = true;
       raise(refusals.get().posts());
     } else if (op == Op.SUBSCRIBE && !isBulkLoad) {

@@ -12,6 +12,9 @@ import org.nearwatch.gateway.access.Right;
 @SuppressWarnings("ImmutableEnumChecker") // The arrays and lists are never changed.
 enum Endpoint {
   POST("POST /v1/posts", Right.POST),
+  PUT_POST("PUT /v1/posts/{id}", Right.POST),
+  WITHDRAW("DELETE /v1/posts/{id}?key", Right.POST),
+  LIVE_POST("GET /v1/posts/{id}", Right.POST, Right.SUBSCRIBE),
   SUBSCRIBE("POST /v1/subscriptions", Right.SUBSCRIBE),
   UNSUBSCRIBE("DELETE /v1/subscriptions/{id}", Right.SUBSCRIBE),
   BATCH("POST /v1/batch", Right.POST, Right.SUBSCRIBE),

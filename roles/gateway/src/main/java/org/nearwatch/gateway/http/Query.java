@@ -1,5 +1,10 @@
 package org.nearwatch.gateway.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -34,6 +39,17 @@ record Query(Map<String, List<String>> values) {
   long number(String name, long least, long most, long otherwise) {
     String text = text(name);
     return text == null ? otherwise : parse(name, text, least, most);
+  }
+
+  /** A segment of a path, whose percent signs are known to be sound. A plus sign is itself. */
+  static String decodeSegment(String raw) {
+    String bytes = new QueryStringDecoder(raw, ISO_8859_1).path();
+    try {
+      return UTF_8.newDecoder().decode(ISO_8859_1.encode(bytes)).toString();
+    } catch (CharacterCodingException _) {
+      throw Problem.invalid(
+          "the id or name in the path", "percent-encoded UTF-8", Problem.quote(raw));
+    }
   }
 
   static long parse(String name, String text, long least, long most) {

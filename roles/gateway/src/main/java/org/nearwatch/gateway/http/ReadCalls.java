@@ -19,8 +19,11 @@ import org.nearwatch.gateway.access.Tokens;
 import org.nearwatch.gateway.json.Events;
 import org.nearwatch.gateway.json.JsonOut;
 import org.nearwatch.gateway.json.Limits;
+import org.nearwatch.gateway.json.RecordJson;
 import org.nearwatch.gateway.json.Results;
 import org.nearwatch.gateway.json.WatchRequest;
+import org.nearwatch.gateway.json.WriteParser;
+import org.nearwatch.storage.Stored;
 
 /** Reads, streams, and the tokens that allow them. */
 final class ReadCalls {
@@ -69,6 +72,21 @@ final class ReadCalls {
                       .node()
                       .read(key, start.least(), outcome -> answer(exchange, id, key, outcome)));
         });
+  }
+
+  void post(Exchange exchange, String id) {
+    byte[] stored = WriteParser.storedId(id);
+    shared.node().keeping().requireStore("reading a post");
+    Consumer<@Nullable Stored> answer =
+        post -> {
+          if (post == null) {
+            exchange.fail(new Problem(404, "no post with id " + Problem.quote(id) + " is live"));
+          } else {
+            byte[] json = RecordJson.post(post.position(), post.record());
+            exchange.answerIfRoom(Exchange.JSON, json.length, () -> json);
+          }
+        };
+    exchange.onNode(() -> shared.node().livePost(stored, answer, exchange::fail));
   }
 
   void events(Exchange exchange, Caller caller, String id, Query query) {

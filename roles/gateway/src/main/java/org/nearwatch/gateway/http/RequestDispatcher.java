@@ -43,10 +43,12 @@ final class RequestDispatcher {
   void dispatch(Exchange exchange) {
     admitOrigin(exchange);
     String path;
+    String rawPath;
     Query query;
     try {
       var target = new QueryStringDecoder(exchange.request.uri());
       path = target.path();
+      rawPath = target.rawPath();
       query = new Query(target.parameters());
     } catch (IllegalArgumentException e) {
       throw Problem.invalid("each % in the URL must be followed by two hexadecimal digits");
@@ -66,13 +68,14 @@ final class RequestDispatcher {
     }
     List<String> methods = new ArrayList<>();
     for (Endpoint endpoint : Endpoint.ALL) {
-      String variable = endpoint.match(path);
+      // Still encoded, since a post's id may have a slash.
+      String variable = endpoint.match(rawPath);
       if (variable == null) {
         continue;
       }
       if (endpoint.method.equals(method)
           || (method.equals("HEAD") && endpoint.rights.length == 0)) {
-        call(exchange, endpoint, variable, query);
+        call(exchange, endpoint, Query.decodeSegment(variable), query);
         return;
       }
       methods.add(endpoint.method);
@@ -130,6 +133,9 @@ final class RequestDispatcher {
     query.requireOnly(endpoint.parameters);
     switch (endpoint) {
       case POST -> writes.single(exchange, Op.POST);
+      case PUT_POST -> writes.put(exchange, variable);
+      case WITHDRAW -> writes.withdraw(exchange, variable, query.text("key"));
+      case LIVE_POST -> reads.post(exchange, variable);
       case SUBSCRIBE -> writes.single(exchange, Op.SUBSCRIBE);
       case UNSUBSCRIBE -> writes.unsubscribe(exchange, variable);
       case BATCH -> writes.batch(exchange, caller);

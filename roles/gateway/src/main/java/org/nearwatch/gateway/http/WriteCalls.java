@@ -11,7 +11,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Problem;
@@ -26,7 +29,7 @@ import org.nearwatch.gateway.json.Line;
 import org.nearwatch.gateway.json.Op;
 import org.nearwatch.gateway.json.WriteParser;
 
-/** Posts, subscribes, unsubscribes and batches. Parsing and answering stay off the node's loop. */
+/** All kinds of write, and batches of them. Parsing and answering stay off the node's loop. */
 final class WriteCalls {
   /** An event loop's own tools. A parser holds nothing between lines, so its batches share it. */
   private record Desk(WriteParser parser, byte[] piece) {}
@@ -43,13 +46,31 @@ final class WriteCalls {
         new FastThreadLocal<>() {
           @Override
           protected Desk initialValue() {
-            var parser = new WriteParser(new SecureRandom(), shared.node()::seal);
+            var parser =
+                new WriteParser(new SecureRandom(), shared.node()::seal, shared.node()::keeping);
             return new Desk(parser, new byte[64 << 10]);
           }
         };
   }
 
   void single(Exchange exchange, Op op) {
+    single(exchange, body -> desks.get().parser().parse(op, body.array(), 0, body.size()));
+  }
+
+  void put(Exchange exchange, String id) {
+    single(exchange, body -> desks.get().parser().parsePut(id, body.array(), body.size()));
+  }
+
+  void withdraw(Exchange exchange, String id, @Nullable String key) {
+    Seal seal = shared.node().seal();
+    store(
+        exchange,
+        new WriteSender(shared, exchange),
+        desks.get().parser().withdrawal(id, key),
+        seal);
+  }
+
+  private void single(Exchange exchange, Function<WireWriter, Line.Good> parse) {
     Seal seal = shared.node().seal();
     var sender = new WriteSender(shared, exchange);
     exchange.readBody(
@@ -57,7 +78,7 @@ final class WriteCalls {
         WriteParser::tooLong,
         Body.whole(
             body -> {
-              Line.Good line = desks.get().parser().parse(op, body.array(), 0, body.size());
+              Line.Good line = parse.apply(body);
               exchange.charge(line.excessBytes(body.size()));
               store(exchange, sender, line, seal);
             }));
@@ -76,7 +97,7 @@ final class WriteCalls {
     var parser =
         new BatchParser(
             desk.parser(),
-            op -> caller.require(op == Op.POST ? Right.POST : Right.SUBSCRIBE),
+            op -> caller.require(op.concernsPost() ? Right.POST : Right.SUBSCRIBE),
             new EarlyRefusal(shared.node()::refusals));
     exchange.readBody(
         Limits.BODY_BYTES,
@@ -113,9 +134,8 @@ final class WriteCalls {
           if (line.op() == Op.SUBSCRIBE) {
             exchange.headers.set(LOCATION, "/v1/subscriptions/" + id);
           }
-          boolean created =
-              outcome.status() == Outcome.Status.STORED && line.op() != Op.UNSUBSCRIBE;
-          byte[] receipt = Answers.receipt(new JsonOut(), id, outcome).toBytes();
+          boolean created = Answers.creates(line.op(), outcome);
+          byte[] receipt = Answers.receipt(new JsonOut(), line.op(), id, outcome).toBytes();
           exchange.answer(created ? 201 : 200, Exchange.JSON, receipt);
         },
         exchange::fail);
@@ -180,7 +200,7 @@ final class WriteCalls {
     private void render(Line.Good line, Outcome outcome) {
       Problem problem = Answers.problem(line, outcome);
       if (problem == null) {
-        Answers.receipt(out, Answers.id(line, outcome, seal), outcome);
+        Answers.receipt(out, line.op(), Answers.id(line, outcome, seal), outcome);
       } else {
         error(out, problem, Answers.isRefusedSingly(outcome));
       }

@@ -3,6 +3,7 @@ package org.nearwatch.gateway.json;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
@@ -19,7 +20,9 @@ public final class Answers {
           new Problem(
               409,
               "%s %s was used before with other content; a retry must repeat it unchanged"
-                  .formatted(line.op() == Op.POST ? "id" : "key", Problem.quote(line.name())));
+                  .formatted(
+                      line.op() == Op.POST ? "id" : "key",
+                      Problem.quote(line.op() == Op.POST ? line.id() : line.key())));
       case REJECTED ->
           Problem.unavailable("no matcher takes subscriptions yet; nothing was stored");
       case REFUSED -> Problem.busy(outcome.reason());
@@ -39,14 +42,34 @@ public final class Answers {
 
   /** The id of a write that is in the feed. */
   public static String id(Line.Good line, Outcome outcome, Seal seal) {
-    return line.op() == Op.SUBSCRIBE
-        ? seal.idOf(Objects.requireNonNull(outcome.key()))
-        : line.name();
+    return line.op() == Op.SUBSCRIBE ? seal.idOf(Objects.requireNonNull(outcome.key())) : line.id();
   }
 
-  public static JsonOut receipt(JsonOut out, String id, Outcome outcome) {
-    out.raw("{\"id\":").string(id).raw(",\"position\":").number(outcome.position());
-    return out.raw(outcome.status() == Outcome.Status.DUPLICATE ? ",\"duplicate\":true}\n" : "}\n");
+  /** Whether the write has made something that was not there. */
+  public static boolean creates(Op op, Outcome outcome) {
+    Edit.Effect effect = outcome.effect();
+    return outcome.status() == Outcome.Status.STORED
+        && (op == Op.PUT
+            ? Objects.requireNonNull(effect).old() == 0
+            : op == Op.POST || op == Op.SUBSCRIBE);
+  }
+
+  public static JsonOut receipt(JsonOut out, Op op, String id, Outcome outcome) {
+    Edit.Effect effect = outcome.effect();
+    boolean duplicate = outcome.status() == Outcome.Status.DUPLICATE;
+    out.raw("{\"id\":").string(id).raw(",\"position\":");
+    if (effect == null) {
+      out.number(outcome.position());
+    } else if (op == Op.WITHDRAW) {
+      out.number(outcome.position()).raw(",\"removed\":" + effect.changed());
+    } else if (effect.changed()) {
+      out.number(outcome.position() - 1)
+          .raw(effect.old() > 0 ? ",\"replaced\":" + effect.old() : "");
+    } else {
+      out.number(effect.old());
+      duplicate = true;
+    }
+    return out.raw(duplicate ? ",\"duplicate\":true}\n" : "}\n");
   }
 
   /** Whether the write was refused for a reason that does not hold for the writes around it. */

@@ -62,6 +62,16 @@ public final class JsonOut {
     return this;
   }
 
+  /** Text that is JSON already, in any script. */
+  JsonOut json(String text) {
+    return raw(text.getBytes(UTF_8));
+  }
+
+  /** A string's {@link #escaped} content. */
+  static String escape(String text) {
+    return new JsonOut().escaped(text.toCharArray(), 0, text.length()).toString();
+  }
+
   public JsonOut number(long value) {
     ensure(24);
     size = NumberOutput.outputLong(value, data, size);

@@ -6,7 +6,7 @@ public final class Limits {
   public static final int WRITE_BYTES = 16 << 10;
 
   /** A line of a batch, with room for those members. */
-  static final int LINE_BYTES = WRITE_BYTES + 256;
+  static final int LINE_BYTES = WRITE_BYTES + 512;
 
   /** A batch, or the body of a watch. */
   public static final int BODY_BYTES = 16 << 20;
@@ -20,8 +20,18 @@ public final class Limits {
   /** Far more than real data needs, and little enough for any client's parser. */
   public static final int DEPTH = 32;
 
-  /** An id, a key, or a subscription's keyword. */
+  /** An id, a key, an owner, a subscription's keyword, or an attribute's string. */
   public static final int NAME_BYTES = 128;
+
+  /** A post's attributes. */
+  static final int ATTRIBUTES = 32;
+
+  static final int ATTRIBUTE_NAME_BYTES = 64;
+
+  /** The names in a {@code where}, and the values in the list for one. */
+  static final int CONDITIONS = 8;
+
+  static final int CONDITION_VALUES = 20;
 
   /** JavaScript's numbers are exact up to here. */
   public static final long POSITION = (1L << 53) - 1;

@@ -11,15 +11,16 @@ public sealed interface Line {
   /**
    * Ready for the log.
    *
-   * @param name a post's id, a subscribe's key (empty if it has none), or the id to unsubscribe
+   * @param id a post's, or the one to unsubscribe; empty for a subscribe
+   * @param key empty if it has none
    */
-  record Good(Op op, String name, Write write) implements Line {
+  record Good(Op op, String id, String key, Write write) implements Line {
     /**
      * By how much the record outgrows twice its JSON, which is room for a text and its words.
      * Spelling out ligatures can make it twelve times as long.
      */
     public int excessBytes(int jsonBytes) {
-      return Math.max(0, write.record().length - 2 * jsonBytes);
+      return Math.max(0, write.subject().length - 2 * jsonBytes);
     }
   }
 
@@ -33,6 +34,6 @@ public sealed interface Line {
     if (key == null) {
       throw Problem.neverIssued(id);
     }
-    return new Good(Op.UNSUBSCRIBE, id, new Write(Records.unsubscribe(key), null));
+    return new Good(Op.UNSUBSCRIBE, id, "", new Write(Records.unsubscribe(key), null));
   }
 }

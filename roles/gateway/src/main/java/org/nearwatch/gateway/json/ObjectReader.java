@@ -19,8 +19,11 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.Value;
 import org.nearwatch.gateway.Problem;
 
 /** Walks the fields of one JSON object, and turns whatever is wrong with it into a problem. */
@@ -28,6 +31,11 @@ final class ObjectReader {
   /** Reads the value at which the reader stands. */
   interface FieldHandler {
     void field(String name, ObjectReader value) throws IOException;
+  }
+
+  /** Reads the value of a member whose name the user chose. That is given escaped. */
+  interface AttributeHandler {
+    void attribute(String name) throws IOException;
   }
 
   /**
@@ -214,11 +222,57 @@ final class ObjectReader {
     if (name == null) {
       throw Problem.invalid(field, NAME_RULE, HUGE);
     }
+    return checkName(field, name);
+  }
+
+  static String checkName(String field, String name) {
     int length = ByteBufUtil.utf8Bytes(name);
     if (length == 0 || length > Limits.NAME_BYTES) {
-      throw Problem.invalid(field, NAME_RULE, length + " bytes: " + shown());
+      throw Problem.invalid(field, NAME_RULE, length + " bytes: " + Problem.quote(name));
     }
     return name;
+  }
+
+  /** The name of the current value, with those of the objects round it. */
+  String field() {
+    return field;
+  }
+
+  /** Walks the object at which the reader stands, whose names are those of attributes. */
+  void forEachAttribute(int most, AttributeHandler handler) throws IOException {
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      throw broken("an object");
+    }
+    String outer = field;
+    Set<String> seen = new HashSet<>();
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      int length = ByteBufUtil.utf8Bytes(name);
+      if (length == 0 || length > Limits.ATTRIBUTE_NAME_BYTES) {
+        String rule = "1 to " + Limits.ATTRIBUTE_NAME_BYTES + " bytes long";
+        throw Problem.invalid(
+            "a name in " + outer, rule, length + " bytes: " + Problem.quote(name));
+      }
+      field = outer + "." + name;
+      if (!seen.add(name)) {
+        throw Problem.invalid(field + " must be given once, but is repeated");
+      } else if (seen.size() > most) {
+        throw Problem.invalid(outer, "an object of at most " + most + " names", "more");
+      }
+      parser.nextToken();
+      handler.attribute(JsonOut.escape(name));
+    }
+    field = outer;
+  }
+
+  Value attributeValue() throws IOException {
+    if (parser.currentToken().isBoolean() || Double.isFinite(number())) {
+      return new Value(parser.getText());
+    } else if (parser.currentToken() != JsonToken.VALUE_STRING
+        || ByteBufUtil.utf8Bytes(parser.getText()) > Limits.NAME_BYTES) {
+      throw broken(
+          "a finite number, true, false, or a string of at most " + Limits.NAME_BYTES + " bytes");
+    }
+    return new Value('"' + JsonOut.escape(parser.getText()) + '"');
   }
 
   void requireArray() throws IOException {

@@ -5,9 +5,24 @@ import java.util.stream.Stream;
 
 /** A kind of write, and the fields of its body. */
 public enum Op {
-  POST("id", "lat", "lon", "text", "keywords", "data"),
-  SUBSCRIBE("key", "lat", "lon", "keywords", "k"),
+  POST("id", "lat", "lon", "text", "keywords", "data", "attributes", "expires_at"),
+  PUT("id", "key", "lat", "lon", "text", "keywords", "data", "attributes", "expires_at"),
+  WITHDRAW("id", "key"),
+  SUBSCRIBE(
+      "key",
+      "lat",
+      "lon",
+      "keywords",
+      "k",
+      "within_m",
+      "where",
+      "all",
+      "none",
+      "existing",
+      "owner"),
   UNSUBSCRIBE("id");
+
+  static final String NAMES = "post, put, withdraw, subscribe or unsubscribe";
 
   /** What a line of a batch may have, before its {@code op} is known. */
   static final List<String> LINE_FIELDS =
@@ -20,5 +35,13 @@ public enum Op {
 
   Op(String... fields) {
     this.fields = List.of(fields);
+  }
+
+  public boolean addsPost() {
+    return this == POST || this == PUT;
+  }
+
+  public boolean concernsPost() {
+    return addsPost() || this == WITHDRAW;
   }
 }

@@ -16,8 +16,9 @@ import org.nearwatch.core.wire.WireWriter;
  *
  * <p>The head has the version in its top three bits and says which pieces follow. Each piece is a
  * varint length and its bytes. Strings are escaped but have no quotes, and keywords lack their
- * brackets. A text that equals the first field of the record's words is not stored again. In
- * version 2, which differs in nothing else, the text's piece is a {@link TextPatch} on that field.
+ * brackets. In place of data a subscribe has its optional fields, as members of an object. A text
+ * that equals the first field of the record's words is not stored again. In version 2, which
+ * differs in nothing else, the text's piece is a {@link TextPatch} on that field.
  */
 final class RecordBody {
   private static final int PLAIN = 1;
@@ -58,7 +59,8 @@ final class RecordBody {
   RecordBody(byte[] record, int at, int length) {
     int wordsFrom = Records.wordsFrom(record, at);
     int wordsTo = Records.wordsTo(record, at);
-    var in = new WireReader(record, wordsTo, at + length - wordsTo);
+    int bodyFrom = Records.bodyFrom(record, at);
+    var in = new WireReader(record, bodyFrom, at + length - bodyFrom);
     head = in.u8();
     int version = head >> VERSION_SHIFT;
     if (version != PLAIN && version != PATCHED) {
@@ -97,11 +99,12 @@ final class RecordBody {
       return record;
     }
     // The patch stays at the front, and the record is put together behind it.
-    int textPiece = body.name.isEmpty() ? body.words.to() + 1 : body.name.to();
+    int head = Records.bodyFrom(record, 0);
+    int textPiece = body.name.isEmpty() ? head + 1 : body.name.to();
     scratch.raw(record, 0, textPiece).bytes(scratch.array(), 0, patchLength);
     scratch.raw(record, text.to(), record.length - text.to());
     int flags = body.head & ((1 << VERSION_SHIFT) - 1);
-    scratch.array()[patchLength + body.words.to()] =
+    scratch.array()[patchLength + head] =
         (byte) ((PATCHED << VERSION_SHIFT) | flags | TEXT_IS_WORDS);
     return Arrays.copyOfRange(scratch.array(), patchLength, scratch.size());
   }

@@ -1,28 +1,37 @@
 package org.nearwatch.gateway.json;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.gateway.Seal;
 
 /** Turns the feed's records back into the fields that were written. */
 public final class RecordJson {
   private RecordJson() {}
 
-  /** A line for each of the first {@code limit} records after a position. None may be a plan. */
+  /** Whether {@link #feed} shows a record. The others are the cluster's own. */
+  public static boolean isShown(byte[] record, int at) {
+    return Records.isPostOrRemove(record, at)
+        || Records.kind(record, at) == Records.SUBSCRIBE
+        || Records.kind(record, at) == Records.UNSUBSCRIBE;
+  }
+
+  /** A line for each of the first {@code limit} records after a position that are shown. */
   public static byte[] feed(List<Tick> ticks, long after, int limit, Seal seal) {
     var out = new JsonOut();
-    long left = limit;
+    int[] left = {limit};
     for (Tick tick : ticks) {
-      long from = Math.max(after, tick.startPosition());
-      long to = Math.min(tick.endPosition(), from + left);
       tick.forEach(
           (position, record, at, length) -> {
-            if (position > from && position <= to) {
+            if (position > after && isShown(record, at) && left[0]-- > 0) {
               feedLine(out, seal, position, record, at, length);
             }
           });
-      left -= to - from;
     }
     return out.toBytes();
   }
@@ -32,6 +41,13 @@ public final class RecordJson {
     byte kind = Records.kind(record, at);
     if (kind == Records.POST) {
       post(out.raw("{\"op\":\"post\","), position, record, at, length);
+    } else if (kind == Records.REMOVE) {
+      out.raw("{\"op\":\"remove\",\"id\":\"").raw(Records.id(record, at, length));
+      out.raw("\",\"position\":")
+          .number(position)
+          .raw(",\"post\":")
+          .number(Removal.post(record, at));
+      out.raw(",\"reason\":").string(Removal.reason(record, at).name().toLowerCase(Locale.ROOT));
     } else {
       out.raw(kind == Records.SUBSCRIBE ? "{\"op\":\"subscribe\"" : "{\"op\":\"unsubscribe\"");
       out.raw(",\"id\":\"").raw(seal.idOf(Records.key(record, at, position)));
@@ -47,8 +63,36 @@ public final class RecordJson {
     out.raw("}\n");
   }
 
+  /** A live post, as a match shows it but for its distance. */
+  public static byte[] post(long position, byte[] record) {
+    var out = new JsonOut().raw('{');
+    post(out, position, record, 0, record.length);
+    return out.raw("}\n").toBytes();
+  }
+
+  /**
+   * Whether two posts were sent with the same fields. Their words may still differ, if two releases
+   * split them, and so may an expiry that came from the cluster's setting.
+   */
+  public static boolean haveSameFields(byte[] post, byte[] other) {
+    return Arrays.equals(post, other) || Arrays.equals(sentFields(post), sentFields(other));
+  }
+
+  private static byte[] sentFields(byte[] post) {
+    var json = new JsonOut();
+    plainFields(json, 0, post, 0, post.length);
+    WireWriter out = new WireWriter().bytes(json.array(), 0, json.size());
+    PostFields.writeSent(PostFacts.of(post, 0), out);
+    return out.toBytes();
+  }
+
   /** A post's fields, without braces. */
   static void post(JsonOut out, long position, byte[] record, int at, int length) {
+    plainFields(out, position, record, at, length);
+    PostFields.show(PostFacts.of(record, at), out);
+  }
+
+  private static void plainFields(JsonOut out, long position, byte[] record, int at, int length) {
     var body = new RecordBody(record, at, length);
     body.name.appendTo(out.raw("\"id\":\"")).raw("\",\"position\":").number(position);
     place(out, record, at);
@@ -64,6 +108,9 @@ public final class RecordJson {
     place(out, record, at);
     body.keywords.appendTo(out.raw(",\"keywords\":["));
     out.raw("],\"k\":").number(Records.k(record, at));
+    if (!body.data.isEmpty()) {
+      body.data.appendTo(out.raw(','));
+    }
   }
 
   private static void place(JsonOut out, byte[] record, int at) {

@@ -1,5 +1,7 @@
 package org.nearwatch.gateway.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonParser;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
@@ -9,12 +11,14 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Write;
+import org.nearwatch.gateway.Keeping;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
-import org.nearwatch.words.KeywordSpellings;
 import org.nearwatch.words.Spellings;
 import org.nearwatch.words.Words;
 
@@ -29,11 +33,14 @@ public final class WriteParser {
 
   private final RandomGenerator random;
   private final Supplier<Seal> seal;
+  private final Supplier<Keeping> keeping;
   private final ObjectReader.FieldHandler handler = this::field;
   private final Words words;
   private final Words keywordWords;
   private final Spellings spellings = new Spellings();
-  private final KeywordSpellings keywordSpellings = new KeywordSpellings();
+  private final Keywords sought = new Keywords("keywords");
+  private final PostFields postFields = new PostFields();
+  private final Filters filters = new Filters();
   private final JsonOut escapedName = new JsonOut();
   private final JsonOut text = new JsonOut();
   private final JsonOut keywords = new JsonOut();
@@ -41,21 +48,29 @@ public final class WriteParser {
   private final WireWriter body = new WireWriter();
   private @Nullable WriteParser earlier;
   private @Nullable Op op;
-  private String name = "";
+  private String id = "";
+  private String key = "";
   private double lat;
   private double lon;
   private int k;
   private int keywordCount;
 
-  /** The first keyword that a post may have, but a subscription may not. */
-  private @Nullable Problem badKeyword;
-
-  /** Takes what makes the ids of posts that have none, and what opens a subscription's. */
+  /** For a cluster with no store. */
   public WriteParser(RandomGenerator random, Supplier<Seal> seal) {
-    this(random, seal, Words::new);
+    this(random, seal, () -> Keeping.NO_STORE);
   }
 
-  private WriteParser(RandomGenerator random, Supplier<Seal> seal, Supplier<Words> splitter) {
+  /** Takes what makes the ids of posts that have none, and what opens a subscription's. */
+  public WriteParser(RandomGenerator random, Supplier<Seal> seal, Supplier<Keeping> keeping) {
+    this(random, seal, keeping, Words::new);
+  }
+
+  private WriteParser(
+      RandomGenerator random,
+      Supplier<Seal> seal,
+      Supplier<Keeping> keeping,
+      Supplier<Words> splitter) {
+    this.keeping = keeping;
     this.random = random;
     this.seal = seal;
     words = splitter.get();
@@ -74,18 +89,41 @@ public final class WriteParser {
    * @throws Problem if it breaks a rule
    */
   public Line.Good parse(@Nullable Op given, byte[] bytes, int from, int to) {
-    Line.Good line = read(given, bytes, from, to);
-    if (!words.mightHaveDiffered() && !keywordWords.mightHaveDiffered()) {
+    Line.Good line = build(read(given, bytes, from, to));
+    if (line.op() == Op.PUT || (!words.mightHaveDiffered() && !keywordWords.mightHaveDiffered())) {
       return line;
     }
     if (earlier == null) {
-      earlier = new WriteParser(random, seal, Words::asEarlierReleasesMight);
+      earlier = new WriteParser(random, seal, keeping, Words::asEarlierReleasesMight);
     }
-    Write other = earlier.read(given, bytes, from, to).write();
-    return new Line.Good(line.op(), line.name(), line.write().orKnownAs(other));
+    Write other = earlier.build(earlier.read(given, bytes, from, to)).write();
+    return new Line.Good(line.op(), line.id(), line.key(), line.write().orKnownAs(other));
   }
 
-  private Line.Good read(@Nullable Op given, byte[] bytes, int from, int to) {
+  /** Parses the body of a {@code PUT}, which need not repeat the id. */
+  public Line.Good parsePut(String idInPath, byte[] bytes, int length) {
+    Op kind = read(Op.PUT, bytes, 0, length);
+    if (!id.isEmpty() && !id.equals(idInPath)) {
+      throw Problem.invalid(
+          "id", "the one in the path, " + Problem.quote(idInPath), Problem.quote(id));
+    }
+    id = ObjectReader.checkName("id", idInPath);
+    return build(kind);
+  }
+
+  public Line.Good withdrawal(String idInPath, @Nullable String keyInQuery) {
+    reset();
+    id = ObjectReader.checkName("id", idInPath);
+    key = keyInQuery == null ? "" : ObjectReader.checkName("key", keyInQuery);
+    return build(Op.WITHDRAW);
+  }
+
+  /** A post's id as records have it. Throws a {@link Problem} if no post can have it. */
+  public static byte[] storedId(String id) {
+    return JsonOut.escape(ObjectReader.checkName("id", id)).getBytes(UTF_8);
+  }
+
+  private Op read(@Nullable Op given, byte[] bytes, int from, int to) {
     if (to - from > (given == null ? Limits.LINE_BYTES : Limits.WRITE_BYTES)) {
       throw tooLong(to - from + " bytes");
     }
@@ -95,7 +133,7 @@ public final class WriteParser {
         ObjectReader.read(bytes, from, to, given == null ? Op.LINE_FIELDS : given.fields, handler);
     Op kind = op;
     if (kind == null) {
-      throw missing("op", "post, subscribe or unsubscribe");
+      throw missing("op", Op.NAMES);
     }
     if (to - from > Limits.WRITE_BYTES && to - from - addedBytes(kind) > Limits.WRITE_BYTES) {
       throw tooLong(to - from - addedBytes(kind) + " bytes");
@@ -105,32 +143,43 @@ public final class WriteParser {
         throw ObjectReader.unknownField(Op.LINE_FIELDS.get(i), kind.fields);
       }
     }
+    return kind;
+  }
+
+  private Line.Good build(Op kind) {
+    if (id.isEmpty() && kind != Op.POST && kind != Op.SUBSCRIBE) {
+      throw missing("id", kind == Op.UNSUBSCRIBE ? "the id of a subscription" : "the id of a post");
+    }
     return switch (kind) {
-      case POST -> post();
+      case POST, PUT -> post(kind);
+      case WITHDRAW -> draft(kind, null, new byte[0]);
       case SUBSCRIBE -> subscribe();
-      case UNSUBSCRIBE -> unsubscribe();
+      case UNSUBSCRIBE -> Line.unsubscribe(id, seal.get());
     };
   }
 
   /** What a client adds to a write to make it a line that is safe to retry. */
   private int addedBytes(Op kind) {
-    String named = name.isEmpty() ? "" : ",\"" + kind.fields.getFirst() + "\":\"" + name + "\"";
+    String named = id.isEmpty() ? "" : ",\"id\":\"" + id + "\"";
+    named += key.isEmpty() ? "" : ",\"key\":\"" + key + "\"";
     return ByteBufUtil.utf8Bytes(",\"op\":\"" + kind + "\"" + named);
   }
 
   private void reset() {
     words.clear();
     keywordWords.clear();
-    keywordSpellings.clear();
+    sought.clear();
+    postFields.clear();
+    filters.clear();
     text.clear();
     keywords.clear();
     data.clear();
-    name = "";
+    id = "";
+    key = "";
     lat = Double.NaN;
     lon = Double.NaN;
     k = 0;
     keywordCount = 0;
-    badKeyword = null;
   }
 
   private void field(String field, ObjectReader value) throws IOException {
@@ -139,7 +188,8 @@ public final class WriteParser {
     }
     switch (field) {
       case "op" -> op = op(value);
-      case "id", "key" -> name = value.name();
+      case "id" -> id = value.name();
+      case "key" -> key = value.name();
       case "lat" -> lat = coordinate(value);
       case "lon" -> lon = coordinate(value);
       case "k" -> k = (int) value.wholeNumber(1, Records.MAX_K);
@@ -149,16 +199,20 @@ public final class WriteParser {
       }
       case "keywords" -> keywords(value);
       case "data" -> value.copyTo(data);
-      default -> throw new IllegalStateException("no rule reads the field " + field);
+      case "attributes" -> postFields.readAttributes(value);
+      case "expires_at" -> postFields.readExpiry(value);
+      default -> filters.read(field, value);
     }
   }
 
   private static Op op(ObjectReader value) throws IOException {
     return switch (value.parser.getText()) {
       case "post" -> Op.POST;
+      case "put" -> Op.PUT;
+      case "withdraw" -> Op.WITHDRAW;
       case "subscribe" -> Op.SUBSCRIBE;
       case "unsubscribe" -> Op.UNSUBSCRIBE;
-      default -> throw value.broken("post, subscribe or unsubscribe");
+      default -> throw value.broken(Op.NAMES);
     };
   }
 
@@ -176,24 +230,10 @@ public final class WriteParser {
       keywords.raw(keywordCount == 0 ? "\"" : ",\"");
       take(value.parser, keywords, keywordWords);
       keywords.raw('"');
-      if (op != Op.POST && badKeyword == null && keywordCount < Records.MAX_KEYWORDS) {
-        badKeyword = spellKeyword(value);
+      if (op == null || op == Op.SUBSCRIBE) {
+        sought.add(value);
       }
     }
-  }
-
-  private @Nullable Problem spellKeyword(ObjectReader value) throws IOException {
-    String keyword = value.parser.getText();
-    int length = ByteBufUtil.utf8Bytes(keyword);
-    boolean isLong = length > Limits.NAME_BYTES;
-    String rule =
-        isLong ? "at most " + Limits.NAME_BYTES + " bytes" : keywordSpellings.add(keyword);
-    return rule == null
-        ? null
-        : Problem.invalid(
-            "keywords[" + keywordCount + "]",
-            rule,
-            (isLong ? length + " bytes: " : "") + value.shown());
   }
 
   private static void take(JsonParser string, JsonOut json, Words into) throws IOException {
@@ -202,15 +242,15 @@ public final class WriteParser {
     into.addField(chars, string.getTextOffset(), string.getTextLength());
   }
 
-  private Line.Good post() {
+  private Line.Good post(Op kind) {
     checkPlace();
     if (text.size() == 0 && keywordCount == 0) {
       throw Problem.invalid("a post must have text or keywords, got neither");
     }
-    if (name.isEmpty()) {
+    if (id.isEmpty()) {
       var bytes = new byte[MADE_ID_BYTES];
       random.nextBytes(bytes);
-      name = Base64.getUrlEncoder().encodeToString(bytes);
+      id = Base64.getUrlEncoder().encodeToString(bytes);
     }
     byte[] folded = finishWords();
     byte[] respelled = spellings.ofPost(words, Records.MAX_LONG_WORDS_BYTES);
@@ -220,30 +260,53 @@ public final class WriteParser {
           "at most " + Records.MAX_LONG_WORDS_BYTES + " bytes together with their other spellings",
           respelled.length + " bytes or more");
     }
-    return good(Op.POST, folded, respelled);
+    Keeping cluster = keeping.get();
+    if (postFields.expires()) {
+      cluster.requireStore("expires_at");
+    }
+    PostFacts facts = postFields.facts(cluster.expiryMillis());
+    byte[] name = storedName(id);
+    byte[] stored = respelled == null ? folded : respelled;
+    byte[] whole = Records.post(e7(lat), e7(lon), stored, facts, encodeBody(stored));
+    byte[] record = RecordBody.shorten(whole, body);
+    byte[] sent = sentFields(facts);
+    if (kind == Op.PUT) {
+      return draft(kind, record, sent);
+    }
+    byte[] plain =
+        Arrays.equals(stored, folded) && !Records.hasFacts(whole, 0)
+            ? whole
+            : Records.post(e7(lat), e7(lon), folded, encodeBody(folded));
+    return new Line.Good(kind, id, key, new Write(record, name, sent, plain));
+  }
+
+  private Line.Good draft(Op kind, byte @Nullable [] post, byte[] sent) {
+    keeping.get().requireStore(kind == Op.PUT ? "putting a post" : "withdrawing a post");
+    byte[] name = storedName(id);
+    byte[] content = body.clear().bytes(name).bytes(sent).toBytes();
+    return new Line.Good(
+        kind, id, key, Write.draft(name, post, key.isEmpty() ? null : storedName(key), content));
   }
 
   private Line.Good subscribe() {
     checkPlace();
-    if (keywordCount < 1 || keywordCount > Records.MAX_KEYWORDS) {
-      throw Problem.invalid(
-          "keywords", "1 to " + Records.MAX_KEYWORDS + " strings", String.valueOf(keywordCount));
-    }
-    if (badKeyword != null) {
-      throw badKeyword;
-    }
+    sought.check(1);
     if (k == 0) {
       throw missing("k", "a whole number from 1 to " + Records.MAX_K);
     }
-    byte[] folded = finishWords();
-    return good(Op.SUBSCRIBE, folded, keywordSpellings.toBytes());
-  }
-
-  private Line.Good unsubscribe() {
-    if (name.isEmpty()) {
-      throw missing("id", "the id of a subscription");
+    Keeping cluster = keeping.get();
+    if (filters.wantsExisting()) {
+      cluster.requireStore("existing");
     }
-    return Line.unsubscribe(name, seal.get());
+    byte[] folded = finishWords();
+    byte[] name = storedName(key);
+    filters.show(data);
+    byte[] encoded = encodeBody(folded);
+    int spares = cluster.hasStore() ? SubscribeFacts.sparesFor(k) : 0;
+    byte[] record = filters.record(e7(lat), e7(lon), k, spares, sought, encoded);
+    byte[] plain = Records.subscribe(e7(lat), e7(lon), k, folded, encoded);
+    var write = new Write(record, key.isEmpty() ? null : name, sentFields(PostFacts.NONE), plain);
+    return new Line.Good(Op.SUBSCRIBE, "", key, write);
   }
 
   private byte[] finishWords() {
@@ -257,35 +320,26 @@ public final class WriteParser {
     return words.toBytes();
   }
 
-  /**
-   * A retry is known by the fields that were sent, without any words. Earlier releases knew it by
-   * the plain record, with the words as typed, so those must not change.
-   */
-  private Line.Good good(Op kind, byte[] folded, byte @Nullable [] respelled) {
-    escapedName.clear().escaped(name.toCharArray(), 0, name.length());
-    byte[] plain = record(kind, folded);
-    byte[] whole =
-        respelled == null || Arrays.equals(respelled, folded) ? plain : record(kind, respelled);
-    byte[] retryKey = name.isEmpty() ? null : escapedName.toBytes();
-    byte[] sent = sentFields();
-    return new Line.Good(
-        kind, name, new Write(RecordBody.shorten(whole, body), retryKey, sent, plain));
+  /** Escapes an id or a key, which the next body then has. */
+  private byte[] storedName(String name) {
+    return escapedName.clear().escaped(name.toCharArray(), 0, name.length()).toBytes();
   }
 
-  /** The log keeps a hash of these bytes, so their layout must not change. */
-  private byte[] sentFields() {
+  /**
+   * What a retry is known by. The log keeps a hash of these bytes, so their layout must not change.
+   * Earlier releases knew it by the plain record, with the words as typed, which must not either.
+   */
+  private byte[] sentFields(PostFacts facts) {
     body.clear().i32(e7(lat)).i32(e7(lon)).u8(k);
     for (JsonOut field : List.of(text, keywords, data)) {
       body.bytes(field.array(), 0, field.size());
     }
+    PostFields.writeSent(facts, body);
     return body.toBytes();
   }
 
-  private byte[] record(Op kind, byte[] folded) {
-    byte[] encoded = RecordBody.encode(body, folded, escapedName, text, keywords, data);
-    return kind == Op.POST
-        ? Records.post(e7(lat), e7(lon), folded, encoded)
-        : Records.subscribe(e7(lat), e7(lon), k, folded, encoded);
+  private byte[] encodeBody(byte[] folded) {
+    return RecordBody.encode(body, folded, escapedName, text, keywords, data);
   }
 
   private void checkPlace() {

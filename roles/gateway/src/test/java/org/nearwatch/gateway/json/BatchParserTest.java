@@ -59,7 +59,7 @@ class BatchParserTest {
         .map(
             line ->
                 switch (line) {
-                  case Line.Good good -> good.name();
+                  case Line.Good good -> good.id();
                   case Line.Swollen _ -> "swollen";
                   case Line.Bad bad -> String.valueOf(bad.problem().status());
                 })

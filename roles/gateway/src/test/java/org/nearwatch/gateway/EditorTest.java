@@ -1,0 +1,218 @@
+package org.nearwatch.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Removal;
+import org.nearwatch.feed.FeedWriter;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.gateway.json.Answers;
+import org.nearwatch.gateway.json.JsonOut;
+import org.nearwatch.gateway.json.Line;
+import org.nearwatch.gateway.json.WriteParser;
+import org.nearwatch.log.Samples;
+import org.nearwatch.log.SimLog;
+import org.nearwatch.storage.StoreClient;
+import org.nearwatch.storage.Stored;
+import org.nearwatch.testkit.SimWorld;
+
+/** Puts and withdrawals against a real log, and a store whose answers take a while to arrive. */
+class EditorTest {
+  private final SimWorld world = new SimWorld(1);
+  private final SimLog log = new SimLog(world, Settings.DEFAULTS);
+  private final WriteParser parser =
+      new WriteParser(new SplittableRandom(1), () -> new Seal(new byte[32]), () -> Keeping.STORE);
+  private final Map<Long, byte[]> live = new TreeMap<>();
+  private long end;
+  private int mostLive;
+  private String unreachableId = "";
+
+  EditorTest() {
+    log.witness(
+        (tick, _) ->
+            tick.forEach(
+                (position, data, at, length) -> {
+                  if (Records.kind(data, at) == Records.POST) {
+                    live.put(position, Arrays.copyOfRange(data, at, at + length));
+                  } else if (Records.kind(data, at) == Records.REMOVE) {
+                    assertThat(live.remove(Removal.post(data, at))).isNotNull();
+                  }
+                  mostLive = Math.max(mostLive, live.size());
+                  end = position;
+                }));
+    log.awaitReady();
+    log.propose(Samples.firstPlanWithStore());
+  }
+
+  @Test
+  void aBatchThatRepeatsAnIdTakesEffectInItsOrder() {
+    List<String> answers =
+        new Gateway(1)
+            .run(
+                put("a", "one"),
+                put("a", "one"),
+                put("a", "two"),
+                withdraw("a"),
+                withdraw("a"),
+                put("a", "three"));
+
+    assertThat(answers)
+        .containsExactly(
+            "{'id':'a','position':2}",
+            "{'id':'a','position':2,'duplicate':true}",
+            "{'id':'a','position':6,'replaced':2}",
+            "{'id':'a','position':9,'removed':true}",
+            "{'id':'a','position':10,'removed':false}",
+            "{'id':'a','position':11}");
+    assertThat(live).containsOnlyKeys(11L);
+  }
+
+  @Test
+  void aPutAfterAPostInOneBatchReplacesItAndIsNotOvertaken() {
+    var gateway = new Gateway(1);
+    List<String> answers = gateway.run(post("a"), put("a", "new"), post("b"));
+
+    assertThat(answers)
+        .containsExactly(
+            "{'id':'a','position':2}",
+            "{'id':'a','position':4,'replaced':2}",
+            "{'id':'b','position':6}");
+    assertThat(PostFacts.replaces(live.get(4L), 0)).isTrue();
+    assertThat(gateway.editor.racesLost()).isEqualTo(1);
+  }
+
+  @Test
+  void gatewaysThatRaceForOneIdAllSucceedAndNeverLeaveTwoPosts() {
+    List<Gateway> gateways = IntStream.rangeClosed(1, 4).mapToObj(Gateway::new).toList();
+    List<String> answers = new ArrayList<>();
+    for (int i = 0; i < gateways.size(); i++) {
+      gateways
+          .get(i)
+          .send(answers, put("a", "first of " + i), withdraw("a"), put("a", "last of " + i));
+    }
+    world.await("all answers", 10_000, () -> answers.size() == 12);
+
+    assertThat(answers).allMatch(each -> each.startsWith("{'id'"));
+    assertThat(mostLive).isEqualTo(1);
+    assertThat(live).hasSize(1);
+    assertThat(gateways.stream().mapToLong(each -> each.editor.racesLost()).sum()).isPositive();
+  }
+
+  @Test
+  void aRetryGetsItsFirstAnswerWhateverHasHappenedSince() {
+    var gateway = new Gateway(1);
+    String keyed = put("a", "two").replace("{", "{'key':'k',");
+    gateway.run(put("a", "one"), keyed, withdraw("a"));
+
+    assertThat(gateway.run(keyed, keyed.replace("'a'", "'b'")))
+        .containsExactly("{'id':'a','position':5,'replaced':2,'duplicate':true}", "409");
+    assertThat(live).isEmpty();
+  }
+
+  @Test
+  void nothingPassesAWriteWhoseShardIsSilent() {
+    unreachableId = "b";
+
+    assertThat(new Gateway(1).run(put("a", "x"), put("b", "x"), post("c"), withdraw("a")))
+        .containsExactly("{'id':'a','position':2}", "503", "503", "503");
+    assertThat(live).containsOnlyKeys(2L);
+  }
+
+  @Test
+  void aBatchThatCannotFinishInTimeStoresJustWhatItConfirms() {
+    String[] lines =
+        IntStream.range(0, 1000).mapToObj(i -> put("a", "v" + i)).toArray(String[]::new);
+
+    List<String> answers = new Gateway(1).run(lines);
+
+    int stored = answers.indexOf("503");
+    assertThat(stored).isPositive();
+    assertThat(answers.subList(stored, lines.length)).containsOnly("503");
+    assertThat(end).isEqualTo(3L * stored);
+  }
+
+  private static String post(String id) {
+    return put(id, "old").replace("'put'", "'post'");
+  }
+
+  private static String put(String id, String text) {
+    return "{'op':'put','id':'" + id + "','lat':1,'lon':2,'text':'" + text + "'}";
+  }
+
+  private static String withdraw(String id) {
+    return "{'op':'withdraw','id':'" + id + "'}";
+  }
+
+  private final class Gateway {
+    final Env env;
+    final FeedWriter writer;
+    final Editor editor;
+
+    Gateway(int number) {
+      env = world.node(new Address("gateway-" + number, 1)).boot();
+      writer = new FeedWriter(env, log.addresses());
+      editor = new Editor(env.loop(), this::lookUp, writer::position, writer::mayBeAbandoned);
+    }
+
+    private void lookUp(byte[] id, long leastPosition, StoreClient.Reply<List<Stored>> reply) {
+      assertThat(leastPosition).isLessThanOrEqualTo(end);
+      long readAt = end;
+      List<Stored> found =
+          live.entrySet().stream()
+              .filter(
+                  each -> Arrays.equals(Records.id(each.getValue(), 0, each.getValue().length), id))
+              .map(each -> new Stored(each.getKey(), each.getValue()))
+              .toList();
+      boolean silent = new String(id, UTF_8).equals(unreachableId);
+      env.loop()
+          .schedule(
+              10, silent ? () -> reply.onUnavailable(0) : () -> reply.onAnswer(found, readAt));
+    }
+
+    List<String> run(String... json) {
+      List<String> answers = new ArrayList<>();
+      send(answers, json);
+      world.await("the answers", 10_000, () -> !answers.isEmpty());
+      return answers;
+    }
+
+    void send(List<String> answers, String... json) {
+      List<Line.Good> lines =
+          Stream.of(json)
+              .map(each -> each.replace('\'', '"').getBytes(UTF_8))
+              .map(bytes -> parser.parse(null, bytes, 0, bytes.length))
+              .toList();
+      editor.send(
+          lines.stream().map(Line.Good::write).toList(),
+          env.loop().nowMillis(),
+          (writes, done) -> writer.appendAdmitted(writes, null, done),
+          outcomes ->
+              IntStream.range(0, json.length)
+                  .forEach(i -> answers.add(shown(lines.get(i), outcomes.get(i)))));
+    }
+
+    private static String shown(Line.Good line, Outcome outcome) {
+      Problem problem = Answers.problem(line, outcome);
+      return problem != null
+          ? String.valueOf(problem.status())
+          : Answers.receipt(new JsonOut(), line.op(), line.id(), outcome)
+              .toString()
+              .strip()
+              .replace('"', '\'');
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package org.nearwatch.gateway.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Instant;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.Where;
+import org.nearwatch.feed.Write;
+import org.nearwatch.gateway.Keeping;
+import org.nearwatch.gateway.Problem;
+import org.nearwatch.gateway.Seal;
+
+/** Attributes, expiries and filters, from JSON to records and back. */
+class OptionalFieldsTest {
+  private Keeping keeping = Keeping.STORE;
+  private final WriteParser parser =
+      new WriteParser(new SplittableRandom(1), () -> new Seal(new byte[32]), () -> keeping);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          post      | "attributes":[1]                    | attributes must be an object, got an array
+          post      | "attributes":{"a":null}             | attributes.a must be a finite number, true, false, or a string of at most 128 bytes, got null
+          post      | "attributes":{"a":1e999}            | attributes.a must be a finite number
+          post      | "attributes":{"a":{"b":1}}          | attributes.a must be a finite number
+          post      | "attributes":{"a":1,"a":2}          | attributes.a must be given once
+          post      | "attributes":{"":1}                 | a name in attributes must be 1 to 64 bytes long
+          post      | "expires_at":"2030-01-31"           | expires_at must be an RFC 3339 time
+          post      | "expires_at":"2030-01-31T10:00:00"  | with its offset
+          post      | "expires_at":"2030-02-30T10:00:00Z" | expires_at must be an RFC 3339 time
+          post      | "expires_at":1900000000             | expires_at must be a string
+          post      | "within_m":5                        | field "within_m" is unknown
+          subscribe | "within_m":0                        | within_m must be a positive number of metres, got 0
+          subscribe | "where":{"a":[]}                    | where.a must be a list of 1 to 20 values, got 0
+          subscribe | "where":{"a":[[1]]}                 | where.a must be a finite number
+          subscribe | "where":{"a":{"min":2,"max":1}}     | where.a must be a range whose min is at most its max
+          subscribe | "where":{"a":{"min":"2"}}           | where.a.min must be a finite number, got "2"
+          subscribe | "where":{"a":{"lt":2}}              | where.a must be a range with min, max or both, got one with "lt"
+          subscribe | "all":["a","b","c","d","e","f"]     | all must be at most 5 strings, got 6
+          subscribe | "none":["a","?"]                    | none[1] must be at least one word
+          subscribe | "existing":"yes"                    | existing must be true or false
+          subscribe | "owner":""                          | owner must be 1 to 128 bytes long
+          """)
+  void anErrorNamesFieldValueAndRuleAndLeavesNothingBehind(String op, String field, String detail) {
+    byte[] post = post("").record();
+    byte[] subscribe = subscribe("").record();
+
+    assertThatThrownBy(
+            () -> (op.equals("post") ? post("," + field) : subscribe("," + field)).record())
+        .isInstanceOf(Problem.class)
+        .hasMessageContaining(detail);
+
+    assertThat(post("").record()).isEqualTo(post);
+    assertThat(subscribe("").record()).isEqualTo(subscribe);
+  }
+
+  @Test
+  void theLimitsOnNamesAreExact() {
+    assertThat(PostFacts.of(post(",\"attributes\":" + names(32)).record(), 0).attributes())
+        .hasSize(32);
+    assertThatThrownBy(() -> post(",\"attributes\":" + names(33)))
+        .hasMessageContaining("at most 32");
+    assertThat(SubscribeFacts.of(subscribe(",\"where\":" + names(8)).record(), 0).where())
+        .isNotEmpty();
+    assertThatThrownBy(() -> subscribe(",\"where\":" + names(9))).hasMessageContaining("at most 8");
+  }
+
+  @Test
+  void aPostShowsItsAttributesAndExpiryAsTheyWereGiven() {
+    String fields =
+        ",\"attributes\":{\"prix\":80.50,\"état\":\"très \\\"bon\\\"\",\"new\":false},"
+            + "\"expires_at\":\"2030-01-31t18:00:00.5+02:00\"";
+    byte[] record = post(fields).record();
+
+    String shown =
+        "{\"id\":\"p\",\"position\":7,\"lat\":1,\"lon\":2,\"text\":\"A red bike, as good as"
+            + " new\",\"keywords\":[]";
+    assertThat(new String(RecordJson.post(7, record), UTF_8)).isEqualTo(shown + fields + "}\n");
+    assertThat(RecordJson.post(7, PostFacts.replacing(record)))
+        .isEqualTo(RecordJson.post(7, record));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2030-01-31t18:00:00.5+02:00, 2030-01-31T16:00:00.500Z",
+    "2030-01-31 18:00:00.0000001z, 2030-01-31T18:00:00.001Z",
+    "2016-12-31T23:59:60Z, 2017-01-01T00:00:00Z",
+    "1969-12-31T23:59:59.250-00:00, 1969-12-31T23:59:59.250Z"
+  })
+  void anExpiryIsNeverEarlierThanItWasGiven(String given, Instant expected) {
+    assertThat(PostFacts.expiresAtMillis(post(",\"expires_at\":\"" + given + "\"").record(), 0))
+        .isEqualTo(expected.toEpochMilli());
+  }
+
+  @Test
+  void aSubscribeCarriesItsFiltersAndShowsThem() {
+    String fields =
+        ",\"all\":[\"e-bike\",\"red\"],\"existing\":true,\"none\":[\"kids\"],\"owner\":\"Zoë\","
+            + "\"where\":{\"état\":[\"bon\",1],\"price\":{\"max\":90}},\"within_m\":2500";
+    byte[] record = subscribe(fields).record();
+
+    SubscribeFacts facts = SubscribeFacts.of(record, 0);
+    int words = Records.wordsFrom(record, 0);
+    assertThat(new String(record, words, Records.wordsTo(record, 0) - words, UTF_8))
+        .isEqualTo("bike\ne bike\nebike\nred\nkids");
+    assertThat(facts.keywords()).isEqualTo(1);
+    assertThat(facts.all()).containsExactly(2, 1);
+    assertThat(facts.existing()).isTrue();
+    assertThat(facts.cap()).isEqualTo(Sphere.largestRankWithin(2500));
+    byte[] where = facts.where();
+    byte[] escaped = post(",\"attributes\":{\"price\":9e1,\"\\u00e9tat\":\"b\\u006fn\"}").record();
+    assertThat(Where.passes(where, 0, where.length, escaped, 0)).isTrue();
+    assertThat(Where.passes(where, 0, where.length, post("").record(), 0)).isFalse();
+    var shown = new JsonOut();
+    RecordJson.subscription(shown, record, 0, new RecordBody(record, 0, record.length));
+    assertThat(shown.toString())
+        .contains(
+            "\"k\":3,\"all\":[\"e-bike\",\"red\"],\"existing\":true,\"none\":[\"kids\"],\"owner\":\"Zoë\",")
+        .endsWith("{\"price\":{\"max\":90},\"état\":[\"bon\",1]},\"within_m\":2500");
+  }
+
+  @Test
+  void aRetryIsKnownWhateverTheOrderOfItsFieldsAndTheClustersExpiry() {
+    Write first = post(",\"attributes\":{\"a\":1,\"b\":2}");
+    keeping = new Keeping(Keeping.Store.PRESENT, 5000);
+    Write again = post(",\"attributes\":{\"b\":2,\"a\":1}");
+    Write other = post(",\"attributes\":{\"b\":2,\"a\":3}");
+
+    assertThat(PostFacts.expiresAtMillis(again.record(), 0)).isEqualTo(5000);
+    assertThat(again.digest()).isEqualTo(first.digest()).isNotEqualTo(other.digest());
+    assertThat(RecordJson.haveSameFields(first.record(), PostFacts.replacing(again.record())))
+        .isTrue();
+    assertThat(RecordJson.haveSameFields(first.record(), other.record())).isFalse();
+    assertThat(subscribe(",\"within_m\":5,\"owner\":\"a\"").digest())
+        .isEqualTo(subscribe(",\"owner\":\"a\",\"within_m\":5").digest())
+        .isNotEqualTo(subscribe(",\"owner\":\"b\",\"within_m\":5").digest());
+  }
+
+  @Test
+  void withNoStoreFiltersWorkAndWhatNeedsOneIsAConflict() {
+    keeping = Keeping.NO_STORE;
+
+    assertThat(Records.hasFacts(subscribe("").record(), 0)).isFalse();
+    assertThat(SubscribeFacts.spares(subscribe(",\"within_m\":5").record(), 0)).isZero();
+    assertThatThrownBy(() -> subscribe(",\"existing\":true")).hasMessageContaining("needs a store");
+    assertThatThrownBy(() -> post(",\"expires_at\":\"2030-01-01T00:00:00Z\""))
+        .hasMessageContaining("needs a store");
+    assertThatThrownBy(() -> parser.withdrawal("a", null))
+        .isInstanceOfSatisfying(Problem.class, each -> assertThat(each.status()).isEqualTo(409));
+  }
+
+  private static String names(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> "\"n" + i + "\":1")
+        .collect(Collectors.joining(",", "{", "}"));
+  }
+
+  private Write post(String more) {
+    return parse(
+        Op.POST,
+        "{\"id\":\"p\",\"lat\":1,\"lon\":2,\"text\":\"A red bike, as good as new\"" + more + "}");
+  }
+
+  private Write subscribe(String more) {
+    return parse(
+        Op.SUBSCRIBE,
+        "{\"key\":\"s\",\"lat\":1,\"lon\":2,\"keywords\":[\"bike\"],\"k\":3" + more + "}");
+  }
+
+  private Write parse(Op op, String json) {
+    byte[] bytes = json.getBytes(UTF_8);
+    return parser.parse(op, bytes, 0, bytes.length).write();
+  }
+}
