@@ -10,6 +10,8 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [architecture-presence](architecture-presence.md): Why liveness and checkpoints are soft state, and not records in the feed.
 - [ten-times-tidewell](ten-times-tidewell.md): What would break at ten times the load, on paper. **Partly superseded** by [routing-pool](routing-pool.md), for the routers.
 - [caveats-reread](caveats-reread.md): Every limit in the manual, checked for whether it could lose data or mislead.
+- [upgrade-from-first-release](upgrade-from-first-release.md): Exact tests in place of guesses at what 0.1.0 left.
+- [beyond-the-fault-model](beyond-the-fault-model.md): Why lost disks can cost old subscriptions, and the knowledge that an id had ended.
 - [review-findings](review-findings.md): Six faults found by reading the safety-critical code.
 
 ## The log
@@ -367,7 +369,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-watch-failover](bug-watch-failover.md): After one matcher's loss, the survivor refused every read and new stream.
 - [bug-wide-watch-behind-nginx](bug-wide-watch-behind-nginx.md): A wide watch failed behind a default nginx.
 - [bug-wide-watch-on-slow-link](bug-wide-watch-on-slow-link.md): A wide watch never begins on a slow uplink.
-- [bug-window-changed-at-upgrade](bug-window-changed-at-upgrade.md): A retry window that changed with the upgrade from 0.1.0 forked the feed.
+- [bug-window-changed-at-upgrade](bug-window-changed-at-upgrade.md): A retry window that changed with the upgrade from 0.1.0 forked the feed. **Superseded** by [upgrade-from-first-release](upgrade-from-first-release.md).
 - [bug-without-known-at](bug-without-known-at.md): After a forced recovery, a resumed stream kept a lost post.
 - [bug-without-on-both](bug-without-on-both.md): `--without` on both survivors started two logs.
 - [bug-without-running-matchers](bug-without-running-matchers.md): A forced recovery that lost one post lost every group.

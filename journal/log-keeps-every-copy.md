@@ -28,3 +28,11 @@ Three tests in `SalvageTest` asserted that a tight log trims past a dead, cut-of
 with no room is gone, since it asked for this loss.
 
 **Cost.** With no spare matcher, a long outage now stops posts until someone acts. A batch that mixes posts and unsubscribes is refused whole, and a client that has posts waiting keeps its unsubscribes behind them.
+
+## Two leads, tried afterwards
+
+**One stuck copy.** A matcher reports only its oldest checkpoint, so one copy that could not be read made the whole matcher count as standing still. With the old rule that lost the group, though the matcher was up all along:
+m1 could neither read nor fetch one group for 40 s beside a tight log, and m2's disk was then lost (`SalvageTest.soDoesOneOfWhichJustOneCopyIsStuck`). Without the rule it holds the feed, and the refusal names the matcher.
+
+**Holes in the feed, with splits.** `HoleTest` now splits the group before the damaged tick, in it, after it, on both sides, or splits before and merges after. For each, the heirs are fetched from a holder that is past the hole, or are given up, or come back
+with a sound log disk. All 15 held with no change to the product.

@@ -14,6 +14,7 @@ import org.nearwatch.core.cluster.LogAddresses;
 import org.nearwatch.core.cluster.NameClaim;
 import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.engine.WarmUp;
 import org.nearwatch.gateway.GatewayNode;
@@ -39,6 +40,9 @@ record Wiring(
   void start(Consumer<Throwable> fatal, @Nullable DemoControls demo) throws IOException {
     RestoreCommand.requireFinished(dir);
     NodeRuntime runtime = new NodeRuntime(dir, keys, fatal);
+    if (self.role() == Role.LOG) {
+      RaftLogNode.requireReplayable(runtime.start(Env::disk), dir);
+    }
     Instant certifiedUntil = keys == null ? null : Certificates.firstEnd(keys, self.role());
     warmUp();
     LogAddresses logs = new LogAddresses(cluster);

@@ -41,6 +41,7 @@ public final class ForcedRecovery {
           "%s can go on only without other log nodes, %s; got %s"
               .formatted(self.name(), others, without));
     }
+    RaftLogNode.requireReplayable(disk, folder);
     PeerStore store =
         new PeerStore(self.name(), disk, folder, logs.stream().map(Peer::founder).toList());
     try {

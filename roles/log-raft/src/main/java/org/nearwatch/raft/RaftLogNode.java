@@ -11,8 +11,10 @@ import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.log.LogNode;
+import org.nearwatch.log.OldTail;
 
 /** A {@link LogNode} on Ratis. */
 public final class RaftLogNode implements Node, Closeable {
@@ -43,6 +45,14 @@ public final class RaftLogNode implements Node, Closeable {
               return started.getFirst();
             });
     return new RaftLogNode(node, started.getFirst());
+  }
+
+  /**
+   * Throws if this release cannot replay what 0.1.0 left in a node's folder. Call it before
+   * anything changes the folder. It only reads, and blocks.
+   */
+  public static void requireReplayable(Disk disk, Path folder) throws IOException {
+    OldTail.requireReplayable(disk, new RatisFiles(folder.resolve("raft"))::dataAfter);
   }
 
   @Override

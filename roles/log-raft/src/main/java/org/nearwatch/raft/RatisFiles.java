@@ -291,6 +291,19 @@ final class RatisFiles {
     return List.of();
   }
 
+  /** The stored data of all sound entries after an index. It changes no file. */
+  List<byte[]> dataAfter(long index) throws IOException {
+    List<byte[]> data = new ArrayList<>();
+    for (LogSegmentPath segment : segments(path -> path.toFile().length() > 0)) {
+      for (LogEntryProto entry : SoundRuns.allEntries(segment.getPath())) {
+        if (entry.getIndex() > index && entry.hasStateMachineLogEntry()) {
+          data.add(entry.getStateMachineLogEntry().getLogData().toByteArray());
+        }
+      }
+    }
+    return data;
+  }
+
   /** Drops the entries after this one, the newest first. */
   void cutAfter(long index) throws IOException {
     for (LogSegmentPath segment : segments().reversed()) {

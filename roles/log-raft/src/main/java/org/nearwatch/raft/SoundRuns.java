@@ -78,11 +78,28 @@ final class SoundRuns {
       if (stored == null || stored.point().index() != firstIndex + entries.size()) {
         break;
       }
-      entries.add(
-          LogEntryProto.parseDelimitedFrom(new ByteArrayInputStream(data, at, stored.end() - at)));
+      entries.add(parse(data, at, stored));
       at = stored.end();
     }
     return entries;
+  }
+
+  /** Every entry of a file that is sound, whatever lies between. */
+  static List<LogEntryProto> allEntries(Path file) throws IOException {
+    byte[] data = Files.readAllBytes(file);
+    List<LogEntryProto> entries = new ArrayList<>();
+    for (int at = header().length; at < data.length; ) {
+      Stored stored = entryAt(data, at);
+      if (stored != null) {
+        entries.add(parse(data, at, stored));
+      }
+      at = stored == null ? at + 1 : stored.end();
+    }
+    return entries;
+  }
+
+  private static LogEntryProto parse(byte[] data, int at, Stored stored) throws IOException {
+    return LogEntryProto.parseDelimitedFrom(new ByteArrayInputStream(data, at, stored.end() - at));
   }
 
   /** The bytes of a file that begins with the run. */

@@ -71,7 +71,6 @@ final class FeedState {
   private Rules rules;
   private int checksum;
   private int planChecksum;
-  private @Nullable OldVerdicts oldVerdicts;
 
   /** A hash of what the ticks do not show: which entries came, and which writes were not stored. */
   private long trail;
@@ -172,11 +171,6 @@ final class FeedState {
     applied = Restoration.POINT;
   }
 
-  /** Entries that name no rules are to store what they did when they were first applied. */
-  void replayAs(OldVerdicts verdicts) {
-    oldVerdicts = verdicts;
-  }
-
   /** Applies the next entry, and returns its id. */
   long apply(LogPoint point, byte[] entry, Effects effects) {
     WireReader in = new WireReader(entry);
@@ -248,7 +242,6 @@ final class FeedState {
     }
     sealKey = next.nameOldRestores() ? sealKey() : sealKey;
     keys.resize(next.retryWindow());
-    oldVerdicts = null;
     rules = next;
     if (entersOldLeaps) {
       enterOldLeaps(effects);
@@ -289,16 +282,10 @@ final class FeedState {
       int length = in.varint();
       int at = in.skip(length);
       long found = keys.find(key, check, searchedAfter);
-      if (oldVerdicts != null
-          && found != RetryKeys.ABSENT
-          && oldVerdicts.hadForgotten(key, found, ordinal)) {
-        found = RetryKeys.ABSENT;
-      }
       Verdict verdict;
       if (found == RetryKeys.ABSENT && !admits && Records.kind(data, at) == Records.SUBSCRIBE) {
         verdict = Verdict.REFUSED;
-      } else if (found == RetryKeys.ABSENT
-          && (spent || (oldVerdicts != null && oldVerdicts.wasLeftOut(key, ordinal)))) {
+      } else if (found == RetryKeys.ABSENT && spent) {
         verdict = Verdict.PASSED_OVER;
       } else if (found == RetryKeys.ABSENT) {
         verdict =
@@ -514,8 +501,6 @@ final class FeedState {
       steps.addFirst(new Step.Leapt(position));
     }
     leaps.add(new Leap(position, to));
-    // The keys that follow in the files may be of the history that is lost.
-    oldVerdicts = null;
     position = to;
     storeOwnPlan(steps, effects);
   }

@@ -143,12 +143,7 @@ final class Ledger {
       Checkpoint checkpoint, long salt, List<Checkpoint.Listed> known, Predicate<Hole> borne)
       throws IOException {
     state = checkpoint.readState(settings, salt);
-    OldWindow oldWindow = new OldWindow();
-    Segment.Frames keyFrames =
-        (start, end, rows) -> {
-          oldWindow.sawFrame(start);
-          state.keys().read(start, end, rows);
-        };
+    Segment.Frames keyFrames = state.keys()::read;
     String damage = null;
     List<Checkpoint.Listed> damaged = new ArrayList<>();
     List<Checkpoint.Listed> files = checkpoint.files();
@@ -170,10 +165,6 @@ final class Ledger {
         || keys.end() != state.ordinal()
         || !chainsTo(state.checksum())) {
       throw new MalformedException("its files do not end where its state does");
-    }
-    if (checkpoint.version() == 1) {
-      oldWindow.require(state.rules().retryWindow(), checkpoint, state.ordinal());
-      state.replayAs(OldVerdicts.read(disk, checkpoint, state.ordinal()));
     }
     for (Segment segment : segments()) {
       segment.sync();

@@ -68,7 +68,7 @@ final class Story {
     return head(0).u8(0).varint(1).i64(-1 - change.base()).i64(0).bytes(record).toBytes();
   }
 
-  private static byte[] writes(long wallMillis, List<Write> writes) {
+  static byte[] writes(long wallMillis, List<Write> writes) {
     WireWriter out = head(wallMillis).u8(0);
     out.list(writes, (write, _) -> out.i64(write.key()).i64(write.check()).bytes(write.record()));
     return out.toBytes();

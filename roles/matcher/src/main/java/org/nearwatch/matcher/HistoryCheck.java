@@ -62,7 +62,7 @@ final class HistoryCheck {
     if (!marks.isEmpty() && marks.getLast().position() == reached) {
       askNext(0);
     } else {
-      // A checkpoint of 0.1.0 has no checksum, but the log must at least have come as far.
+      // A checkpoint may have no checksum, but the log must at least have come as far.
       ask(new FeedMark.Point(reached, 0), _ -> askNext(0));
     }
   }
@@ -90,7 +90,8 @@ final class HistoryCheck {
         mark,
         same -> {
           if (same) {
-            checkBodiesAfter(mark.position());
+            // A checksum of 0 shows only that 0.1.0 made both feeds this far.
+            checkBodiesAfter(mark.checksum() == 0 ? oldestPosition : mark.position());
           } else {
             LOG.error("the log's feed differs from this folder's at position {}", mark.position());
             differs = true;

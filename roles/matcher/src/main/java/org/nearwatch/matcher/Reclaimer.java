@@ -101,7 +101,8 @@ final class Reclaimer {
   void review(boolean mayCompact) {
     disk.trimBallast();
     if (!storage.isCompacting()) {
-      if (mayCompact && isCompactionDue()) {
+      // Until the log has vouched for the disk, it may have to go back to an earlier release.
+      if (mayCompact && reconciler.hasPlan() && isCompactionDue()) {
         compact();
       }
     } else if (isShort() || isCompactionDue()) {

@@ -7,12 +7,12 @@ import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireReader;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** All nodes start again, and the log has forgotten writes that the matchers have checkpointed. */
@@ -137,10 +137,7 @@ class ForgottenWritesTest {
   }
 
   @Test
-  @KnownBug(
-      value = "a checkpoint of 0.1.0 that names no forgotten write passes for one of this feed",
-      failsWith = "[the result of SubscriptionKey[position=58,")
-  void aFolderOfAnEarlierReleaseLacksNoPostThoughItKeptNoForgottenWrite() throws IOException {
+  void aFolderOfTheFirstReleaseIsRefusedIfALaterOneGaveOutItsPositions() throws IOException {
     rest();
     cluster.node("m3").kill();
     cluster.change(new Step.AddCopy(1, "m3", "test"));
@@ -153,31 +150,66 @@ class ForgottenWritesTest {
     OTHERS.forEach(name -> cluster.node(name).kill());
     cluster.loseAfter(kept, survivor);
     makeOld("m3");
+    for (String file : cluster.files("m3", "checkpoint")) {
+      makeStateVersion1(cluster.node("m3").disk(), file);
+    }
     IntStream.range(0, 100).forEach(_ -> cluster.history.post());
     rest();
     OTHERS.forEach(cluster::start);
     cluster.world.runFor(10_000);
-    cluster.assertExactIfServed("m3");
+
+    assertThat(cluster.liveGroups("m3")).isEmpty();
+    assertThat(cluster.status("m3").troubles())
+        .extracting(Trouble::harm)
+        .containsExactly(Trouble.Harm.LOST);
+  }
+
+  /** An upgrade that the log refuses goes back to a release that cannot read new files. */
+  @Test
+  void aMatcherThatNoLogHasVouchedForRewritesNoFile() {
+    cluster.change(new Step.AddCopy(1, "m3", "test"));
+    cluster.awaitCopies();
+    cluster.world.runFor(2000);
+    cluster.change(new Step.AddCopy(2, "m3", "test"));
+    cluster.awaitCopies();
+    rest();
+    cluster.node("m3").kill();
+    List<String> files = cluster.files("m3", "");
+    cluster.cutFromLog("m3");
+    cluster.start("m3");
+    cluster.world.runFor(2 * BackEnd.PATIENT.get(Setting.CHECKPOINT_MILLIS));
+
+    assertThat(cluster.files("m3", "")).isSubsetOf(files);
   }
 
   private void makeOld(String matcher) throws IOException {
     SimDisk disk = cluster.node(matcher).disk();
     disk.delete("feed-mark");
     for (String file : cluster.files(matcher, "checkpoint")) {
-      makeVersion2(disk, file);
+      makeVersion1(disk, file);
     }
   }
 
   /** Its head is that of the present version, less the last fields, which are then not read. */
-  private static void makeVersion2(SimDisk disk, String checkpoint) throws IOException {
+  private static void makeVersion1(SimDisk disk, String checkpoint) throws IOException {
     byte[] data = disk.readAll(checkpoint);
     WireReader head = new WireReader(data);
     int length = head.i32();
     head.i32();
     int start = head.offset();
     head.string();
-    data[head.offset()] = 2;
+    data[head.offset()] = 1;
     Bytes.setInt(data, Integer.BYTES, Bytes.checksum(data, start, length));
+    disk.writeAtomically(checkpoint, data, data.length);
+  }
+
+  /** It is only labelled so, and could not be loaded. */
+  private static void makeStateVersion1(SimDisk disk, String checkpoint) throws IOException {
+    byte[] data = disk.readAll(checkpoint);
+    WireReader in = new WireReader(data);
+    in.skip(in.i32() + 3 * Integer.BYTES);
+    in.string();
+    data[in.offset()] = 1;
     disk.writeAtomically(checkpoint, data, data.length);
   }
 

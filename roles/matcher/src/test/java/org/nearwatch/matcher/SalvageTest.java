@@ -197,6 +197,24 @@ class SalvageTest {
   }
 
   @Test
+  void soDoesOneOfWhichJustOneCopyIsStuck() {
+    SimDisk disk = cluster.node("m1").disk();
+    cluster.node("m1").kill();
+    disk.failReads(cluster.files("m1", "checkpoint").getLast());
+    cluster.world.network().cut(BackEnd.address("m1"), BackEnd.address("m2"));
+    cluster.start("m1");
+    cluster.tightenLogDisks();
+    cluster.world.runFor(40_000);
+    assertThat(cluster.liveGroups("m1")).hasSize(1);
+
+    cluster.wipe("m2");
+    disk.failReads(null);
+    cluster.world.network().heal();
+    cluster.assertExact();
+    cluster.awaitTrimmed(cluster.history.position());
+  }
+
+  @Test
   void theLastHolderToDieHoldsTheFeedHoweverTightTheDisks() {
     cluster.node("m2").kill();
     cluster.node("m1").kill();

@@ -1,6 +1,7 @@
 package org.nearwatch.matcher.store;
 
 import java.io.IOException;
+import java.util.Arrays;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.wire.Format;
@@ -20,10 +21,15 @@ import org.nearwatch.replica.Space;
  * </pre>
  *
  * <p>Version 1 lacks "exact at", since it was written only of exact copies. Versions 1 and 2 lack
- * the point, and those before 4 the leap.
+ * the point, and those before 4 the leap. But a state that release 0.1.0 wrote implies its point,
+ * since the feed's checksum is 0 for just as far as that release made the feed.
  */
 final class CheckpointFile {
   static final Format FORMAT = new Format("nearwatch-checkpoint", 4);
+
+  /** How a state of 0.1.0 begins. The heads of 0.2.0 are the same as its. */
+  private static final byte[] FIRST_STATE =
+      new Format("engine snapshot", 1).write(new WireWriter()).toBytes();
 
   private CheckpointFile() {}
 
@@ -56,6 +62,7 @@ final class CheckpointFile {
   static Checkpoint readHead(Disk disk, String name) throws IOException {
     try (DiskFile file = disk.open(name)) {
       WireReader head = Frames.read(file, 0);
+      long stateAt = Frames.HEADER_BYTES + (long) head.remaining();
       int version = FORMAT.expectSince(1, head);
       int group = head.varint();
       long position = head.varlong();
@@ -63,10 +70,22 @@ final class CheckpointFile {
       PositionList bodies = PositionList.read(head);
       long exactAt = version == 1 ? 0 : head.varlong();
       FeedMark.Point point = version < 3 ? null : FeedMark.Point.readIfKnown(head);
+      if (version == 1 && isOfFirstRelease(file, stateAt)) {
+        point = new FeedMark.Point(position, 0);
+      }
       long leaptTo = version < 4 ? Long.MAX_VALUE : head.varlong();
       return new Checkpoint(
           name, group, position, exactAt, point, planPosition, leaptTo, bodies, file.size());
     }
+  }
+
+  private static boolean isOfFirstRelease(DiskFile file, long stateAt) throws IOException {
+    long from = stateAt + Frames.HEADER_BYTES;
+    byte[] start = new byte[FIRST_STATE.length];
+    if (file.size() >= from + start.length) {
+      file.read(from, start, 0, start.length);
+    }
+    return Arrays.equals(start, FIRST_STATE);
   }
 
   static WireReader readState(Disk disk, String name) throws IOException {
