@@ -1,12 +1,16 @@
 package org.nearwatch.matcher;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Address;
@@ -17,15 +21,17 @@ import org.nearwatch.core.record.Tick;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.matcher.store.BodyStore;
 import org.nearwatch.matcher.transfer.Loan;
+import org.nearwatch.storage.StoreClient;
 
 /**
  * Looks for the missing bodies wherever they may be: on this disk once more, on each other matcher,
- * and in the log's feed. The record at a position is the same everywhere. Each place is gone
- * through at its own pace, so one that is frozen holds up no other.
+ * in the store and in the log's feed. The record at a position is the same everywhere. Each place
+ * is gone through at its own pace, so one that is frozen holds up no other.
  */
 final class BodySearch {
   private final Env env;
   private final List<Address> logs;
+  private final StoreClient shards;
   private final String self;
   private final BodyStore store;
   private final BooleanSupplier held;
@@ -34,6 +40,10 @@ final class BodySearch {
   private final Sweep ownDisk = new Sweep(this::reread);
   private final Sweep feed = new Sweep(this::readFeed);
   private Map<Address, Sweep> peers = Map.of();
+
+  /** By shard. A position does not say which has it. */
+  private final List<Sweep> inStore = new ArrayList<>();
+
   private long mended;
 
   /**
@@ -44,6 +54,7 @@ final class BodySearch {
   BodySearch(
       Env env,
       List<Address> logs,
+      StoreClient shards,
       String self,
       BodyStore store,
       BooleanSupplier held,
@@ -52,6 +63,7 @@ final class BodySearch {
     this.awaited = awaited;
     this.env = env;
     this.logs = logs;
+    this.shards = shards;
     this.self = self;
     this.store = store;
     this.held = held;
@@ -69,18 +81,24 @@ final class BodySearch {
       }
     }
     peers = next;
+    while (inStore.size() < plan.shards().size()) {
+      int shard = inStore.size();
+      inStore.add(new Sweep(sweep -> askShard(shard, sweep)));
+    }
   }
 
   /** Has every place gone through for all that are missing now. */
   void start() {
     ownDisk.start();
     peers.values().forEach(Sweep::start);
+    inStore.forEach(Sweep::start);
     feed.start();
   }
 
-  /** Whether each other matcher, when last asked, said that it has none that is still missing. */
+  /** Whether each other matcher and shard, when last asked, had none that is still missing. */
   boolean isRefusedByAll() {
-    return peers.values().stream().allMatch(peer -> peer.answeredFor == store.missing().noted());
+    return Stream.concat(peers.values().stream(), inStore.stream())
+        .allMatch(place -> place.answeredFor == store.missing().noted());
   }
 
   long mended() {
@@ -98,6 +116,32 @@ final class BodySearch {
         records -> {
           sweep.onRecords(positions, records);
           reread(sweep);
+        });
+  }
+
+  private void askShard(int shard, Sweep sweep) {
+    long[] positions = sweep.next();
+    if (positions.length == 0) {
+      sweep.onEnd();
+      return;
+    }
+    shards.bodies(
+        shard,
+        positions,
+        0,
+        new StoreClient.Reply<>() {
+          @Override
+          public void onAnswer(SortedMap<Long, byte[]> answer, long position) {
+            byte[] @Nullable [] records = new byte[positions.length][];
+            Arrays.setAll(records, i -> answer.get(positions[i]));
+            sweep.onRecords(positions, records);
+            askShard(shard, sweep);
+          }
+
+          @Override
+          public void onUnavailable(int silent) {
+            sweep.onEnd();
+          }
         });
   }
 

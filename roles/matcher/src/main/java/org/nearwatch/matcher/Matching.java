@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.matcher.ChangeServer;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -22,12 +24,16 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.delivery.server.DeliveryServer;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Picks;
+import org.nearwatch.feed.FeedWriter;
+import org.nearwatch.matcher.refill.Borrower;
+import org.nearwatch.matcher.refill.Refiller;
 import org.nearwatch.matcher.store.BodyStore;
 import org.nearwatch.matcher.store.FeedMark;
 import org.nearwatch.matcher.store.Storage;
 import org.nearwatch.placement.LoadMeter;
 import org.nearwatch.routing.RouteClient;
 import org.nearwatch.routing.RouteStep;
+import org.nearwatch.storage.StoreClient;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,9 +50,15 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   /** Longer than most replays, which are left to turn retired copies into their heirs. */
   private static final long LINGER_MILLIS = 30_000;
 
+  /** A question is put again after this long, and a reader's wait for a body begins anew. */
+  private static final long STORE_PATIENCE_MILLIS = 2000;
+
   private final Loop loop;
   private final BodyStore bodies;
   private final Mender mender;
+  private final StoreClient store;
+  private final Borrower borrower;
+  private final Supplier<Refiller> newRefiller;
   private final Revival revival;
   private final FeedMark feedMark;
   private final Copies copies;
@@ -71,12 +83,16 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   /** The groups that the feed has retired and the plan has yet to, with the position. */
   private final Map<Integer, Long> retiredAt = new HashMap<>();
 
+  /** Null unless the cluster has a store. */
+  private @Nullable Refiller refiller;
+
   private long planPosition;
   private Losses losses = Plan.EMPTY.losses();
   private BooleanSupplier shortOfDisk = () -> false;
   private long postsReceived;
   private long candidates;
   private long insertions;
+  private long removals;
   private long probes;
   private long abandoned;
   private long withdrawn;
@@ -100,13 +116,17 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
         Math.min(cluster.settings().get(Setting.UNWRITTEN_BYTES), room.heap().unwrittenBytes());
     bodies.limitFilesTo(room.heap().fileBytes());
     routes = new RouteClient(env, cluster, this);
-    mender = new Mender(env, cluster.logAddresses(), self, storage, copies, this::isHeld);
+    store = new StoreClient(env, STORE_PATIENCE_MILLIS);
+    mender = new Mender(env, cluster.logAddresses(), store, self, storage, copies, this::isHeld);
+    borrower = new Borrower(loop, store, mender, bodies::cache);
+    newRefiller = () -> new Refiller(loop, new FeedWriter(env, cluster.logAddresses()), store);
+    room.countWants(() -> refiller == null ? 0 : refiller.bytes());
     revival = new Revival(env, cluster.logAddresses(), storage, copies, changed);
-    delivery = new DeliveryServer(env, mender, room.heap().requests());
+    delivery = new DeliveryServer(env, borrower, room.heap().requests());
     room.countRequests(delivery::requests);
     changes =
         new ChangeServer(
-            env, mender, bodies::readInBulk, room.heap().historyBytes(), room::idleBytes);
+            env, borrower, bodies::readInBulk, room.heap().historyBytes(), room::idleBytes);
     meter = new LoadMeter(env, this, room::engineRoomBytes);
     lineage = new Lineage(loop, copies, this::start);
     unloader = new Unloader(loop, self, copies, room, this::stop);
@@ -121,7 +141,46 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     delivery.leapt(plan.losses().leaptTo());
     routes.follow(plan);
     unloader.follow(plan);
+    store.onPlan(plan);
     mender.follow(plan);
+    if (refiller == null && plan.hasStore()) {
+      refiller = newRefiller.get();
+      running().forEach(this::refill);
+    }
+  }
+
+  private void refill(Copy copy) {
+    if (refiller != null) {
+      refiller.add(copy.group, copy.engine(), new Standing(copy, routes));
+    }
+  }
+
+  private void reviewWants() {
+    if (refiller != null) {
+      refiller.review();
+    }
+  }
+
+  private record Standing(Copy copy, RouteClient routes) implements Refiller.Standing {
+    @Override
+    public long position() {
+      return copy.position;
+    }
+
+    @Override
+    public boolean isServed() {
+      return copy.offered;
+    }
+
+    @Override
+    public boolean isCurrent() {
+      return routes.isCaughtUp(copy.group);
+    }
+
+    @Override
+    public boolean isSource() {
+      return routes.isSource(copy.group);
+    }
   }
 
   /** Follows the feed from the copy's position. It is served once it has caught up. */
@@ -137,6 +196,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       copy.storedAtBasis = bodies.storedBytes();
     }
     routes.open(copy.group, copy.position, copy.exactAt, engine);
+    refill(copy);
     unloader.makeRoom();
     changed.run();
   }
@@ -148,6 +208,9 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       delivery.remove(copy.group);
       changes.copies().remove(copy.group);
       meter.remove(copy.group);
+      if (refiller != null) {
+        refiller.remove(copy.group);
+      }
     }
     copy.offered = false;
     copy.engine = null;
@@ -186,6 +249,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       changes.copies().advanced(step.group(i), step.tick(), step.position());
     }
     delivery.flush();
+    reviewWants();
     unloader.afterStep(records);
   }
 
@@ -265,6 +329,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     probes += sign * engine.postsProbed();
     candidates += sign * engine.candidates();
     insertions += sign * engine.insertions();
+    removals += sign * engine.removals();
   }
 
   @Override
@@ -335,6 +400,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       }
       offerIfDue(copy);
     }
+    reviewWants();
   }
 
   /** A copy that has once caught up is served whenever it is exact, however far behind it is. */
@@ -420,12 +486,17 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
         .figure("probes_total", probes)
         .figure("candidates_total", candidates)
         .figure("insertions_total", insertions)
+        .figure("matches_removed_total", removals)
         .figure("work_seconds_total", meter.countedWork())
         .figure("core_share", meter.core())
         .figure("expected_load", meter.expectedLoad())
         .figure("measured_load", meter.measuredLoad());
     unloader.report(status);
     mender.report(status);
+    if (refiller != null) {
+      refiller.report(status);
+      borrower.report(status);
+    }
     revival.report(status);
     routes.report(status);
     delivery.report(status);

@@ -28,6 +28,7 @@ import org.nearwatch.matcher.store.Claims;
 import org.nearwatch.matcher.store.MissingBodies;
 import org.nearwatch.matcher.store.PositionList;
 import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.storage.StoreClient;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -79,6 +80,7 @@ final class Mender implements Bodies {
   Mender(
       Env env,
       List<Address> logs,
+      StoreClient shards,
       String self,
       Storage storage,
       Copies copies,
@@ -88,7 +90,7 @@ final class Mender implements Bodies {
     this.copies = copies;
     store = storage.bodies();
     missing = store.missing();
-    search = new BodySearch(env, logs, self, store, held, this::awaited, this::onFound);
+    search = new BodySearch(env, logs, shards, self, store, held, this::awaited, this::onFound);
     this.held = held;
     loop.every(REVIEW_MILLIS, this::review);
   }

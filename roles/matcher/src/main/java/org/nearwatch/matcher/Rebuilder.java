@@ -34,9 +34,10 @@ import org.slf4j.LoggerFactory;
  * Makes a group's state as of its birth from the feed alone, when no matcher has any.
  *
  * <p>A group covers the same keys all its life. So its state is what an empty engine makes of the
- * posts after the group's {@link Plan#origin origin}, and of the subscribes and unsubscribes that
- * the present plan puts into it. None of its ancestors is made again, so the memory needed is only
- * the group's own. The feed comes straight from the log, in one pass for all groups of one origin.
+ * posts, removes, widens and fills after the group's {@link Plan#origin origin}, and of the
+ * subscribes and unsubscribes that the present plan puts into it. None of its ancestors is made
+ * again, so the memory needed is only the group's own. The feed comes straight from the log, in one
+ * pass for all groups of one origin.
  *
  * <p>A group that takes a lost one's place may also have {@link Seeds} of older subscriptions.
  */
@@ -227,13 +228,14 @@ final class Rebuilder {
     private void applyBatch() {
       @Nullable Part[] owners = new Part[batch.size()];
       for (int i = 0; i < owners.length; i++) {
-        if (batch.kind(i) != Records.POST) {
+        if (hasOwner(i)) {
           owners[i] = ownerOf(batch.array(i), batch.offset(i), batch.position(i));
           noteIfEndedBeforeItsLoss(owners[i], i);
         }
       }
       for (Part part : parts.values()) {
-        IntPredicate concerns = i -> batch.kind(i) == Records.POST || part.equals(owners[i]);
+        IntPredicate concerns =
+            i -> hasOwner(i) ? part.equals(owners[i]) : batch.kind(i) != Records.NOTE;
         apply(part.engine(), part.group(), concerns);
         for (Seed seed : part.seeds()) {
           apply(
@@ -244,6 +246,11 @@ final class Rebuilder {
         }
       }
       matching.storeBodies(batch);
+    }
+
+    /** A widen or a fill names an ancestor of the group, so each engine picks its own from it. */
+    private boolean hasOwner(int record) {
+      return batch.kind(record) == Records.SUBSCRIBE || batch.kind(record) == Records.UNSUBSCRIBE;
     }
 
     private void noteIfEndedBeforeItsLoss(@Nullable Part owner, int record) {

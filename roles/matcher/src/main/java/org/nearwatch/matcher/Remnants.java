@@ -40,6 +40,8 @@ import org.slf4j.LoggerFactory;
  * <i>stray</i>, whose group is none of the plan's, since the lost writes split or merged one. The
  * plan gives its id out again, so it is kept apart, and is read to learn whose subscriptions it
  * has.
+ *
+ * <p>None of that holds where posts can leave, so a cluster with a store has no remnants.
  */
 final class Remnants {
   private static final Logger LOG = LoggerFactory.getLogger(Remnants.class);
@@ -160,7 +162,8 @@ final class Remnants {
   /** A history with a leap that this feed lacks may have left it before the gap begins. */
   private boolean isOfUse(Checkpoint checkpoint) {
     long kept = plan.losses().lastKept(checkpoint.position());
-    return !damaged.contains(checkpoint.file())
+    return !plan.hasStore()
+        && !damaged.contains(checkpoint.file())
         && checkpoint.exactAt() <= checkpoint.position()
         && (kept == checkpoint.position()
             || (checkpoint.leaptTo() <= kept && !plan.losses().isLost(checkpoint.leaptTo())));

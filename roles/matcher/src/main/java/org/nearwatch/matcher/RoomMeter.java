@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Room;
@@ -47,6 +48,7 @@ final class RoomMeter {
   private final Storage storage;
   private final Copies copies;
   private IntSupplier requests = () -> 0;
+  private LongSupplier wantBytes = () -> 0;
   private Supplier<Copy.Weight> rebuilding = () -> Copy.Weight.NOTHING;
 
   RoomMeter(HeapShares heap, DiskMeter disk, Storage storage, Copies copies) {
@@ -62,6 +64,10 @@ final class RoomMeter {
 
   void countRequests(IntSupplier held) {
     requests = held;
+  }
+
+  void countWants(LongSupplier bytes) {
+    wantBytes = bytes;
   }
 
   void countRebuilds(Supplier<Copy.Weight> underWay) {
@@ -165,6 +171,7 @@ final class RoomMeter {
         engines,
         heapBytes(weight)
             + BODY_HEAP_BYTES * (stored + toCome)
+            + wantBytes.getAsLong()
             + (long) HeapShares.REQUEST_BYTES * requests.getAsInt(),
         Math.max(storage.checkpointBytes(), (long) (CHECKPOINT_SHARE * (double) engines))
             + storage.bodies().diskBytes()

@@ -66,7 +66,7 @@ final class Forecaster {
    * About a second of the feed.
    *
    * @param done all but the arrivals and departures of surges, which do not go on
-   * @param homeSlots the sum of k over the arrivals in lane 0
+   * @param homeSlots the sum of k and the spares over the arrivals in lane 0
    * @param surgeSlots the same for the other lanes
    */
   record Interval(double seconds, Work done, double homeSlots, double surgeSlots) {}

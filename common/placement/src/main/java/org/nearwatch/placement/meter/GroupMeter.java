@@ -2,6 +2,7 @@ package org.nearwatch.placement.meter;
 
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Picks;
 import org.nearwatch.placement.cost.Cause;
@@ -55,7 +56,7 @@ final class GroupMeter {
     this.group = group;
     this.engine = engine;
     candidatesBefore = engine.candidates();
-    insertionsBefore = engine.insertions();
+    insertionsBefore = listChanges();
     startedAtMillis = nowMillis;
   }
 
@@ -78,6 +79,11 @@ final class GroupMeter {
     done.add(Cause.TERM, Math.max(0, picks.termCount() - posts)).add(Cause.RECEIPT, count);
   }
 
+  /** To take a post out of a list costs about what it does to put one in. */
+  private long listChanges() {
+    return engine.insertions() + engine.removals();
+  }
+
   void charge(long nanos) {
     cpuNanos += nanos;
   }
@@ -87,7 +93,10 @@ final class GroupMeter {
         && Records.kind(data, at) != Records.UNSUBSCRIBE) {
       return;
     }
-    int slots = Records.kind(data, at) == Records.SUBSCRIBE ? Records.k(data, at) : 0;
+    int slots =
+        Records.kind(data, at) == Records.SUBSCRIBE
+            ? Records.k(data, at) + SubscribeFacts.spares(data, at)
+            : 0;
     if (Records.key(data, at, 0).lane() == 0) {
       homeSlots += slots;
     } else {
@@ -110,7 +119,7 @@ final class GroupMeter {
         feedFromMillis == 0 && live
             ? wallSeconds
             : Math.max(0, feedToMillis - feedFromMillis) / 1e3;
-    long insertions = engine.insertions() - insertionsBefore;
+    long insertions = listChanges() - insertionsBefore;
     done.set(Cause.CANDIDATE, (double) (engine.candidates() - candidatesBefore));
     done.set(Cause.INSERTION, (double) insertions);
     done.set(Cause.DELIVERY, insertions * Math.min(1, watchers / (engine.size() + 1e-9)));
@@ -123,7 +132,7 @@ final class GroupMeter {
     done = new Work();
     cpuNanos = 0;
     candidatesBefore = engine.candidates();
-    insertionsBefore = engine.insertions();
+    insertionsBefore = listChanges();
     surgeChanges = 0;
     surgeArrivals = 0;
     homeSlots = 0;

@@ -20,10 +20,11 @@ final class GroupSample {
   /**
    * A sampled subscription.
    *
+   * @param places its k, and its spares
    * @param words those of its terms that some sampled post has, numbered from 0
    * @param hits how many sampled posts have one of them and fall inside its radius
    */
-  record Subscription(SubscriptionKey key, int k, long box, int[] words, int hits) {}
+  record Subscription(SubscriptionKey key, int places, long box, int[] words, int hits) {}
 
   /** A sampled post, with its words numbered as the subscriptions' are. */
   record Post(int row, int column, int[] words) {}
@@ -86,7 +87,7 @@ final class GroupSample {
       }
     }
     long box = words.isEmpty() ? Box.EMPTY : Box.ofCircle(key.latE7(), key.lonE7(), bound);
-    subscriptions.add(new Subscription(key, view.k(), box, words.toIntArray(), hits));
+    subscriptions.add(new Subscription(key, view.places(), box, words.toIntArray(), hits));
   }
 
   /**

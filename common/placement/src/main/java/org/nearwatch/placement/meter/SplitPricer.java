@@ -105,8 +105,9 @@ final class SplitPricer {
 
   /** A result that changes h times a second now changes {@code k ln(1 + hT/k)} times in T. */
   private static double hitRate(GroupSample.Subscription subscription, double postRate) {
-    double perSlot = subscription.hits() * postRate * Forecaster.HORIZON_SECONDS / subscription.k();
-    return subscription.k() * StrictMath.log1p(perSlot) / Forecaster.HORIZON_SECONDS;
+    double perSlot =
+        subscription.hits() * postRate * Forecaster.HORIZON_SECONDS / subscription.places();
+    return subscription.places() * StrictMath.log1p(perSlot) / Forecaster.HORIZON_SECONDS;
   }
 
   SplitOffer offer() {

@@ -1,0 +1,177 @@
+package org.nearwatch.matcher.refill;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Trouble;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.delivery.Bodies;
+import org.nearwatch.engine.Match;
+import org.nearwatch.storage.StoreClient;
+
+/**
+ * A matcher's own bodies, and those of the posts that came by fills. Such a post is asked of its
+ * shard when a reader needs it, and is kept only in memory. So no checkpoint names it, and neither
+ * compaction nor a fetch of the group has anything to do with it.
+ *
+ * <p>A copy that lags may name a post whose body the store has dropped. That is no damage, and
+ * nothing is searched: the reader gets null, and waits until the copy has passed the removal.
+ */
+public final class Borrower implements Bodies {
+  /** Keeps a record in memory for a while, where the matcher's own {@code peek} finds it. */
+  public interface Cache {
+    void put(long position, byte[] data, int from, int length);
+  }
+
+  /** Half of the 2 s within which a result is promised. */
+  private static final long LATE_MILLIS = 1000;
+
+  /** A call to a shard that has not ended. */
+  private record Call(int shard, long sinceMillis) {}
+
+  private final Loop loop;
+  private final StoreClient store;
+  private final Bodies own;
+  private final Cache cache;
+
+  /** Those who wait for each post. The callers of {@link #fetch} bound them. */
+  private final Long2ObjectMap<List<Consumer<byte @Nullable []>>> awaited =
+      new Long2ObjectOpenHashMap<>();
+
+  /** By shard. They leave together once the task that is running has ended. */
+  private final SortedMap<Integer, LongArrayList> unsent = new TreeMap<>();
+
+  /** Oldest first. One that got no answer counts for a while longer, since it is made again. */
+  private final List<Call> calls = new ArrayList<>();
+
+  private long borrowed;
+  private long gone;
+
+  public Borrower(Loop loop, StoreClient store, Bodies own, Cache cache) {
+    this.loop = loop;
+    this.store = store;
+    this.own = own;
+    this.cache = cache;
+  }
+
+  @Override
+  public byte @Nullable [] peek(int group, long position) {
+    return own.peek(group, position);
+  }
+
+  @Override
+  public void fetch(int group, long[] positions, Consumer<byte[] @Nullable []> done) {
+    own.fetch(group, positions, done);
+  }
+
+  @Override
+  public void fetch(int group, long[] positions, int[] shards, Consumer<byte[] @Nullable []> done) {
+    byte[] @Nullable [] records = new byte[positions.length][];
+    int[] kept =
+        IntStream.range(0, positions.length).filter(i -> shards[i] == Match.NO_SHARD).toArray();
+    int[] open = {1 + positions.length - kept.length};
+    Runnable endPart =
+        () -> {
+          if (--open[0] == 0) {
+            done.accept(records);
+          }
+        };
+    for (int i = 0; i < positions.length; i++) {
+      int index = i;
+      if (shards[i] != Match.NO_SHARD) {
+        borrow(
+            positions[i],
+            shards[i],
+            record -> {
+              records[index] = record;
+              endPart.run();
+            });
+      }
+    }
+    own.fetch(
+        group,
+        Arrays.stream(kept).mapToLong(i -> positions[i]).toArray(),
+        found -> {
+          for (int i = 0; i < kept.length; i++) {
+            records[kept[i]] = found[i];
+          }
+          endPart.run();
+        });
+  }
+
+  private void borrow(long post, int shard, Consumer<byte @Nullable []> done) {
+    if (!awaited.containsKey(post)) {
+      if (unsent.isEmpty()) {
+        loop.execute(this::send);
+      }
+      unsent.computeIfAbsent(shard, _ -> new LongArrayList()).add(post);
+      awaited.put(post, new ArrayList<>(1));
+    }
+    awaited.get(post).add(done);
+  }
+
+  private void send() {
+    unsent.forEach((shard, posts) -> ask(shard, posts.toLongArray()));
+    unsent.clear();
+  }
+
+  private void ask(int shard, long[] posts) {
+    Call call = new Call(shard, loop.nowMillis());
+    calls.add(call);
+    store.bodies(
+        shard,
+        posts,
+        0,
+        new StoreClient.Reply<>() {
+          @Override
+          public void onAnswer(SortedMap<Long, byte[]> answer, long position) {
+            calls.remove(call);
+            borrowed += answer.size();
+            gone += posts.length - answer.size();
+            for (long post : posts) {
+              give(post, answer.get(post));
+            }
+          }
+
+          @Override
+          public void onUnavailable(int silent) {
+            loop.schedule(2 * LATE_MILLIS, () -> calls.remove(call));
+            for (long post : posts) {
+              give(post, null);
+            }
+          }
+        });
+  }
+
+  private void give(long post, byte @Nullable [] whole) {
+    byte[] record =
+        whole != null && Records.isLong(whole, 0)
+            ? Records.shortened(whole, 0, whole.length)
+            : whole;
+    if (record != null) {
+      cache.put(post, record, 0, record.length);
+    }
+    Objects.requireNonNull(awaited.remove(post)).forEach(waiter -> waiter.accept(record));
+  }
+
+  public void report(NodeStatus.Builder status) {
+    status.figure("bodies_borrowed_total", borrowed).figure("bodies_gone_total", gone);
+    if (!calls.isEmpty() && loop.nowMillis() - calls.getFirst().sinceMillis() >= LATE_MILLIS) {
+      status.trouble(
+          Trouble.Harm.NO_READS,
+          "no copy of the store's shard %d answers it, so results that need a post from there wait"
+              .formatted(calls.getFirst().shard()));
+    }
+  }
+}

@@ -1,0 +1,247 @@
+package org.nearwatch.matcher.refill;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.Want;
+
+/**
+ * The subscriptions of one copy that want a widen or a fill. Each is in one queue, or is being
+ * asked for. Only its position is kept: what it wants is read from the engine when its turn comes.
+ *
+ * <p>The source asks at once, oldest first. Another copy asks for what is overdue, newest first. So
+ * if the source is merely busy, the two work towards each other and ask for nothing twice.
+ */
+final class Needs {
+  /** An entry and its links, in a table that has just doubled. */
+  private static final int ENTRY_BYTES = 64;
+
+  /** Takes a few milliseconds. The engine keeps the rest for the next turn. */
+  private static final int DRAINED_A_TURN = 8192;
+
+  /** The most urgent first. */
+  enum Urgency {
+    SHORT_AND_WATCHED,
+    SHORT,
+    WATCHED,
+    ROUTINE;
+
+    static Urgency of(Want want) {
+      if (want.isShort()) {
+        return want.isWatched() ? SHORT_AND_WATCHED : SHORT;
+      }
+      return want.isWatched() ? WATCHED : ROUTINE;
+    }
+
+    /** How long the source is left to it. It normally takes two ticks and a question. */
+    long patienceMillis() {
+      return this == ROUTINE ? 3000 : 300;
+    }
+  }
+
+  private static final class Queue {
+    /** With the time at which each is overdue, which rises. */
+    final Long2LongLinkedOpenHashMap deferred = new Long2LongLinkedOpenHashMap(0);
+
+    final LongLinkedOpenHashSet due = new LongLinkedOpenHashSet(0);
+
+    int size() {
+      return deferred.size() + due.size();
+    }
+  }
+
+  /** Subscriptions for which a record is in the feed, and the copy has yet to come there. */
+  private record Written(long position, List<Want> wants) {}
+
+  /** One spell of being short: the position at which it began, and when that was first seen. */
+  private record Spell(long since, long seenAtMillis) {}
+
+  final int group;
+  private final Engine engine;
+  private final Refiller.Standing standing;
+  private final Map<Urgency, Queue> queues = new EnumMap<>(Urgency.class);
+  private final LongOpenHashSet asked = new LongOpenHashSet(0);
+  private final List<Written> written = new ArrayList<>();
+
+  /** Of those that were short when last looked at, oldest first. */
+  private final Long2ObjectLinkedOpenHashMap<Spell> spells = new Long2ObjectLinkedOpenHashMap<>(0);
+
+  private long restUntilMillis = Long.MIN_VALUE;
+
+  Needs(int group, Engine engine, Refiller.Standing standing) {
+    this.group = group;
+    this.engine = engine;
+    this.standing = standing;
+    for (Urgency urgency : Urgency.values()) {
+      queues.put(urgency, new Queue());
+    }
+  }
+
+  /** Learns what the last steps have changed, and says whether anything is wanted. */
+  boolean review(long nowMillis) {
+    if (engine.wantCount() == 0 && isIdle()) {
+      return false;
+    }
+    if (standing.isServed()) {
+      engine.drainWants(DRAINED_A_TURN, want -> defer(want, nowMillis));
+    }
+    for (Iterator<Written> all = written.iterator(); all.hasNext(); ) {
+      Written each = all.next();
+      if (each.position() <= standing.position()) {
+        all.remove();
+        resume(each.wants(), nowMillis);
+      }
+    }
+    boolean isSource = standing.isSource();
+    for (Queue queue : queues.values()) {
+      while (!queue.deferred.isEmpty()
+          && (isSource || queue.deferred.get(queue.deferred.firstLongKey()) <= nowMillis)) {
+        queue.due.add(queue.deferred.firstLongKey());
+        queue.deferred.removeFirstLong();
+      }
+    }
+    if (isIdle()) {
+      trim();
+    }
+    return true;
+  }
+
+  private boolean isIdle() {
+    return asked.isEmpty() && queued() == 0;
+  }
+
+  private void trim() {
+    for (Queue queue : queues.values()) {
+      queue.deferred.trim();
+      queue.due.trim();
+    }
+    asked.trim();
+    spells.trim();
+  }
+
+  private void defer(Want want, long nowMillis) {
+    noteShort(want.subscription(), want, nowMillis);
+    if (asked.contains(want.subscription())) {
+      return;
+    }
+    Urgency urgency = Urgency.of(want);
+    Queue queue = queue(urgency);
+    if (!queue.deferred.containsKey(want.subscription())
+        && !queue.due.contains(want.subscription())) {
+      for (Queue other : queues.values()) {
+        other.deferred.remove(want.subscription());
+        other.due.remove(want.subscription());
+      }
+      queue.deferred.put(want.subscription(), nowMillis + urgency.patienceMillis());
+    }
+  }
+
+  /** The next want that is this copy's to ask for. Give it to one of the three methods below. */
+  @Nullable Want take(Urgency urgency, long nowMillis) {
+    LongLinkedOpenHashSet due = queue(urgency).due;
+    if (due.isEmpty() || nowMillis < restUntilMillis || !mayAsk()) {
+      return null;
+    }
+    boolean isSource = standing.isSource();
+    while (!due.isEmpty()) {
+      Want want = current(isSource ? due.removeFirstLong() : due.removeLastLong(), nowMillis);
+      if (want != null) {
+        asked.add(want.subscription());
+        return want;
+      }
+    }
+    return null;
+  }
+
+  /** The wants of a copy that trails its source have mostly been met already. */
+  private boolean mayAsk() {
+    return standing.isServed() && (standing.isSource() || standing.isCurrent());
+  }
+
+  /** A record for these stands at this position. They are looked at again from there. */
+  void onWritten(List<Want> wants, long position) {
+    written.add(new Written(position, wants));
+  }
+
+  /** Nothing may have been written for these. */
+  void onFailed(List<Want> wants, long nowMillis, long restMillis) {
+    restUntilMillis = nowMillis + restMillis;
+    resume(wants, nowMillis);
+  }
+
+  /** Those that still want something go next, so a fill follows its widen however many wait. */
+  void resume(List<Want> wants, long nowMillis) {
+    boolean isSource = standing.isSource();
+    for (Want earlier : wants.reversed()) {
+      asked.remove(earlier.subscription());
+      Want want = current(earlier.subscription(), nowMillis);
+      if (want != null && isSource) {
+        queue(Urgency.of(want)).due.addAndMoveToFirst(want.subscription());
+      } else if (want != null) {
+        queue(Urgency.of(want)).due.addAndMoveToLast(want.subscription());
+      }
+    }
+  }
+
+  private @Nullable Want current(long subscription, long nowMillis) {
+    Want want = engine.want(subscription);
+    noteShort(subscription, want, nowMillis);
+    return want;
+  }
+
+  private void noteShort(long subscription, @Nullable Want want, long nowMillis) {
+    if (want == null || !want.isShort()) {
+      spells.remove(subscription);
+      return;
+    }
+    long since = requireNonNull(engine.view(subscription)).lostAt();
+    Spell known = spells.get(subscription);
+    if (known == null || known.since() != since) {
+      spells.putAndMoveToLast(subscription, new Spell(since, nowMillis));
+    }
+  }
+
+  /** For how long the subscription that has waited longest has been short, or 0. */
+  long longestWaitMillis(long nowMillis) {
+    while (!spells.isEmpty()) {
+      long oldest = spells.firstLongKey();
+      Spell spell = spells.get(oldest);
+      current(oldest, nowMillis);
+      if (spell.equals(spells.get(oldest))) {
+        return nowMillis - spell.seenAtMillis();
+      }
+    }
+    return 0;
+  }
+
+  int shortCount() {
+    return spells.size();
+  }
+
+  /** How many wait for their turn. */
+  int queued() {
+    int size = 0;
+    for (Queue queue : queues.values()) {
+      size += queue.size();
+    }
+    return size;
+  }
+
+  long bytes() {
+    return (long) ENTRY_BYTES * (queued() + asked.size() + spells.size());
+  }
+
+  private Queue queue(Urgency urgency) {
+    return requireNonNull(queues.get(urgency));
+  }
+}

@@ -1,0 +1,264 @@
+package org.nearwatch.matcher.refill;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Trouble;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.record.Widen;
+import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.Want;
+import org.nearwatch.feed.FeedWriter;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.Write;
+import org.nearwatch.matcher.refill.Needs.Urgency;
+import org.nearwatch.storage.Match;
+import org.nearwatch.storage.Question;
+import org.nearwatch.storage.StoreClient;
+
+/**
+ * Asks for what a matcher's engines want: a widen, then a question to the store, then a fill.
+ * Confined to the loop. The pacing is explained in journal/refill-pacing.md.
+ *
+ * <p>A want is taken up again whenever its record has been applied or may have failed, and an
+ * engine gives all its wants anew when it is loaded, split or merged. So none is ever forgotten.
+ */
+public final class Refiller {
+  /** What a copy's wants are worth just now. */
+  public interface Standing {
+    /** It has applied the feed through here. */
+    long position();
+
+    /** It has caught up once, and is exact. */
+    boolean isServed();
+
+    /** It is at or near the newest tick. */
+    boolean isCurrent();
+
+    /** It gives the routers its group's summary. */
+    boolean isSource();
+  }
+
+  /** After a refusal or a silence. A retired group's copy meets its retirement in this time. */
+  private static final long REST_MILLIS = 100;
+
+  /** Half of the 2 s within which a result is promised. */
+  private static final long LATE_MILLIS = 1000;
+
+  /** So many subscriptions of one lane may be on their way through the log. */
+  private static final int MOST_WRITING = 4096;
+
+  private final Loop loop;
+  private final FeedWriter writer;
+  private final StoreClient store;
+  private final SortedMap<Integer, Needs> byGroup = new TreeMap<>();
+
+  private final Lane urgent =
+      new Lane(List.of(Urgency.SHORT_AND_WATCHED, Urgency.SHORT, Urgency.WATCHED), false);
+
+  private final Lane routine = new Lane(List.of(Urgency.ROUTINE), true);
+
+  /** Those that wanted anything at the last review, in the order of their next turns. */
+  private final List<Needs> wanting = new ArrayList<>();
+
+  private int turn;
+  private String obstacle = "";
+  private long widens;
+  private long fills;
+  private long shortFills;
+  private long questions;
+  private long failures;
+
+  public Refiller(Loop loop, FeedWriter writer, StoreClient store) {
+    this.loop = loop;
+    this.writer = writer;
+    this.store = store;
+  }
+
+  public void add(int group, Engine engine, Standing standing) {
+    byGroup.put(group, new Needs(group, engine, standing));
+  }
+
+  public void remove(int group) {
+    wanting.remove(byGroup.remove(group));
+  }
+
+  /** Call it after each step, and often while the feed rests. */
+  public void review() {
+    wanting.clear();
+    for (Needs needs : byGroup.values()) {
+      if (needs.review(loop.nowMillis())) {
+        wanting.add(needs);
+      }
+    }
+    urgent.advance();
+    routine.advance();
+  }
+
+  private boolean isRunning(Needs needs) {
+    return needs.equals(byGroup.get(needs.group));
+  }
+
+  /** The heap that the waiting wants take. */
+  public long bytes() {
+    return wanting.stream().mapToLong(Needs::bytes).sum();
+  }
+
+  public void report(NodeStatus.Builder status) {
+    long now = loop.nowMillis();
+    long longest = wanting.stream().mapToLong(each -> each.longestWaitMillis(now)).max().orElse(0);
+    long waiting = wanting.stream().mapToLong(Needs::shortCount).sum();
+    status
+        .figure("widens_total", widens)
+        .figure("fills_total", fills)
+        .figure("fills_short_total", shortFills)
+        .figure("fill_questions_total", questions)
+        .figure("refill_failures_total", failures)
+        .figure("refills_queued", wanting.stream().mapToLong(Needs::queued).sum())
+        .figure("subscriptions_short", waiting)
+        .figure("short_wait_millis", longest);
+    if (longest >= LATE_MILLIS) {
+      status.trouble(
+          Trouble.Harm.LATE,
+          "%d results wait for the store to name their next nearest posts, some for over %d ms: %s"
+              .formatted(
+                  waiting,
+                  LATE_MILLIS,
+                  obstacle.isEmpty() ? "more are needed than it can give just now" : obstacle));
+    }
+  }
+
+  /** Wants that share a window. So a backlog of routine ones never holds up one that is awaited. */
+  private final class Lane {
+    private final List<Urgency> urgencies;
+
+    /** It has one call open at a time, and then leaves the store alone for as long as that took. */
+    private final boolean isPaced;
+
+    private int calls;
+    private int writing;
+    private long restUntilMillis = Long.MIN_VALUE;
+
+    Lane(List<Urgency> urgencies, boolean isPaced) {
+      this.urgencies = urgencies;
+      this.isPaced = isPaced;
+    }
+
+    void advance() {
+      while (!wanting.isEmpty()
+          && calls < (isPaced ? 1 : 2)
+          && writing < MOST_WRITING
+          && loop.nowMillis() >= restUntilMillis) {
+        Round round = gather();
+        if (round.size() == 0) {
+          return;
+        }
+        round.widening.forEach(this::widen);
+        ask(round);
+      }
+    }
+
+    private Round gather() {
+      Round round = new Round();
+      Collections.rotate(wanting, ++turn);
+      for (Urgency urgency : urgencies) {
+        for (Needs needs : wanting) {
+          for (Want want;
+              !round.isFull() && (want = needs.take(urgency, loop.nowMillis())) != null; ) {
+            round.add(needs, want);
+          }
+        }
+      }
+      return round;
+    }
+
+    private void widen(Needs needs, List<Want> wants) {
+      Widen widen = new Widen(needs.group, wants.stream().map(Want::widenEntry).toList());
+      write(needs, wants, widen.toRecord());
+    }
+
+    private void ask(Round round) {
+      List<Question> asked = round.questions();
+      if (asked.isEmpty()) {
+        return;
+      }
+      calls++;
+      questions += asked.size();
+      long beganMillis = loop.nowMillis();
+      store.nearest(
+          asked,
+          round.leastPosition(),
+          new StoreClient.Reply<>() {
+            @Override
+            public void onAnswer(List<List<Match>> answers, long position) {
+              calls--;
+              restUntilMillis = isPaced ? 2 * loop.nowMillis() - beganMillis : restUntilMillis;
+              round.shareOut(answers).forEach((needs, answered) -> fill(needs, answered, position));
+              advance();
+            }
+
+            @Override
+            public void onUnavailable(int shard) {
+              calls--;
+              String cause = "no copy of its shard " + shard + " answers";
+              round.asking().forEach((needs, wants) -> fail(needs, wants, cause));
+            }
+          });
+    }
+
+    private void fill(Needs needs, Round.Answered answered, long readAt) {
+      if (isRunning(needs)) {
+        needs.resume(answered.unserved(), loop.nowMillis());
+        if (!answered.fill().wants.isEmpty()) {
+          write(needs, answered.fill().wants, answered.fill().toRecord(needs.group, readAt));
+        }
+      }
+    }
+
+    private void write(Needs needs, List<Want> wants, byte[] record) {
+      boolean taken =
+          writer.append(
+              List.of(new Write(record, null)),
+              outcomes -> {
+                writing -= wants.size();
+                onOutcome(needs, wants, outcomes.getFirst());
+              });
+      if (taken) {
+        writing += wants.size();
+      } else {
+        fail(needs, wants, "the log is too busy to take fills");
+      }
+    }
+  }
+
+  private void onOutcome(Needs needs, List<Want> wants, Outcome outcome) {
+    if (!outcome.isInFeed()) {
+      fail(needs, wants, "the log has not taken the last fills");
+      return;
+    }
+    obstacle = "";
+    if (wants.getFirst().needsWiden()) {
+      widens += wants.size();
+    } else {
+      fills += wants.size();
+      shortFills += wants.stream().filter(Want::isShort).count();
+    }
+    needs.onWritten(wants, outcome.position());
+    if (isRunning(needs)) {
+      needs.review(loop.nowMillis());
+      urgent.advance();
+    }
+  }
+
+  /** The engine of a copy that has stopped may be another thread's by now. */
+  private void fail(Needs needs, List<Want> wants, String cause) {
+    if (isRunning(needs)) {
+      obstacle = cause;
+      failures += wants.size();
+      needs.onFailed(wants, loop.nowMillis(), REST_MILLIS);
+    }
+  }
+}
