@@ -32,3 +32,5 @@ Every plain restart would also end all streams, add a gap to the plan for good, 
 
 **What a returning witness does.** A matcher, running or from its folder, and a gateway compare checksums, and stop or serve nothing. A router's reader and a planner's plan did so before. A client has only positions, so one that resumes
 can keep a lost post until the operator leaps, which the message and the manual ask for. Ids of one position, pin, anchor and lane are still the same id.
+
+Both have since been settled by [naming the runs](runs-of-the-log.md).

@@ -39,6 +39,7 @@ import org.nearwatch.delivery.client.WatchStream;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.PlanFollower;
+import org.nearwatch.log.ModelConsensus;
 import org.nearwatch.log.Samples;
 import org.nearwatch.log.SimLog;
 import org.nearwatch.router.RouterNode;
@@ -272,6 +273,10 @@ final class BackEnd {
   /** Restarts the log with only its first entries, which made the given plan. */
   void loseAfter(long entries, Plan survivor) {
     loseAfter(entries, survivor, log.addresses().stream().map(_ -> new SimDisk()).toList());
+  }
+
+  ModelConsensus consensus() {
+    return log.consensus();
   }
 
   List<SimDisk> logDisks() {

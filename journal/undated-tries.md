@@ -1,0 +1,29 @@
+# A late try that does not say when it was sent
+
+**Problem.** A client sends a post with an id. A proxy holds it, the client retries in time by another way, and the proxy lets the first try go after the log has forgotten the id. It is stored twice.
+[`Nearwatch-Seen`](bug-thawed-gateway-stores-again.md) dates a try, and the shipped clients send it. This is about clients that do not.
+
+## Why no system can prevent it
+
+Suppose a cluster keeps at most `M` bits about past ids, stores every write whose id is new, and stores no id twice. Give it a set of ids, and then any one id: whether it stores that says whether the id was in the set.
+So its `M` bits tell all sets apart, and there are more than 2^`M` sets. One of the three must go. The request cannot help: a held try arrives on a new connection, with the very bytes that a first try would have.
+
+| what goes | cost | |
+|---|---|---|
+| Bounded memory | 30 bytes a write for ever: 170 GB a day at 65,000 writes a second, to be searched for each write | no |
+| Storing every new id, by chance: a filter of old ids | It refuses good writes, ever more as it fills, and an id may never be used again | no |
+| Storing every new id, by rule: refuse writes with no date | The README's `curl`, and every program that follows the API's first examples, get an error | **the setting `require_seen`** |
+| Storing no id twice, past the window | The documented limit of retries | the default |
+
+A proxy's own stamp, such as `X-Request-Start`, was considered. It is set when the proxy forwards, which may be after the pause, and it brings a second clock in.
+
+## Where the product can know
+
+It refuses there already: a try dated half a window back gets 412, and a gateway that was itself paused or suspended refuses what waited for it.
+
+## The setting
+
+With `require_seen` at 1, a request with a post or a subscribe and no `Nearwatch-Seen` gets 428. The first plan was to refuse only writes with an id or a key. But a post without an id is given one as it is parsed, so the two look
+alike from there on, and "every post and subscribe" is the easier rule to follow. A late unsubscribe is harmless, and passes.
+
+**Tests.** `PauseTest.aClusterThatRequiresDatesStoresNoUndatedTry`. The known bug became `anUndatedTryIsANewWriteOnceItsIdIsForgotten`, which asserts both sides of the window.
