@@ -129,6 +129,19 @@ tests:
         exp_samples:
           - { labels: '{alertname="NearwatchCertificateEnding",node="g"}', value: 1 }
 
+  - name: a client comes from a lost history
+    interval: 1m
+    input_series:
+      - { series: nearwatch_cluster_healthy, values: 1x58 0x1 }
+      - { series: 'nearwatch_node_leader{node="l1",role="log"}', values: 1x60 }
+      - { series: 'nearwatch_node_leader{node="p",role="planner"}', values: 1x60 }
+      - { series: 'nearwatch_node_lost_history{node="g"}', values: 0x58 1x1 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1h
+        exp_samples:
+          - { labels: '{alertname="NearwatchHistoryLost"}', value: 1 }
+
   - name: log nodes fork, and are mended at once
     interval: 1m
     input_series:

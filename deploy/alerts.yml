@@ -27,6 +27,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: Some watched subscriptions get no updates. }
 
+      - alert: NearwatchHistoryLost
+        expr: max(nearwatch_node_lost_history) > 0
+        labels: { severity: page }
+        annotations: { summary: "A client has seen acknowledged writes that the log lacks." }
+
       - alert: NearwatchResultsLate
         expr: >-
           histogram_quantile(0.99,

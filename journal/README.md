@@ -21,6 +21,8 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [log-forks](log-forks.md): Why two log nodes must agree on a checksum before anything leaves them.
 - [log-recover-command](log-recover-command.md): Forced recovery is a command, and no disk gives up a write.
 - [log-start-gate](log-start-gate.md): Why a log node that starts waits for both others.
+- [runs-of-the-log](runs-of-the-log.md): Knowing a position or an id from a lost history, with no clock and no witness.
+- [undated-tries](undated-tries.md): Why a late try without a date cannot be told from a new write, and the setting that refuses it.
 - [log-cluster-id](log-cluster-id.md): Detecting a disk from another cluster.
 - [log-bad-disk](log-bad-disk.md): Going on when the leader's disk is lost or full.
 - [log-keeps-every-copy](log-keeps-every-copy.md): Why a full log refuses posts and does not trim past an absent holder.
