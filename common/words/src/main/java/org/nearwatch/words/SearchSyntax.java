@@ -20,8 +20,8 @@ final class SearchSyntax {
       List.of(
           new Operator(
               STARTS + "(?:[\\p{Pd}−!]++(?:[\\w(#]|" + QUOTE + ")|NOT[\\s(]++\\S)",
-              "without -, ! or NOT before a word, since a keyword cannot leave a word out (remove"
-                  + " the sign, or write not, if it is part of the phrase)"),
+              "without -, ! or NOT before a word, since a keyword cannot leave a word out (put it"
+                  + " in none; remove the sign, or write not, if it is part of the phrase)"),
           new Operator(
               "\\S\\s++OR\\s++\\S|\\|",
               "without OR or | (give each choice as a keyword of its own, or write or if it is"
@@ -29,7 +29,8 @@ final class SearchSyntax {
           new Operator(
               "\\S\\s++AND\\s++\\S|&&|" + STARTS + "\\+\\p{L}",
               "without AND, && or + before a word, since its words must stand next to each other"
-                  + " (remove the sign, or write and, if it is part of the phrase)"),
+                  + " (put the others in all; remove the sign, or write and, if it is part of the"
+                  + " phrase)"),
           new Operator(
               "\\S\\s++" + QUOTE + "\\w|^\\s*+" + QUOTE + "[^\"“”»]++[\"“”»]\\W*+\\w",
               "without quotes round a part of it, since all its words must stand next to each"
@@ -40,7 +41,8 @@ final class SearchSyntax {
                   + " keyword)"),
           new Operator(
               "[<>≤≥]=?\\s*+\\p{Sc}?\\d|\\d\\.\\.\\p{Sc}?\\d",
-              "without <, > or .. at a number, since numbers are not compared"));
+              "without <, > or .. at a number, since numbers are not compared (filter an attribute"
+                  + " with where)"));
 
   private SearchSyntax() {}
 
