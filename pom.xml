@@ -32,6 +32,7 @@
     <module>roles/router</module>
     <module>roles/planner</module>
     <module>roles/matcher</module>
+    <module>roles/store</module>
     <module>roles/gateway</module>
     <module>clients/java</module>
     <module>clients/web</module>

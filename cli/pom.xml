@@ -37,6 +37,11 @@
     </dependency>
     <dependency>
       <groupId>org.nearwatch</groupId>
+      <artifactId>nearwatch-store</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.nearwatch</groupId>
       <artifactId>nearwatch-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -30,6 +30,8 @@ class ArchitectureTest {
     "runtime, core",
     "feed, core",
     "engine, core",
+    "storage, core",
+    "store, core feed replica storage",
     "replica, core feed",
     "log, core feed",
     "raft, core feed log",
@@ -69,6 +71,7 @@ class ArchitectureTest {
                 "changes..",
                 "placement..",
                 "replica..",
+"store..",
                 "storage..",
                 "matcher..",
                 "core.plan")

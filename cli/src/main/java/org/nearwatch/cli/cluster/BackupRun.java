@@ -72,6 +72,13 @@ final class BackupRun {
       goOn("the log has no leader, or cannot be reached with this cluster file and these keys");
       return;
     }
+    if (extent.plan().hasStore()) {
+      result.completeExceptionally(
+          new IOException(
+              "no backup was made: this cluster has a store, which a backup cannot hold yet, and"
+                  + " without it a restored cluster would lack its live posts"));
+      return;
+    }
     groups.keySet().retainAll(extent.plan().groups().keySet());
     groups
         .values()

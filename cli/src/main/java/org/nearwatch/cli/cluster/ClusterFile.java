@@ -104,7 +104,7 @@ record ClusterFile(
           .orElseThrow(
               () ->
                   new IllegalArgumentException(
-                      "role must be log, gateway, router, matcher or planner, got \"%s\""
+                      "role must be log, gateway, router, matcher, planner or store, got \"%s\""
                           .formatted(label)));
     }
   }

@@ -27,6 +27,9 @@ final class LocalLayout {
   @Option(names = "--gateways", description = "How many gateways (2).")
   @Nullable Integer gateways;
 
+  @Option(names = "--stores", description = "How many store nodes, which keep every live post (0).")
+  @Nullable Integer stores;
+
   @Option(names = "--set", paramLabel = "NAME=N", description = "Change a setting.")
   Map<String, Long> settings = new LinkedHashMap<>();
 
@@ -38,6 +41,7 @@ final class LocalLayout {
         || matchers != null
         || routers != null
         || gateways != null
+        || stores != null
         || !settings.isEmpty()
         || !origins.isEmpty();
   }
@@ -50,6 +54,7 @@ final class LocalLayout {
     add(nodes, Role.GATEWAY, count(Role.GATEWAY, gateways, 2, 100, last), first + 200, 1, first);
     add(nodes, Role.ROUTER, count(Role.ROUTER, routers, 2, 100, last), first + 300, 1, first);
     add(nodes, Role.MATCHER, count(Role.MATCHER, matchers, 4, 600, last), first + 400, 1, first);
+    add(nodes, Role.STORE, storeCount(last), first + 160, 1, first);
     Map<String, Long> merged = new LinkedHashMap<>(last == null ? Map.of() : last.givenSettings());
     merged.putAll(settings);
     ClusterFile file =
@@ -76,15 +81,26 @@ final class LocalLayout {
     return before;
   }
 
+  /** A store must have seen every post, so a cluster has one from its start or never. */
+  private int storeCount(@Nullable ClusterFile last) {
+    boolean lacksStore = last != null && last.toSpec().withRole(Role.STORE).isEmpty();
+    if (lacksStore && stores != null && stores > 0) {
+      throw new IllegalArgumentException(
+          "the cluster in this folder was made without a store, so it has not kept its posts, got --stores %d; use another --dir".formatted(stores));
+    }
+    return count(Role.STORE, stores, 0, 30, last);
+  }
+
   private static int count(
       Role role, @Nullable Integer given, int usual, int most, @Nullable ClusterFile last) {
     int before = last == null ? 0 : last.toSpec().withRole(role).size();
     if (given == null) {
       return before > 0 ? before : usual;
     }
-    if (given < 1 || given > most) {
+    int least = role == Role.STORE ? 0 : 1;
+    if (given < least || given > most) {
       throw new IllegalArgumentException(
-          "--%ss must be from 1 to %d, got %d".formatted(role.label(), most, given));
+          "--%ss must be from %d to %d, got %d".formatted(role.label(), least, most, given));
     }
     if (given < before) {
       throw new IllegalArgumentException(

@@ -1,5 +1,6 @@
 package org.nearwatch.cli.cluster;
 
+import org.nearwatch.core.cluster.Role;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -113,6 +114,10 @@ public final class RestoreCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--cluster and --host go together");
     }
     List<NodeSpec> nodes = ClusterFile.read(clusterFile).toSpec().nodes();
+    if (nodes.stream().anyMatch(node -> node.role() == Role.STORE)) {
+      throw new IllegalArgumentException(
+          clusterFile + " has store nodes, but the backup is of a cluster without a store");
+    }
     List<String> absent =
         all.stream().filter(name -> nodes.stream().noneMatch(n -> n.name().equals(name))).toList();
     if (!absent.isEmpty()) {

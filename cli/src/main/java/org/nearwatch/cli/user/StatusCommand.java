@@ -78,6 +78,7 @@ public final class StatusCommand implements Callable<Integer> {
                   matcher ? cores(node.path("measured_load")) : "")
               .stripTrailing());
     }
+    printStores(cluster, out);
     JsonNode events = cluster.path("events");
     if (!events.isEmpty()) {
       out.println("\nlatest splits and moves");
@@ -91,6 +92,24 @@ public final class StatusCommand implements Callable<Integer> {
                       event.path("position").asLong(),
                       event.path("action").asText(),
                       event.path("reason").asText())));
+    }
+  }
+
+  private static void printStores(JsonNode cluster, PrintWriter out) {
+    List<JsonNode> stores =
+        cluster.path("nodes").valueStream().filter(node -> node.path("role").asText().equals("store")).toList();
+    if (!stores.isEmpty()) {
+      out.printf("%n%-16s %12s %13s %13s %13s%n", "store", "live shards", "posts", "subscriptions", "disk");
+    }
+    for (JsonNode node : stores) {
+      out.printf(
+          Locale.ROOT,
+          "%-16s %12s %,13d %,13d %,10d MB%n",
+          Typed.printable(node.path("name").asText()),
+          (node.path("up").asBoolean() ? node.path("shards_live").asInt() : 0) + " of " + node.path("shards").asInt(),
+          node.path("stored_posts").asLong(),
+          node.path("stored_subscribes").asLong(),
+          Math.ceilDiv(node.path("stored_bytes").asLong(), 1_000_000));
     }
   }
 

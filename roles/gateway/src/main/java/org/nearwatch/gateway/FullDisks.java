@@ -12,10 +12,11 @@ import org.nearwatch.core.plan.Plan;
 
 /**
  * Refuses posts while some group has no holder with the disk for them. The matchers would go on,
- * but the log must keep all that they cannot store, and a full log would take no unsubscribe.
+ * but the log must keep all that they cannot store, and a full log would take no unsubscribe. For a shard of the store, one full holder is enough, since each must have every post.
  */
 final class FullDisks {
   private @Nullable String cause;
+  private String remedy = "";
 
   void review(Plan plan, Roster roster) {
     List<String> full =
@@ -28,7 +29,16 @@ final class FullDisks {
             && plan.groups().values().stream()
                 .map(group -> group.matchers().stream().filter(roster::isUp).toList())
                 .anyMatch(up -> !up.isEmpty() && full.containsAll(up));
-    cause = stuck ? "there is no disk for more posts on " + String.join(", ", full) : null;
+    List<String> fullStores =
+        plan.shards().stream()
+            .flatMap(shard -> shard.stores().stream())
+            .distinct()
+            .sorted()
+            .filter(name -> isFull(roster.get(name)))
+            .toList();
+    List<String> named = stuck ? full : fullStores;
+    cause = named.isEmpty() ? null : "there is no disk for more posts on " + String.join(", ", named);
+    remedy = stuck ? "end subscriptions, add matchers" : "withdraw posts, add store nodes";
   }
 
   private static boolean isFull(Roster.@Nullable Sighting sighting) {
@@ -46,7 +56,7 @@ final class FullDisks {
     if (cause != null) {
       status.trouble(
           Trouble.Harm.NO_WRITES,
-          cause + ". Posts are refused: end subscriptions, add matchers, or give them more disk");
+          cause + ". Posts are refused: " + remedy + ", or give them more disk");
     }
   }
 }

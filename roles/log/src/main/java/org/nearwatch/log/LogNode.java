@@ -73,7 +73,7 @@ public final class LogNode implements Node {
             .toList();
     hosts = new Hosts(spec, self, board);
     backlog = new RaftRetention(spec.settings());
-    trimming = new Trimming(board);
+    trimming = new Trimming(board, spec);
     space = new DiskSpace(env, spec, self, board, this::holdOnSpace);
     keeper = new Keeper(env, spec.settings(), peers, new Housekeeping());
     escrow = new Escrow(env, peers, keeper, this::isAlone, this::farNode, this::noteCommitted);

@@ -3,12 +3,19 @@ package org.nearwatch.log;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceBoard;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.ShardState;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Shard;
 
-/** Decides, from the plan and the matchers' reports, how much of the feed nobody can need. */
+/**
+ * Decides, from the plan and the reports of matchers and store nodes, how much of the feed nobody
+ * can need.
+ */
 final class Trimming {
   /*
    * A holder needs the feed from its durable position. It may not know of a new copy yet, so a copy
@@ -45,9 +52,14 @@ final class Trimming {
           true);
 
   private final PresenceBoard board;
+
+  /** Posts are taken before the first plan, and a store must have those too. */
+  private final boolean listsStores;
+
   private int lostGroups;
 
-  Trimming(PresenceBoard board) {
+  Trimming(PresenceBoard board, ClusterSpec cluster) {
+    listsStores = !cluster.withRole(Role.STORE).isEmpty();
     this.board = board;
   }
 
@@ -74,7 +86,40 @@ final class Trimming {
         }
       }
     }
-    return slowest == null ? new Hold(end, null, false) : holdFor(slowest, least);
+    Hold hold = slowest == null ? new Hold(end, null, false) : holdFor(slowest, least);
+    return holdForStore(plan, hold);
+  }
+
+  /**
+   * The older of a hold and the store's. A copy with no sound checkpoint may need any of the feed.
+   */
+  private Hold holdForStore(Plan plan, Hold other) {
+    if (listsStores && plan.lanes().isEmpty()) {
+      return new Hold(0, "the log keeps all its feed for a store that has yet to start", true);
+    }
+    Hold oldest = other;
+    for (Shard shard : plan.shards()) {
+      for (Shard.Holder holder : shard.holders()) {
+        NodeStatus status = board.last(holder.store());
+        ShardState copy = status == null ? null : status.shard(shard.number(), holder.since());
+        long durable = copy == null ? 0 : copy.durablePosition();
+        if (durable < oldest.position()) {
+          oldest = holdForStore(holder.store(), durable);
+        }
+      }
+    }
+    return oldest;
+  }
+
+  private Hold holdForStore(String store, long position) {
+    boolean down = board.current(store) == null;
+    String cause =
+        down
+            ? "the log keeps the feed for %s, which is down: start it, on an empty folder if need"
+                + " be, or add a store node to take its copies"
+            : "the log keeps the feed for the oldest checkpoint of %s: if that lasts, free its"
+                + " disk, or add a store node and drain it";
+    return new Hold(position, cause.formatted(store), down);
   }
 
   private boolean hasNoLiveCopy(Group group) {

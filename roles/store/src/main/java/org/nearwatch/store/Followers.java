@@ -1,0 +1,143 @@
+package org.nearwatch.store;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntSupplier;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.Tick;
+import org.nearwatch.feed.FeedReader;
+import org.nearwatch.storage.Sharding;
+
+/**
+ * Reads the feed for a node's copies. Each begins with a reader of its own, so that one which is
+ * behind holds up no other, and readers become one when they reach the same position.
+ */
+final class Followers {
+  private final Env env;
+  private final List<Address> logs;
+  private final IntSupplier shards;
+  private final Runnable progress;
+  private final List<Follower> all = new ArrayList<>();
+
+  /** {@code progress} runs after each tick. */
+  Followers(Env env, List<Address> logs, IntSupplier shards, Runnable progress) {
+    this.env = env;
+    this.logs = logs;
+    this.shards = shards;
+    this.progress = progress;
+  }
+
+  void add(ShardCopy copy) {
+    all.add(new Follower(copy));
+  }
+
+  void remove(ShardCopy copy) {
+    for (Follower follower : List.copyOf(all)) {
+      if (follower.copies.remove(copy.shard) != null && follower.copies.isEmpty()) {
+        follower.close();
+      }
+    }
+  }
+
+  /** Lets those go on whose copies no longer wait for the disk. */
+  void resume() {
+    all.stream().filter(each -> !each.waitsForDisk()).forEach(each -> each.reader.resume());
+  }
+
+  private final class Follower implements FeedReader.Listener {
+    final SortedMap<Integer, ShardCopy> copies = new TreeMap<>();
+    final FeedReader reader;
+    boolean hasTicked;
+
+    Follower(ShardCopy first) {
+      copies.put(first.shard, first);
+      List<Address> sources = new ArrayList<>(logs);
+      Collections.rotate(sources, env.loop().random().nextInt(sources.size()));
+      reader = new FeedReader(env, sources, first.position(), this);
+    }
+
+    void close() {
+      reader.close();
+      all.remove(this);
+    }
+
+    boolean waitsForDisk() {
+      return copies.values().stream().anyMatch(ShardCopy::waitsForDisk);
+    }
+
+    @Override
+    public void onTick(Tick tick) {
+      List<ShardCopy> accepting =
+          List.copyOf(copies.values()).stream().filter(copy -> copy.accepts(tick)).toList();
+      if (!tick.isPlan()) {
+        tick.forEach(this::apply);
+      }
+      accepting.forEach(copy -> copy.endTick(tick));
+      hasTicked = true;
+      if (waitsForDisk()) {
+        reader.pause();
+      } else if (!copies.isEmpty()) {
+        absorbEquals();
+      }
+      progress.run();
+    }
+
+    private void apply(long position, byte[] data, int at, int length) {
+      int count = shards.getAsInt();
+      switch (Records.kind(data, at)) {
+        case Records.POST ->
+            change(
+                Sharding.ofPost(Records.id(data, at, length), position, count),
+                contents -> contents.add(position, Arrays.copyOfRange(data, at, at + length)));
+        case Records.SUBSCRIBE ->
+            change(
+                Sharding.ofSubscribe(position, count),
+                contents -> contents.add(position, Arrays.copyOfRange(data, at, at + length)));
+        case Records.REMOVE ->
+            change(
+                Sharding.ofPost(Records.id(data, at, length), Removal.post(data, at), count),
+                contents -> contents.removePost(Removal.post(data, at)));
+        case Records.UNSUBSCRIBE ->
+            change(
+                Sharding.ofSubscribe(Records.target(data, at), count),
+                contents -> contents.unsubscribe(Records.key(data, at, position)));
+        default -> {}
+      }
+    }
+
+    private void change(int shard, ShardCopy.Reading change) {
+      ShardCopy copy = copies.get(shard);
+      if (copy != null) {
+        copy.apply(change);
+      }
+    }
+
+    private void absorbEquals() {
+      for (Follower other : List.copyOf(all)) {
+        if (!equals(other) && other.hasTicked && other.reader.position() == reader.position()) {
+          copies.putAll(other.copies);
+          other.close();
+        }
+      }
+    }
+
+    @Override
+    public void onTrimmed(long oldestPosition) {
+      for (ShardCopy copy : List.copyOf(copies.values())) {
+        copy.strand("the log no longer has the feed that follows its checkpoint", oldestPosition);
+      }
+    }
+
+    @Override
+    public void onHole() {
+      copies.values().forEach(ShardCopy::onHole);
+    }
+  }
+}

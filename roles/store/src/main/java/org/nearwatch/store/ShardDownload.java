@@ -1,0 +1,220 @@
+package org.nearwatch.store;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.io.DiskFile;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.replica.Download;
+import org.nearwatch.replica.Message;
+import org.nearwatch.store.index.Contents;
+import org.nearwatch.store.index.Image;
+import org.nearwatch.store.index.SegmentFile;
+
+/** One try to take a shard's checkpoint from another store node, and to make it this one's. */
+final class ShardDownload extends Download {
+  /** The checkpoint is durable, and the contents are its. */
+  record Fetched(Checkpoint checkpoint, Contents contents) implements Outcome {}
+
+  private final Workshop shop;
+  private final Disk disk;
+  private final ShardCopy copy;
+  private final long leastPosition;
+  private final WireWriter head = new WireWriter();
+  private final ArrayDeque<byte[]> chunks = new ArrayDeque<>();
+  private int headBytes = -1;
+
+  /** Null until it has all come. It has this disk's names, which are held. */
+  private @Nullable Checkpoint checkpoint;
+
+  private List<SegmentFile> files = List.of();
+  private int filesWritten;
+  private int blocksWritten;
+  private boolean received;
+
+  /** While the disk works on the files they must stay held. */
+  private boolean atDisk;
+
+  /** The segment that is being written. Only one piece of work has it at a time. */
+  private @Nullable DiskFile handle;
+
+  ShardDownload(Workshop shop, ShardCopy copy, Address source, Consumer<Outcome> done) {
+    super(
+        shop.env,
+        source,
+        "shard " + copy.shard,
+        Message.FETCH.start().varint(copy.shard).varint(copy.leastPosition()),
+        done);
+    this.shop = shop;
+    this.copy = copy;
+    disk = shop.env.disk();
+    leastPosition = copy.leastPosition();
+  }
+
+  @Override
+  protected boolean hasRoomForChunk() {
+    return chunks.size() < Message.WINDOW_CHUNKS;
+  }
+
+  @Override
+  protected void receive(Message kind, WireReader in) {
+    if (kind == Message.BEGIN && headBytes < 0) {
+      headBytes = in.varint();
+    } else if (kind == Message.STATE && checkpoint == null) {
+      require(in.remaining() <= headBytes - head.size(), "too much of a checkpoint");
+      head.raw(in.array(), in.offset(), in.remaining());
+      onChunk();
+      if (head.size() == headBytes) {
+        onCheckpoint(Checkpoint.read(copy.shard, new WireReader(head.toBytes())));
+      }
+    } else if (kind == Message.STATE) {
+      chunks.add(Arrays.copyOfRange(in.array(), in.offset(), in.offset() + in.remaining()));
+      onChunk();
+      advance();
+    } else {
+      require(kind == Message.END && checkpoint != null, kind + " is out of turn");
+      received = true;
+      hangUp();
+      advance();
+    }
+  }
+
+  private void onCheckpoint(Checkpoint theirs) {
+    require(theirs.position() >= leastPosition, "a checkpoint is too old");
+    Image image = theirs.image().renamed(copy.shelf::newName);
+    checkpoint = new Checkpoint(copy.shard, theirs.position(), theirs.checksum(), image);
+    files = image.files();
+    if (!shop.hasRoomFor(files.stream().mapToLong(SegmentFile::diskBytes).sum())) {
+      onFailure(new IOException("it would not fit"));
+    }
+  }
+
+  private void advance() {
+    if (atDisk) {
+      return;
+    }
+    boolean whole = filesWritten == files.size();
+    if (!chunks.isEmpty() && !whole) {
+      write(files.get(filesWritten), blocksWritten, chunks.removeFirst());
+    } else if (!chunks.isEmpty() || (received && !whole)) {
+      onUnusable(new MalformedException("its segments are not those that it names"));
+    } else if (received) {
+      install(Objects.requireNonNull(checkpoint));
+    }
+  }
+
+  private void write(SegmentFile file, int first, byte[] chunk) {
+    boolean last = first + SegmentFile.CHUNK_BLOCKS >= file.blocks();
+    try {
+      file.check(first, SegmentFile.CHUNK_BLOCKS, chunk);
+    } catch (MalformedException e) {
+      onUnusable(e);
+      return;
+    }
+    atDisk = true;
+    shop.work.chore(
+        () -> append(file.name(), chunk, last),
+        _ -> {
+          blocksWritten = last ? 0 : first + SegmentFile.CHUNK_BLOCKS;
+          filesWritten += last ? 1 : 0;
+          if (leavesDisk()) {
+            payCredits();
+            advance();
+          }
+        },
+        this::onFailure);
+  }
+
+  /** It blocks. */
+  private String append(String name, byte[] chunk, boolean last) throws IOException {
+    DiskFile file = handle == null ? disk.open(name) : handle;
+    handle = file;
+    file.append(chunk, 0, chunk.length);
+    if (last) {
+      file.sync();
+      handle = null;
+      file.close();
+    }
+    return name;
+  }
+
+  private void install(Checkpoint fetched) {
+    atDisk = true;
+    shop.work.chore(
+        () -> Contents.open(copy.shard, fetched.image(), disk, shop.cache),
+        contents -> {
+          if (leavesDisk()) {
+            save(fetched, contents);
+          } else {
+            contents.close();
+          }
+        },
+        this::onFailure);
+  }
+
+  /** The copy stops first, or its next checkpoint would take this one's place. */
+  private void save(Checkpoint fetched, Contents contents) {
+    atDisk = true;
+    copy.close();
+    copy.shelf.save(
+        () -> fetched,
+        _ -> {
+          shop.noteWrite(true);
+          if (leavesDisk()) {
+            discard();
+            succeed(new Fetched(fetched, contents));
+          } else {
+            contents.close();
+            copy.reloadSoon();
+          }
+        },
+        cause -> {
+          contents.close();
+          copy.reloadSoon();
+          onFailure(cause);
+        });
+  }
+
+  private void onFailure(IOException cause) {
+    shop.noteWrite(false);
+    if (leavesDisk()) {
+      onDiskFailure(cause);
+    }
+  }
+
+  /** Notes that the disk's work has ended, and says whether the try goes on. */
+  private boolean leavesDisk() {
+    atDisk = false;
+    if (isOver()) {
+      discard();
+    }
+    return !isOver();
+  }
+
+  @Override
+  protected void discard() {
+    if (atDisk) {
+      return;
+    }
+    copy.shelf.release(files);
+    files = List.of();
+    try {
+      if (handle != null) {
+        handle.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    handle = null;
+  }
+}

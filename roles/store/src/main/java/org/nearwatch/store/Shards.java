@@ -1,0 +1,285 @@
+package org.nearwatch.store;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.ShardState;
+import org.nearwatch.core.cluster.Trouble;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Shard;
+import org.nearwatch.feed.FeedCheck;
+import org.nearwatch.replica.Download;
+import org.nearwatch.replica.Fetcher;
+import org.nearwatch.replica.Handover;
+import org.nearwatch.replica.Lender;
+import org.nearwatch.replica.Message;
+import org.nearwatch.store.index.Contents;
+import org.nearwatch.store.index.SegmentFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes this node's copies those that the plan gives it, and lends them to other store nodes. */
+final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings {
+  private static final Logger LOG = LoggerFactory.getLogger(Shards.class);
+
+  private final SortedMap<Integer, ShardCopy> copies;
+  private final Workshop shop;
+  private final Env env;
+  private final List<Address> logs;
+  private final String self;
+  private final Followers followers;
+  private final Fetcher fetcher;
+  private final Handover handover;
+  private final List<String> filesAtStart;
+
+  /** Those that nobody has offered, and whose feed is being looked at. */
+  private final Set<Integer> probing = new HashSet<>();
+
+  /** Those that nobody has offered, and whose feed was not whole. */
+  private final SortedSet<Integer> sourceless = new TreeSet<>();
+
+  private Plan plan = Plan.EMPTY;
+
+  /** It keeps the map of copies up to date, and runs {@code progress} when one has moved on. */
+  Shards(
+      Workshop shop,
+      List<Address> logs,
+      NodeSpec spec,
+      List<String> filesAtStart,
+      SortedMap<Integer, ShardCopy> copies,
+      Runnable progress) {
+    this.shop = shop;
+    this.logs = logs;
+    this.copies = copies;
+    this.filesAtStart = filesAtStart;
+    env = shop.env;
+    self = spec.name();
+    followers = new Followers(env, logs, () -> plan.shards().size(), progress);
+    fetcher = new Fetcher(env, self, this);
+    handover = new Handover(env, spec, this);
+    Lender.Slots slots = new Lender.Slots();
+    env.network().serve(Message.SERVICE, _ -> new Caller(slots));
+  }
+
+  /** Takes a plan that has a store. */
+  void onPlan(Plan latest) {
+    plan = latest;
+    for (Shard shard : plan.shards()) {
+      ShardCopy copy =
+          copies.computeIfAbsent(
+              shard.number(),
+              number ->
+                  new ShardCopy(
+                      number, shop, new Shelf(env, shop.work, number, filesAtStart), followers));
+      if (plan.losses().isLost(copy.position())) {
+        copy.strand("the log has lost writes that it has seen", 0);
+      }
+      // A checkpoint is loaded before anything is fetched in its place.
+      copy.loadIfDue();
+    }
+    seekCopies();
+  }
+
+  /** Call it several times a second. See {@link ShardCopy#review}. */
+  void review(long end, long oldEnd) {
+    copies.values().forEach(copy -> copy.review(end, oldEnd));
+    followers.resume();
+    seekCopies();
+  }
+
+  private void seekCopies() {
+    List<Integer> lacking =
+        copies.values().stream()
+            .filter(copy -> holds(copy.shard) && copy.needsReplacing())
+            .map(copy -> copy.shard)
+            .toList();
+    sourceless.retainAll(lacking);
+    fetcher.want(plan, lacking);
+  }
+
+  /** Asks the holders whether the copies that the plan has taken from this node may go. */
+  void offerSpares() {
+    Map<Integer, List<String>> spares = new TreeMap<>();
+    for (ShardCopy copy : copies.values()) {
+      if (isSpare(copy)) {
+        spares.put(copy.shard, holders(copy.shard));
+      }
+    }
+    handover.offer(plan, spares);
+  }
+
+  private boolean holds(int shard) {
+    return plan.shards().get(shard).holder(self) != null;
+  }
+
+  private boolean isSpare(ShardCopy copy) {
+    return !holds(copy.shard) && (copy.mayComeAlive() || copy.shelf.hasCheckpoint());
+  }
+
+  @Override
+  public void onSafeElsewhere(int shard, long planVersion) {
+    if (planVersion == plan.version()) {
+      LOG.info("shard {} is safe on {}, and is deleted here", shard, holders(shard));
+      copy(shard).close();
+      copy(shard).shelf.clear();
+    }
+  }
+
+  @Override
+  public List<String> holders(int shard) {
+    return plan.shards().get(shard).stores();
+  }
+
+  @Override
+  public Download download(
+      int shard, boolean half, Address source, Consumer<Download.Outcome> done) {
+    return new ShardDownload(shop, copy(shard), source, done);
+  }
+
+  @Override
+  public void onFetched(Download.Outcome outcome) {
+    ShardDownload.Fetched fetched = (ShardDownload.Fetched) outcome;
+    Checkpoint checkpoint = fetched.checkpoint();
+    LOG.info("fetched shard {} at position {}", checkpoint.shard(), checkpoint.position());
+    copy(checkpoint.shard()).begin(checkpoint, fetched.contents());
+  }
+
+  /** An empty shard at the start of the feed is right, but of use only if the log has all of it. */
+  @Override
+  public void onNoSource(int shard) {
+    if (!probing.add(shard)) {
+      return;
+    }
+    FeedCheck.Listener listener =
+        new FeedCheck.Listener() {
+          @Override
+          public void onCompared(boolean same) {
+            probing.remove(shard);
+            if (holds(shard) && copy(shard).needsReplacing()) {
+              copy(shard).begin(Checkpoint.atStart(shard), Contents.empty(shard));
+              seekCopies();
+            }
+          }
+
+          @Override
+          public void onGone(long oldestPosition) {
+            probing.remove(shard);
+            sourceless.add(shard);
+          }
+        };
+    var _ = new FeedCheck(env, logs, 0, 0, listener);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return true;
+  }
+
+  @Override
+  public boolean mayHave(int shard) {
+    ShardCopy copy = copies.get(shard);
+    return copies.isEmpty() || (copy != null && !copy.needsReplacing());
+  }
+
+  /** Two nodes never drop a shard on each other's word: each speaks only by a plan as new. */
+  @Override
+  public boolean onOffer(int shard, NodeSpec from, long planVersion) {
+    fetcher.offer(shard, from.address());
+    ShardCopy copy = copies.get(shard);
+    return copy != null
+        && plan.version() >= planVersion
+        && holds(shard)
+        && !holders(shard).contains(from.name())
+        && copy.isLive()
+        && copy.soundCheckpoint() != null;
+  }
+
+  private ShardCopy copy(int shard) {
+    return Objects.requireNonNull(copies.get(shard));
+  }
+
+  void report(NodeStatus.Builder status) {
+    List<ShardState> states = new ArrayList<>();
+    long[] held = new long[3];
+    for (ShardCopy copy : copies.values()) {
+      Shard.Holder holder = plan.shards().get(copy.shard).holder(self);
+      if (holder != null || isSpare(copy)) {
+        Checkpoint sound = copy.soundCheckpoint();
+        long since = holder == null ? 0 : holder.since();
+        states.add(
+            new ShardState(
+                copy.shard,
+                since,
+                copy.isLive(),
+                copy.position(),
+                sound == null ? 0 : sound.position()));
+        copy.read(
+            contents -> {
+              held[0] += contents.posts();
+              held[1] += contents.subscribes();
+              held[2] += contents.files().stream().mapToLong(SegmentFile::diskBytes).sum();
+            });
+      }
+    }
+    List<ShardState> own = states.stream().filter(state -> state.since() > 0).toList();
+    boolean ready = own.stream().allMatch(ShardState::live);
+    // By the furthest that a waiting copy has seen, a log that has lost writes finds that out.
+    LongStream positions = own.stream().mapToLong(ShardState::position);
+    status
+        .shards(states)
+        .ready(ready)
+        .position((ready ? positions.min() : positions.max()).orElse(plan.position()))
+        .durablePosition(
+            own.stream().mapToLong(ShardState::durablePosition).min().orElse(Long.MAX_VALUE))
+        .figure("shards", own.size())
+        .figure("shards_live", own.stream().filter(ShardState::live).count())
+        .figure("shards_sourceless", sourceless.size())
+        .figure("stored_posts", held[0])
+        .figure("stored_subscribes", held[1])
+        .figure("stored_bytes", held[2])
+        .figure("copies_fetched_total", fetcher.fetched());
+    Map<String, List<String>> byLack = new TreeMap<>();
+    sourceless.forEach(
+        shard ->
+            byLack
+                .computeIfAbsent(copy(shard).lack(), _ -> new ArrayList<>())
+                .add("shard " + shard));
+    byLack.forEach(
+        (lack, shards) ->
+            status.trouble(
+                Trouble.Harm.NO_READS,
+                ("it needs a copy of %s (%s), no store node that is up has one, and the feed no"
+                        + " longer has its history: start a store node on a disk that has it")
+                    .formatted(String.join(", ", shards), lack)));
+  }
+
+  private final class Caller extends Lender {
+    Caller(Slots slots) {
+      super(slots, Shards.this);
+    }
+
+    @Override
+    protected @Nullable Upload upload(Link link, int shard, long leastPosition) {
+      ShardCopy copy = copies.get(shard);
+      Checkpoint sound = copy == null ? null : copy.soundCheckpoint();
+      return copy == null || sound == null || sound.position() < leastPosition
+          ? null
+          : new ShardUpload(env, link, copy, sound);
+    }
+  }
+}

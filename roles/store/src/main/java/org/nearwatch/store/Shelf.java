@@ -1,0 +1,182 @@
+package org.nearwatch.store;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.replica.DiskWork;
+import org.nearwatch.store.index.SegmentFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of one shard: its checkpoint, {@code shard-N}, and segments, {@code shard-N-XXXX}. This
+ * is the one place that deletes them. A segment goes when nobody holds it, and a durable checkpoint
+ * does not name it.
+ */
+final class Shelf {
+  private static final Logger LOG = LoggerFactory.getLogger(Shelf.class);
+
+  private final Env env;
+  private final DiskWork work;
+  private final int shard;
+  private final String checkpointName;
+
+  /** Every segment that may be on the disk, and how many hold it. */
+  private final SortedMap<String, Integer> holds = new TreeMap<>();
+
+  /** What waits to read, replace or delete the checkpoint's file. The first is at the disk. */
+  private final ArrayDeque<Runnable> turns = new ArrayDeque<>();
+
+  private boolean hasCheckpoint;
+
+  /** What the checkpoint's file has; null if there is none, or it has not been read. */
+  private @Nullable Checkpoint durable;
+
+  /** {@code files} are all that the disk had at the start, and their names must be durable. */
+  Shelf(Env env, DiskWork work, int shard, List<String> files) {
+    this.env = env;
+    this.work = work;
+    this.shard = shard;
+    checkpointName = "shard-" + shard;
+    hasCheckpoint = files.contains(checkpointName);
+    files.stream()
+        .filter(name -> name.startsWith(checkpointName + "-"))
+        .forEach(name -> holds.put(name, 0));
+    sweep();
+  }
+
+  boolean hasCheckpoint() {
+    return hasCheckpoint;
+  }
+
+  boolean isIdle() {
+    return turns.isEmpty();
+  }
+
+  @Nullable Checkpoint durable() {
+    return durable;
+  }
+
+  /** A name for a new segment, which the caller holds. */
+  String newName() {
+    String name = "%s-%016x".formatted(checkpointName, env.loop().random().nextLong());
+    holds.put(name, 1);
+    return name;
+  }
+
+  void hold(List<SegmentFile> files) {
+    files.forEach(file -> holds.merge(file.name(), 1, Integer::sum));
+  }
+
+  void release(List<SegmentFile> files) {
+    files.forEach(file -> release(file.name()));
+  }
+
+  void release(String name) {
+    holds.merge(name, -1, Integer::sum);
+    // Not at once, so that the caller can first hold what takes its place.
+    env.loop().execute(this::sweep);
+  }
+
+  /** Reads the checkpoint, which must exist. */
+  void load(Consumer<Checkpoint> done, Consumer<IOException> failed) {
+    inTurn(() -> Checkpoint.load(shard, env.disk(), checkpointName), done, failed);
+  }
+
+  /** Makes a checkpoint durable, whose segments the caller holds. {@code make} may block. */
+  void save(Loop.Work<Checkpoint> make, Consumer<Checkpoint> done, Consumer<IOException> failed) {
+    inTurn(
+        () -> {
+          Checkpoint checkpoint = make.call();
+          checkpoint.save(env.disk(), checkpointName);
+          return checkpoint;
+        },
+        done,
+        failed);
+  }
+
+  /** Deletes the checkpoint, and then every segment. */
+  void clear() {
+    enqueue(
+        () ->
+            work.chore(
+                () -> {
+                  env.disk().delete(checkpointName);
+                  env.disk().syncNames();
+                  return checkpointName;
+                },
+                _ -> endTurn(null),
+                cause -> {
+                  LOG.warn("cannot delete {}: {}", checkpointName, cause.toString());
+                  nextTurn();
+                }));
+  }
+
+  private void inTurn(
+      Loop.Work<Checkpoint> job, Consumer<Checkpoint> done, Consumer<IOException> failed) {
+    enqueue(
+        () ->
+            work.chore(
+                job,
+                checkpoint -> {
+                  endTurn(checkpoint);
+                  done.accept(checkpoint);
+                },
+                cause -> {
+                  nextTurn();
+                  failed.accept(cause);
+                }));
+  }
+
+  private void enqueue(Runnable turn) {
+    turns.addLast(turn);
+    if (turns.size() == 1) {
+      turn.run();
+    }
+  }
+
+  private void endTurn(@Nullable Checkpoint checkpoint) {
+    durable = checkpoint;
+    hasCheckpoint = checkpoint != null;
+    env.loop().execute(this::sweep);
+    nextTurn();
+  }
+
+  private void nextTurn() {
+    turns.removeFirst();
+    if (!turns.isEmpty()) {
+      turns.getFirst().run();
+    }
+  }
+
+  /** A checkpoint that is unread, or being replaced, may name any segment. */
+  private void sweep() {
+    if ((hasCheckpoint && durable == null) || !turns.isEmpty()) {
+      return;
+    }
+    Set<String> named = new HashSet<>();
+    if (durable != null) {
+      durable.image().files().forEach(file -> named.add(file.name()));
+    }
+    for (String name : List.copyOf(holds.keySet())) {
+      if (!named.contains(name) && holds.remove(name, 0)) {
+        env.loop()
+            .offloadChore(
+                () -> {
+                  env.disk().delete(name);
+                  return name;
+                },
+                _ -> {},
+                _ -> holds.put(name, 0));
+      }
+    }
+  }
+}

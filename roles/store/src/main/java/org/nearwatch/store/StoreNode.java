@@ -1,0 +1,148 @@
+package org.nearwatch.store;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.Node;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.record.Tick;
+import org.nearwatch.feed.FeedReader;
+import org.nearwatch.feed.PlanFollower;
+import org.nearwatch.replica.ClusterMark;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A store node. It reads its disk, then learns the plan, then keeps the copies that it should have.
+ */
+public final class StoreNode implements Node {
+  /** Bounds how long a copy waits after the disk has made room, and an ask after its time is up. */
+  private static final long REVIEW_MILLIS = 25;
+
+  private static final long SECOND_MILLIS = 1000;
+
+  /** A copy that is so far behind the feed stops answering. */
+  private static final int LIVE_WITHIN_SECONDS = 5;
+
+  private record Found(ClusterMark mark, List<String> files) {}
+
+  private final Env env;
+  private final ClusterSpec cluster;
+  private final NodeSpec self;
+  private final IntFunction<StoreSizes> sizes;
+  private final SortedMap<Integer, ShardCopy> copies = new TreeMap<>();
+  private final StoreServer server;
+
+  /** Null until the disk has been read, and there is a plan. */
+  private @Nullable Parts parts;
+
+  private @Nullable PlanFollower plans;
+
+  /** Starts on the loop, with all of this process's heap. */
+  public StoreNode(Env env, ClusterSpec cluster, NodeSpec self) {
+    this(env, cluster, self, shards -> StoreSizes.of(Runtime.getRuntime().maxMemory(), shards));
+  }
+
+  /** {@code sizes} is given the number of shards. */
+  public StoreNode(Env env, ClusterSpec cluster, NodeSpec self, IntFunction<StoreSizes> sizes) {
+    this.env = env;
+    this.cluster = cluster;
+    this.self = self;
+    this.sizes = sizes;
+    server = new StoreServer(env, copies);
+    readDisk();
+  }
+
+  private void readDisk() {
+    env.loop()
+        .offload(
+            () -> {
+              // A crash may have left a checkpoint that a power cut would still take back.
+              env.disk().syncNames();
+              return new Found(new ClusterMark(env), env.disk().list());
+            },
+            found ->
+                plans = new PlanFollower(env, cluster.logAddresses(), plan -> onPlan(plan, found)),
+            cause -> {
+              LoggerFactory.getLogger(StoreNode.class)
+                  .error("cannot read the disk: {}", cause.getMessage());
+              env.loop().schedule(SECOND_MILLIS, this::readDisk);
+            });
+  }
+
+  private void onPlan(Plan plan, Found found) {
+    PlanFollower follower = Objects.requireNonNull(plans);
+    if (plan.barsStores()) {
+      throw new IllegalStateException(
+          "this cluster was made without a store, so it has not kept its posts, and takes no store"
+              + " nodes; start a new cluster that lists them");
+    }
+    found.mark().require(Objects.requireNonNull(follower.cluster()));
+    if (plan.hasStore()) {
+      parts = parts == null ? new Parts(follower, found.files()) : parts;
+      parts.shards.onPlan(plan);
+    }
+  }
+
+  @Override
+  public void report(NodeStatus.Builder status) {
+    server.report(status);
+    if (parts != null) {
+      parts.shop.report(status);
+      parts.shards.report(status);
+    }
+  }
+
+  private final class Parts implements FeedReader.Listener {
+    final Workshop shop;
+    final Shards shards;
+    private final PlanFollower follower;
+    private final FeedReader probe;
+
+    /** Where the feed ended in each of the last seconds, oldest first. */
+    private final ArrayDeque<Long> ends = new ArrayDeque<>(List.of(0L));
+
+    /** Where it ended when this node started. Until that is known, no copy has caught up. */
+    private long firstEnd = Long.MAX_VALUE;
+
+    Parts(PlanFollower follower, List<String> files) {
+      this.follower = follower;
+      shop = new Workshop(env, cluster.settings(), sizes.apply(follower.plan().shards().size()));
+      shards = new Shards(shop, cluster.logAddresses(), self, files, copies, server::review);
+      probe = FeedReader.ofOutlines(env, cluster.logAddresses(), FeedReader.NEWEST, this);
+      env.loop().every(REVIEW_MILLIS, this::review);
+      env.loop().every(SECOND_MILLIS, this::eachSecond);
+    }
+
+    private void review() {
+      shards.review(Math.max(firstEnd, follower.completeThrough()), ends.getFirst());
+      server.review();
+    }
+
+    private void eachSecond() {
+      ends.addLast(follower.completeThrough());
+      if (ends.size() > LIVE_WITHIN_SECONDS) {
+        ends.removeFirst();
+      }
+      shards.offerSpares();
+    }
+
+    @Override
+    public void onTick(Tick tick) {
+      firstEnd = tick.endPosition();
+      probe.close();
+    }
+
+    @Override
+    public void onTrimmed(long oldestPosition) {
+      firstEnd = oldestPosition;
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package org.nearwatch.store;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.storage.Match;
+import org.nearwatch.storage.Question;
+import org.nearwatch.storage.StoreProtocol;
+import org.nearwatch.storage.StoreProtocol.Call;
+import org.nearwatch.storage.Stored;
+import org.nearwatch.store.index.Contents;
+
+/** Answers the {@code StoreClient}s, between ticks, and only from copies that are live. */
+final class StoreServer implements LinkHandler {
+  /** An ask waits so long for its position. A few ticks: a copy that needs more is slow. */
+  private static final long WAIT_MILLIS = 100;
+
+  /** The asks beyond so many that wait are refused. */
+  private static final int MOST_WAITING = 10_000;
+
+  private interface Answer {
+    void write(Contents contents, WireWriter out) throws IOException;
+  }
+
+  private record Ask(
+      Link link, long number, int shard, long leastPosition, Answer answer, long untilMillis) {}
+
+  private final Loop loop;
+  private final Map<Integer, ShardCopy> copies;
+  private List<Ask> waiting = new ArrayList<>();
+  private long answered;
+  private long refused;
+
+  StoreServer(Env env, Map<Integer, ShardCopy> copies) {
+    this.copies = copies;
+    loop = env.loop();
+    env.network().serve(StoreProtocol.SERVICE, _ -> this);
+  }
+
+  @Override
+  public void onMessage(Link link, WireReader in) {
+    serve(
+        new Ask(
+            link,
+            in.varlong(),
+            in.varint(),
+            in.varlong(),
+            readCall(in),
+            loop.nowMillis() + WAIT_MILLIS));
+  }
+
+  /** Answers the asks whose positions have come, and refuses those that have waited too long. */
+  void review() {
+    if (!waiting.isEmpty()) {
+      List<Ask> asks = waiting;
+      waiting = new ArrayList<>();
+      asks.forEach(this::serve);
+    }
+  }
+
+  private void serve(Ask ask) {
+    ShardCopy copy = copies.get(ask.shard());
+    if (copy == null || !copy.isLive() || !ask.link().isWritable()) {
+      refuse(ask);
+    } else if (copy.position() >= ask.leastPosition()) {
+      answer(ask, copy);
+    } else if (loop.nowMillis() < ask.untilMillis() && waiting.size() < MOST_WAITING) {
+      waiting.add(ask);
+    } else {
+      refuse(ask);
+    }
+  }
+
+  private void answer(Ask ask, ShardCopy copy) {
+    WireWriter out = new WireWriter().varint(ask.number()).bool(true).varint(copy.position());
+    if (copy.read(contents -> ask.answer().write(contents, out))
+        && out.size() <= Link.MAX_MESSAGE_BYTES) {
+      answered++;
+      ask.link().send(out);
+    } else {
+      refuse(ask);
+    }
+  }
+
+  private void refuse(Ask ask) {
+    refused++;
+    ask.link().send(new WireWriter().varint(ask.number()).bool(false));
+  }
+
+  private static Answer readCall(WireReader in) {
+    return switch (in.oneOf(Call.values())) {
+      case LOOK_UP -> {
+        byte[] id = in.bytes();
+        yield (contents, out) -> out.list(contents.lookUp(id), Stored::write);
+      }
+      case NEAREST -> nearest(in.list(Question::read));
+      case BODIES -> bodies(in.longs());
+    };
+  }
+
+  private static Answer nearest(List<Question> questions) {
+    requireFew(questions.size());
+    return (contents, out) -> {
+      for (Question question : questions) {
+        out.list(contents.nearest(question), Match::write);
+      }
+    };
+  }
+
+  private static Answer bodies(long[] positions) {
+    requireFew(positions.length);
+    return (contents, out) -> {
+      List<Stored> found = new ArrayList<>();
+      for (long position : positions) {
+        byte[] record = contents.body(position);
+        if (record != null) {
+          found.add(new Stored(position, record));
+        }
+      }
+      out.list(found, Stored::write);
+    };
+  }
+
+  private static void requireFew(int items) {
+    if (items > StoreProtocol.MAX_ITEMS) {
+      throw new MalformedException("an ask cannot have " + items + " items");
+    }
+  }
+
+  void report(NodeStatus.Builder status) {
+    status.figure("asks_answered_total", answered).figure("asks_refused_total", refused);
+  }
+}

@@ -1,0 +1,242 @@
+package org.nearwatch.store;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.store.index.Contents;
+import org.nearwatch.store.index.DamageException;
+import org.nearwatch.store.index.Rewrite;
+import org.nearwatch.store.index.SegmentFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checkpoints, merges and checks the files of one copy's contents, for as long as they serve. */
+final class Upkeep {
+  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+
+  private static final long RETRY_MILLIS = 1000;
+
+  /** A pass over all files begins so long after the last has ended. */
+  private static final long SCRUB_PAUSE_MILLIS = 600_000;
+
+  /** A chunk so often is 5 MB/s for each copy, or 18 GB an hour. */
+  private static final long SCRUB_MILLIS = 50;
+
+  private final Workshop shop;
+  private final Loop loop;
+  private final Shelf shelf;
+  private final Contents contents;
+  private final int shard;
+  private long savedPosition;
+  private long saveAtMillis;
+  private long retryAtMillis;
+  private long ageAtMillis;
+  private boolean saving;
+  private boolean unsavedMerge;
+  private boolean mergeMayBeDue = true;
+  private boolean damaged;
+  private boolean closed;
+
+  private final ArrayDeque<SegmentFile> unscrubbed = new ArrayDeque<>();
+  private long scrubAtMillis;
+  private int scrubbedBlocks;
+  private boolean scrubbing;
+
+  /** Whether the pass under way began after the last damage was met. */
+  private boolean passClears;
+
+  /** The contents are those of the checkpoint. */
+  Upkeep(Workshop shop, Shelf shelf, Checkpoint from, Contents contents) {
+    this.shop = shop;
+    this.shelf = shelf;
+    this.contents = contents;
+    loop = shop.env.loop();
+    shard = from.shard();
+    savedPosition = from.position();
+    saveAtMillis = loop.nowMillis();
+    retryAtMillis = saveAtMillis;
+    scrubAtMillis = saveAtMillis;
+    ageAtMillis = saveAtMillis + shop.sizes.keepRemovedMillis();
+    shelf.hold(contents.files());
+  }
+
+  void close() {
+    closed = true;
+    shelf.release(contents.files());
+    contents.close();
+  }
+
+  /** Whether a read has failed, and no later pass has found all the files sound. */
+  boolean isDamaged() {
+    return damaged;
+  }
+
+  void onDamage(IOException cause) {
+    if (!damaged) {
+      LOG.error("shard {} will be fetched again: {}", shard, cause.getMessage());
+      shop.damages++;
+    }
+    damaged = true;
+    passClears = false;
+    scrubAtMillis = Math.min(scrubAtMillis, loop.nowMillis() + RETRY_MILLIS);
+  }
+
+  /** Starts what is due. Call it between ticks, once the log has vouched for the position. */
+  void run(long position, int checksum) {
+    long now = loop.nowMillis();
+    if (now >= ageAtMillis) {
+      contents.age();
+      mergeMayBeDue = true;
+      ageAtMillis = now + shop.sizes.keepRemovedMillis();
+    }
+    boolean due =
+        unsavedMerge
+            || (position > savedPosition && now >= saveAtMillis)
+            || contents.unwrittenBytes() >= shop.sizes.tailBytes();
+    if (due && !saving && now >= retryAtMillis) {
+      save(position, checksum);
+    }
+    if (mergeMayBeDue && !shop.merging && !damaged && now >= retryAtMillis) {
+      merge();
+    }
+    if (!scrubbing && now >= scrubAtMillis) {
+      scrub();
+    }
+  }
+
+  private void save(long position, int checksum) {
+    Contents.Snapshot snapshot = contents.snapshot();
+    List<SegmentFile> named = contents.files();
+    String name = shelf.newName();
+    long salt = loop.random().nextLong();
+    saving = true;
+    unsavedMerge = false;
+    shelf.hold(named);
+    Runnable end =
+        () -> {
+          saving = false;
+          shelf.release(named);
+          shelf.release(name);
+        };
+    shelf.save(
+        () -> {
+          snapshot.rewrite().write(shop.env.disk(), name, salt, shop.cache);
+          return new Checkpoint(shard, position, checksum, snapshot.image());
+        },
+        _ -> {
+          savedPosition = position;
+          saveAtMillis = loop.nowMillis() + shop.checkpointMillis;
+          shop.checkpoints++;
+          shop.noteWrite(true);
+          adopt(snapshot.rewrite());
+          end.run();
+        },
+        cause -> {
+          LOG.warn("cannot checkpoint shard {}: {}", shard, cause.toString());
+          snapshot.rewrite().abandon();
+          shop.noteWrite(false);
+          unsavedMerge = true;
+          retryAtMillis = loop.nowMillis() + RETRY_MILLIS;
+          end.run();
+        });
+  }
+
+  private void merge() {
+    Rewrite merge = contents.dueMerge(shop.sizes.largestSegmentBytes());
+    if (merge == null) {
+      mergeMayBeDue = false;
+      return;
+    } else if (!shop.hasRoomFor(merge.expectedBytes())) {
+      mergeMayBeDue = false;
+      loop.schedule(RETRY_MILLIS, () -> mergeMayBeDue = true);
+      return;
+    }
+    String name = shelf.newName();
+    long salt = loop.random().nextLong();
+    shop.merging = true;
+    shelf.hold(merge.sources());
+    Runnable end =
+        () -> {
+          shop.merging = false;
+          shelf.release(merge.sources());
+          shelf.release(name);
+        };
+    loop.offloadChore(
+        () -> {
+          merge.write(shop.env.disk(), name, salt, shop.cache);
+          return merge;
+        },
+        _ -> {
+          shop.merges++;
+          unsavedMerge = true;
+          adopt(merge);
+          end.run();
+        },
+        cause -> {
+          if (cause instanceof DamageException) {
+            onDamage(cause);
+          } else {
+            LOG.warn("cannot merge segments of shard {}: {}", shard, cause.toString());
+          }
+          retryAtMillis = loop.nowMillis() + RETRY_MILLIS;
+          end.run();
+        });
+  }
+
+  private void adopt(Rewrite rewrite) {
+    if (closed) {
+      rewrite.abandon();
+      return;
+    }
+    shelf.release(contents.files());
+    contents.replace(rewrite);
+    shelf.hold(contents.files());
+    mergeMayBeDue = true;
+  }
+
+  /** Reads one chunk, so that damage is met while other copies are still sound. */
+  private void scrub() {
+    if (unscrubbed.isEmpty()) {
+      unscrubbed.addAll(contents.files());
+      passClears = true;
+    }
+    SegmentFile file = unscrubbed.peekFirst();
+    if (file == null || !contents.files().contains(file)) {
+      endFile();
+      return;
+    }
+    int first = scrubbedBlocks;
+    scrubbing = true;
+    shelf.hold(List.of(file));
+    Runnable end =
+        () -> {
+          scrubbing = false;
+          scrubAtMillis = loop.nowMillis() + SCRUB_MILLIS;
+          shelf.release(file.name());
+        };
+    loop.offloadChore(
+        () -> file.readChunk(shop.env.disk(), first),
+        _ -> {
+          end.run();
+          scrubbedBlocks += SegmentFile.CHUNK_BLOCKS;
+          if (scrubbedBlocks >= file.blocks()) {
+            endFile();
+          }
+        },
+        cause -> {
+          end.run();
+          onDamage(cause);
+          endFile();
+        });
+  }
+
+  private void endFile() {
+    unscrubbed.pollFirst();
+    scrubbedBlocks = 0;
+    if (unscrubbed.isEmpty()) {
+      damaged &= !passClears;
+      scrubAtMillis = loop.nowMillis() + (damaged ? RETRY_MILLIS : SCRUB_PAUSE_MILLIS);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package org.nearwatch.store;
+
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Room;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.cluster.Trouble;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.replica.DiskWork;
+import org.nearwatch.store.index.BlockCache;
+
+/** What the copies of one node share: its disk, with the state of that, and its heap. */
+final class Workshop {
+  /** A disk that has refused a checkpoint, or sits on one, for so long counts as failing. */
+  private static final long FAILING_MILLIS = 30_000;
+
+  private static final long MEASURE_MILLIS = 500;
+
+  final Env env;
+  final StoreSizes sizes;
+  final BlockCache cache;
+  final DiskWork work;
+  final long checkpointMillis;
+
+  /** A merge takes much of the heap, so a node makes one at a time. */
+  boolean merging;
+
+  long checkpoints;
+  long merges;
+  long damages;
+
+  private final long reserveBytes;
+  private long freeBytes = Long.MAX_VALUE;
+  private boolean measuring;
+  private long refusedAtMillis = Long.MIN_VALUE / 2;
+
+  Workshop(Env env, Settings settings, StoreSizes sizes) {
+    this.env = env;
+    this.sizes = sizes;
+    cache = new BlockCache(sizes.cacheBytes());
+    work = new DiskWork(env.loop());
+    checkpointMillis = settings.get(Setting.CHECKPOINT_MILLIS);
+    reserveBytes = settings.get(Setting.DISK_RESERVE_BYTES);
+    env.loop().every(MEASURE_MILLIS, this::measure);
+  }
+
+  private void measure() {
+    if (!measuring) {
+      measuring = true;
+      env.loop()
+          .offload(
+              env.disk()::freeBytes,
+              free -> {
+                freeBytes = free;
+                measuring = false;
+              },
+              _ -> measuring = false);
+    }
+  }
+
+  /** Whether a file that can wait would leave half of the reserve, which is for checkpoints. */
+  boolean hasRoomFor(long bytes) {
+    return freeBytes - bytes >= reserveBytes / 2;
+  }
+
+  /** Notes whether the disk took a checkpoint, or a fetched copy. */
+  void noteWrite(boolean taken) {
+    refusedAtMillis = taken ? Long.MIN_VALUE / 2 : env.loop().nowMillis();
+  }
+
+  void report(NodeStatus.Builder status) {
+    boolean failing =
+        env.loop().nowMillis() - refusedAtMillis < FAILING_MILLIS
+            || work.longestMillis() > FAILING_MILLIS;
+    // Posts stop while there is still room to merge, which is how removals free space.
+    boolean full = freeBytes - sizes.largestSegmentBytes() < reserveBytes;
+    status
+        .figure("disk_failing", failing ? 1 : 0)
+        .figure(Room.SHEDDING, full ? 1 : 0)
+        .figure("checkpoints_total", checkpoints)
+        .figure("segment_merges_total", merges)
+        .figure("shard_damages_total", damages);
+    if (failing) {
+      status.trouble(
+          Trouble.Harm.AT_RISK,
+          "its disk takes no writes, so the log must keep ever more feed for it: free space, or"
+              + " drain it");
+    }
+  }
+}

@@ -1,0 +1,297 @@
+package org.nearwatch.store.index;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.storage.Match;
+import org.nearwatch.storage.Question;
+import org.nearwatch.storage.Stored;
+
+/**
+ * The live posts and subscribes of one shard, and those that were lately removed. Confined to the
+ * loop. A method that reads may throw, and has then changed nothing.
+ */
+public final class Contents {
+  /**
+   * A merge makes each doc's segment this many times larger, so a doc is rewritten only a few
+   * times.
+   */
+  private static final int GROWTH = 4;
+
+  /** A segment is rewritten alone once no more than this share of its docs is left. */
+  private static final double WORTH_KEEPING = 0.75;
+
+  private final int shard;
+
+  /** Oldest first: segments, then tails that are being written, and last the tail that grows. */
+  private final List<Run> runs = new ArrayList<>();
+
+  private Tail tail = new Tail();
+  private long posts;
+  private long subscribes;
+
+  private Contents(int shard, Image image) {
+    this.shard = shard;
+    posts = image.posts();
+    subscribes = image.subscribes();
+    runs.add(tail);
+  }
+
+  public static Contents empty(int shard) {
+    return new Contents(shard, Image.EMPTY);
+  }
+
+  /** It blocks, but reads little of each segment. */
+  public static Contents open(int shard, Image image, Disk disk, BlockCache cache)
+      throws IOException {
+    Contents contents = new Contents(shard, image);
+    try {
+      for (Image.Part part : image.parts()) {
+        Segment segment = Segment.open(disk, part.file(), cache);
+        part.unpack(segment.states);
+        contents.runs.add(contents.runs.size() - 1, segment);
+      }
+    } catch (IOException e) {
+      contents.close();
+      throw e;
+    }
+    return contents;
+  }
+
+  public void close() {
+    segments(runs).forEach(Segment::close);
+  }
+
+  /** Adds a post or a subscribe, which is later than all so far. The array is kept. */
+  public void add(long position, byte[] record) {
+    tail.add(position, record);
+    count(Records.kind(record, 0), 1);
+  }
+
+  /** Removes the post at a position, if it is live. */
+  public void removePost(long position) throws IOException {
+    remove(Records.POST, position);
+  }
+
+  private void remove(byte kind, long position) throws IOException {
+    for (Run run : runs) {
+      int doc = run.find(position);
+      if (doc >= 0 && run.states[doc] == Run.LIVE && Records.kind(run.record(doc), 0) == kind) {
+        run.states[doc] = Run.REMOVED;
+        count(kind, -1);
+      }
+    }
+  }
+
+  /**
+   * Removes the subscribe that an unsubscribe names. Like the matchers, it goes by the whole key.
+   */
+  public void unsubscribe(SubscriptionKey key) throws IOException {
+    byte[] record = body(key.position());
+    if (record != null
+        && Records.kind(record, 0) == Records.SUBSCRIBE
+        && Records.key(record, 0, key.position()).equals(key)) {
+      remove(Records.SUBSCRIBE, key.position());
+    }
+  }
+
+  private void count(byte kind, int change) {
+    posts += kind == Records.POST ? change : 0;
+    subscribes += kind == Records.POST ? 0 : change;
+  }
+
+  /** A removed record is kept until the second call after its removal, and then until a rewrite. */
+  public void age() {
+    runs.forEach(Run::age);
+  }
+
+  /** The record at a position, live or not, or null if it is not kept. */
+  public byte @Nullable [] body(long position) throws IOException {
+    for (Run run : runs) {
+      int doc = run.find(position);
+      if (doc >= 0 && run.states[doc] != Run.GONE) {
+        return run.record(doc);
+      }
+    }
+    return null;
+  }
+
+  /** The live posts that have an id, oldest first. */
+  public List<Stored> lookUp(byte[] id) throws IOException {
+    long hash = Key.hash(id);
+    return select(
+        Key.ID,
+        hash,
+        0,
+        hash,
+        Integer.MAX_VALUE,
+        post -> Arrays.equals(Records.id(post, 0, post.length), id));
+  }
+
+  /** The first live subscribes of an owner after a position. */
+  public List<Stored> ownedBy(byte[] owner, long after, int limit) throws IOException {
+    long hash = Key.hash(owner);
+    return select(
+        Key.OWNER,
+        hash,
+        after,
+        hash,
+        limit,
+        each -> Arrays.equals(SubscribeFacts.of(each, 0).owner(), owner));
+  }
+
+  /** Some live posts whose expiry is no later than a time of day: all, if fewer than the limit. */
+  public List<Stored> expiredBy(long wallMillis, int limit) throws IOException {
+    return select(Key.EXPIRY, Long.MIN_VALUE, 0, wallMillis, limit, _ -> true);
+  }
+
+  private List<Stored> select(
+      Key key, long least, long after, long most, int limit, Predicate<byte[]> wanted)
+      throws IOException {
+    List<Stored> found = new ArrayList<>();
+    for (int i = 0; i < runs.size() && found.size() < limit; i++) {
+      Run run = runs.get(i);
+      run.visit(
+          key,
+          least,
+          after,
+          most,
+          doc -> {
+            byte[] record = run.states[doc] == Run.LIVE ? run.record(doc) : null;
+            if (record != null && wanted.test(record)) {
+              found.add(new Stored(run.position(doc), record));
+            }
+            return found.size() < limit;
+          });
+    }
+    return found;
+  }
+
+  /** The nearest live matches, nearest first. */
+  public List<Match> nearest(Question question) throws IOException {
+    Search search = new Search(question, shard);
+    // The oldest run is the largest, so it narrows the search most.
+    for (Run run : runs) {
+      run.search(search);
+    }
+    return search.matches();
+  }
+
+  /** The contents at one moment, on their way to the disk. Only one may be open. */
+  public final class Snapshot {
+    private final long postsThen = posts;
+    private final long subscribesThen = subscribes;
+    private final Rewrite segments = new Rewrite(List.copyOf(segments(runs)));
+    private final Rewrite tails;
+
+    private Snapshot() {
+      tails = new Rewrite(runs.subList(segments.runs.size(), runs.size() - 1));
+    }
+
+    /** What makes a segment of the tails. */
+    public Rewrite rewrite() {
+      return tails;
+    }
+
+    /** For any thread, once the rewrite is written. */
+    public Image image() {
+      List<Image.Part> parts = new ArrayList<>();
+      for (SegmentFile file : segments.sources()) {
+        parts.add(Image.Part.of(file, segments.states.get(parts.size())));
+      }
+      if (tails.segment != null) {
+        parts.add(Image.Part.of(tails.segment.file, tails.carry(tails.states)));
+      }
+      return new Image(postsThen, subscribesThen, List.copyOf(parts));
+    }
+  }
+
+  /** Ends the tail, and begins another. If the snapshot fails, the next one has that tail too. */
+  public Snapshot snapshot() {
+    if (tail.size() > 0) {
+      tail = new Tail();
+      runs.add(tail);
+    }
+    return new Snapshot();
+  }
+
+  /** The merge that is most due, if any is. Only one may be open. */
+  public @Nullable Rewrite dueMerge(long largestBytes) {
+    List<Segment> segments = segments(runs);
+    double[] weights = new double[segments.size()];
+    for (int i = 0; i < weights.length; i++) {
+      Segment segment = segments.get(i);
+      double share = (double) Rewrite.kept(segment.states) / segment.size();
+      if (share <= WORTH_KEEPING) {
+        return new Rewrite(runs.subList(i, i + 1));
+      }
+      weights[i] = share * segment.file.length();
+    }
+    for (int from = 0; from < weights.length; from++) {
+      int end = from;
+      double sum = 0;
+      double heaviest = 0;
+      for (int i = from; i < weights.length && sum + weights[i] <= largestBytes; i++) {
+        sum += weights[i];
+        heaviest = Math.max(heaviest, weights[i]);
+        end = sum >= GROWTH * heaviest ? i + 1 : end;
+      }
+      if (end > from) {
+        return new Rewrite(runs.subList(from, end));
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Puts a written segment in the place of its runs, with the removals that have come meanwhile.
+   */
+  public void replace(Rewrite rewrite) {
+    if (rewrite.runs.isEmpty()) {
+      return;
+    }
+    int at = runs.indexOf(rewrite.runs.getFirst());
+    runs.removeAll(rewrite.runs);
+    segments(rewrite.runs).forEach(Segment::close);
+    if (rewrite.segment != null) {
+      rewrite.segment.states = rewrite.carry(rewrite.runs.stream().map(run -> run.states).toList());
+      runs.add(at, rewrite.segment);
+    }
+  }
+
+  public List<SegmentFile> files() {
+    return files(runs);
+  }
+
+  static List<SegmentFile> files(List<Run> runs) {
+    return segments(runs).stream().map(segment -> segment.file).toList();
+  }
+
+  private static List<Segment> segments(List<Run> runs) {
+    return runs.stream().filter(Segment.class::isInstance).map(Segment.class::cast).toList();
+  }
+
+  /** The heap taken by the records that no segment has yet. */
+  public long unwrittenBytes() {
+    long bytes = 0;
+    for (Run run : runs) {
+      bytes += run instanceof Tail each ? each.bytes() : 0;
+    }
+    return bytes;
+  }
+
+  public long posts() {
+    return posts;
+  }
+
+  public long subscribes() {
+    return subscribes;
+  }
+}

@@ -1,0 +1,61 @@
+package org.nearwatch.store.index;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+
+/**
+ * Contents as a checkpoint has them.
+ *
+ * @param parts the segments, oldest first
+ */
+public record Image(long posts, long subscribes, List<Part> parts) {
+  public static final Image EMPTY = new Image(0, 0, List.of());
+
+  /** A segment, and the states of its docs at two bits each. */
+  public record Part(SegmentFile file, byte[] packedStates) {
+    static Part of(SegmentFile file, byte[] states) {
+      byte[] packed = new byte[Math.ceilDiv(states.length, 4)];
+      for (int doc = 0; doc < states.length; doc++) {
+        packed[doc / 4] |= (byte) (states[doc] << (2 * (doc % 4)));
+      }
+      return new Part(file, packed);
+    }
+
+    void unpack(byte[] states) {
+      for (int doc = 0; doc < states.length; doc++) {
+        states[doc] = (byte) ((packedStates[doc / 4] >> (2 * (doc % 4))) & 3);
+      }
+    }
+  }
+
+  public List<SegmentFile> files() {
+    return parts.stream().map(Part::file).toList();
+  }
+
+  /** The same in files of other names. */
+  public Image renamed(Supplier<String> names) {
+    return new Image(
+        posts,
+        subscribes,
+        parts.stream()
+            .map(part -> new Part(part.file.named(names.get()), part.packedStates))
+            .toList());
+  }
+
+  public void write(WireWriter out) {
+    out.varint(posts).varint(subscribes).varint(parts.size());
+    for (Part part : parts) {
+      out.string(part.file.name()).i64(part.file.salt()).varint(part.file.length());
+      out.bytes(part.packedStates);
+    }
+  }
+
+  public static Image read(WireReader in) {
+    return new Image(
+        in.varlong(),
+        in.varlong(),
+        in.list(_ -> new Part(new SegmentFile(in.string(), in.i64(), in.varlong()), in.bytes())));
+  }
+}

@@ -1,0 +1,37 @@
+package org.nearwatch.store.index;
+
+import java.util.List;
+import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
+
+/** What records can be found by, other than their words. The order is part of the format. */
+enum Key {
+  POSITION,
+  /** The hash of a post's id. */
+  ID,
+  /** The time of day at which a post expires. */
+  EXPIRY,
+  /** The hash of a subscribe's owner, which may be empty. */
+  OWNER;
+
+  static final List<Key> ALL = List.of(values());
+
+  /** Stands for the key of a record that has none. */
+  static final long NONE = PostFacts.NEVER;
+
+  long of(long position, byte[] record) {
+    boolean isPost = Records.kind(record, 0) == Records.POST;
+    return switch (this) {
+      case POSITION -> position;
+      case ID -> isPost ? hash(Records.id(record, 0, record.length)) : NONE;
+      case EXPIRY -> isPost ? PostFacts.expiresAtMillis(record, 0) : NONE;
+      case OWNER -> isPost ? NONE : hash(SubscribeFacts.of(record, 0).owner());
+    };
+  }
+
+  /** It is never {@link #NONE}. */
+  static long hash(byte[] name) {
+    return Records.idHash(name) & ~1L;
+  }
+}

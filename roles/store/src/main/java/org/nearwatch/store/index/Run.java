@@ -1,0 +1,101 @@
+package org.nearwatch.store.index;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.function.IntConsumer;
+import org.apache.lucene.util.BitUtil;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Terms;
+
+/** Records from one stretch of the feed, each a <em>doc</em> with a number, and with a state. */
+abstract sealed class Run permits Tail, Segment {
+  static final byte LIVE = 0;
+  static final byte REMOVED = 1;
+
+  /** It was removed before the last {@link #age}. */
+  static final byte FADING = 2;
+
+  /** It was removed before the one before, and the next rewrite leaves it out. */
+  static final byte GONE = 3;
+
+  /** Receives docs, and says whether it wants more. */
+  interface Visitor {
+    boolean visit(int doc) throws IOException;
+  }
+
+  /** A doc, with its place on the curve. */
+  record Entry(long place, long position, int doc, byte[] record) {
+    static final Comparator<Entry> ORDER =
+        Comparator.comparingLong(Entry::place).thenComparingLong(Entry::position);
+
+    Entry(long position, int doc, byte[] record) {
+      this(placeOf(record), position, doc, record);
+    }
+
+    /** Z-order. Only the speed of a search depends on it. */
+    private static long placeOf(byte[] record) {
+      int north = Records.latE7(record, 0) ^ Integer.MIN_VALUE;
+      int east = Records.lonE7(record, 0) ^ Integer.MIN_VALUE;
+      return BitUtil.interleave(north, east);
+    }
+  }
+
+  /** One pass through all docs, in the order of their entries. It blocks. */
+  interface Pass extends Closeable {
+    @Nullable Entry next() throws IOException;
+
+    @Override
+    default void close() throws IOException {}
+  }
+
+  /** May be longer than the run. */
+  byte[] states = {};
+
+  abstract int size();
+
+  abstract long position(int doc) throws IOException;
+
+  abstract byte[] record(int doc) throws IOException;
+
+  /** The doc at a position, in whatever state, or -1. */
+  abstract int find(long position) throws IOException;
+
+  /**
+   * Visits the docs that come after one key and position, up to the last of another key, in the
+   * order of their keys and then of their positions.
+   */
+  abstract void visit(Key key, long least, long after, long most, Visitor visitor)
+      throws IOException;
+
+  /** Offers the search every live post that could improve it. */
+  abstract void search(Search search) throws IOException;
+
+  /** For any thread, once the run takes no more records. */
+  abstract Pass pass(Disk disk) throws IOException;
+
+  /** Brings every removed doc one state nearer to its end. */
+  void age() {
+    for (int doc = 0; doc < states.length; doc++) {
+      if (states[doc] != LIVE && states[doc] != GONE) {
+        states[doc]++;
+      }
+    }
+  }
+
+  /** The terms of all a post's words. Those that are barred count, since a phrase may have them. */
+  static void forEachTerm(byte[] post, IntConsumer terms) {
+    forEachTerm(post, Records.wordsFrom(post, 0), Records.wordsTo(post, 0), terms);
+  }
+
+  static void forEachTerm(byte[] words, int from, int to, IntConsumer terms) {
+    for (int start = from, end; start < to; start = end + 1) {
+      end = Terms.wordEnd(words, start, to);
+      if (end > start) {
+        terms.accept(Terms.of(words, start, end));
+      }
+    }
+  }
+}

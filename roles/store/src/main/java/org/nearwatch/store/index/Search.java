@@ -1,0 +1,193 @@
+package org.nearwatch.store.index;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.Phrases;
+import org.nearwatch.core.record.Reach;
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.Terms;
+import org.nearwatch.core.record.Where;
+import org.nearwatch.storage.Match;
+import org.nearwatch.storage.Question;
+
+/**
+ * The nearest matches of one question so far. Terms and boxes only propose posts. Each that is near
+ * enough is then judged on its record, by the same code that finds a post's terms for the matchers.
+ */
+final class Search {
+  /** Says how many of a run's docs have a term. */
+  interface Frequency {
+    int of(int term) throws IOException;
+  }
+
+  private record Spelling(byte[] bytes, int term, int[] words) {}
+
+  private final Question question;
+  private final int shard;
+  private final double[] pin = new double[3];
+  private final byte[] where;
+
+  /** A match has a spelling of each: the keywords, and then each keyword of {@code all}. */
+  private final List<List<Spelling>> required = new ArrayList<>();
+
+  private final List<Spelling> forbidden;
+  private final RecordBatch batch;
+  private final NavigableSet<Match> found = new TreeSet<>();
+  private Reach reach;
+
+  /** The place that was last ranked, since crowds of posts share one. */
+  private long lastPlace = Long.MIN_VALUE;
+
+  private final double[] lastVector = new double[3];
+
+  Search(Question question, int shard) {
+    this.question = question;
+    this.shard = shard;
+    byte[] subscribe = question.subscribe();
+    Sphere.unitVector(Records.latE7(subscribe, 0), Records.lonE7(subscribe, 0), pin, 0);
+    SubscribeFacts facts = SubscribeFacts.of(subscribe, 0);
+    where = facts.where();
+    reach = Collections.min(List.of(question.reach(), Reach.through(facts.cap())));
+    Phrases phrases = new Phrases();
+    List<Spelling> spellings = spellings(subscribe, phrases);
+    batch = new RecordBatch(phrases);
+    int next = facts.keywords();
+    required.add(spellings.subList(0, next));
+    for (int size : facts.all()) {
+      required.add(spellings.subList(next, next + size));
+      next += size;
+    }
+    forbidden = spellings.subList(next, spellings.size());
+  }
+
+  private static List<Spelling> spellings(byte[] subscribe, Phrases phrases) {
+    List<Spelling> spellings = new ArrayList<>();
+    int to = Records.wordsTo(subscribe, 0);
+    for (int start = Records.wordsFrom(subscribe, 0), end; start < to; start = end + 1) {
+      end = Terms.fieldEnd(subscribe, start, to);
+      byte[] bytes = Arrays.copyOfRange(subscribe, start, end);
+      IntArrayList words = new IntArrayList();
+      Run.forEachTerm(bytes, 0, bytes.length, words::add);
+      spellings.add(new Spelling(bytes, Terms.of(bytes, 0, bytes.length), words.toIntArray()));
+      if (Phrases.isPhrase(bytes, 0, bytes.length)) {
+        phrases.add(bytes);
+      }
+    }
+    return spellings;
+  }
+
+  long after() {
+    return question.after();
+  }
+
+  List<Match> matches() {
+    return List.copyOf(found);
+  }
+
+  /**
+   * Terms that the run has, of which every match in it has one, and as few other docs as may be.
+   */
+  int[] rarestTerms(Frequency frequency) throws IOException {
+    IntArrayList best = new IntArrayList();
+    long fewest = Long.MAX_VALUE;
+    for (List<Spelling> spellings : required) {
+      IntArrayList terms = new IntArrayList();
+      long docs = 0;
+      for (Spelling spelling : spellings) {
+        docs += addRarestWord(spelling, frequency, terms);
+      }
+      best = docs < fewest ? terms : best;
+      fewest = Math.min(fewest, docs);
+    }
+    return best.toIntArray();
+  }
+
+  private static int addRarestWord(Spelling spelling, Frequency frequency, IntArrayList terms)
+      throws IOException {
+    int rarest = 0;
+    int fewest = 0;
+    for (int word : spelling.words()) {
+      int docs = frequency.of(word);
+      if (rarest == 0 || docs < fewest) {
+        rarest = word;
+        fewest = docs;
+      }
+    }
+    return fewest > 0 && !terms.contains(rarest) && terms.add(rarest) ? fewest : 0;
+  }
+
+  double leastRank(BoxTree boxes, int node) {
+    return boxes.leastRank(node, pin, question.after());
+  }
+
+  /** Whether a post under the node could be among the nearest. */
+  boolean wants(BoxTree boxes, int node) {
+    return leastRank(boxes, node) <= reach.rank();
+  }
+
+  double rank(double[] vectors, int at) {
+    return Sphere.rank(pin[0] - vectors[at], pin[1] - vectors[at + 1], pin[2] - vectors[at + 2]);
+  }
+
+  double rank(int latE7, int lonE7) {
+    long place = (long) latE7 << Integer.SIZE | Integer.toUnsignedLong(lonE7);
+    if (place != lastPlace) {
+      Sphere.unitVector(latE7, lonE7, lastVector, 0);
+      lastPlace = place;
+    }
+    return rank(lastVector, 0);
+  }
+
+  /** Considers a live doc, which may have been offered before. */
+  void offer(double rank, long position, Run run, int doc) throws IOException {
+    if (position <= question.after() || !reach.includes(rank, position)) {
+      return;
+    }
+    byte[] post = run.record(doc);
+    if (matches(position, post)) {
+      found.add(new Match(rank, position, Records.latE7(post, 0), Records.lonE7(post, 0), shard));
+      if (found.size() > question.count()) {
+        found.removeLast();
+      }
+      if (found.size() == question.count()) {
+        reach = new Reach(found.last().rank(), found.last().position());
+      }
+    }
+  }
+
+  private boolean matches(long position, byte[] post) {
+    if (Records.kind(post, 0) != Records.POST || !Where.passes(where, 0, where.length, post, 0)) {
+      return false;
+    }
+    batch.clear();
+    batch.add(position, post);
+    for (List<Spelling> spellings : required) {
+      if (!mentions(post, spellings)) {
+        return false;
+      }
+    }
+    return !mentions(post, forbidden);
+  }
+
+  private boolean mentions(byte[] post, List<Spelling> spellings) {
+    for (Spelling spelling : spellings) {
+      byte[] bytes = spelling.bytes();
+      for (int t = 0; t < batch.firstTerm(1); t++) {
+        if (batch.term(t) == spelling.term()
+            && Arrays.equals(post, batch.termFrom(t), batch.termTo(t), bytes, 0, bytes.length)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

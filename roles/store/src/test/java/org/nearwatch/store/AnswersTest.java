@@ -1,0 +1,119 @@
+package org.nearwatch.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.feed.Write;
+import org.nearwatch.storage.Sharding;
+import org.nearwatch.storage.Stored;
+
+class AnswersTest {
+  @Test
+  void postsFromBeforeTheFirstPlanAreKept() {
+    Rig rig = new Rig(1, "a", "a");
+    rig.machine("s0").kill();
+    rig.machine("s1").kill();
+    rig.churn(100);
+    for (int second = 0; second < 30; second++) {
+      rig.churn(100);
+      rig.world.runFor(1000);
+    }
+    assertThat(rig.plan().lanes()).as("no plan is made without the listed store").isEmpty();
+    rig.start("s0");
+    rig.start("s1");
+    rig.awaitWhole();
+
+    rig.checkAlone("s0");
+    rig.checkAlone("s1");
+  }
+
+  @Test
+  void aLookUpSeesEveryWriteUpToItsPositionAndARemovedBodyStays() {
+    Rig rig = Rig.trimmed("a", "b", "c");
+    rig.churn(1);
+    long position = rig.end;
+    Truth.Draft post = rig.truth.live.get(position);
+    byte[] id = post.id().getBytes(UTF_8);
+
+    Rig.Heard<List<Stored>> before = rig.call(reply -> rig.client.lookUp(id, rig.end, reply));
+    assertThat(before.answer.getLast().record()).isEqualTo(post.record());
+
+    rig.remove(List.of(position));
+    Rig.Heard<List<Stored>> after = rig.call(reply -> rig.client.lookUp(id, rig.end, reply));
+    assertThat(after.answer).noneMatch(each -> each.position() == position);
+
+    int shard = Sharding.ofId(id, Rig.SHARDS);
+    long[] positions = LongStream.rangeClosed(position - 40, position).toArray();
+    Rig.Heard<SortedMap<Long, byte[]>> bodies =
+        rig.call(reply -> rig.client.bodies(shard, positions, 0, reply));
+    assertThat(bodies.answer.get(position)).isEqualTo(post.record());
+  }
+
+  @Test
+  void nothingAnswersForAPositionThatHasNotCome() {
+    Rig rig = Rig.trimmed("a", "b");
+
+    Rig.Heard<List<Stored>> heard =
+        rig.call(reply -> rig.client.lookUp(new byte[] {'x'}, 1L << 40, reply));
+
+    assertThat(heard.unavailable).isEqualTo(Sharding.ofId(new byte[] {'x'}, Rig.SHARDS));
+  }
+
+  @Test
+  void aSlowSilentOrDeadCopyIsPassedOver() {
+    Rig rig = Rig.trimmed("a", "b", "c", "d");
+    rig.log
+        .addresses()
+        .forEach(log -> rig.world.network().cutOneWay(log, rig.stores.get("s0").address()));
+    rig.machine("s1").setPaused(true);
+    for (int round = 0; round < 5; round++) {
+      rig.churn(30);
+      long began = rig.world.nowMillis();
+      assertThat(rig.answers()).isTrue();
+      assertThat(rig.world.nowMillis() - began).isLessThan(round < 2 ? 600 : 300);
+    }
+    rig.machine("s1").kill();
+    assertThat(rig.answers()).isTrue();
+  }
+
+  @Test
+  void subscribesAreHeldUntilTheyEnd() {
+    Rig rig = Rig.trimmed("a", "b");
+    List<byte[]> committed = new ArrayList<>();
+    byte[] record =
+        Records.subscribe(
+            1, 2, 3, "red".getBytes(UTF_8), SubscribeFacts.plain(4, false, 1), new byte[1]);
+    long position = rig.log.append(List.of(new Write(record, null))).getFirst().position();
+    int shard = Sharding.ofSubscribe(position, Rig.SHARDS);
+    Rig.Heard<SortedMap<Long, byte[]>> stored =
+        rig.call(reply -> rig.client.bodies(shard, new long[] {position}, 0, reply));
+    committed.addAll(stored.answer.values());
+    rig.await("the subscribe", () -> rig.figure("s0", "stored_subscribes") == 1);
+
+    rig.log.append(
+        List.of(
+            new Write(Records.unsubscribe(Records.key(committed.getFirst(), 0, position)), null)));
+
+    rig.await("its end", () -> rig.figure("s0", "stored_subscribes") == 0);
+  }
+
+  @Test
+  void aStoreNodeIsRefusedByAClusterThatHasNoStore() {
+    Rig rig = new Rig(1);
+    rig.await("a plan", () -> rig.plan().barsStores());
+
+    rig.join("late", "a");
+
+    assertThatThrownBy(() -> rig.world.runFor(5000)).hasMessageContaining("made without a store");
+    rig.world.runFor(5000);
+    assertThat(rig.plan().members()).doesNotContainKey("late");
+  }
+}

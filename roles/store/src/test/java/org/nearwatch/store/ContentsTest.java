@@ -1,0 +1,202 @@
+package org.nearwatch.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.storage.Match;
+import org.nearwatch.storage.Stored;
+import org.nearwatch.store.index.BlockCache;
+import org.nearwatch.store.index.Contents;
+import org.nearwatch.store.index.DamageException;
+import org.nearwatch.store.index.Image;
+import org.nearwatch.store.index.Rewrite;
+import org.nearwatch.store.index.SegmentFile;
+import org.nearwatch.testkit.SimDisk;
+
+class ContentsTest {
+  private final SimDisk disk = new SimDisk();
+  private final BlockCache cache = new BlockCache(64 << 10);
+  private SplittableRandom random = new SplittableRandom(1);
+  private Truth truth = new Truth(random);
+  private Contents contents = Contents.empty(0);
+  private long position;
+  private int files;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void answersEqualBruteForceThroughCheckpointsMergesAndRestarts(int seed) throws IOException {
+    random = new SplittableRandom(seed);
+    truth = new Truth(random);
+    int merges = 0;
+    int found = 0;
+    for (int round = 0; round < 40; round++) {
+      churn(random.nextInt(4) == 0 ? 5 : 300);
+      Contents.Snapshot snapshot = contents.snapshot();
+      NavigableMap<Long, Truth.Draft> then = new TreeMap<>(truth.live);
+      Rewrite merge = contents.dueMerge(1 << 20);
+      // What comes while they are written must not be lost, nor get into the checkpoint.
+      churn(50);
+      found += check();
+      if (merge != null) {
+        contents.replace(written(merge));
+        merges++;
+      }
+      if (random.nextInt(5) > 0) {
+        contents.replace(written(snapshot.rewrite()));
+        if (random.nextInt(4) == 0) {
+          contents = Contents.open(0, snapshot.image(), disk, cache);
+          truth.live.clear();
+          truth.live.putAll(then);
+        }
+      }
+      if (random.nextInt(4) == 0) {
+        contents.age();
+      }
+      found += check();
+    }
+    assertThat(merges).isGreaterThan(3);
+    assertThat(found).isGreaterThan(5000);
+  }
+
+  @Test
+  void aRemovedBodyOutlastsOneAgeingAndThenLeavesTheDisk() throws IOException {
+    churn(200);
+    long gone = truth.anyLive();
+    byte[] record = truth.live.get(gone).record();
+    checkpoint();
+    for (long each : truth.live.keySet()) {
+      contents.removePost(each);
+    }
+    contents.age();
+    contents = Contents.open(0, checkpoint(), disk, cache);
+    assertThat(contents.body(gone)).isEqualTo(record);
+    assertThat(contents.dueMerge(1 << 20)).isNull();
+
+    contents.age();
+    assertThat(contents.body(gone)).isNull();
+    contents.replace(written(contents.dueMerge(1 << 20)));
+    assertThat(checkpoint().files()).isEmpty();
+  }
+
+  @Test
+  void subscribesAreListedByOwnerAndEndOnlyByTheirWholeKey() throws IOException {
+    List<Long> annas = new ArrayList<>();
+    for (int i = 0; i < 300; i++) {
+      String owner = i % 3 == 0 ? "anna" : i % 3 == 1 ? "bo" : "";
+      var facts =
+          new SubscribeFacts(
+              4,
+              false,
+              Double.POSITIVE_INFINITY,
+              1,
+              new int[0],
+              owner.getBytes(UTF_8),
+              new byte[0]);
+      contents.add(
+          ++position, Records.subscribe(-i, i, 1, "red".getBytes(UTF_8), facts, new byte[1]));
+      if (owner.equals("anna")) {
+        annas.add(position);
+      }
+      if (i % 120 == 100) {
+        checkpoint();
+      }
+    }
+    contents.unsubscribe(new SubscriptionKey(4, -3, 3, 0, 0));
+    contents.unsubscribe(new SubscriptionKey(7, 0, 0, 0, 0));
+    contents.removePost(10);
+    annas.remove(4L);
+
+    List<Long> listed = new ArrayList<>();
+    for (int page = 0; page < 20; page++) {
+      long after = listed.isEmpty() ? 0 : listed.getLast();
+      listed.addAll(positions(contents.ownedBy("anna".getBytes(UTF_8), after, 7)));
+    }
+    assertThat(listed).isEqualTo(annas);
+    assertThat(contents.subscribes()).isEqualTo(299);
+    assertThat(check()).isZero();
+  }
+
+  @Test
+  void aFlippedBitAnywhereGivesAnErrorAndNeverAWrongAnswer() throws IOException {
+    churn(1000);
+    Image image = checkpoint();
+    SegmentFile file = image.files().getFirst();
+    int met = 0;
+    for (int offset = 0; offset < file.diskBytes(); offset += 1021) {
+      disk.flipBit(file.name(), offset, 3);
+      try {
+        contents = Contents.open(0, image, disk, cache);
+        check();
+      } catch (DamageException e) {
+        met++;
+      }
+      disk.flipBit(file.name(), offset, 3);
+    }
+    assertThat(met).isGreaterThan(50);
+  }
+
+  private void churn(int writes) throws IOException {
+    for (int i = 0; i < writes; i++) {
+      position++;
+      if (random.nextInt(3) == 0 && !truth.live.isEmpty()) {
+        long gone = truth.anyLive();
+        truth.live.remove(gone);
+        contents.removePost(gone);
+      } else {
+        truth.live.put(position, truth.draft());
+        contents.add(position, truth.live.get(position).record());
+      }
+    }
+  }
+
+  private Image checkpoint() throws IOException {
+    Contents.Snapshot snapshot = contents.snapshot();
+    contents.replace(written(snapshot.rewrite()));
+    return snapshot.image();
+  }
+
+  private Rewrite written(Rewrite rewrite) throws IOException {
+    rewrite.write(disk, "segment-" + files++, random.nextLong(), cache);
+    return rewrite;
+  }
+
+  /** Gives how many matches it has compared. */
+  private int check() throws IOException {
+    int found = 0;
+    for (int i = 0; i < 15; i++) {
+      Truth.Asked asked = truth.question();
+      List<Match> matches = contents.nearest(asked.question());
+      assertThat(matches).as("%s", asked).isEqualTo(truth.nearest(asked, 1));
+      found += matches.size();
+      String id = truth.anyId();
+      List<Stored> posts = contents.lookUp(id.getBytes(UTF_8));
+      assertThat(positions(posts)).isEqualTo(truth.positionsOf(post -> post.id().equals(id)));
+      for (Stored post : posts) {
+        assertThat(post.record())
+            .isEqualTo(truth.live.get(post.position()).record())
+            .isEqualTo(contents.body(post.position()));
+      }
+    }
+    long now = random.nextInt(50);
+    assertThat(positions(contents.expiredBy(now, Integer.MAX_VALUE)).stream().sorted().toList())
+        .isEqualTo(truth.positionsOf(post -> post.expiry() <= now));
+    assertThat(contents.posts()).isEqualTo(truth.live.size());
+    return found;
+  }
+
+  private static List<Long> positions(List<Stored> records) {
+    return records.stream().map(Stored::position).toList();
+  }
+}

@@ -1,0 +1,102 @@
+package org.nearwatch.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.core.plan.Hosts;
+import org.nearwatch.core.plan.Shard;
+import org.nearwatch.testkit.SimDisk;
+
+class PlacementTest {
+  @ParameterizedTest
+  @CsvSource({"a, 1, 1", "a a a, 2, 1", "a a b, 2, 2", "a b c, 3, 3", "a a b c d, 3, 3"})
+  void eachShardHasACopyOnEachOfUpToThreeHosts(String hosts, int copies, int onHosts) {
+    Rig rig = new Rig(1, hosts.split(" "));
+    rig.awaitWhole();
+
+    for (Shard shard : rig.plan().shards()) {
+      assertThat(shard.holders()).hasSize(copies);
+      assertThat(Hosts.count(rig.plan(), shard.stores())).isEqualTo(onHosts);
+    }
+  }
+
+  @Test
+  void aDeadNodesCopiesAreReplacedBeforeTheFeedIsTrimmedAgain() {
+    Rig rig = Rig.trimmed("a", "b", "c", "d");
+    rig.machine("s0").kill();
+    rig.churn(100);
+
+    rig.trimPast(rig.end);
+
+    assertThat(held(rig, "s0")).isZero();
+    rig.checkAlone("s3");
+    rig.start("s0");
+    rig.await("its share again", () -> held(rig, "s0") == 3);
+    rig.awaitWhole();
+  }
+
+  @Test
+  void newNodesGetTheirShareAndThenThePlanRests() {
+    Rig rig = Rig.trimmed("a", "a");
+    rig.join("s2", "a");
+    rig.join("s3", "a");
+
+    rig.await(
+        "even shares", () -> rig.stores.keySet().stream().allMatch(each -> held(rig, each) == 2));
+    long version = rig.plan().version();
+    rig.world.runFor(20_000);
+
+    assertThat(rig.plan().version()).isEqualTo(version);
+    assertThat(rig.answers()).isTrue();
+  }
+
+  @Test
+  void copiesThatShareAHostArePartedWhenAnotherJoins() {
+    Rig rig = Rig.trimmed("a", "a");
+    rig.join("s2", "b");
+
+    rig.await("a copy of each on the new host", () -> held(rig, "s2") == Rig.SHARDS);
+    rig.awaitWhole();
+
+    rig.checkAlone("s2");
+  }
+
+  @Test
+  void aDrainNeverCostsACopyOrAHost() {
+    Rig rig = Rig.trimmed("a", "b", "c");
+    rig.drain("s2");
+    rig.join("s3", "a");
+    rig.world.runFor(30_000);
+    assertThat(held(rig, "s2")).isEqualTo(Rig.SHARDS);
+    assertThat(rig.drainObstacles("s2")).anyMatch(line -> line.contains("3 copies on 3 hosts"));
+
+    rig.join("s4", "c");
+    rig.await("the drain", () -> rig.drainObstacles("s2").isEmpty());
+
+    rig.await("its files to go", () -> rig.machine("s2").disk().list().equals(List.of("cluster")));
+    rig.checkAlone("s4");
+    rig.machine("s2").kill();
+    rig.await("it to be forgotten", () -> !rig.plan().members().containsKey("s2"));
+  }
+
+  @Test
+  void aRelievedNodeKeepsItsCopyWhileNoHolderHasOne() {
+    Rig rig = Rig.trimmed("a", "a", "a");
+    long shards = held(rig, "s0");
+    rig.machine("s0").kill();
+    rig.await("its copies to be replaced", () -> held(rig, "s0") == 0);
+    rig.restartOn("s1", new SimDisk());
+    rig.restartOn("s2", new SimDisk());
+
+    rig.start("s0");
+
+    rig.await("the shards that it had", () -> rig.figure("s1", "shards_live") == shards);
+  }
+
+  private static long held(Rig rig, String store) {
+    return rig.plan().shards().stream().filter(shard -> shard.holder(store) != null).count();
+  }
+}

@@ -1,0 +1,265 @@
+package org.nearwatch.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.cluster.Room;
+import org.nearwatch.storage.Stored;
+import org.nearwatch.store.index.Image;
+import org.nearwatch.testkit.SimDisk;
+import org.nearwatch.testkit.SimNode;
+
+class RecoveryTest {
+  @Test
+  void aStoreOnAnEmptyDiskFetchesBeforeItAnswers() {
+    Rig rig = Rig.trimmed("a", "b");
+    rig.machine("s1").kill();
+    rig.restartOn("s0", new SimDisk());
+    rig.world.runFor(3000);
+    assertThat(rig.answers()).isFalse();
+
+    rig.start("s1");
+    rig.awaitWhole();
+
+    assertThat(rig.figure("s0", "copies_fetched_total")).isEqualTo(Rig.SHARDS);
+    rig.checkAlone("s0");
+  }
+
+  @Test
+  void aStoreOnAnOldDiskBringsNoRemovedPostBack() {
+    Rig rig = Rig.trimmed("a", "b");
+    SimDisk old = rig.machine("s0").disk().copy();
+    rig.churn(300);
+    rig.trimPast(rig.end);
+    rig.machine("s1").kill();
+    rig.restartOn("s0", old);
+    Rig.Heard<List<Stored>> heard =
+        rig.call(reply -> rig.client.lookUp(new byte[] {'x'}, 0, reply));
+    assertThat(heard.position).as("even for a caller that would take any position").isNegative();
+
+    rig.start("s1");
+    rig.awaitWhole();
+
+    rig.checkAlone("s0");
+  }
+
+  @Test
+  void aCopyOfAnotherHistoryIsReplaced() throws IOException {
+    Rig rig = Rig.trimmed("a", "b");
+    rig.machine("s0").kill();
+    SimDisk disk = rig.machine("s0").disk();
+    Checkpoint own = Checkpoint.load(0, disk, "shard-0");
+    new Checkpoint(0, own.position(), own.checksum() + 1, Image.EMPTY).save(disk, "shard-0");
+
+    rig.start("s0");
+    rig.awaitWhole();
+
+    assertThat(rig.figure("s0", "copies_fetched_total")).isOne();
+    rig.checkAlone("s0");
+  }
+
+  @Test
+  void anotherClustersFolderIsLeftAlone() {
+    Rig other = new Rig(2, "a", "b");
+    other.awaitWhole();
+    other.churn(100);
+    other.trimPast(other.end);
+    SimDisk foreign = other.machine("s0").disk().copy();
+    List<String> files = foreign.list();
+    Rig rig = Rig.trimmed("a", "b");
+
+    rig.restartOn("s0", foreign);
+
+    assertThatThrownBy(() -> rig.world.runFor(5000)).hasMessageContaining("another cluster");
+    assertThat(foreign.list()).isEqualTo(files);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"shard-1", "shard-1-"})
+  void damageIsFoundAndNothingIsDeletedBeforeItsReplacementIsDurable(String prefix) {
+    Rig rig = Rig.trimmed("a", "b");
+    rig.machine("s0").kill();
+    rig.machine("s1").kill();
+    SimDisk disk = rig.machine("s0").disk();
+    disk.flipBit(
+        disk.list().stream().filter(name -> name.startsWith(prefix)).findFirst().get(), 20, 1);
+    List<String> segments = rig.segments("s0");
+    rig.start("s0");
+    rig.await("the complaint", () -> rig.figure("s0", "shards_sourceless") == 1);
+    rig.world.runFor(30_000);
+    assertThat(disk.list())
+        .containsAll(segments.stream().filter(name -> name.startsWith("shard-1-")).toList());
+
+    rig.start("s1");
+    rig.awaitWhole();
+
+    assertThat(rig.figure("s0", "copies_fetched_total")).isOne();
+    rig.checkAlone("s0");
+    rig.await(
+        "the old files to go",
+        () ->
+            rig.segments("s0").stream()
+                .noneMatch(each -> each.startsWith("shard-1-") && segments.contains(each)));
+  }
+
+  @Test
+  void rotInAnIdleCopyIsFoundWithoutAQuestion() {
+    Rig rig = Rig.trimmed("a", "b");
+    rig.world.runFor(5000);
+    rig.machine("s0").disk().flipBit(rig.segments("s0").getFirst(), 20, 1);
+
+    rig.world.runFor(610_000);
+
+    assertThat(rig.figure("s0", "copies_fetched_total")).isOne();
+    rig.checkAlone("s0");
+  }
+
+  @Test
+  void theOnlyCopyOutlivesReadsThatFailForAWhile() {
+    Rig rig = Rig.trimmed("a");
+    rig.machine("s0").disk().failReads("shard-");
+    rig.restartOn("s0", rig.machine("s0").disk());
+    rig.world.runFor(5000);
+    assertThat(rig.answers()).isFalse();
+
+    rig.machine("s0").disk().failReads(null);
+    rig.awaitWhole();
+
+    rig.checkAlone("s0");
+  }
+
+  @Test
+  void theLogNeverTrimsWhatOneCopyLacksOnDisk() {
+    Rig rig = Rig.trimmed("a", "b", "c");
+    long durable = rig.status("s2").durablePosition();
+    rig.machine("s2").cutPower();
+    for (int second = 0; second < 40; second++) {
+      rig.churn(30);
+      rig.pad();
+      rig.world.runFor(1000);
+    }
+    assertThat(rig.oldestPosition()).isLessThanOrEqualTo(durable);
+
+    rig.machine("s0").kill();
+    rig.machine("s1").kill();
+    rig.start("s2");
+    rig.await("the last copy", () -> rig.status("s2").ready());
+
+    rig.checkAlone("s2");
+  }
+
+  @Test
+  void aShardWithNoCopyIsNamedAndNothingAnswersWithoutIt() {
+    Rig rig = Rig.trimmed("a", "b");
+    rig.machine("s0").kill();
+    rig.machine("s1").kill();
+    SimDisk whole = rig.machine("s1").disk().copy();
+    for (String store : rig.stores.keySet()) {
+      rig.machine(store).disk().delete("shard-2");
+      rig.start(store);
+    }
+    rig.await("the complaint", () -> rig.problems().toString().contains("needs a copy of shard 2"));
+    assertThat(rig.problems())
+        .anyMatch(
+            line -> line.startsWith("1 of 4 shards of the store have no live copies (shard 2)"));
+    assertThat(rig.answers()).isFalse();
+
+    rig.churn(100);
+    rig.restartOn("s1", whole);
+    rig.awaitWhole();
+
+    rig.checkAlone("s0");
+  }
+
+  @Test
+  void aShardIsMadeAgainFromAFeedThatIsStillWhole() {
+    Rig rig = new Rig(1, "a");
+    rig.await("a plan", () -> rig.plan().hasStore());
+    rig.machine("s0").kill();
+    rig.churn(300);
+
+    rig.restartOn("s0", new SimDisk());
+    rig.awaitWhole();
+
+    rig.checkAlone("s0");
+  }
+
+  @Test
+  void aFullDiskSaysSoAndLosesNothing() {
+    Rig rig = Rig.trimmed("a");
+    SimDisk disk = rig.machine("s0").disk();
+    disk.setCapacityBytes(disk.usedBytes());
+    for (int round = 0; round < 10; round++) {
+      rig.churn(300);
+      rig.world.runFor(1000);
+    }
+    assertThat(rig.figure("s0", Room.SHEDDING)).isOne();
+    assertThat(rig.problems()).anyMatch(line -> line.contains("s0: its disk takes no writes"));
+    assertThat(rig.status("s0").shards())
+        .as("its heap is bounded")
+        .anyMatch(each -> each.position() < rig.end);
+
+    disk.setCapacityBytes(SimDisk.AMPLE_BYTES);
+    rig.awaitWhole();
+    rig.trimPast(rig.end);
+
+    rig.checkAlone("s0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void answersStayRightThroughRandomFaults(int seed) {
+    Rig rig = new Rig(seed, "a", "b", "c", "a");
+    rig.awaitWhole();
+    SplittableRandom dice = new SplittableRandom(seed);
+    List<String> stores = List.copyOf(rig.stores.keySet());
+    SimDisk old = new SimDisk();
+    for (int round = 0; round < 25; round++) {
+      String store = stores.get(dice.nextInt(stores.size()));
+      SimNode machine = rig.machine(store);
+      machine.disk().setLosesOutOfOrder(true);
+      machine.disk().setSlowestMillis(dice.nextInt(1, 100));
+      // Only one node's disk goes bad, since two could hold a shard's only good copies.
+      switch (dice.nextInt(store.equals("s1") ? 8 : 5)) {
+        case 0 -> machine.cutPower();
+        case 1 -> stores.forEach(each -> rig.machine(each).cutPower());
+        case 2, 3 -> machine.disk().crashAfter(dice.nextInt(40), machine::cutPower);
+        case 4 -> machine.disk().failNextSync("shard-");
+        case 5 -> rig.restartOn(store, old.copy());
+        case 6 -> old = machine.disk().copy();
+        default ->
+            rig.segments(store).stream()
+                .limit(3)
+                .filter(name -> machine.disk().open(name).size() > 0)
+                .forEach(name -> machine.disk().flipBit(name, 0, 0));
+      }
+      rig.churn(dice.nextInt(1, 200));
+      rig.pad();
+      rig.world.runFor(dice.nextInt(4) == 0 ? 8000 : 300);
+      stores.stream().filter(each -> !rig.machine(each).isRunning()).forEach(rig::start);
+      var _ = rig.answers();
+    }
+    stores.forEach(each -> rig.machine(each).disk().crashAfter(0, null));
+    stores.stream().filter(each -> !rig.machine(each).isRunning()).forEach(rig::start);
+    rig.awaitWhole();
+    rig.trimPast(rig.end);
+
+    assertThat(rig.answers()).isTrue();
+    rig.checkAlone("s1");
+    rig.checkAlone("s2");
+    rig.await(
+        "unused files to go",
+        () ->
+            stores.stream()
+                .allMatch(
+                    each ->
+                        rig.machine(each).disk().usedBytes()
+                            < rig.figure(each, "stored_bytes") + 10_000));
+  }
+}

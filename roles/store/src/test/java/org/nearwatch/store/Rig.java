@@ -1,0 +1,320 @@
+package org.nearwatch.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.PresenceReporter;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.RosterClient;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.cluster.ShardState;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Draining;
+import org.nearwatch.core.plan.Health;
+import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.PlanChange;
+import org.nearwatch.core.plan.Shard;
+import org.nearwatch.core.plan.ShardCopies;
+import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.feed.Edit;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.PlanFollower;
+import org.nearwatch.feed.Write;
+import org.nearwatch.log.SimLog;
+import org.nearwatch.planner.PlannerNode;
+import org.nearwatch.storage.Match;
+import org.nearwatch.storage.StoreClient;
+import org.nearwatch.testkit.SimDisk;
+import org.nearwatch.testkit.SimNode;
+import org.nearwatch.testkit.SimWorld;
+
+/**
+ * A real log, planner, store nodes and client. The matcher and the router only say that they are
+ * well.
+ */
+final class Rig {
+  static final int SHARDS = 4;
+  static final long LIMIT_MILLIS = 90_000;
+  static final StoreSizes SMALL = new StoreSizes(16 << 10, 1 << 20, 256 << 10, 600_000);
+
+  /** How a call has ended. */
+  static final class Heard<T> implements StoreClient.Reply<T> {
+    T answer;
+    long position = -1;
+    int unavailable = -1;
+
+    @Override
+    public void onAnswer(T given, long at) {
+      answer = given;
+      position = at;
+    }
+
+    @Override
+    public void onUnavailable(int shard) {
+      unavailable = shard;
+    }
+  }
+
+  final SimWorld world;
+  final SimLog log;
+  final Truth truth;
+  final StoreClient client;
+  final Map<String, NodeSpec> stores = new TreeMap<>();
+  long end;
+
+  private final ClusterSpec spec;
+  private final Map<String, StoreNode> nodes = new HashMap<>();
+  private final PlanFollower plans;
+  private final RosterClient rosters;
+
+  /**
+   * Starts {@code s0}, {@code s1} and so on, on these hosts. The log keeps no feed that is not
+   * needed.
+   */
+  Rig(long seed, String... hosts) {
+    world = new SimWorld(seed);
+    truth = new Truth(new SplittableRandom(seed));
+    List<NodeSpec> all = new ArrayList<>(SimLog.threeNodes());
+    List<NodeSpec> others =
+        List.of(
+            node("m", Role.MATCHER, "a"),
+            node("r", Role.ROUTER, "a"),
+            node("p", Role.PLANNER, "a"));
+    for (String host : hosts) {
+      stores.put("s" + stores.size(), node("s" + stores.size(), Role.STORE, host));
+    }
+    all.addAll(others);
+    all.addAll(stores.values());
+    spec =
+        new ClusterSpec(
+            all,
+            Settings.DEFAULTS
+                .with(Setting.STORE_SHARDS, SHARDS)
+                .with(Setting.RETENTION_BYTES, 0)
+                .with(Setting.RETRY_WINDOW_POSITIONS, 1000)
+                .with(Setting.CHECKPOINT_MILLIS, 2000)
+                .with(Setting.DISK_RESERVE_BYTES, 1 << 20));
+    log = new SimLog(world, spec);
+    Env user = world.node(new Address("user", 1)).boot();
+    client = new StoreClient(user, 2000);
+    plans = new PlanFollower(user, spec.logAddresses(), client::onPlan);
+    rosters = new RosterClient(user, spec);
+    for (NodeSpec other : others) {
+      Env env = world.node(other.address()).boot();
+      PresenceReporter.start(
+          env,
+          spec,
+          other,
+          other.role() == Role.PLANNER ? new PlannerNode(env, spec, other) : this::sayWell);
+    }
+    stores.keySet().forEach(this::start);
+    log.awaitReady();
+  }
+
+  /** One that has some posts, of which the feed no longer has the first. */
+  static Rig trimmed(String... hosts) {
+    Rig rig = new Rig(1, hosts);
+    rig.awaitWhole();
+    rig.churn(300);
+    rig.trimPast(rig.end);
+    return rig;
+  }
+
+  private void sayWell(NodeStatus.Builder status) {
+    status.ready(true).durablePosition(Long.MAX_VALUE);
+    status.liveGroups(plan().groups().keySet().stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  private static NodeSpec node(String name, Role role, String host) {
+    return new NodeSpec(name, role, host, new Address(name, 1), 0);
+  }
+
+  Plan plan() {
+    return plans.plan();
+  }
+
+  SimNode machine(String store) {
+    return world.node(stores.get(store).address());
+  }
+
+  void join(String store, String host) {
+    stores.put(store, node(store, Role.STORE, host));
+    start(store);
+  }
+
+  void start(String store) {
+    Env env = machine(store).boot();
+    nodes.put(store, new StoreNode(env, spec, stores.get(store), _ -> SMALL));
+    PresenceReporter.start(env, spec, stores.get(store), nodes.get(store));
+  }
+
+  void restartOn(String store, SimDisk disk) {
+    machine(store).kill();
+    machine(store).replaceDisk(disk);
+    start(store);
+  }
+
+  void drain(String store) {
+    Step step = new Step.PutMember(new Member(stores.get(store), true));
+    await("the order to drain", () -> plan().members().containsKey(store));
+    while (!log.propose(new PlanChange(plan().version(), List.of(step))).isInFeed()) {
+      world.runFor(100);
+    }
+    await("the drain to be known", () -> plan().members().get(store).draining());
+  }
+
+  List<String> drainObstacles(String store) {
+    return Draining.obstacles(plan(), rosters.roster(), Map.of(), plan().members().get(store));
+  }
+
+  NodeStatus status(String store) {
+    NodeStatus.Builder status = new NodeStatus.Builder(stores.get(store));
+    nodes.get(store).report(status);
+    return status.build();
+  }
+
+  double figure(String store, String name) {
+    return status(store).figures().getOrDefault(name, 0.0);
+  }
+
+  List<String> problems() {
+    return Health.problems(plan(), rosters.roster(), Map.of(), List.of(), true);
+  }
+
+  List<String> segments(String store) {
+    return machine(store).disk().list().stream()
+        .filter(name -> name.matches("shard-\\d+-.*"))
+        .toList();
+  }
+
+  void await(String what, BooleanSupplier condition) {
+    for (long until = world.nowMillis() + LIMIT_MILLIS;
+        !condition.getAsBoolean();
+        world.runFor(50)) {
+      assertThat(world.nowMillis())
+          .as(() -> what + " " + problems() + plan().shards())
+          .isLessThan(until);
+    }
+  }
+
+  /** Until every shard has just the copies that it should, each live and durable. */
+  void awaitWhole() {
+    await(
+        "a whole store",
+        () -> plan().hasStore() && plan().shards().stream().allMatch(this::isWhole));
+  }
+
+  private boolean isWhole(Shard shard) {
+    ShardCopies copies = new ShardCopies(plan(), rosters.roster());
+    return shard.holders().size() == copies.wanted()
+        && copies.areEnough(copies.liveHolders(shard))
+        && shard.holders().stream()
+            .allMatch(
+                holder -> {
+                  ShardState state = status(holder.store()).shard(shard.number(), holder.since());
+                  return machine(holder.store()).isRunning()
+                      && state != null
+                      && state.live()
+                      && state.durablePosition() > 0;
+                });
+  }
+
+  /** The least position after which a log node has the feed. */
+  long oldestPosition() {
+    return rosters.roster().oldestPosition().orElse(0);
+  }
+
+  void trimPast(long position) {
+    await(
+        "the feed to be trimmed",
+        () -> {
+          pad();
+          return oldestPosition() > position;
+        });
+  }
+
+  /** Fills the feed with what the store soon forgets, so that the log can trim. */
+  void pad() {
+    byte[] record = Records.unsubscribe(new SubscriptionKey(1, 0, 0, 0, 0));
+    log.append(Collections.nCopies(200, new Write(record, null)));
+  }
+
+  /** Posts so many, and removes a third as many. */
+  void churn(int posts) {
+    List<Truth.Draft> drafts = Stream.generate(truth::draft).limit(posts).toList();
+    List<Outcome> outcomes =
+        log.append(drafts.stream().map(each -> new Write(each.record(), null)).toList());
+    for (int i = 0; i < posts; i++) {
+      assertThat(outcomes.get(i).isInFeed()).isTrue();
+      end = outcomes.get(i).position();
+      truth.live.put(end, drafts.get(i));
+    }
+    if (plan().hasStore()) {
+      remove(Stream.generate(truth::anyLive).limit(posts / 3).distinct().sorted().toList());
+    }
+  }
+
+  void remove(List<Long> posts) {
+    List<byte[]> removes =
+        posts.stream()
+            .map(
+                each ->
+                    Removal.of(each, truth.live.remove(each).record(), Removal.Reason.WITHDRAWN))
+            .toList();
+    if (!removes.isEmpty()) {
+      Outcome outcome =
+          log.append(List.of(new Write(Edit.sweep(end, removes).toRecord(), null))).getFirst();
+      assertThat(outcome.isInFeed()).isTrue();
+      end = outcome.position();
+    }
+  }
+
+  <T> Heard<T> call(Consumer<Heard<T>> ask) {
+    Heard<T> heard = new Heard<>();
+    ask.accept(heard);
+    world.await("an answer", 3000, () -> heard.position >= 0 || heard.unavailable >= 0);
+    return heard;
+  }
+
+  /** Asks all shards, and says whether they answered. An answer must be right. */
+  boolean answers() {
+    List<Truth.Asked> asked = Stream.generate(truth::question).limit(40).toList();
+    Heard<List<List<Match>>> heard =
+        call(
+            reply ->
+                client.nearest(asked.stream().map(Truth.Asked::question).toList(), end, reply));
+    if (heard.unavailable >= 0) {
+      return false;
+    }
+    assertThat(heard.position).isGreaterThanOrEqualTo(end);
+    assertThat(heard.answer)
+        .isEqualTo(asked.stream().map(each -> truth.nearest(each, SHARDS)).toList());
+    return true;
+  }
+
+  /** Checks one node's copies, which must be all, by freezing the others. */
+  void checkAlone(String store) {
+    stores.keySet().forEach(other -> machine(other).setPaused(!other.equals(store)));
+    assertThat(answers()).isTrue();
+    assertThat(figure(store, "stored_posts")).isEqualTo(truth.live.size());
+    stores.keySet().forEach(other -> machine(other).setPaused(false));
+  }
+}
