@@ -852,7 +852,7 @@ components:
       then: { required: [subscriptions, expected_load, posts_received] }
       properties:
         name: { type: string }
-        role: { enum: [log, gateway, router, matcher, planner] }
+        role: { enum: [log, gateway, router, matcher, planner, store] }
         up: { type: boolean }
         ready: { type: boolean }
         host: { type: string }
@@ -878,6 +878,10 @@ components:
         copies: { type: integer }
         lanes: { type: integer }
         groups: { type: array, items: { $ref: "#/components/schemas/Group" } }
+        shards:
+          type: array
+          description: The holders of each shard of the store, if the cluster has one.
+          items: { $ref: "#/components/schemas/Strings" }
         events: { $ref: "#/components/schemas/Reasons" }
     Group:
       type: object

@@ -71,7 +71,7 @@ class ArchitectureTest {
                 "changes..",
                 "placement..",
                 "replica..",
-"store..",
+                "store..",
                 "storage..",
                 "matcher..",
                 "core.plan")

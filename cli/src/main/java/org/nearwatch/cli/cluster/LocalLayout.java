@@ -86,7 +86,8 @@ final class LocalLayout {
     boolean lacksStore = last != null && last.toSpec().withRole(Role.STORE).isEmpty();
     if (lacksStore && stores != null && stores > 0) {
       throw new IllegalArgumentException(
-          "the cluster in this folder was made without a store, so it has not kept its posts, got --stores %d; use another --dir".formatted(stores));
+          "the cluster in this folder was made without a store, so it has not kept its posts, got --stores %d; use another --dir"
+              .formatted(stores));
     }
     return count(Role.STORE, stores, 0, 30, last);
   }

@@ -43,7 +43,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(names = "--keys", paramLabel = "DIR", description = "From `keys`; needed off loopback.")
   @Nullable Path keysDir;
 
-  @Option(names = "--role", description = "log, gateway, router, matcher or planner.")
+  @Option(names = "--role", description = "log, gateway, router, matcher, planner or store.")
   @Nullable String role;
 
   @Option(names = "--address", paramLabel = "HOST:PORT", description = "Where others reach it.")

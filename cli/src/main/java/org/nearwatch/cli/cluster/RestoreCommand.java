@@ -1,6 +1,5 @@
 package org.nearwatch.cli.cluster;
 
-import org.nearwatch.core.cluster.Role;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -16,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.log.FeedBackup;
 import org.nearwatch.matcher.store.FeedMark;

@@ -28,6 +28,7 @@ import org.nearwatch.router.RouterNode;
 import org.nearwatch.router.RouterWarmUp;
 import org.nearwatch.runtime.NodeRuntime;
 import org.nearwatch.runtime.ProcessFigures;
+import org.nearwatch.store.StoreNode;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -92,7 +93,7 @@ record Wiring(
       case ROUTER -> new RouterNode(env, cluster, self);
       case MATCHER -> new MatcherNode(env, cluster, self);
       case PLANNER -> new PlannerNode(env, cluster, self);
-      case STORE -> throw new IllegalArgumentException("this build has no store nodes");
+      case STORE -> new StoreNode(env, cluster, self);
     };
   }
 

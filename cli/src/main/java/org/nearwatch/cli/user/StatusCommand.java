@@ -3,6 +3,7 @@ package org.nearwatch.cli.user;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.nearwatch.client.Nearwatch;
@@ -97,16 +98,24 @@ public final class StatusCommand implements Callable<Integer> {
 
   private static void printStores(JsonNode cluster, PrintWriter out) {
     List<JsonNode> stores =
-        cluster.path("nodes").valueStream().filter(node -> node.path("role").asText().equals("store")).toList();
+        cluster
+            .path("nodes")
+            .valueStream()
+            .filter(node -> node.path("role").asText().equals("store"))
+            .toList();
     if (!stores.isEmpty()) {
-      out.printf("%n%-16s %12s %13s %13s %13s%n", "store", "live shards", "posts", "subscriptions", "disk");
+      out.printf(
+          "%n%-16s %12s %13s %13s %13s%n",
+          "store", "live shards", "posts", "subscriptions", "disk");
     }
     for (JsonNode node : stores) {
       out.printf(
           Locale.ROOT,
           "%-16s %12s %,13d %,13d %,10d MB%n",
           Typed.printable(node.path("name").asText()),
-          (node.path("up").asBoolean() ? node.path("shards_live").asInt() : 0) + " of " + node.path("shards").asInt(),
+          (node.path("up").asBoolean() ? node.path("shards_live").asInt() : 0)
+              + " of "
+              + node.path("shards").asInt(),
           node.path("stored_posts").asLong(),
           node.path("stored_subscribes").asLong(),
           Math.ceilDiv(node.path("stored_bytes").asLong(), 1_000_000));

@@ -85,6 +85,21 @@ class ClusterFileTest {
     assertThatThrownBy(() -> first.describe(last)).hasMessageContaining("has 6 matchers");
   }
 
+  @Test
+  void aLocalClusterHasAStoreFromItsStartOrNever() {
+    LocalLayout none = new LocalLayout();
+    none.stores = 0;
+    LocalLayout two = new LocalLayout();
+    two.stores = 2;
+    ClusterFile with = two.describe(null);
+    ClusterFile without = none.describe(null);
+
+    assertThat(new LocalLayout().describe(with).toSpec().withRole(Role.STORE)).hasSize(2);
+    assertThat(none.describe(without)).isEqualTo(without);
+    assertThatThrownBy(() -> two.describe(without)).hasMessageContaining("made without a store");
+    assertThatThrownBy(() -> none.describe(with)).hasMessageContaining("has 2 stores");
+  }
+
   private ClusterFile read(String json) throws IOException {
     return ClusterFile.read(Files.writeString(folder.resolve("cluster.json"), json));
   }

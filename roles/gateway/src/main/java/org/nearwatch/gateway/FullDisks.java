@@ -12,7 +12,8 @@ import org.nearwatch.core.plan.Plan;
 
 /**
  * Refuses posts while some group has no holder with the disk for them. The matchers would go on,
- * but the log must keep all that they cannot store, and a full log would take no unsubscribe. For a shard of the store, one full holder is enough, since each must have every post.
+ * but the log must keep all that they cannot store, and a full log would take no unsubscribe. For a
+ * shard of the store, one full holder is enough, since each must have every post.
  */
 final class FullDisks {
   private @Nullable String cause;
@@ -37,7 +38,8 @@ final class FullDisks {
             .filter(name -> isFull(roster.get(name)))
             .toList();
     List<String> named = stuck ? full : fullStores;
-    cause = named.isEmpty() ? null : "there is no disk for more posts on " + String.join(", ", named);
+    cause =
+        named.isEmpty() ? null : "there is no disk for more posts on " + String.join(", ", named);
     remedy = stuck ? "end subscriptions, add matchers" : "withdraw posts, add store nodes";
   }
 

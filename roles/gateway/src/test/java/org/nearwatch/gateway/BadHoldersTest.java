@@ -3,6 +3,7 @@ package org.nearwatch.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -50,6 +51,22 @@ class BadHoldersTest {
     hear(status("m1"));
     disks.review(plan, roster);
     assertThat(disks.refusal()).isNull();
+  }
+
+  @Test
+  void oneFullHolderOfAShardIsEnoughToRefusePosts() throws Plan.RejectedException {
+    List<Step> steps = new ArrayList<>();
+    for (String name : List.of("s1", "s2", "idle")) {
+      NodeSpec store = new NodeSpec(name, Role.STORE, name, new Address(name, 7000), 0);
+      steps.add(new Step.PutMember(new Member(store, false)));
+      hear(new NodeStatus.Builder(store).figure(Room.SHEDDING, name.equals("s1") ? 0 : 1));
+    }
+    steps.add(new Step.FoundStore(List.of(List.of("s1", "s2"))));
+    FullDisks disks = new FullDisks();
+
+    disks.review(Plan.EMPTY.apply(new PlanChange(0, steps), 1), roster);
+
+    assertThat(disks.refusal()).hasMessageContaining("no disk for more posts on s2;");
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Hosts;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.gateway.ClusterView;
 
@@ -85,6 +86,9 @@ public final class ClusterJson {
     Annex annex = plan.annex();
     if (annex != null) {
       groups(groups, plan, ANNEX_LANE, annex.tree(), Region.WORLD, listed);
+    }
+    for (Shard shard : plan.shards()) {
+      shard.stores().forEach(root.withArrayProperty("shards").addArray()::add);
     }
     return withEvents(root, view);
   }
