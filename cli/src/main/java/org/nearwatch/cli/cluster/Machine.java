@@ -151,6 +151,10 @@ final class Machine {
       throws InterruptedException {
     try {
       JsonNode cluster = client.call("GET", "/v1/cluster");
+      if (hasOnlyLostHistory(cluster)) {
+        System.err.println(cluster.path("problems").path(0).asText());
+        return null;
+      }
       return cluster.path("healthy").asBoolean() || lacksOnlyOthersNodes(cluster, processes)
           ? null
           : String.join(
@@ -158,6 +162,14 @@ final class Machine {
     } catch (NearwatchException e) {
       return String.valueOf(e.getMessage());
     }
+  }
+
+  /** Reads and writes then work, and waiting brings nothing back. */
+  private static boolean hasOnlyLostHistory(JsonNode cluster) {
+    List<JsonNode> nodes = cluster.path("nodes").valueStream().toList();
+    return cluster.path("problems").size() == 1
+        && nodes.stream().allMatch(node -> node.path("ready").asBoolean())
+        && nodes.stream().anyMatch(node -> node.path("lost_history").asInt() > 0);
   }
 
   /** A node that joined by its own options is not this command's to start, or to wait for. */
