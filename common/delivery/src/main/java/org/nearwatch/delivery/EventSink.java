@@ -20,9 +20,12 @@ public interface EventSink {
    *
    * @param order the positions of the result's posts, nearest first
    * @param matches those posts in the same order; on a delta stream, only the ones that this
-   *     subscription's previous event lacked
+   *     subscription's previous event lacked, and on a compact one all that are past a removed one
    */
   void result(int index, long position, long[] order, List<Post> matches);
+
+  /** Precedes a result, with the position at which that last changed. It is for measuring. */
+  default void changedAt(long position) {}
 
   /** The last event of one subscription. */
   void end(int index, long position, Ending reason);

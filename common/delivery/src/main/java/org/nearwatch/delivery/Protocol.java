@@ -28,9 +28,9 @@ import org.nearwatch.core.wire.Format;
  *   COPIES    count (serial group)*               all that the matcher now offers
  *   POSITIONS tick highest count behind*          every other copy has sent all up to highest
  *   CUT       tick position (position - before)   applies to the entries after it in this frame
- *   RESULT    id result                           it has a post after known
- *   SAME      id                                  it has none
- *   HOLD      id                                  it has changed, and an answer will follow
+ *   RESULT    id result                           it has changed since known
+ *   SAME      id                                  it has not
+ *   HOLD      id                                  it has changed or is short; an answer follows
  *   FOUND     id subscribe result                 the answer to a READ
  *   GONE      id
  *   ENDED     id lost                             gone, and given up at that position; 0 if never
@@ -38,7 +38,9 @@ import org.nearwatch.core.wire.Format;
  *   FULL      id                                  the matcher has no room for the request
  *   MARK                                          asks for a CREDIT
  *
- *   result    count (position - post)* mask body*  mask has a bit for each rank that has a body
+ *   result    count [position - changed] (position - post)* mask body*
+ *   count     a byte, with DATED if changed follows. Otherwise it last changed at its newest post
+ *   mask      a bit for each rank that has a body: those that entered after known
  *   check     four bytes: the {@link SubscriptionKey#check} of the id
  *   behind    index (highest - position) (position - sent), in the order of COPIES
  *   body      0 record, or n for the nth body of this frame
@@ -49,7 +51,7 @@ import org.nearwatch.core.wire.Format;
  * to {@code sent}, of each watch that has been answered, was either sent or announced by a HOLD.
  */
 public final class Protocol {
-  public static final Format SERVICE = new Format("nearwatch-delivery", 6);
+  public static final Format SERVICE = new Format("nearwatch-delivery", 7);
 
   public static final int WATCH = 1;
   public static final int READ = 3;
@@ -74,7 +76,7 @@ public final class Protocol {
   /** A flag of WATCH: its reader was being served, so it goes before those that start. */
   public static final int RESUMES = 1;
 
-  /** A flag of WATCH: the next RESULT has every body, not only those after {@code known}. */
+  /** A flag of WATCH: the next RESULT has every body, not only those that are news. */
   public static final int ALL_BODIES = 2;
 
   /** A flag of WATCH: so has every later one. */
@@ -82,6 +84,12 @@ public final class Protocol {
 
   /** A flag of WATCH: its group lacks a copy, so it may use the room that is kept for a loss. */
   public static final int STANDS_IN = 8;
+
+  /** A flag of WATCH: a RESULT has every body if it has lost a match to a removal since known. */
+  public static final int RESENDS = 16;
+
+  /** In a result's count: its posts can leave, so their positions do not say when it changed. */
+  public static final int DATED = 0x80;
 
   /**
    * A message is sent once it has this many bytes of entries, which bounds the time to decode it.

@@ -12,6 +12,8 @@ import org.nearwatch.core.record.SubscriptionKey;
  * @param minPosition no event comes before it
  * @param knownAt the reader holds each result as of this position or a later one; 0 if it has none
  * @param delta whether a result leaves out the bodies that the reader has
+ * @param compact whether the reader of deltas can only insert and truncate, so that after a removal
+ *     it needs every match from that rank on
  * @param progressMillis the wanted time between progress events
  */
 public record Watching(
@@ -19,6 +21,7 @@ public record Watching(
     long minPosition,
     long knownAt,
     boolean delta,
+    boolean compact,
     int progressMillis) {
   /** The shortest time between progress events. */
   public static final int PROGRESS_MILLIS = 50;
@@ -27,7 +30,17 @@ public record Watching(
     progressMillis = Math.max(PROGRESS_MILLIS, progressMillis);
   }
 
+  /** For whole results, or deltas that come with their order. */
+  public Watching(
+      List<? extends @Nullable SubscriptionKey> keys,
+      long minPosition,
+      long knownAt,
+      boolean delta,
+      int progressMillis) {
+    this(keys, minPosition, knownAt, delta, /* compact= */ false, progressMillis);
+  }
+
   public Watching from(long position) {
-    return new Watching(keys, position, knownAt, delta, progressMillis);
+    return new Watching(keys, position, knownAt, delta, compact, progressMillis);
   }
 }

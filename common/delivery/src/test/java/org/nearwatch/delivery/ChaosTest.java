@@ -24,6 +24,10 @@ class ChaosTest {
   private final List<SubscriptionKey> keys = new ArrayList<>();
   private final List<CheckedSink> sinks = new ArrayList<>();
   private int readsFound;
+  private int shortReads;
+
+  /** The feed, if it has a store. */
+  private MarketFeed market;
 
   /** How many ticks the first two matchers stay behind, whatever else happens to them. */
   private int lastingLag;
@@ -53,9 +57,21 @@ class ChaosTest {
     run(seed, 4);
   }
 
+  /** Posts are withdrawn and edited, results wait for fills, and some start with what is there. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theSameHoldsWhilePostsComeAndGo(long seed) {
+    market = new MarketFeed();
+    market.refills = () -> random.nextInt(4) == 0;
+    lastingLag = seed % 4 == 1 ? 900 / Rig.TICK_MILLIS : 0;
+    run(seed, seed % 4 == 3 ? 17 : 4);
+    assertThat(shortReads).as("reads that found their result short").isPositive();
+  }
+
   private void run(long seed, int matchers) {
     long bytes = seed % 2 == 0 ? 2000 : 1 << 30;
-    rig = new Rig(seed, matchers, GROUPS, new Limits(100_000, 1000, bytes, bytes));
+    Limits limits = new Limits(100_000, 1000, bytes, bytes);
+    rig = new Rig(seed, matchers, GROUPS, limits, market == null ? new TestFeed() : market);
     random = rig.random;
     rig.world.network().setSlowestMillis(1 + random.nextInt(30));
     for (int n = 0; n < 20; n++) {
@@ -98,7 +114,11 @@ class ChaosTest {
 
   private void subscribe() {
     String word = "w" + random.nextInt(8);
-    keys.add(rig.feed.subscribe(latitude(), longitude(), word, 1 + random.nextInt(20)));
+    keys.add(
+        market == null
+            ? rig.feed.subscribe(latitude(), longitude(), word, 1 + random.nextInt(20))
+            : market.subscribe(
+                latitude(), longitude(), word, 1 + random.nextInt(5), random.nextBoolean()));
   }
 
   private SubscriptionKey recentKey() {
@@ -115,18 +135,36 @@ class ChaosTest {
     if (random.nextInt(20) == 0) {
       rig.feed.unsubscribe(recentKey());
     }
+    if (market != null) {
+      takeMatchesDown();
+    }
+  }
+
+  private void takeMatchesDown() {
+    for (long post : market.result(recentKey(), market.position())) {
+      int dice = market.isRemovable(post) ? random.nextInt(8) : -1;
+      if (dice == 0) {
+        market.edit(post, latitude(), longitude(), "w" + random.nextInt(8));
+      } else if (dice == 1 || dice == 2) {
+        market.remove(post);
+      }
+    }
   }
 
   private void use() {
     long least = random.nextBoolean() ? rig.feed.position() + random.nextInt(3) : 0;
     SubscriptionKey key = recentKey();
+    shortReads += market != null && market.isShort(key) ? 1 : 0;
     rig.client.read(key, least, 5_000_000_000L, outcome -> check(key, least, outcome));
     if (sinks.size() < 6) {
       List<SubscriptionKey> watched = new ArrayList<>();
       for (int n = 1 + random.nextInt(12); n > 0; n--) {
         watched.add(random.nextInt(20) == 0 ? null : recentKey());
       }
-      sinks.add(rig.watch(watched, least, random.nextBoolean(), 50 << random.nextInt(3)));
+      sinks.add(
+          market != null && random.nextInt(3) == 0
+              ? rig.watchCompact(watched, least)
+              : rig.watch(watched, least, random.nextBoolean(), 50 << random.nextInt(3)));
     }
     CheckedSink sink = sinks.get(random.nextInt(sinks.size()));
     switch (random.nextInt(10)) {

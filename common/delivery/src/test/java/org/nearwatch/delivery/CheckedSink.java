@@ -25,6 +25,12 @@ final class CheckedSink implements EventSink {
   boolean finished;
   String refusal;
 
+  /** Whether it applies deltas as the clients of the compact form do. */
+  boolean compact;
+
+  /** The posts whose bodies came with the last result. */
+  List<Long> added = List.of();
+
   /** How many more events the reader takes. */
   long room = Long.MAX_VALUE;
 
@@ -65,6 +71,7 @@ final class CheckedSink implements EventSink {
 
   CheckedSink resumed() {
     CheckedSink next = new CheckedSink(world, feed, keys, position, delta);
+    next.compact = compact;
     next.knownAt = Math.max(progress, knownAt);
     if (next.knownAt > 0) {
       next.latest.putAll(latest);
@@ -74,7 +81,7 @@ final class CheckedSink implements EventSink {
   }
 
   Watching request() {
-    return new Watching(keys, position, knownAt, delta, 50);
+    return new Watching(keys, position, knownAt, delta, compact, 50);
   }
 
   @Override
@@ -84,19 +91,36 @@ final class CheckedSink implements EventSink {
     List<Long> shown = Arrays.stream(order).boxed().toList();
     requireExact(index, shown, at);
     List<Long> before = latest.put(index, shown);
-    if (carried.remove(index)) {
+    added = matches.stream().map(Post::position).toList();
+    boolean isCarried = carried.remove(index);
+    if (isCarried && feed instanceof MarketFeed) {
+      // It may repeat what came since known_at, and so need only bring the reader up to date.
+      assertThat(shown).allMatch(post -> added.contains(post) || before.contains(post));
+      assertThat(added).isEqualTo(delta ? shown.stream().filter(added::contains).toList() : shown);
+    } else if (isCarried) {
       assertThat(shown).as("it has changed since known_at").anyMatch(post -> post > knownAt);
-      before = before.stream().filter(post -> post <= knownAt).toList();
+      requireJustTheNews(before.stream().filter(post -> post <= knownAt).toList(), shown);
+    } else {
+      requireJustTheNews(before, shown);
     }
-    assertThat(shown).as("a result is sent only on change").isNotEqualTo(before);
-    List<Long> lacked = new ArrayList<>(shown);
-    if (delta && before != null) {
-      lacked.removeAll(before);
+    if (compact) {
+      List<Long> held = new ArrayList<>(before == null ? List.of() : before);
+      held.removeAll(added);
+      added.forEach(post -> held.add(shown.indexOf(post), post));
+      assertThat(held.subList(0, shown.size())).as("insertions give the result").isEqualTo(shown);
     }
-    assertThat(matches.stream().map(Post::position).toList()).isEqualTo(lacked);
     for (Post post : matches) {
       assertThat(Arrays.equals(post.record(), feed.record(post.position()))).isTrue();
     }
+  }
+
+  private void requireJustTheNews(List<Long> before, List<Long> shown) {
+    assertThat(shown).as("a result is sent only on change").isNotEqualTo(before);
+    List<Long> lacked = new ArrayList<>(shown);
+    if (delta && before != null) {
+      lacked.removeAll(compact ? before.stream().takeWhile(shown::contains).toList() : before);
+    }
+    assertThat(added).isEqualTo(lacked);
   }
 
   @Override
@@ -142,6 +166,9 @@ final class CheckedSink implements EventSink {
   private void event(int index, long at) {
     assertThat(room--).as("the reader has room").isPositive();
     assertThat(at).as("positions never fall").isBetween(position, feed.position());
+    assertThat((index >= 0 && keys.get(index) == null) || !feed.isInsideEdit(at))
+        .as("%d is not inside an edit", at)
+        .isTrue();
     assertThat(finished || refusal != null || endings.containsKey(index)).isFalse();
     position = at;
   }

@@ -28,7 +28,7 @@ final class Rig {
 
   final SimWorld world;
   final SplittableRandom random;
-  final TestFeed feed = new TestFeed();
+  final TestFeed feed;
   final List<TestMatcher> matchers = new ArrayList<>();
   final DeliveryClient client;
 
@@ -39,9 +39,14 @@ final class Rig {
   private int nearness = DEGREE / 4;
 
   Rig(long seed, int matcherCount, int groups, Limits limits) {
+    this(seed, matcherCount, groups, limits, new TestFeed());
+  }
+
+  Rig(long seed, int matcherCount, int groups, Limits limits, TestFeed feed) {
+    this.feed = feed;
     world = new SimWorld(seed);
     random = new SplittableRandom(seed);
-    List<Step> steps = new ArrayList<>();
+    List<Step> steps = new ArrayList<>(feed.founding());
     for (int m = 0; m < matcherCount; m++) {
       NodeSpec spec = spec("m" + m, Role.MATCHER);
       matchers.add(new TestMatcher(spec, world.node(spec.address()), feed));
@@ -69,7 +74,7 @@ final class Rig {
     this(1, matcherCount, groups, Limits.DEFAULT);
   }
 
-  private static NodeSpec spec(String name, Role role) {
+  static NodeSpec spec(String name, Role role) {
     return new NodeSpec(name, role, name, new Address(name, 1), 0);
   }
 
@@ -116,6 +121,13 @@ final class Rig {
   CheckedSink watch(List<SubscriptionKey> keys, long minPosition, boolean delta, int millis) {
     CheckedSink sink = new CheckedSink(world, feed, keys, minPosition, delta);
     sink.stream = client.watch(new Watching(keys, minPosition, 0, delta, millis), sink);
+    return sink;
+  }
+
+  CheckedSink watchCompact(List<SubscriptionKey> keys, long minPosition) {
+    CheckedSink sink = new CheckedSink(world, feed, keys, minPosition, true);
+    sink.compact = true;
+    sink.stream = client.watch(sink.request(), sink);
     return sink;
   }
 

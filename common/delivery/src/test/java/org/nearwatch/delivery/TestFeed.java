@@ -15,7 +15,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 
 /** A feed in memory, and the brute force that says what each result is. */
-final class TestFeed {
+class TestFeed {
   /** The end of a tick, and the plan in force after it. */
   record TickEnd(long position, Plan plan) {}
 
@@ -26,7 +26,7 @@ final class TestFeed {
   /** By tick number; tick 0 is the empty start. */
   final List<TickEnd> ticks = new ArrayList<>(List.of(new TickEnd(0, Plan.EMPTY)));
 
-  private final List<byte[]> records = new ArrayList<>();
+  final List<byte[]> records = new ArrayList<>();
   private final Map<String, List<Posted>> postsByWord = new HashMap<>();
   private final Map<Long, Asked> subscriptions = new HashMap<>();
   private final Map<Long, Long> endedAt = new HashMap<>();
@@ -72,12 +72,27 @@ final class TestFeed {
   void change(List<Step> steps) {
     endTick();
     PlanChange change = new PlanChange(plan().version(), steps);
-    records.add(change.toRecord());
+    addAlone(change.toRecord());
     try {
       ticks.add(new TickEnd(position(), plan().apply(change, position())));
     } catch (Plan.RejectedException e) {
       throw new AssertionError(e);
     }
+  }
+
+  /** Adds the only record of a tick. */
+  void addAlone(byte[] record) {
+    records.add(record);
+  }
+
+  /** The steps that the first plan needs besides those for the matchers. */
+  List<Step> founding() {
+    return List.of();
+  }
+
+  /** Whether a position lies between an edit's remove and its post. */
+  boolean isInsideEdit(long position) {
+    return false;
   }
 
   boolean isGone(SubscriptionKey key, long position) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -40,6 +41,9 @@ final class TestMatcher {
   int mostFetches;
   int maxRequests = DeliveryServer.MAX_REQUESTS;
   int bodiesRead;
+
+  /** By position, the shard that a fetch named. */
+  final Map<Long, Integer> shardsAsked = new TreeMap<>();
 
   private final TestFeed feed;
   private final Map<Integer, Engine> engines = new TreeMap<>();
@@ -90,6 +94,12 @@ final class TestMatcher {
     @Override
     public byte[] peek(int group, long position) {
       return position > coldThrough ? read(position) : null;
+    }
+
+    @Override
+    public void fetch(int group, long[] positions, int[] shards, Consumer<byte[][]> done) {
+      IntStream.range(0, shards.length).forEach(i -> shardsAsked.put(positions[i], shards[i]));
+      fetch(group, positions, done);
     }
 
     @Override
@@ -165,14 +175,26 @@ final class TestMatcher {
 
   private void apply(Engine engine, int group, long after, long through) {
     RecordBatch batch = new RecordBatch();
-    for (long position = after + 1; position <= through; position++) {
-      byte[] record = feed.record(position);
-      if (record[0] == Records.POST
-          || (record[0] != Records.PLAN
-              && plan().locate(Records.key(record, 0, position)).id() == group)) {
-        batch.add(position, record);
+    for (TestFeed.TickEnd end : feed.ticks) {
+      if (end.position() > after && end.position() <= through) {
+        for (long position = after + 1; position <= end.position(); position++) {
+          if (concerns(group, feed.record(position), position)) {
+            batch.add(position, feed.record(position));
+          }
+        }
+        batch.endTick(end.position());
+        after = end.position();
       }
     }
     engine.apply(batch);
+  }
+
+  private boolean concerns(int group, byte[] record, long position) {
+    return switch (Records.kind(record, 0)) {
+      case Records.SUBSCRIBE, Records.UNSUBSCRIBE ->
+          plan().locate(Records.key(record, 0, position)).id() == group;
+      case Records.PLAN, Records.NOTE -> false;
+      default -> true;
+    };
   }
 }

@@ -3,8 +3,6 @@ package org.nearwatch.delivery.client;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.nearwatch.delivery.Post;
 
 /**
  * Hands a frame's results to their watches, a few at a time. Finding a watch misses the processor's
@@ -14,8 +12,7 @@ final class Arrivals {
   /** About as many misses as a processor keeps under way. */
   private static final int AT_A_TIME = 16;
 
-  @SuppressWarnings("ArrayRecordComponent") // It only carries the arrays to their watch.
-  private record Arrival(long id, Cut cut, long[] order, @Nullable Post[] posts) {}
+  private record Arrival(long id, Cut cut, Version version) {}
 
   private final Long2ObjectMap<Interest> asked;
   private final ClientTally tally;
@@ -26,8 +23,8 @@ final class Arrivals {
     this.tally = tally;
   }
 
-  void add(long id, Cut cut, long[] order, @Nullable Post[] posts) {
-    waiting.add(new Arrival(id, cut, order, posts));
+  void add(long id, Cut cut, Version version) {
+    waiting.add(new Arrival(id, cut, version));
     if (waiting.size() == AT_A_TIME) {
       handOver();
     }
@@ -45,7 +42,7 @@ final class Arrivals {
       // Looked up again, since one result may have ended another's watch.
       Interest interest = asked.get(arrival.id());
       if (interest != null) {
-        interest.result(arrival.cut(), null, arrival.order(), arrival.posts());
+        interest.result(arrival.cut(), null, arrival.version());
       }
     }
     waiting.clear();

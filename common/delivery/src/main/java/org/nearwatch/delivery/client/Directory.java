@@ -164,6 +164,10 @@ final class Directory implements Source.Attention {
     return position >= feedEnd() && endAskedMillis > nowMillis - REST_PROOF_MILLIS;
   }
 
+  boolean hasStore() {
+    return plan.hasStore();
+  }
+
   /** Where the plan's latest leap landed. A copy that stands before it may be in a lost history. */
   long leaptTo() {
     return plan.losses().leaptTo();

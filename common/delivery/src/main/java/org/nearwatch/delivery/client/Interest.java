@@ -3,7 +3,6 @@ package org.nearwatch.delivery.client;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.MalformedException;
-import org.nearwatch.delivery.Post;
 
 /** A gateway's read or watch of one subscription. It follows its group from copy to copy. */
 abstract class Interest {
@@ -38,9 +37,8 @@ abstract class Interest {
    * A result has come.
    *
    * @param subscribe the subscribe record, in the answer to a read
-   * @param posts by rank, the bodies that came with it
    */
-  abstract void result(Cut cut, byte @Nullable [] subscribe, long[] order, @Nullable Post[] posts);
+  abstract void result(Cut cut, byte @Nullable [] subscribe, Version version);
 
   abstract void gone(Cut cut);
 
@@ -58,15 +56,13 @@ abstract class Interest {
   /** The matcher has no room for the request. */
   abstract void refused(String reason);
 
-  /** The result has no post that is news. */
+  /** The result has not changed since it was known. */
   void same(Cut cut) {
     throw new MalformedException("only a watch can be unchanged");
   }
 
-  /** The result has changed, and will follow. */
-  void held(Cut cut) {
-    throw new MalformedException("only a watch can be held");
-  }
+  /** The result has changed or is short, and will follow. */
+  abstract void held(Cut cut);
 
   void joined(Source joined) {}
 

@@ -230,7 +230,9 @@ final class MatcherLink implements LinkHandler {
     if (subscribe != null) {
       Records.check(Records.SUBSCRIBE, subscribe, 0, subscribe.length);
     }
-    int count = in.u8();
+    int head = in.u8();
+    int count = head & ~Protocol.DATED;
+    long changedAt = head == count ? 0 : at.position() - in.varlong();
     if (count > Records.MAX_K) {
       throw new MalformedException("a result cannot have " + count + " posts");
     }
@@ -239,14 +241,18 @@ final class MatcherLink implements LinkHandler {
       order[rank] = at.position() - in.varlong();
     }
     @Nullable Post[] bodies = readBodies(in, order);
+    Version version =
+        head == count
+            ? Version.result(at.tick(), order, bodies)
+            : Version.dated(at.tick(), changedAt, order, bodies);
     tally.changes++;
     if (!ofRead) {
-      arrivals.add(id, at, order, bodies);
+      arrivals.add(id, at, version);
       return;
     }
     Interest interest = asked.remove(id);
     if (interest != null) {
-      interest.result(at, subscribe, order, bodies);
+      interest.result(at, subscribe, version);
     }
   }
 

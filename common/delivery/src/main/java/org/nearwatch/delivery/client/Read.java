@@ -18,6 +18,9 @@ final class Read extends Interest {
   private final Consumer<ReadOutcome> callback;
   private final Loop.Timer deadline;
 
+  /** The copy that was asked has said that the result is short. */
+  private boolean isHeld;
+
   Read(
       SubscriptionKey key,
       long minPosition,
@@ -35,7 +38,13 @@ final class Read extends Interest {
 
   @Override
   void ask(RemoteCopy copy) {
+    isHeld = false;
     copy.link.read(this, copy, floor);
+  }
+
+  @Override
+  void held(Cut cut) {
+    isHeld = true;
   }
 
   @Override
@@ -47,9 +56,9 @@ final class Read extends Interest {
   }
 
   @Override
-  void result(Cut cut, byte @Nullable [] subscribe, long[] order, @Nullable Post[] posts) {
-    List<Post> matches = Arrays.stream(posts).filter(Objects::nonNull).toList();
-    if (subscribe == null || matches.size() < order.length) {
+  void result(Cut cut, byte @Nullable [] subscribe, Version version) {
+    List<Post> matches = Arrays.stream(version.posts).filter(Objects::nonNull).toList();
+    if (subscribe == null || matches.size() < version.order.length) {
       throw new MalformedException("the answer to a read lacks bodies");
     }
     if (source != null) {
@@ -74,6 +83,8 @@ final class Read extends Interest {
       refused("no matcher has a copy of this subscription's group just now");
     } else if (copy.position() < floor) {
       refused("position %d was wanted, but matching is at %d".formatted(floor, reached()));
+    } else if (isHeld) {
+      refused("this result waits for the store to name its nearest posts");
     } else {
       refused("matcher %s did not answer in time".formatted(copy.link.name));
     }

@@ -131,6 +131,19 @@ final class Slots {
     return Math.max(watch.due.from, Math.min(newest, through));
   }
 
+  /**
+   * The end of a tick, at or past a position, at which to show the version that {@link #next} just
+   * gave. It overtakes no more of this pass than that position does.
+   */
+  long firstCutFrom(long position, Watch watch) {
+    long cut = watch.dueThrough();
+    for (int i = cursor; i < pass.size(); i++) {
+      long through = pass.get(i).dueThrough();
+      cut = through < position ? cut : Math.min(cut, through);
+    }
+    return cut;
+  }
+
   /** The last position at which no unsent version is news to the reader. */
   long sentThrough() {
     long through = laterBefore();

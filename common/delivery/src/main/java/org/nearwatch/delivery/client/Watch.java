@@ -1,5 +1,6 @@
 package org.nearwatch.delivery.client;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -33,6 +34,8 @@ final class Watch extends Interest {
   /** The stream, as its watches see it. */
   interface Owner {
     boolean isDelta();
+
+    boolean isCompact();
 
     int width();
 
@@ -72,6 +75,9 @@ final class Watch extends Interest {
 
   /** The reader has the result as of this position, or 0 if it has none. */
   private long known;
+
+  /** The order that the reader was last sent, if that is needed to tell what is news to it. */
+  private long @Nullable [] shown;
 
   /** The newest version, sent or not, is exact at least this far; 0 until a copy has answered. */
   private long exactThrough;
@@ -140,19 +146,29 @@ final class Watch extends Interest {
     }
   }
 
-  /** Takes the due version, and adds to {@code matches} the bodies that the reader needs. */
-  Version take(List<Post> matches) {
+  /**
+   * Takes the due version, and adds to {@code matches} the bodies that the reader needs. It is null
+   * if the reader has just that result, as when a post has come and gone.
+   */
+  @Nullable Version take(List<Post> matches) {
     Version version = due;
     if (version == null) {
       throw new IllegalStateException("nothing is due");
     }
     due = release(version);
-    version.addPostsAfter(owner.isDelta() ? known : 0, matches);
+    long[] last = shown;
+    if (owner.isDelta() && last != null) {
+      version.addPostsSince(last, owner.isCompact(), matches);
+    } else {
+      // A dated version that is the first on its stream has just the bodies that are news.
+      version.addPostsAfter(owner.isDelta() && !version.isDated ? known : 0, matches);
+    }
     known = version.from;
+    shown = version.isDated || version.order.length == 0 ? version.order : null;
     if (!owner.isDelta() && !keepsNone) {
       keep(version);
     }
-    return version;
+    return version.isDated && Arrays.equals(last, version.order) ? null : version;
   }
 
   void close() {
@@ -168,6 +184,7 @@ final class Watch extends Interest {
     Version newest = newestUnsent();
     int flags = answered ? Protocol.RESUMES : 0;
     flags |= copy.source.lacksACopy() ? Protocol.STANDS_IN : 0;
+    flags |= owner.isCompact() ? Protocol.RESENDS : 0;
     if (keepsNone) {
       flags |= Protocol.ALL_BODIES | Protocol.KEEPS_NO_BODIES;
     } else if (!owner.isDelta() && newest == null && kept == null) {
@@ -198,8 +215,7 @@ final class Watch extends Interest {
   }
 
   @Override
-  void result(Cut cut, byte @Nullable [] subscribe, long[] order, @Nullable Post[] posts) {
-    Version version = Version.result(cut.tick(), order, posts);
+  void result(Cut cut, byte @Nullable [] subscribe, Version version) {
     Version unsent = newestUnsent();
     Version base = unsent != null ? unsent : kept;
     if (version.from <= (base == null ? known : base.from)

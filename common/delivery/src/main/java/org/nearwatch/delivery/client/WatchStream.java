@@ -3,6 +3,7 @@ package org.nearwatch.delivery.client;
 import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -14,11 +15,11 @@ import org.nearwatch.delivery.Watching;
 /**
  * One reader's stream of events. Confined to the client's loop.
  *
- * <p>A result is sent after the {@link Linger}, which moves the stream's position up to its newest
- * post. Positions never fall, so a group that is behind that position must get there before its own
- * results can be sent, and every group must before {@code progress} can. To let them, the stream
- * <em>stands at a cut</em>: it sends nothing from beyond that tick until they have come. It does
- * not stand for a group that has stopped, though it waits longer once progress is overdue.
+ * <p>A result is sent after the {@link Linger}, which moves the stream's position up to its last
+ * change. Positions never fall, so a group that is behind that position must get there before its
+ * own results can be sent, and every group must before {@code progress} can. To let them, the
+ * stream <em>stands at a cut</em>: it sends nothing from beyond that tick until they have come. It
+ * does not stand for a group that has stopped, though it waits longer once progress is overdue.
  *
  * <p>If it then ran ahead again, a group that stays late would have to cover its lag twice. So
  * behind such a group it lines up further cuts, and goes from one to the next as the group does.
@@ -69,6 +70,10 @@ public final class WatchStream {
   private @Nullable Source trailing;
 
   private long position;
+
+  /** The position is still the one that the reader named, which may lie inside an edit. */
+  private boolean isPositionGiven = true;
+
   private long knownAt;
   private int started;
   private int live;
@@ -375,6 +380,7 @@ public final class WatchStream {
       return progress.isDue(now) ? last : null;
     }
     position = through;
+    isPositionGiven = false;
     progress.sent(through, now);
     stride = Math.max(1, stride / 2);
     unflushed++;
@@ -401,13 +407,22 @@ public final class WatchStream {
   }
 
   private void send(Watch watch) {
-    if (watch.due != null && watch.due.from > position) {
+    Version due = Objects.requireNonNull(watch.due);
+    if (due.from > position) {
       position = slots.sharedPosition(watch);
+      isPositionGiven = false;
+    } else if (isPositionGiven && due.ending == null && directory.hasStore()) {
+      position = slots.firstCutFrom(position, watch);
+      isPositionGiven = false;
     }
     List<Post> matches = new ArrayList<>();
     Version version = watch.take(matches);
+    if (version == null) {
+      return;
+    }
     if (version.ending == null) {
       unflushed++;
+      sink.changedAt(version.from);
       sink.result(watch.index, position, version.order, matches);
     } else {
       watch.close();
@@ -496,6 +511,11 @@ public final class WatchStream {
     @Override
     public boolean isDelta() {
       return request.delta();
+    }
+
+    @Override
+    public boolean isCompact() {
+      return request.compact();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.nearwatch.delivery.server;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectFunction;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -14,6 +15,8 @@ import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.delivery.Protocol;
 import org.nearwatch.engine.Fates;
+import org.nearwatch.engine.Match;
+import org.nearwatch.engine.SubscriptionView;
 
 /** Builds the frames of one channel to a gateway, as {@link Protocol} lays them out. */
 final class FrameWriter {
@@ -21,6 +24,8 @@ final class FrameWriter {
   enum Outcome {
     WRITTEN,
     GONE,
+    /** The result waits for a fill. Whoever needs to know that has been sent a HOLD. */
+    SHORT,
     /** Nothing was written, for want of the bodies in {@link #missing}. */
     COLD
   }
@@ -44,8 +49,10 @@ final class FrameWriter {
   private final WireWriter behind = new WireWriter();
   private final Long2IntOpenHashMap bodyNumbers = new Long2IntOpenHashMap();
   private final long[] order = new long[Records.MAX_K];
+  private final long[] stamps = new long[Records.MAX_K];
   private final byte[] @Nullable [] records = new byte[Records.MAX_K][];
   private final LongArrayList missing = new LongArrayList();
+  private final IntArrayList missingShards = new IntArrayList();
   private WireWriter out = new WireWriter(FIRST_BYTES);
   private long cutPosition = -1;
   private long cutBefore;
@@ -69,6 +76,11 @@ final class FrameWriter {
     return missing.toLongArray();
   }
 
+  /** The {@link Match#shard} of each. */
+  int[] missingShards() {
+    return missingShards.toIntArray();
+  }
+
   /**
    * Writes a request's result at its copy's position.
    *
@@ -76,32 +88,44 @@ final class FrameWriter {
    * @param fetched bodies that have just been read from the disk
    */
   Outcome answer(Request request, long before, Long2ObjectFunction<byte[]> fetched) {
-    int count = request.copy.engine.result(request.subscription, order);
-    if (count < 0) {
+    SubscriptionView view = request.copy.engine.view(request.subscription);
+    if (view == null) {
       gone(request, before);
       return Outcome.GONE;
     }
-    if (request.state != Request.State.DIRTY
-        && request.copy.engine.key(request.subscription).check() != request.check) {
+    boolean isChange = request.state == Request.State.DIRTY;
+    if (!isChange && view.key().check() != request.check) {
       mark(Protocol.OTHER, request, before);
       return Outcome.GONE;
     }
-    long newest = 0;
-    for (int rank = 0; rank < count; rank++) {
-      newest = Math.max(newest, order[rank]);
+    if (view.isShort()) {
+      if (isChange || request.isRead) {
+        hold(request, before);
+      }
+      return Outcome.SHORT;
     }
-    if (!request.isRead && newest <= request.known) {
+    int count = view.result(order);
+    boolean isDated = view.places() > view.k();
+    long[] entered = isDated ? stampsOf(view, count) : order;
+    long changedAt = view.lostAt();
+    for (int rank = 0; rank < count; rank++) {
+      changedAt = Math.max(changedAt, entered[rank]);
+    }
+    if (!request.isRead && changedAt <= request.known) {
       mark(Protocol.SAME, request, before);
       return Outcome.WRITTEN;
     }
     missing.clear();
-    byte[] subscribe = request.isRead ? find(request, request.subscription, fetched) : null;
+    missingShards.clear();
+    byte[] subscribe =
+        request.isRead ? find(request, request.subscription, Match.NO_SHARD, fetched) : null;
+    long bodiesAfter = request.bodiesAfter(view.lostAt());
     int mask = 0;
     for (int rank = 0; rank < count; rank++) {
-      if (order[rank] > request.bodiesAfter()) {
+      if (entered[rank] > bodiesAfter) {
         mask |= 1 << rank;
         boolean inFrame = bodyNumbers.containsKey(order[rank]);
-        records[rank] = inFrame ? null : find(request, order[rank], fetched);
+        records[rank] = inFrame ? null : find(request, order[rank], view.shard(rank), fetched);
       }
     }
     if (!missing.isEmpty()) {
@@ -113,13 +137,24 @@ final class FrameWriter {
     if (subscribe != null) {
       out.bytes(subscribe);
     }
-    writeResult(count, mask);
-    credit.spendOnResult(
-        out.size() - start, Integer.bitCount(mask), request.state == Request.State.DIRTY);
-    request.sent(newest);
+    if (isDated) {
+      out.u8(count | Protocol.DATED).varint(cutPosition - changedAt);
+    } else {
+      out.u8(count);
+    }
+    writeMatches(count, mask);
+    credit.spendOnResult(out.size() - start, Integer.bitCount(mask), isChange);
+    request.sent(changedAt);
     tally.results++;
     sendIfFull();
     return Outcome.WRITTEN;
+  }
+
+  private long[] stampsOf(SubscriptionView view, int count) {
+    for (int rank = 0; rank < count; rank++) {
+      stamps[rank] = view.entered(rank);
+    }
+    return stamps;
   }
 
   private void gone(Request request, long before) {
@@ -190,17 +225,17 @@ final class FrameWriter {
   }
 
   private byte @Nullable [] find(
-      Request request, long position, Long2ObjectFunction<byte[]> fetched) {
+      Request request, long position, int shard, Long2ObjectFunction<byte[]> fetched) {
     byte[] record = fetched.get(position);
     record = record == null ? bodies.peek(request.copy.group, position) : record;
     if (record == null) {
       missing.add(position);
+      missingShards.add(shard);
     }
     return record;
   }
 
-  private void writeResult(int count, int mask) {
-    out.u8(count);
+  private void writeMatches(int count, int mask) {
     for (int rank = 0; rank < count; rank++) {
       out.varint(cutPosition - order[rank]);
     }

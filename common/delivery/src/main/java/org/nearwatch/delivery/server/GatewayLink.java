@@ -28,7 +28,7 @@ import org.nearwatch.delivery.server.Request.State;
  *
  * <p>Dirty watches are sent together at a cut, as often as the link's {@link Credit} allows. Owed
  * ones are answered between cuts, while credit is left. One whose bodies are on the disk waits
- * apart, and holds up no other.
+ * apart, and holds up no other. So does one whose result is short.
  */
 final class GatewayLink {
   /** A request whose body is not to be had tries again this often, and holds no fetch meanwhile. */
@@ -251,12 +251,15 @@ final class GatewayLink {
     }
   }
 
-  /** Moves a request on if it was written, and says whether it was. */
+  /** Moves a request on unless it lacks bodies, and says whether it did. */
   private boolean settle(Request request, Outcome outcome) {
     if (outcome == Outcome.COLD) {
       return false;
     }
-    if (outcome == Outcome.GONE || request.isRead) {
+    if (outcome == Outcome.SHORT) {
+      request.flags |= request.state == State.DIRTY ? Protocol.RESUMES : 0;
+      request.copy.awaitFill(request);
+    } else if (outcome == Outcome.GONE || request.isRead) {
       forget(request);
     } else {
       request.copy.keepUp(request);
@@ -272,6 +275,7 @@ final class GatewayLink {
     bodies.fetch(
         request.copy.group,
         positions,
+        frame.missingShards(),
         records -> {
           server.places.fetchEnded(--fetches);
           if (request.state == State.FETCHING) {

@@ -15,6 +15,9 @@ import org.nearwatch.delivery.Protocol;
  * CLEAN    → DIRTY      its result changes
  * DIRTY    → CLEAN      its present result is sent, at a cut
  * DIRTY    → OWED       that would need the disk, or far more than the link's credit: a HOLD is sent
+ * DIRTY    → SHORT      its result waits for a fill: a HOLD is sent
+ * OWED     → SHORT      the same, with a HOLD only for a read; so from FETCHING
+ * SHORT    → OWED       the result is whole again, or the subscription is gone
  * any      → DONE       the gateway forgets it, or the copy or the link goes
  * </pre>
  */
@@ -30,6 +33,7 @@ final class Request {
     FETCHING,
     CLEAN,
     DIRTY,
+    SHORT,
     DONE
   }
 
@@ -54,7 +58,7 @@ final class Request {
   /** How many watches its stream has. */
   int width;
 
-  /** Links the CLEAN and DIRTY watches of one subscription. */
+  /** Links the CLEAN, DIRTY and SHORT requests of one subscription. */
   @Nullable Request previous;
 
   @Nullable Request next;
@@ -80,14 +84,14 @@ final class Request {
     return (flags & flag) != 0;
   }
 
-  /** The gateway needs the bodies of the posts after this position. */
-  long bodiesAfter() {
-    return has(Protocol.ALL_BODIES) ? 0 : known;
+  /** The gateway needs the bodies of the matches that entered after this position. */
+  long bodiesAfter(long lostAt) {
+    return has(Protocol.ALL_BODIES) || (has(Protocol.RESENDS) && lostAt > known) ? 0 : known;
   }
 
-  /** Notes that a result was sent, whose newest post is at this position. */
-  void sent(long newest) {
-    known = newest;
+  /** Notes that a result was sent, which last changed at this position. */
+  void sent(long changedAt) {
+    known = changedAt;
     if (!has(Protocol.KEEPS_NO_BODIES)) {
       flags &= ~Protocol.ALL_BODIES;
     }

@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.nearwatch.delivery.server.Request.State;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.SubscriptionView;
 
 /** One group's copy on a matcher, with the requests that it serves. */
 final class ServedCopy {
@@ -26,6 +27,9 @@ final class ServedCopy {
 
   /** Those that are OWED or FETCHING. */
   private final Set<Request> unanswered = new LinkedHashSet<>();
+
+  /** The SHORT requests whose wait the step that is being reported has ended. */
+  private final List<Request> relieved = new ArrayList<>(0);
 
   private final LongConsumer noteChange = this::noteChange;
   private int watchers;
@@ -74,6 +78,11 @@ final class ServedCopy {
     engine.drainChanged(noteChange);
     position = toPosition;
     tick = toTick;
+    for (Request request : relieved) {
+      unlink(request);
+      request.gateway.owe(request);
+    }
+    relieved.clear();
     while (!early.isEmpty() && early.first().floor <= position) {
       Request request = early.removeFirst();
       request.gateway.owe(request);
@@ -82,18 +91,29 @@ final class ServedCopy {
 
   /** Notes that the gateway has a watch's present result, and is to hear of its changes. */
   void keepUp(Request watch) {
-    if (watch.state != State.DIRTY) {
-      unanswered.remove(watch);
-      link(watch);
+    follow(watch, State.CLEAN);
+  }
+
+  /**
+   * Keeps a request until its result is whole. That is watched meanwhile, so its fill goes first.
+   */
+  void awaitFill(Request request) {
+    follow(request, State.SHORT);
+  }
+
+  private void follow(Request request, State next) {
+    if (request.state != State.DIRTY) {
+      unanswered.remove(request);
+      link(request);
     }
-    watch.state = State.CLEAN;
+    request.state = next;
   }
 
   /** Lets go of a request, whose next state is the caller's to set. */
   void drop(Request request) {
     switch (request.state) {
       case EARLY -> early.remove(request);
-      case CLEAN, DIRTY -> unlink(request);
+      case CLEAN, DIRTY, SHORT -> unlink(request);
       case OWED, FETCHING -> unanswered.remove(request);
       case DONE -> {}
     }
@@ -104,8 +124,15 @@ final class ServedCopy {
       if (watch.state == State.CLEAN) {
         watch.state = State.DIRTY;
         watch.gateway.changed(watch);
+      } else if (watch.state == State.SHORT && !isShort(subscription)) {
+        relieved.add(watch);
       }
     }
+  }
+
+  private boolean isShort(long subscription) {
+    SubscriptionView view = engine.view(subscription);
+    return view != null && view.isShort();
   }
 
   private void link(Request watch) {
@@ -117,7 +144,7 @@ final class ServedCopy {
     }
     watch.previous = null;
     watch.next = first;
-    watchers++;
+    watchers += watch.isRead ? 0 : 1;
   }
 
   private void unlink(Request watch) {
@@ -132,6 +159,6 @@ final class ServedCopy {
       watched.remove(watch.subscription);
       engine.setWatched(watch.subscription, false);
     }
-    watchers--;
+    watchers -= watch.isRead ? 0 : 1;
   }
 }

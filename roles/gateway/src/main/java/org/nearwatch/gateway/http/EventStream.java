@@ -77,7 +77,7 @@ final class EventStream implements EventSink {
   private @Nullable Exchange unanswered;
   private @Nullable WatchStream watch;
   private long firstPosition;
-  private long newestPost;
+  private long newestChange;
   private long movedAtNanos = System.nanoTime();
 
   EventStream(Shared shared, Exchange exchange, Caller caller, Events events, StreamThread thread) {
@@ -117,10 +117,12 @@ final class EventStream implements EventSink {
     if (firstPosition == 0) {
       firstPosition = position;
     }
-    if (newestPost <= firstPosition) {
-      for (long post : order) {
-        newestPost = Math.max(newestPost, post);
-      }
+  }
+
+  @Override
+  public void changedAt(long position) {
+    if (newestChange <= firstPosition) {
+      newestChange = Math.max(newestChange, position);
     }
   }
 
@@ -142,10 +144,10 @@ final class EventStream implements EventSink {
     ByteBuf bytes = channel.alloc().ioBuffer(length).writeBytes(unflushed.array(), 0, length);
     unflushed.clear();
     shared.metrics().sent(length);
-    if (newestPost > firstPosition) {
-      shared.metrics().shown(newestPost, shared.node().loop());
+    if (newestChange > firstPosition) {
+      shared.metrics().shown(newestChange, shared.node().loop());
     }
-    newestPost = 0;
+    newestChange = 0;
     write(bytes);
   }
 

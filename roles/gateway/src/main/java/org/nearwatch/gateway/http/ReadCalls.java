@@ -196,7 +196,12 @@ final class ReadCalls {
     var stream = new EventStream(shared, exchange, caller, events, thread);
     var request =
         new Watching(
-            events.keys(), start.least(), start.knownAt(), events.isDelta(), progressMillis);
+            events.keys(),
+            start.least(),
+            start.knownAt(),
+            events.isDelta(),
+            events.isCompact(),
+            progressMillis);
     // Not from inside the decoder, which a stream takes out of the pipeline.
     exchange.onEventLoop(() -> thread.streamer().watch(request, stream, stream::started));
   }

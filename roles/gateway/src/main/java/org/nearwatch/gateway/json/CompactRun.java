@@ -6,7 +6,8 @@ import org.nearwatch.delivery.Post;
 
 /**
  * Writes a run of results at one position as a single {@code results} event. A result is given by
- * its insertions, and a post that enters many of them is sent once.
+ * its insertions, and a post that enters many of them is sent once. After a removal, delivery gives
+ * all matches from that rank on as insertions, which push the removed post past the result's end.
  *
  * <pre>
  *   {"position": P, "changes": [[subscription, size, rank, post, distance, rank, …], …], "posts": […]}

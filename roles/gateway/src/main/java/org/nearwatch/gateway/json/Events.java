@@ -57,6 +57,10 @@ public final class Events {
     return delta;
   }
 
+  public boolean isCompact() {
+    return compact;
+  }
+
   public void result(
       JsonOut out, Results results, int index, long position, long[] order, List<Post> matches) {
     if (compact) {
