@@ -859,6 +859,7 @@ components:
         address: { type: string }
         position: { $ref: "#/components/schemas/Position" }
         draining: { type: boolean }
+        version: { type: string, description: "The release that it runs, or last ran. Absent until it has been heard." }
         problems:
           $ref: "#/components/schemas/Strings"
           description: On a node that knows something to be wrong with itself.

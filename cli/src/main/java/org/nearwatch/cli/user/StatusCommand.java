@@ -61,16 +61,18 @@ public final class StatusCommand implements Callable<Integer> {
         cluster.path("paused").asBoolean() ? ", planner paused" : "");
     cluster.path("problems").forEach(each -> out.println("  " + Typed.printable(each.asText())));
     Waiting.warn(cluster, out);
-    String row = "%-16s %-8s %-12s %13s %13s %13s";
+    String row = "%-16s %-8s %-8s %-12s %13s %13s %13s";
     out.println();
     out.println(
-        row.formatted("node", "role", "state", "subscriptions", "expected load", "measured load"));
+        row.formatted(
+            "node", "role", "version", "state", "subscriptions", "expected load", "measured load"));
     for (JsonNode node : cluster.path("nodes")) {
       boolean matcher = node.path("role").asText().equals("matcher");
       out.println(
           row.formatted(
                   Typed.printable(node.path("name").asText()),
                   node.path("role").asText(),
+                  Typed.printable(node.path("version").asText()),
                   state(node),
                   matcher
                       ? String.format(Locale.ROOT, "%,d", node.path("subscriptions").asLong())

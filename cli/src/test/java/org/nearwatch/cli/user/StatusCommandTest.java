@@ -19,7 +19,10 @@ class StatusCommandTest {
   private record Answer(int status, String body) {}
 
   private static final Answer HEALTHY =
-      new Answer(200, "{'healthy': true, 'problems': [], 'warnings': ['one router']}");
+      new Answer(
+          200,
+          "{'healthy': true, 'problems': [], 'warnings': ['one router'],"
+              + " 'nodes': [{'name': 'log-1', 'role': 'log', 'version': '1.2.3'}]}");
 
   /** One for each look; the last one stays. */
   private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
@@ -37,7 +40,10 @@ class StatusCommandTest {
     answers.addAll(List.of(busy, busy, busy, planless, HEALTHY));
 
     assertThat(statusWait(600)).isZero();
-    assertThat(printed.toString()).startsWith("healthy").contains("warning: one router");
+    assertThat(printed.toString())
+        .startsWith("healthy")
+        .contains("warning: one router")
+        .containsPattern("log-1 +log +1.2.3 ");
   }
 
   @Test

@@ -40,6 +40,7 @@ final class ClusterMetrics {
       if (sighting != null && sighting.up()) {
         NodeStatus status = sighting.status();
         status.figures().forEach((name, value) -> put("node_" + name, labels, value));
+        put("node_version", labels.add("version", status.version()), 1);
         put("node_ready", labels, status.ready());
         put("node_leader", labels, status.leader());
         put("node_position", labels, (double) status.position());

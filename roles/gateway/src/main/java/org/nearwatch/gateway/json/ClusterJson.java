@@ -100,6 +100,9 @@ public final class ClusterJson {
     boolean up = view.roster().isUp(node.name());
     out.put("name", node.name()).put("role", node.role().label()).put("up", up);
     out.put("ready", up && status.ready()).put("host", node.host());
+    if (!status.version().isEmpty()) {
+      out.put("version", status.version());
+    }
     if (up && !status.troubles().isEmpty()) {
       status.troubles().stream().map(Trouble::words).forEach(out.putArray("problems")::add);
     }
