@@ -23,9 +23,9 @@ public enum Setting {
   RETRY_WINDOW_POSITIONS(16_000_000, 1, 1 << 28),
 
   /**
-   * At 1, a post or a subscribe is refused unless it says when it was sent, so that no try is ever
-   * stored twice. It is off since the API's first examples, and every program that follows them,
-   * send no date. See journal/undated-tries.md.
+   * At 1, any write but an unsubscribe is refused unless it says when it was sent, so that no try
+   * is ever stored twice. It is off since the API's first examples, and every program that follows
+   * them, send no date. See journal/undated-tries.md.
    */
   REQUIRE_SEEN(0, 0, 1),
 

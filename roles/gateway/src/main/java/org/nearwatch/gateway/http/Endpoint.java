@@ -66,7 +66,8 @@ enum Endpoint {
   /** Whether a client may come back with a position from its answer. */
   boolean givesPositions() {
     return switch (this) {
-      case POST, SUBSCRIBE, UNSUBSCRIBE, BATCH, RESULT, EVENTS, WATCH, CHANGES, FEED -> true;
+      case POST, PUT_POST, WITHDRAW, SUBSCRIBE, UNSUBSCRIBE, BATCH -> true;
+      case LIVE_POST, RESULT, EVENTS, WATCH, CHANGES, FEED -> true;
       default -> false;
     };
   }
