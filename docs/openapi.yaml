@@ -796,6 +796,9 @@ components:
         id: { type: string }
         position: { $ref: "#/components/schemas/Position" }
         reason: { enum: [unsubscribed, lost, unknown] }
+        detail:
+          type: string
+          description: With `lost`, it says that the id may have been unsubscribed before the loss.
     ReadToken:
       type: object
       required: [token, expires_at]

@@ -12,7 +12,7 @@ window, the feed, the plan and every other group are the same in both. Whatever 
 | The log keeps the set of live ids | It is a third copy of one fact, so it only moves the limit to three more disks. It also puts state that grows with the subscriptions into a checkpoint that is written every second |
 | End such a stream as `unknown` | That reason means an id that was never issued, and clients treat it as their own mistake |
 | A fourth reason | Programs switch on the three that there are, and most such ids do need their user told |
-| **`lost`, with a `detail` that says so** | Chosen. A read's 410 already said it. A stream's `end` now has the same words |
+| **`lost`, with a `detail` that says so** | Chosen. A read's 410 already said it. A stream's `end` and `nearwatch watch` now do too |
 
 No data is lost by it, but it is the usual case once it can happen: 3,990 of 4,421 unsubscribed ids in one run.
 

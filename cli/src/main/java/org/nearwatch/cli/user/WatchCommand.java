@@ -148,7 +148,8 @@ public final class WatchCommand implements Callable<Integer>, WatchListener {
   @Override
   public void onEnd(String id, String reason) {
     failed |= !reason.equals("unsubscribed");
-    spec.commandLine().getErr().println(Typed.printable(id + " ended: " + reason));
+    String doubt = reason.equals("lost") ? ", unless it had been unsubscribed before" : "";
+    spec.commandLine().getErr().println(Typed.printable(id + " ended: " + reason + doubt));
   }
 
   @Override

@@ -26,7 +26,7 @@ public interface WatchListener {
 
   /**
    * Nothing more will come for this id. The reason is {@code unsubscribed}, {@code lost} if an
-   * operator has given it up, or {@code unknown}.
+   * operator has given it up, or {@code unknown}. A lost one may have been unsubscribed before.
    */
   default void onEnd(String id, String reason) {}
 

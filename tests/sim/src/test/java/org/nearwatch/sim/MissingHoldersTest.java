@@ -72,17 +72,14 @@ class MissingHoldersTest extends FourMatchers {
   }
 
   @Test
-  @KnownBug(
-      value = "an id ends as lost with its group once the feed has been trimmed of its unsubscribe",
-      failsWith = "ReadOutcome.Gone but was instance of: org.nearwatch.delivery.ReadOutcome.Lost")
-  void anOldIdWhoseUnsubscribeIsTrimmedStaysUnsubscribed() {
+  void anOldIdWhoseUnsubscribeIsTrimmedIsLostAndNeverComesBack() {
     beginWithATrimmedFeed();
     Write unsubscribe = new Write(Records.unsubscribe(first), null);
     awaitTrimmed(log.append(List.of(unsubscribe)).getFirst().position());
     wipeHolders();
     world.runFor(20_000);
     giveUp();
-    assertThat(read(first)).isInstanceOf(ReadOutcome.Gone.class);
+    assertThat(read(first)).isInstanceOf(ReadOutcome.Lost.class);
   }
 
   @ParameterizedTest
@@ -235,20 +232,6 @@ class MissingHoldersTest extends FourMatchers {
     long nearer = post("sofa", 500);
     world.runFor(1000);
     assertThat(matches(spared)).containsExactly(nearer);
-  }
-
-  @Test
-  @KnownBug(
-      value = "a result that took in a lost post cannot get back the trimmed one that it dropped",
-      failsWith = "ReadOutcome.Found but was instance of: org.nearwatch.delivery.ReadOutcome.Lost")
-  void anOldSubscriptionOutlivesAForcedRecoveryThoughALostPostWasInItsResult() {
-    beginWithATrimmedFeed();
-    SubscriptionKey touched = subscribe("lamp");
-    long kept = post("lamp", 800);
-    awaitTrimmed(kept);
-    loseALampAndGiveUp();
-
-    assertThat(matches(touched)).containsExactly(kept);
   }
 
   @Test

@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 
 class GoneTest {
   @Test
-  void afterALeapA410StillSaysWhatIsKnownOfAnIdAndNoMore() throws Exception {
+  void afterALeapReadsAndStreamsSayWhatIsKnownOfAnIdAndNoMore() throws Exception {
     try (var cluster = new TestCluster(null, TestCluster.ROOMY);
         var client = new Client(cluster, null)) {
       String kept = "/v1/subscriptions/" + client.subscribe("sofa", 1);
@@ -18,6 +18,11 @@ class GoneTest {
           .doesNotContain("or lost", "was lost");
       assertThat(client.get(lost).expect(410).body())
           .contains("was lost", "whether it had been unsubscribed");
+      try (Client.Stream stream = client.stream("GET", lost + "/events", "")) {
+        var end = stream.next("end");
+        assertThat(end.get("reason").asText()).isEqualTo("lost");
+        assertThat(end.path("detail").asText()).contains("may have been unsubscribed");
+      }
     }
   }
 }
