@@ -117,8 +117,15 @@ final class CheckedStream implements EventSink {
     feed.checkResult(RESULTS_ARE_EXACT, subscription, at, order);
     feed.checkBodies(matches);
     long[] had = delta && latest[index] != null ? latest[index] : new long[0];
-    if (carried.get(index)) {
-      carried.clear(index);
+    boolean resumes = carried.get(index);
+    carried.clear(index);
+    if (resumes && subscription.hasSpares()) {
+      // The cluster may date a match later than it entered, and so send one that the client has.
+      had =
+          Arrays.stream(had)
+              .filter(post -> matches.stream().noneMatch(sent -> sent.position() == post))
+              .toArray();
+    } else if (resumes) {
       RESULTS_ARE_EXACT.require(
           Arrays.stream(order).anyMatch(post -> post > resumedAt),
           () -> subscription + " came again, though it has not changed since " + resumedAt);

@@ -34,6 +34,8 @@ import org.nearwatch.matcher.HeapShares;
 import org.nearwatch.matcher.MatcherNode;
 import org.nearwatch.planner.PlannerNode;
 import org.nearwatch.router.RouterNode;
+import org.nearwatch.store.StoreNode;
+import org.nearwatch.store.StoreSizes;
 import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimNode;
 import org.nearwatch.testkit.SimWorld;
@@ -47,11 +49,13 @@ final class Cluster {
   final SimWorld world;
   final ClusterSpec spec;
   final SimLog log;
+  final Offering offering;
 
   /** What the matchers have little of, if anything. */
   final @Nullable Room scarce;
 
   private final Limits limits;
+  private final StoreSizes storeSizes;
   private final Dice edits;
   private final UnaryOperator<Settings> fixed;
   private final Map<NodeSpec, Node> nodes = new HashMap<>();
@@ -66,6 +70,11 @@ final class Cluster {
 
   /** {@code fixed} has the last word on all settings that are drawn. */
   Cluster(SimWorld world, Dice dice, UnaryOperator<Settings> fixed) {
+    this(world, dice, fixed, Offering.PLAIN);
+  }
+
+  Cluster(SimWorld world, Dice dice, UnaryOperator<Settings> fixed, Offering offering) {
+    this.offering = offering;
     this.world = world;
     this.fixed = fixed;
     List<NodeSpec> specs = new ArrayList<>(SimLog.threeNodes());
@@ -73,7 +82,16 @@ final class Cluster {
     add(specs, Role.ROUTER, dice.of(1, 2, 2, 2, 3));
     add(specs, Role.MATCHER, dice.of(3, 3, 4, 5));
     add(specs, Role.PLANNER, 2);
-    Settings settings = fixed.apply(restless(dice));
+    Settings drawn = restless(dice);
+    if (offering == Offering.STORE) {
+      add(specs, Role.STORE, dice.of(2, 3, 3, 4));
+      drawn = drawn.with(Setting.STORE_SHARDS, dice.of(1, 2, 2, 3));
+      storeSizes =
+          new StoreSizes(dice.of(16, 64, 1024) << 10, 1 << 20, 256 << 10, dice.of(0, 600_000));
+    } else {
+      storeSizes = StoreSizes.of(1 << 30, 1);
+    }
+    Settings settings = fixed.apply(drawn);
     limits =
         dice.oneIn(2)
             ? Limits.DEFAULT
@@ -165,7 +183,7 @@ final class Cluster {
           case ROUTER -> new RouterNode(env, own, self);
           case MATCHER -> new MatcherNode(env, own, self, heap());
           case PLANNER -> new PlannerNode(env, own, self);
-          case STORE -> throw new IllegalArgumentException("the cluster has no store");
+          case STORE -> new StoreNode(env, own, self, _ -> storeSizes);
           case LOG -> throw new IllegalArgumentException("the log starts its own nodes");
         };
     PresenceReporter.start(env, spec, self, node);

@@ -14,7 +14,7 @@ import org.nearwatch.testkit.SimNode;
 
 /**
  * Harm at random times. Faults overlap, and each is undone after a while. Any node may crash, but
- * only one log node and one matcher lose or spoil what they had synced: two copies survive no more.
+ * only one node of each role loses or spoils what it had synced: two copies survive no more.
  */
 final class Faults {
   /** What can go wrong. Each seed leaves some kinds out, so that the others come thickly. */
@@ -67,6 +67,7 @@ final class Faults {
     kinds.add(Kind.CRASH_IN_MID_WRITE);
     withDisks.addAll(cluster.all(Role.LOG));
     withDisks.addAll(cluster.all(Role.MATCHER));
+    withDisks.addAll(cluster.all(Role.STORE));
     // A few seeds have faults that are far apart, and outlast the planner's patience.
     gapMillis = dice.oneIn(12) ? 15_000 : dice.of(400, 1000, 2000, 5000);
     longestMillis = Math.max(8000, 5 * gapMillis);
@@ -80,6 +81,9 @@ final class Faults {
       unlucky.clear();
       unlucky.add(dice.any(cluster.all(Role.LOG)));
       unlucky.add(dice.any(cluster.all(Role.MATCHER)));
+      if (cluster.offering == Offering.STORE) {
+        unlucky.add(dice.any(cluster.all(Role.STORE)));
+      }
     }
     unlucky.forEach(this::backUp);
   }
@@ -128,7 +132,8 @@ final class Faults {
         switch (kind) {
           case EMPTY_DISK, OLD_DISK, CORRUPT_DISK, FAILED_SYNC -> dice.any(unlucky);
           case CRASH_IN_MID_WRITE, SLOW_DISK, FULL_DISK -> dice.any(withDisks);
-          case FAILED_READS -> dice.any(cluster.all(Role.MATCHER));
+          case FAILED_READS ->
+              dice.any(withDisks.stream().filter(each -> each.role() != Role.LOG).toList());
           case CUT_FROM_A_ROLE ->
               dice.any(
                   cluster.all(
@@ -169,7 +174,7 @@ final class Faults {
       case CORRUPT_DISK -> corrupt(node);
       case FAILED_SYNC -> failSync(machine.disk());
       case FAILED_READS ->
-          (dice.oneIn(2) ? cluster.all(Role.MATCHER) : List.of(node)).forEach(this::failReads);
+          (dice.oneIn(2) ? cluster.all(node.role()) : List.of(node)).forEach(this::failReads);
       case SLOW_DISK -> slow(node, machine.disk());
       case FULL_DISK ->
           (dice.oneIn(4) ? cluster.all(node.role()) : List.of(node)).forEach(this::fill);
@@ -250,11 +255,14 @@ final class Faults {
   }
 
   /** It changes no byte, so it may strike every holder at once. A restart ends it. */
-  private void failReads(NodeSpec matcher) {
-    SimDisk disk = cluster.machine(matcher).disk();
-    if (cluster.status(matcher).figures().containsKey("bodies")) {
-      disk.failReads(dice.any(List.of("", "bodies", "checkpoint")));
-      undoLater("mend the reads of " + matcher.name(), () -> disk.failReads(null));
+  private void failReads(NodeSpec node) {
+    SimDisk disk = cluster.machine(node).disk();
+    boolean isStore = node.role() == Role.STORE;
+    if (isStore
+        ? cluster.status(node).ready()
+        : cluster.status(node).figures().containsKey("bodies")) {
+      disk.failReads(isStore ? "" : dice.any(List.of("", "bodies", "checkpoint")));
+      undoLater("mend the reads of " + node.name(), () -> disk.failReads(null));
     }
   }
 

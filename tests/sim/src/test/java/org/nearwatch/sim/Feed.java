@@ -1,6 +1,7 @@
 package org.nearwatch.sim;
 
 import static org.nearwatch.sim.Promise.POSITIONS_NEVER_GO_BACK;
+import static org.nearwatch.sim.Promise.POSTS_COME_AND_GO;
 import static org.nearwatch.sim.Promise.RESULTS_ARE_EXACT;
 import static org.nearwatch.sim.Promise.WRITES_KEEP_THEIR_ORDER;
 
@@ -17,7 +18,10 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.Fill;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.delivery.Post;
 import org.nearwatch.log.SimLog;
@@ -27,7 +31,10 @@ final class Feed {
   private final Trace trace;
   private final List<byte[]> records = new ArrayList<>();
   private final List<Long> committedMillis = new ArrayList<>();
-  private final List<Subscription.Listing> posts = new ArrayList<>();
+  private final List<Listing> posts = new ArrayList<>();
+  private final Map<Long, Listing> postsByPosition = new HashMap<>();
+  private final Map<String, List<Listing>> postsById = new HashMap<>();
+  private final boolean hasStore;
   private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
   private final List<Consumer<Step>> stepListeners = new ArrayList<>();
   private final List<ObjLongConsumer<byte[]>> writeListeners = new ArrayList<>();
@@ -37,8 +44,15 @@ final class Feed {
 
   private Plan plan = Plan.EMPTY;
   private long shown;
+  private long wallMillis;
+  private long latestWallMillis;
 
   Feed(SimLog log, Trace trace) {
+    this(log, trace, Offering.PLAIN);
+  }
+
+  Feed(SimLog log, Trace trace, Offering offering) {
+    hasStore = offering == Offering.STORE;
     this.trace = trace;
     log.witness(this::committed);
   }
@@ -55,6 +69,8 @@ final class Feed {
   private void committed(Tick tick, Plan next) {
     Plan before = plan;
     plan = next;
+    wallMillis = tick.wallMillis();
+    latestWallMillis = Math.max(latestWallMillis, wallMillis);
     tick.forEach((at, data, from, size) -> add(at, Arrays.copyOfRange(data, from, from + size)));
     if (tick.isPlan()) {
       for (Step step : PlanChange.of(tick).steps()) {
@@ -111,7 +127,13 @@ final class Feed {
     committedMillis.add(trace.nowMillis());
     trace.absorb(Arrays.hashCode(record));
     switch (Records.kind(record, 0)) {
-      case Records.POST -> posts.add(Subscription.Listing.of(position, record));
+      case Records.POST -> posted(new Listing(position, record));
+      case Records.REMOVE -> removed(position, record);
+      case Records.FILL -> {
+        if (Fill.read(record, 0, record.length).posts().stream().anyMatch(Fill.Post::isStruck)) {
+          trace.count("struck from a fill");
+        }
+      }
       case Records.SUBSCRIBE -> subscribed(new Subscription(position, record, posts));
       case Records.UNSUBSCRIBE -> subscriptions.get(Records.target(record, 0)).end(position);
       default -> {}
@@ -119,6 +141,48 @@ final class Feed {
     if (Records.kind(record, 0) <= Records.SUBSCRIBE) {
       writeListeners.forEach(listener -> listener.accept(record, position));
     }
+  }
+
+  private void posted(Listing post) {
+    posts.add(post);
+    if (hasStore) {
+      postsByPosition.put(post.position, post);
+      postsById.computeIfAbsent(post.id(), _ -> new ArrayList<>()).add(post);
+    }
+  }
+
+  private void removed(long position, byte[] record) {
+    Listing post = postsByPosition.get(Removal.post(record, 0));
+    Removal.Reason reason = Removal.reason(record, 0);
+    trace.count("removed: " + reason);
+    POSTS_COME_AND_GO.require(
+        post != null
+            && post.isLiveAt(position)
+            && Arrays.equals(record, Removal.of(post.position, post.record, reason)),
+        () -> "the remove at " + position + " is of no live post");
+    POSTS_COME_AND_GO.require(
+        reason != Removal.Reason.EXPIRED
+            || post.expiresAtMillis <= latestWallMillis
+            || liveAt(post.id(), position).getLast().position > post.position,
+        () -> "post " + post.position + " expired early, at " + position);
+    post.removedAt = position;
+  }
+
+  /** Oldest first. */
+  List<Listing> liveAt(String id, long position) {
+    return postsById.getOrDefault(id, List.of()).stream()
+        .filter(post -> post.isLiveAt(position))
+        .toList();
+  }
+
+  /** Those that are live now. */
+  List<Listing> live() {
+    return posts.stream().filter(post -> post.isLiveAt(end())).toList();
+  }
+
+  /** The time of day by the last tick. */
+  long wallMillis() {
+    return wallMillis;
   }
 
   private void subscribed(Subscription subscription) {
@@ -163,8 +227,15 @@ final class Feed {
   void show(long position, long least) {
     POSITIONS_NEVER_GO_BACK.require(position >= least, () -> position + " came after " + least);
     RESULTS_ARE_EXACT.require(position <= end(), () -> position + " is past the end, " + end());
+    RESULTS_ARE_EXACT.require(
+        !isBetweenVersions(position), () -> position + " lies between two versions of a post");
     shown = Math.max(shown, position);
     trace.absorb(position);
+  }
+
+  private boolean isBetweenVersions(long position) {
+    byte[] next = record(position + 1);
+    return next.length > 0 && Records.kind(next, 0) == Records.POST && PostFacts.replaces(next, 0);
   }
 
   /** Holds a list of posts to the brute force. */
@@ -213,11 +284,16 @@ final class Feed {
    */
   private static byte[] shown(byte[] record) {
     if (record.length == 0
-        || record[0] != Records.POST
+        || Records.kind(record, 0) != Records.POST
         || Records.bodyUsesWords(record, 0, record.length)) {
       return record;
     }
-    byte[] body = Arrays.copyOfRange(record, Records.wordsTo(record, 0), record.length);
-    return Records.post(Records.latE7(record, 0), Records.lonE7(record, 0), new byte[0], body);
+    byte[] body = Arrays.copyOfRange(record, Records.bodyFrom(record, 0), record.length);
+    return Records.post(
+        Records.latE7(record, 0),
+        Records.lonE7(record, 0),
+        new byte[0],
+        PostFacts.of(record, 0),
+        body);
   }
 }

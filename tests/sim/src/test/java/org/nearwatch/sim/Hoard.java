@@ -1,6 +1,5 @@
 package org.nearwatch.sim;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.nearwatch.sim.Promise.NO_MATCHER_OVERFLOWS;
 
 import java.io.IOException;
@@ -90,6 +89,6 @@ final class Hoard {
     byte[] body = new byte[inHeap ? Integer.BYTES : bytes];
     Bytes.setInt(body, 0, serial);
     int place = dice.between(-80, 80) * 10_000_000;
-    return Records.subscribe(place, place, Records.MAX_K, phrase.getBytes(UTF_8), body);
+    return writers.traffic().subscribe(place, place, Records.MAX_K, phrase, body);
   }
 }

@@ -37,6 +37,7 @@ final class Operator {
         dice.oneIn(4)
             ? dice.any(List.of(Role.ROUTER, Role.ROUTER, Role.PLANNER, Role.LOG))
             : Role.MATCHER;
+    role = cluster.offering == Offering.STORE && dice.oneIn(4) ? Role.STORE : role;
     drained = restless && !dice.oneIn(3) ? withNeighbours(dice.any(cluster.all(role))) : List.of();
     cluster.world.after(dice.between(500, 4000), this::choose);
   }

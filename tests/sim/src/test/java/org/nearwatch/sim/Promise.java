@@ -16,6 +16,9 @@ enum Promise {
   /** A result, or an end, is what a brute force gives as of its position. */
   RESULTS_ARE_EXACT,
 
+  /** A post is removed at most once, for a true reason, and a read by id is linearizable. */
+  POSTS_COME_AND_GO,
+
   /** At a progress event, the latest result of every watched subscription is still exact. */
   PROGRESS_IS_TRUE,
 

@@ -1,5 +1,7 @@
 package org.nearwatch.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
@@ -17,30 +19,52 @@ final class Seeds {
 
   /** These too, which only one seed in some hundreds has. */
   private static final List<String> RARE_FIGURES =
-      List.of("copies_unloaded_total", "copies_unloaded_live_total");
+      List.of("copies_unloaded_total", "copies_unloaded_live_total", "copies_rebuilt_total");
+
+  private static final List<String> STORE_FIGURES =
+      List.of(
+          "widens_total",
+          "fills_total",
+          "fills_short_total",
+          "fill_questions_total",
+          "refill_failures_total",
+          "bodies_borrowed_total",
+          "bodies_gone_total");
 
   private static final int FAILURES_SHOWN = 20;
 
   private final SortedMap<String, Long> counts = new ConcurrentSkipListMap<>();
   private final SortedMap<Long, String> failures = new ConcurrentSkipListMap<>();
 
-  Seeds(long first, long count, int threads) {
+  private final Offering offering;
+
+  private Seeds(Offering offering, long first, long count, int threads) {
+    this.offering = offering;
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
       LongStream.range(first, first + count).forEach(seed -> pool.execute(() -> run(seed)));
     }
   }
 
-  SortedMap<String, Long> counts() {
-    return counts;
-  }
+  /**
+   * Runs the first so many seeds, or those that {@code sim.first} and {@code sim.seeds} name.
+   *
+   * @param mustHappen so that the seeds cannot pass by doing too little
+   */
+  static void require(Offering offering, long quickShare, List<String> mustHappen) {
+    long count = Long.getLong("sim.seeds", quickShare);
+    int threads = Integer.getInteger("sim.threads", 2);
+    Seeds seeds = new Seeds(offering, Long.getLong("sim.first", 1), count, threads);
 
-  /** The first few, each with the command that replays it. */
-  List<String> failures() {
-    return failures.values().stream().limit(FAILURES_SHOWN).toList();
+    seeds.counts.forEach((kind, times) -> System.out.printf("%,12d  %s%n", times, kind));
+    assertThat(seeds.failures.values().stream().limit(FAILURES_SHOWN).toList()).isEmpty();
+    assertThat(seeds.counts).containsEntry("seeds passed", count);
+    if (count >= quickShare) {
+      assertThat(seeds.counts.keySet()).containsAll(mustHappen);
+    }
   }
 
   private void run(long seed) {
-    Simulation simulation = new Simulation(seed);
+    Simulation simulation = new Simulation(seed, offering);
     try {
       simulation.run();
       simulation.trace.count("seeds passed");
@@ -51,7 +75,8 @@ final class Seeds {
       e.printStackTrace(new PrintWriter(stack));
       failures.put(seed, "%s. Replay it with%n  %s%n%s".formatted(where, replay(seed), stack));
     }
-    for (String figure : Stream.concat(FIGURES.stream(), RARE_FIGURES.stream()).toList()) {
+    for (String figure :
+        Stream.of(FIGURES, RARE_FIGURES, STORE_FIGURES).flatMap(List::stream).toList()) {
       long total = simulation.cluster.total(figure);
       if (total > 0) {
         counts.merge(figure, total, Long::sum);
@@ -61,8 +86,14 @@ final class Seeds {
     simulation.trace.counts().forEach((kind, count) -> counts.merge(kind, count, Long::sum));
   }
 
-  private static String replay(long seed) {
-    return "mvn -Dquick -pl tests/sim -am test -Dtest=SeedsTest -Dsim.first=%d -Dsim.seeds=1 -Dtest.log=debug"
-        .formatted(seed);
+  private String replay(long seed) {
+    String test =
+        switch (offering) {
+          case PLAIN -> "SeedsTest";
+          case FILTERS -> "'StoreSeedsTest#*Filters*'";
+          case STORE -> "'StoreSeedsTest#*ComeAndGo'";
+        };
+    return "mvn -Dquick -pl tests/sim -am test -Dtest=%s -Dsim.first=%d -Dsim.seeds=1 -Dtest.log=debug"
+        .formatted(test, seed);
   }
 }

@@ -1,7 +1,5 @@
 package org.nearwatch.sim;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,19 +12,9 @@ class SeedsTest {
 
   @Test
   void everyPromiseHoldsOnEverySeed() {
-    long count = Long.getLong("sim.seeds", QUICK_SHARE);
-    int threads = Integer.getInteger("sim.threads", 2);
-    Seeds seeds = new Seeds(Long.getLong("sim.first", 1), count, threads);
-
-    seeds.counts().forEach((kind, times) -> System.out.printf("%,12d  %s%n", times, kind));
-    assertThat(seeds.failures()).isEmpty();
-    assertThat(seeds.counts()).containsEntry("seeds passed", count);
-    if (count >= QUICK_SHARE) {
-      assertThat(seeds.counts().keySet()).containsAll(mustHappen());
-    }
+    Seeds.require(Offering.PLAIN, QUICK_SHARE, mustHappen());
   }
 
-  /** So that the seeds cannot pass by doing too little. */
   private static List<String> mustHappen() {
     List<String> kinds = new ArrayList<>(Seeds.FIGURES);
     Arrays.stream(Faults.Kind.values()).forEach(kind -> kinds.add("fault: " + kind));

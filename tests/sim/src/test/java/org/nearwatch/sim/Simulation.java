@@ -2,8 +2,11 @@ package org.nearwatch.sim;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.testkit.SimWorld;
 
@@ -17,6 +20,7 @@ final class Simulation {
   final Recovery recovery;
   final Readers readers;
   final Writers writers;
+  final Sellers sellers;
   private final Dice dice;
   private final List<Watcher> watchers = new ArrayList<>();
   private final Faults faults;
@@ -25,11 +29,20 @@ final class Simulation {
   private final Undertaker undertaker;
 
   Simulation(long seed) {
+    this(seed, Offering.PLAIN);
+  }
+
+  Simulation(long seed, Offering offering) {
+    this(seed, offering, UnaryOperator.identity());
+  }
+
+  /** {@code fixed} has the last word on all settings that are drawn. */
+  Simulation(long seed, Offering offering, UnaryOperator<Settings> fixed) {
     world = new SimWorld(seed);
     dice = new Dice(world.random().split());
     trace = new Trace(world);
-    cluster = new Cluster(world, dice.split());
-    feed = new Feed(cluster.log, trace);
+    cluster = new Cluster(world, dice.split(), fixed, offering);
+    feed = new Feed(cluster.log, trace, offering);
     writers = new Writers(cluster, feed, trace, dice.split());
     readers = new Readers(cluster, feed, trace, dice.split(), writers.known());
     for (int i = 0; i < 4; i++) {
@@ -46,6 +59,7 @@ final class Simulation {
             node -> new HealthProbe(cluster, node, readers, writers.known(), dice.split()).look());
     cluster.all(Role.GATEWAY).forEach(node -> new HostProbe(cluster, node, trace).look());
     hoard = new Hoard(cluster, writers, dice.split());
+    sellers = new Sellers(cluster, feed, trace, new Dice(new SplittableRandom(-seed)), writers);
     trace.note("settings", cluster.spec.settings());
   }
 

@@ -1,35 +1,36 @@
 package org.nearwatch.sim;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 
 /** A subscription in the feed, and its result at every position by a plain scan of the posts. */
 final class Subscription {
-  /** A post, with its words as text: a keyword is in it if {@code " keyword "} is. */
-  record Listing(long position, double[] vector, String words) {
-    static Listing of(long position, byte[] record) {
-      return new Listing(
-          position, vectorOf(record), " " + wordsOf(record).replace("\n", " \n ") + " ");
-    }
-  }
+  private record Ranked(double rank, Listing post) {}
 
-  private record Ranked(double rank, long position) {}
+  private static final Comparator<Ranked> NEAREST_FIRST =
+      Comparator.comparingDouble(Ranked::rank).thenComparingLong(each -> each.post().position);
 
   final SubscriptionKey key;
   final byte[] record;
   private final List<Listing> posts;
+  private final SubscribeFacts facts;
   private final List<String> keywords;
+  private final List<List<String>> all = new ArrayList<>();
+  private final List<String> none;
+  private final int mostPrice;
   private final double[] pin;
-  private final List<Ranked> nearest = new ArrayList<>();
-  private final TreeMap<Long, long[]> results = new TreeMap<>();
+
+  /** Every post so far that passes its filters, live or not, nearest first. */
+  private final List<Ranked> hits = new ArrayList<>();
+
   private int scanned;
   private long endedAt = Long.MAX_VALUE;
   private long lostAt = Long.MAX_VALUE;
@@ -40,10 +41,23 @@ final class Subscription {
     this.record = record;
     this.posts = posts;
     key = Records.key(record, 0, position);
-    keywords = wordsOf(record).lines().map(keyword -> " " + keyword + " ").toList();
-    pin = vectorOf(record);
-    scanned = posts.size();
-    results.put(position, new long[0]);
+    facts = SubscribeFacts.of(record, 0);
+    List<String> fields = Listing.wordsOf(record).lines().map(each -> " " + each + " ").toList();
+    int next = facts.keywords();
+    keywords = fields.subList(0, next);
+    for (int spellings : facts.all()) {
+      all.add(fields.subList(next, next + spellings));
+      next += spellings;
+    }
+    none = fields.subList(next, fields.size());
+    mostPrice = facts.where().length == 0 ? Traffic.NO_PRICE : Traffic.mostPriceOf(record);
+    pin = Listing.vectorOf(record);
+    scanned = facts.existing() ? 0 : posts.size();
+  }
+
+  /** Whether matches can leave its result, and older posts enter it. */
+  boolean hasSpares() {
+    return facts.spares() > 0;
   }
 
   void end(long position) {
@@ -80,35 +94,31 @@ final class Subscription {
 
   /** The positions of the result's posts, nearest first, as of a position from its own on. */
   long[] resultAt(long position) {
-    while (scanned < posts.size() && posts.get(scanned).position() <= position) {
+    return liveMatchesAt(position)
+        .limit(Records.k(record, 0))
+        .mapToLong(post -> post.position)
+        .toArray();
+  }
+
+  /** Nearest first, however many. */
+  Stream<Listing> liveMatchesAt(long position) {
+    while (scanned < posts.size() && posts.get(scanned).position <= position) {
       consider(posts.get(scanned++));
     }
-    return results.floorEntry(position).getValue();
+    return hits.stream().map(Ranked::post).filter(post -> post.isLiveAt(position));
   }
 
   private void consider(Listing post) {
-    if (keywords.stream().noneMatch(post.words()::contains)) {
-      return;
+    double[] at = post.vector;
+    Ranked hit = new Ranked(Sphere.rank(at[0] - pin[0], at[1] - pin[1], at[2] - pin[2]), post);
+    if (keywords.stream().anyMatch(post::mentions)
+        && all.stream().allMatch(spellings -> spellings.stream().anyMatch(post::mentions))
+        && none.stream().noneMatch(post::mentions)
+        && (mostPrice == Traffic.NO_PRICE
+            || (post.price != Traffic.NO_PRICE && post.price <= mostPrice))
+        && hit.rank() <= facts.cap()) {
+      hits.add(-Collections.binarySearch(hits, hit, NEAREST_FIRST) - 1, hit);
     }
-    double[] at = post.vector();
-    double rank = Sphere.rank(at[0] - pin[0], at[1] - pin[1], at[2] - pin[2]);
-    nearest.add(new Ranked(rank, post.position()));
-    nearest.sort(Comparator.comparingDouble(Ranked::rank).thenComparingLong(Ranked::position));
-    if (nearest.size() <= Records.k(record, 0)
-        || nearest.removeLast().position() != post.position()) {
-      results.put(post.position(), nearest.stream().mapToLong(Ranked::position).toArray());
-    }
-  }
-
-  private static double[] vectorOf(byte[] record) {
-    double[] vector = new double[3];
-    Sphere.unitVector(Records.latE7(record, 0), Records.lonE7(record, 0), vector, 0);
-    return vector;
-  }
-
-  private static String wordsOf(byte[] record) {
-    int from = Records.wordsFrom(record, 0);
-    return new String(record, from, Records.wordsTo(record, 0) - from, UTF_8);
   }
 
   @Override

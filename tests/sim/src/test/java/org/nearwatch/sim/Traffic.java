@@ -5,17 +5,31 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.LongSupplier;
 import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.Value;
+import org.nearwatch.core.record.Where;
 import org.nearwatch.core.wire.Bytes;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
 
 /**
  * Records that favour trouble: few words, phrases and near misses of them, now and then a long
  * post, places on a coarse grid so that distances tie, the poles and both sides of the date line.
  * Newcomers gather at a hotspot that wanders, so groups fill and empty. Each body starts with a
- * serial number, by which the record is known in the feed.
+ * serial number, by which the record is known in the feed. With a store, a post's body has the
+ * shape that a gateway gives it, and the number is in its data.
  */
 final class Traffic {
+  /** Of a post that has none, and the limit of a subscription that asks for none. */
+  static final int NO_PRICE = -1;
+
+  /** The first byte of a post's body that has an id and data. */
+  private static final int ID_AND_DATA = 0x31;
+
   private record Place(int latE7, int lonE7) {}
 
   private static final int DEGREE = 10_000_000;
@@ -51,10 +65,14 @@ final class Traffic {
           new Place(40 * DEGREE, -74 * DEGREE));
 
   private final Dice dice;
+  private final Offering offering;
+  private final LongSupplier wallMillis;
   private Place hotspot;
 
-  Traffic(Dice dice) {
+  Traffic(Dice dice, Offering offering, LongSupplier wallMillis) {
     this.dice = dice;
+    this.offering = offering;
+    this.wallMillis = wallMillis;
     hotspot = dice.any(TOWNS);
   }
 
@@ -62,7 +80,7 @@ final class Traffic {
     hotspot = dice.any(TOWNS);
   }
 
-  byte[] post(int serial) {
+  byte[] post(int serial, String id) {
     Place place = near(dice.oneIn(2) ? hotspot : dice.any(TOWNS));
     boolean isLong = dice.oneIn(20);
     StringBuilder words = new StringBuilder(piece());
@@ -71,7 +89,24 @@ final class Traffic {
       words.append(isLong && !dice.oneIn(30) ? filler() : piece());
     }
     byte[] body = body(serial, dice.anyScale(400));
-    return Records.post(place.latE7(), place.lonE7(), words.toString().getBytes(UTF_8), body);
+    if (offering == Offering.STORE) {
+      body = new WireWriter().u8(ID_AND_DATA).string(id).bytes(body).toBytes();
+    }
+    return Records.post(
+        place.latE7(), place.lonE7(), words.toString().getBytes(UTF_8), postFacts(), body);
+  }
+
+  private PostFacts postFacts() {
+    if (offering == Offering.PLAIN) {
+      return PostFacts.NONE;
+    }
+    var price = new PostFacts.Attribute("price", new Value(Integer.toString(dice.below(10))));
+    boolean expires = offering == Offering.STORE && dice.oneIn(2);
+    return new PostFacts(
+        false,
+        expires ? wallMillis.getAsLong() + dice.anyScale(16_000) - 50 : PostFacts.NEVER,
+        "",
+        dice.oneIn(4) ? List.of() : List.of(price));
   }
 
   byte[] subscribe(int serial) {
@@ -80,7 +115,48 @@ final class Traffic {
     for (int left = dice.of(1, 1, 1, 2, 2, 5); left > 0; left--) {
       keywords.add(keyword());
     }
-    return subscribe(place, dice.of(1, 1, 2, 3, 5, 20), keywords.toString(), serial);
+    int k = dice.of(1, 1, 2, 3, 5, 20);
+    return offering != Offering.PLAIN && dice.oneIn(3)
+        ? filtered(place, k, keywords, serial)
+        : subscribe(place, k, keywords.toString(), serial);
+  }
+
+  private byte[] filtered(Place place, int k, StringJoiner words, int serial) {
+    int keywords = (int) words.toString().lines().count();
+    int[] all = dice.oneIn(3) ? new int[] {dice.between(1, 2)} : new int[0];
+    for (int left = Arrays.stream(all).sum() + dice.of(0, 0, 1, 2); left > 0; left--) {
+      words.add(keyword());
+    }
+    int mostPrice = dice.oneIn(2) ? dice.below(10) : NO_PRICE;
+    Where where = new Where();
+    if (mostPrice != NO_PRICE) {
+      where.between("price", null, new Value(Integer.toString(mostPrice)));
+    }
+    double cap =
+        dice.oneIn(2)
+            ? Sphere.largestRankWithin(dice.of(1, 2500, 250_000, 5_000_000))
+            : Double.POSITIVE_INFINITY;
+    var facts =
+        new SubscribeFacts(spares(k), existing(), cap, keywords, all, new byte[0], where.toBytes());
+    byte[] body = new WireWriter().i32(serial).i32(mostPrice).toBytes();
+    return Records.subscribe(
+        place.latE7(), place.lonE7(), k, words.toString().getBytes(UTF_8), facts, body);
+  }
+
+  /**
+   * Mostly fewer than a gateway gives, so that they run out in the short life of a subscription.
+   */
+  private int spares(int k) {
+    return offering == Offering.STORE ? dice.of(1, 1, 2, 3, SubscribeFacts.sparesFor(k)) : 0;
+  }
+
+  private boolean existing() {
+    return offering == Offering.STORE && dice.oneIn(2);
+  }
+
+  /** The limit of a subscribe that has a {@code where}, as its body repeats it. */
+  static int mostPriceOf(byte[] subscribe) {
+    return Bytes.getInt(subscribe, Records.bodyFrom(subscribe, 0) + Integer.BYTES);
   }
 
   /** One of a crowd on one pin with one word. */
@@ -110,13 +186,29 @@ final class Traffic {
     return "f" + dice.below(FILLERS);
   }
 
-  static int serialOf(byte[] record) {
-    return Bytes.getInt(record, Records.wordsTo(record, 0));
+  int serialOf(byte[] record) {
+    int body = Records.bodyFrom(record, 0);
+    WireReader in = new WireReader(record, body, record.length - body);
+    if (offering == Offering.STORE && Records.kind(record, 0) == Records.POST) {
+      in.u8();
+      in.skip(in.varint());
+      in.varint();
+    }
+    return in.i32();
   }
 
-  private static byte[] subscribe(Place place, int k, String keywords, int serial) {
+  private byte[] subscribe(Place place, int k, String keywords, int serial) {
+    return subscribe(place.latE7(), place.lonE7(), k, keywords, body(serial, 0));
+  }
+
+  /** A subscribe with no filter, of the kind that the cluster takes. */
+  byte[] subscribe(int latE7, int lonE7, int k, String keywords, byte[] body) {
     byte[] words = keywords.getBytes(UTF_8);
-    return Records.subscribe(place.latE7(), place.lonE7(), k, words, body(serial, 0));
+    if (offering != Offering.STORE) {
+      return Records.subscribe(latE7, lonE7, k, words, body);
+    }
+    var facts = SubscribeFacts.plain(spares(k), existing(), (int) keywords.lines().count());
+    return Records.subscribe(latE7, lonE7, k, words, facts, body);
   }
 
   private static byte[] body(int serial, int padding) {

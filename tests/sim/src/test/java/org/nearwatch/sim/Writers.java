@@ -73,7 +73,7 @@ final class Writers {
     this.feed = feed;
     this.trace = trace;
     this.dice = dice;
-    traffic = new Traffic(dice.split());
+    traffic = new Traffic(dice.split(), cluster.offering, feed::wallMillis);
     window = cluster.spec.settings().get(Setting.RETRY_WINDOW_POSITIONS);
     feed.onWrite(this::stored);
     cluster.world.after(0, this::writeMore);
@@ -89,6 +89,10 @@ final class Writers {
   /** Those of the last surge who are in the feed and have not begun to leave. */
   List<Subscription> crowd() {
     return crowd;
+  }
+
+  Traffic traffic() {
+    return traffic;
   }
 
   /** While they rest, they begin no batch. */
@@ -143,7 +147,12 @@ final class Writers {
       int serial = bySerial.size();
       boolean subscribes = dice.oneIn(standing.size() < STANDING ? 2 : 6);
       batch.add(
-          keyed(subscribes ? traffic.subscribe(serial) : traffic.post(serial), serial, false));
+          keyed(
+              subscribes
+                  ? traffic.subscribe(serial)
+                  : traffic.post(serial, Integer.toString(serial)),
+              serial,
+              false));
     }
     while (standing.size() > STANDING) {
       Subscription leaver = dice.oneIn(10) ? standing.removeLast() : standing.removeFirst();
@@ -172,7 +181,7 @@ final class Writers {
     }
     Sent sent = old;
     if (dice.oneIn(2)) {
-      sent = keyed(traffic.post(bySerial.size()), serial, false);
+      sent = keyed(traffic.post(bySerial.size(), Integer.toString(serial)), serial, false);
       sent.rival = old;
       old.rival = sent;
     }
@@ -269,7 +278,12 @@ final class Writers {
   }
 
   private void stored(byte[] record, long position) {
-    Sent sent = bySerial.get(Traffic.serialOf(record));
+    if (cluster.offering == Offering.STORE
+        && Records.kind(record, 0) == Records.POST
+        && Sellers.isItem(record)) {
+      return;
+    }
+    Sent sent = bySerial.get(traffic.serialOf(record));
     WRITES_ARE_STORED_ONCE.require(
         isStoredAs(sent.write.record(), record), () -> "nobody sent what stands at " + position);
     long earlier = Math.max(sent.storedAt, sent.rival == null ? 0 : sent.rival.storedAt);
@@ -298,7 +312,7 @@ final class Writers {
   /** Whether the record is the one that was sent, apart from what the log stamps into it. */
   private static boolean isStoredAs(byte[] sent, byte[] stored) {
     byte[] expected = sent.clone();
-    if (sent[0] != Records.POST && stored.length == sent.length) {
+    if (Records.kind(sent, 0) != Records.POST && stored.length == sent.length) {
       SubscriptionKey key = Records.key(stored, 0, 0);
       Records.stamp(expected, 0, key.anchor(), key.lane(), Records.group(stored, 0));
     }

@@ -7,10 +7,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Want;
@@ -69,7 +68,7 @@ final class Needs {
   final int group;
   private final Engine engine;
   private final Refiller.Standing standing;
-  private final Map<Urgency, Queue> queues = new EnumMap<>(Urgency.class);
+  private final Queue[] queues = new Queue[Urgency.values().length];
   private final LongOpenHashSet asked = new LongOpenHashSet(0);
   private final List<Written> written = new ArrayList<>();
 
@@ -82,9 +81,7 @@ final class Needs {
     this.group = group;
     this.engine = engine;
     this.standing = standing;
-    for (Urgency urgency : Urgency.values()) {
-      queues.put(urgency, new Queue());
-    }
+    Arrays.setAll(queues, _ -> new Queue());
   }
 
   /** Learns what the last steps have changed, and says whether anything is wanted. */
@@ -103,7 +100,7 @@ final class Needs {
       }
     }
     boolean isSource = standing.isSource();
-    for (Queue queue : queues.values()) {
+    for (Queue queue : queues) {
       while (!queue.deferred.isEmpty()
           && (isSource || queue.deferred.get(queue.deferred.firstLongKey()) <= nowMillis)) {
         queue.due.add(queue.deferred.firstLongKey());
@@ -121,7 +118,7 @@ final class Needs {
   }
 
   private void trim() {
-    for (Queue queue : queues.values()) {
+    for (Queue queue : queues) {
       queue.deferred.trim();
       queue.due.trim();
     }
@@ -138,7 +135,7 @@ final class Needs {
     Queue queue = queue(urgency);
     if (!queue.deferred.containsKey(want.subscription())
         && !queue.due.contains(want.subscription())) {
-      for (Queue other : queues.values()) {
+      for (Queue other : queues) {
         other.deferred.remove(want.subscription());
         other.due.remove(want.subscription());
       }
@@ -231,7 +228,7 @@ final class Needs {
   /** How many wait for their turn. */
   int queued() {
     int size = 0;
-    for (Queue queue : queues.values()) {
+    for (Queue queue : queues) {
       size += queue.size();
     }
     return size;
@@ -242,6 +239,6 @@ final class Needs {
   }
 
   private Queue queue(Urgency urgency) {
-    return requireNonNull(queues.get(urgency));
+    return queues[urgency.ordinal()];
   }
 }
