@@ -42,6 +42,7 @@ final class ShardCopy {
   private @Nullable Open open;
   private long position;
   private int checksum;
+  private long feedMillis;
   private boolean vouched;
   private boolean live;
   private boolean loading;
@@ -69,6 +70,11 @@ final class ShardCopy {
 
   long position() {
     return position;
+  }
+
+  /** The time of day of the last tick or heartbeat, by the log's clock. */
+  long feedMillis() {
+    return feedMillis;
   }
 
   long leastPosition() {
@@ -239,6 +245,7 @@ final class ShardCopy {
     if (open != null) {
       position = tick.endPosition();
       checksum = tick.checksumAfter();
+      feedMillis = tick.wallMillis();
       open.upkeep().run(position, checksum);
     }
   }

@@ -97,12 +97,14 @@ public final class StoreNode implements Node {
     if (parts != null) {
       parts.shop.report(status);
       parts.shards.report(status);
+      parts.sweeper.report(status);
     }
   }
 
   private final class Parts implements FeedReader.Listener {
     final Workshop shop;
     final Shards shards;
+    final Sweeper sweeper = new Sweeper(env, cluster, self);
     private final PlanFollower follower;
     private final FeedReader probe;
 
@@ -124,6 +126,7 @@ public final class StoreNode implements Node {
     private void review() {
       shards.review(Math.max(firstEnd, follower.completeThrough()), ends.getFirst());
       server.review();
+      sweeper.review(follower.plan(), copies.values());
     }
 
     private void eachSecond() {

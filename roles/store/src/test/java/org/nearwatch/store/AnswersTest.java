@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.LongStream;
@@ -87,7 +86,6 @@ class AnswersTest {
   @Test
   void subscribesAreHeldUntilTheyEnd() {
     Rig rig = Rig.trimmed("a", "b");
-    List<byte[]> committed = new ArrayList<>();
     byte[] record =
         Records.subscribe(
             1, 2, 3, "red".getBytes(UTF_8), SubscribeFacts.plain(4, false, 1), new byte[1]);
@@ -95,12 +93,12 @@ class AnswersTest {
     int shard = Sharding.ofSubscribe(position, Rig.SHARDS);
     Rig.Heard<SortedMap<Long, byte[]>> stored =
         rig.call(reply -> rig.client.bodies(shard, new long[] {position}, 0, reply));
-    committed.addAll(stored.answer.values());
     rig.await("the subscribe", () -> rig.figure("s0", "stored_subscribes") == 1);
 
     rig.log.append(
         List.of(
-            new Write(Records.unsubscribe(Records.key(committed.getFirst(), 0, position)), null)));
+            new Write(
+                Records.unsubscribe(Records.key(stored.answer.get(position), 0, position)), null)));
 
     rig.await("its end", () -> rig.figure("s0", "stored_subscribes") == 0);
   }

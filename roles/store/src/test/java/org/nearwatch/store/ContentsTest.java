@@ -190,7 +190,9 @@ class ContentsTest {
       }
     }
     long now = random.nextInt(50);
-    assertThat(positions(contents.expiredBy(now, Integer.MAX_VALUE)).stream().sorted().toList())
+    List<Stored> expired = new ArrayList<>();
+    contents.visitExpired(now, expired::add);
+    assertThat(positions(expired).stream().sorted().toList())
         .isEqualTo(truth.positionsOf(post -> post.expiry() <= now));
     assertThat(contents.posts()).isEqualTo(truth.live.size());
     return found;

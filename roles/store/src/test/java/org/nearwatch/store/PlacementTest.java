@@ -84,14 +84,25 @@ class PlacementTest {
 
   @Test
   void aRelievedNodeKeepsItsCopyWhileNoHolderHasOne() {
-    Rig rig = Rig.trimmed("a", "a", "a");
+    Rig rig = Rig.trimmed("a", "b");
+    rig.join("s2", "a");
+    rig.await("even shares", () -> rig.status("s0").shards().size() == 2);
+    rig.awaitWhole();
     long shards = held(rig, "s0");
-    rig.machine("s0").kill();
+    // It follows the feed, but no holder can tell it that its copies are safe.
+    for (String holder : List.of("s1", "s2")) {
+      rig.world
+          .network()
+          .cutOneWay(rig.stores.get("s0").address(), rig.stores.get(holder).address());
+    }
+    rig.drain("s0");
     rig.await("its copies to be replaced", () -> held(rig, "s0") == 0);
+    rig.world.runFor(10_000);
+    assertThat(rig.drainObstacles("s0")).contains("it has yet to hand over " + shards + " shards");
     rig.restartOn("s1", new SimDisk());
     rig.restartOn("s2", new SimDisk());
 
-    rig.start("s0");
+    rig.world.network().heal();
 
     rig.await("the shards that it had", () -> rig.figure("s1", "shards_live") == shards);
   }

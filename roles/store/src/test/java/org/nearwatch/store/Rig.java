@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -23,6 +24,9 @@ import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.cluster.ShardState;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Link;
+import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.io.Network;
 import org.nearwatch.core.plan.Draining;
 import org.nearwatch.core.plan.Health;
 import org.nearwatch.core.plan.Member;
@@ -34,10 +38,13 @@ import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.wire.Format;
 import org.nearwatch.feed.Edit;
+import org.nearwatch.feed.LogLine;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.feed.Write;
+import org.nearwatch.feed.WriteProtocol;
 import org.nearwatch.log.SimLog;
 import org.nearwatch.planner.PlannerNode;
 import org.nearwatch.storage.Match;
@@ -80,7 +87,16 @@ final class Rig {
   final Map<String, NodeSpec> stores = new TreeMap<>();
   long end;
 
+  /** Whether the store nodes that start from now on reach the log with their sweeps. */
+  boolean storesCanWrite = true;
+
+  /** The feed's end, and the reason of each remove that the test did not write. */
+  long committed;
+
+  final List<Removal.Reason> swept = new ArrayList<>();
+
   private final ClusterSpec spec;
+  private final Env user;
   private final Map<String, StoreNode> nodes = new HashMap<>();
   private final PlanFollower plans;
   private final RosterClient rosters;
@@ -113,7 +129,8 @@ final class Rig {
                 .with(Setting.CHECKPOINT_MILLIS, 2000)
                 .with(Setting.DISK_RESERVE_BYTES, 1 << 20));
     log = new SimLog(world, spec);
-    Env user = world.node(new Address("user", 1)).boot();
+    log.witness((tick, _) -> tick.forEach(this::witness));
+    user = world.node(new Address("user", 1)).boot();
     client = new StoreClient(user, 2000);
     plans = new PlanFollower(user, spec.logAddresses(), client::onPlan);
     rosters = new RosterClient(user, spec);
@@ -136,6 +153,17 @@ final class Rig {
     rig.churn(300);
     rig.trimPast(rig.end);
     return rig;
+  }
+
+  private void witness(long position, byte[] data, int at, int length) {
+    committed = position;
+    if (data[at] == Records.REMOVE && Removal.reason(data, at) != Removal.Reason.WITHDRAWN) {
+      swept.add(Removal.reason(data, at));
+    }
+  }
+
+  long wallMillis() {
+    return user.loop().wallMillis();
   }
 
   private void sayWell(NodeStatus.Builder status) {
@@ -161,9 +189,27 @@ final class Rig {
   }
 
   void start(String store) {
-    Env env = machine(store).boot();
+    Env env = storesCanWrite ? machine(store).boot() : muted(machine(store).boot());
     nodes.put(store, new StoreNode(env, spec, stores.get(store), _ -> SMALL));
     PresenceReporter.start(env, spec, stores.get(store), nodes.get(store));
+  }
+
+  private static Env muted(Env env) {
+    Network network =
+        new Network() {
+          @Override
+          public Link connect(Address to, Format service, LinkHandler handler) {
+            boolean writes =
+                service.equals(WriteProtocol.SERVICE) || service.equals(LogLine.DETOUR);
+            return env.network().connect(writes ? new Address("nowhere", 1) : to, service, handler);
+          }
+
+          @Override
+          public void serve(Format service, Function<Link, LinkHandler> acceptor) {
+            env.network().serve(service, acceptor);
+          }
+        };
+    return new Env(env.loop(), network, env.disk());
   }
 
   void restartOn(String store, SimDisk disk) {
@@ -259,7 +305,7 @@ final class Rig {
 
   /** Posts so many, and removes a third as many. */
   void churn(int posts) {
-    List<Truth.Draft> drafts = Stream.generate(truth::draft).limit(posts).toList();
+    List<Truth.Draft> drafts = Stream.generate(truth::lasting).limit(posts).toList();
     List<Outcome> outcomes =
         log.append(drafts.stream().map(each -> new Write(each.record(), null)).toList());
     for (int i = 0; i < posts; i++) {

@@ -75,6 +75,13 @@ final class Truth {
     this.random = random;
   }
 
+  /** A post that no store would sweep. */
+  Draft lasting() {
+    Draft any = draft();
+    return new Draft(
+        "id-" + ids++, any.latE7, any.lonE7, any.words, any.barred, any.price, PostFacts.NEVER);
+  }
+
   Draft draft() {
     int[] place = place();
     int words = 1 + random.nextInt(5);

@@ -19,6 +19,9 @@ public final class PresenceReporter {
    */
   private static final long PERIOD_MILLIS = 500;
 
+  /** The figure of a node's time of day, by which one host checks another's clock. */
+  public static final String CLOCK = "clock_millis";
+
   private PresenceReporter() {}
 
   public static void start(Env env, ClusterSpec cluster, NodeSpec self, Node node) {
@@ -38,12 +41,12 @@ public final class PresenceReporter {
       Line line = new Line(env.loop(), logsUp, () -> hungUp.accept(log));
       boards.add(new Redial(env, () -> log, PresenceBoard.REPORTS, line));
     }
-    env.loop().every(PERIOD_MILLIS, () -> send(self, node, boards));
+    env.loop().every(PERIOD_MILLIS, () -> send(env.loop(), self, node, boards));
   }
 
-  private static void send(NodeSpec self, Node node, List<Redial> boards) {
+  private static void send(Loop loop, NodeSpec self, Node node, List<Redial> boards) {
     NodeStatus.Builder status = new NodeStatus.Builder(self);
-    node.report(status);
+    node.report(status.figure(CLOCK, loop.wallMillis()));
     WireWriter message = new WireWriter(512);
     status.build().write(message);
     boards.stream().filter(Redial::isWritable).forEach(board -> board.send(message));

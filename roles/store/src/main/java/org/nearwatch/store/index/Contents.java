@@ -1,9 +1,12 @@
 package org.nearwatch.store.index;
 
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
@@ -33,6 +36,7 @@ public final class Contents {
   /** Oldest first: segments, then tails that are being written, and last the tail that grows. */
   private final List<Run> runs = new ArrayList<>();
 
+  private final LongSortedSet superseded;
   private Tail tail = new Tail();
   private long posts;
   private long subscribes;
@@ -41,6 +45,7 @@ public final class Contents {
     this.shard = shard;
     posts = image.posts();
     subscribes = image.subscribes();
+    superseded = new LongAVLTreeSet(image.superseded());
     runs.add(tail);
   }
 
@@ -70,7 +75,14 @@ public final class Contents {
   }
 
   /** Adds a post or a subscribe, which is later than all so far. The array is kept. */
-  public void add(long position, byte[] record) {
+  public void add(long position, byte[] record) throws IOException {
+    byte[] id =
+        Records.kind(record, 0) == Records.POST
+            ? Records.id(record, 0, record.length)
+            : new byte[0];
+    if (id.length > 0) {
+      lookUp(id).forEach(older -> superseded.add(older.position()));
+    }
     tail.add(position, record);
     count(Records.kind(record, 0), 1);
   }
@@ -85,6 +97,7 @@ public final class Contents {
       int doc = run.find(position);
       if (doc >= 0 && run.states[doc] == Run.LIVE && Records.kind(run.record(doc), 0) == kind) {
         run.states[doc] = Run.REMOVED;
+        superseded.remove(position);
         count(kind, -1);
       }
     }
@@ -126,37 +139,49 @@ public final class Contents {
   /** The live posts that have an id, oldest first. */
   public List<Stored> lookUp(byte[] id) throws IOException {
     long hash = Key.hash(id);
-    return select(
-        Key.ID,
-        hash,
-        0,
-        hash,
-        Integer.MAX_VALUE,
-        post -> Arrays.equals(Records.id(post, 0, post.length), id));
+    List<Stored> found = new ArrayList<>();
+    var _ = visit(Key.ID, hash, 0, hash, found::add);
+    found.removeIf(post -> !Arrays.equals(Records.id(post.record(), 0, post.record().length), id));
+    return found;
   }
 
   /** The first live subscribes of an owner after a position. */
   public List<Stored> ownedBy(byte[] owner, long after, int limit) throws IOException {
     long hash = Key.hash(owner);
-    return select(
-        Key.OWNER,
-        hash,
-        after,
-        hash,
-        limit,
-        each -> Arrays.equals(SubscribeFacts.of(each, 0).owner(), owner));
-  }
-
-  /** Some live posts whose expiry is no later than a time of day: all, if fewer than the limit. */
-  public List<Stored> expiredBy(long wallMillis, int limit) throws IOException {
-    return select(Key.EXPIRY, Long.MIN_VALUE, 0, wallMillis, limit, _ -> true);
-  }
-
-  private List<Stored> select(
-      Key key, long least, long after, long most, int limit, Predicate<byte[]> wanted)
-      throws IOException {
     List<Stored> found = new ArrayList<>();
-    for (int i = 0; i < runs.size() && found.size() < limit; i++) {
+    Predicate<Stored> add =
+        each -> {
+          if (Arrays.equals(SubscribeFacts.of(each.record(), 0).owner(), owner)) {
+            found.add(each);
+          }
+          return found.size() < limit;
+        };
+    var _ = visit(Key.OWNER, hash, after, hash, add);
+    return found;
+  }
+
+  /**
+   * Gives the live posts whose expiry is no later than a time of day, for as long as the visitor
+   * says true, and says whether it always did.
+   */
+  public boolean visitExpired(long wallMillis, Predicate<Stored> visitor) throws IOException {
+    return visit(Key.EXPIRY, Long.MIN_VALUE, 0, wallMillis, visitor);
+  }
+
+  /** The same for the live posts whose id a later post has taken, even one that has since left. */
+  public boolean visitSuperseded(Predicate<Stored> visitor) throws IOException {
+    for (long position : superseded) {
+      if (!visitor.test(new Stored(position, Objects.requireNonNull(body(position))))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean visit(Key key, long least, long after, long most, Predicate<Stored> visitor)
+      throws IOException {
+    boolean[] goesOn = {true};
+    for (int i = 0; i < runs.size() && goesOn[0]; i++) {
       Run run = runs.get(i);
       run.visit(
           key,
@@ -164,14 +189,13 @@ public final class Contents {
           after,
           most,
           doc -> {
-            byte[] record = run.states[doc] == Run.LIVE ? run.record(doc) : null;
-            if (record != null && wanted.test(record)) {
-              found.add(new Stored(run.position(doc), record));
-            }
-            return found.size() < limit;
+            goesOn[0] =
+                run.states[doc] != Run.LIVE
+                    || visitor.test(new Stored(run.position(doc), run.record(doc)));
+            return goesOn[0];
           });
     }
-    return found;
+    return goesOn[0];
   }
 
   /** The nearest live matches, nearest first. */
@@ -188,6 +212,7 @@ public final class Contents {
   public final class Snapshot {
     private final long postsThen = posts;
     private final long subscribesThen = subscribes;
+    private final long[] supersededThen = superseded.toLongArray();
     private final Rewrite segments = new Rewrite(List.copyOf(segments(runs)));
     private final Rewrite tails;
 
@@ -209,7 +234,7 @@ public final class Contents {
       if (tails.segment != null) {
         parts.add(Image.Part.of(tails.segment.file, tails.carry(tails.states)));
       }
-      return new Image(postsThen, subscribesThen, List.copyOf(parts));
+      return new Image(postsThen, subscribesThen, supersededThen, List.copyOf(parts));
     }
   }
 

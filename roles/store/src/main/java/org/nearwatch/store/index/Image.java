@@ -8,10 +8,11 @@ import org.nearwatch.core.wire.WireWriter;
 /**
  * Contents as a checkpoint has them.
  *
+ * @param superseded the live posts whose id a later post has taken
  * @param parts the segments, oldest first
  */
-public record Image(long posts, long subscribes, List<Part> parts) {
-  public static final Image EMPTY = new Image(0, 0, List.of());
+public record Image(long posts, long subscribes, long[] superseded, List<Part> parts) {
+  public static final Image EMPTY = new Image(0, 0, new long[0], List.of());
 
   /** A segment, and the states of its docs at two bits each. */
   public record Part(SegmentFile file, byte[] packedStates) {
@@ -39,13 +40,14 @@ public record Image(long posts, long subscribes, List<Part> parts) {
     return new Image(
         posts,
         subscribes,
+        superseded,
         parts.stream()
             .map(part -> new Part(part.file.named(names.get()), part.packedStates))
             .toList());
   }
 
   public void write(WireWriter out) {
-    out.varint(posts).varint(subscribes).varint(parts.size());
+    out.varint(posts).varint(subscribes).longs(superseded, superseded.length).varint(parts.size());
     for (Part part : parts) {
       out.string(part.file.name()).i64(part.file.salt()).varint(part.file.length());
       out.bytes(part.packedStates);
@@ -56,6 +58,7 @@ public record Image(long posts, long subscribes, List<Part> parts) {
     return new Image(
         in.varlong(),
         in.varlong(),
+        in.longs(),
         in.list(_ -> new Part(new SegmentFile(in.string(), in.i64(), in.varlong()), in.bytes())));
   }
 }

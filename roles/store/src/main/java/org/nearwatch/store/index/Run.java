@@ -65,7 +65,8 @@ abstract sealed class Run permits Tail, Segment {
 
   /**
    * Visits the docs that come after one key and position, up to the last of another key, in the
-   * order of their keys and then of their positions.
+   * order of their keys and then of their positions. An id is asked for alone. Removed docs may be
+   * left out, unless the key is their position.
    */
   abstract void visit(Key key, long least, long after, long most, Visitor visitor)
       throws IOException;

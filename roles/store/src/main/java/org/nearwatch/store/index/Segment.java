@@ -17,7 +17,7 @@ import org.nearwatch.core.wire.WireReader;
  *   each doc:  lat:4  lon:4  position:8  offset of the above:8
  *   for each {@link Key}, each doc that has one, by key and position:  key:8  doc:4
  *   the postings of a {@link WordWriter}, unless the docs are few
- *   format  docs  first position  last position  offset of the rows  each key's count  a {@link BoxTree}
+ *   format  docs  first position  last position  offset of the rows  each key's count  boxes  ids
  *   the length of that last line:4
  * </pre>
  */
@@ -46,7 +46,11 @@ final class Segment extends Run {
   private final long[] tables = new long[Key.ALL.size() + 1];
 
   private final BoxTree boxes;
+  private final IdFilter ids;
   private final @Nullable WordReader words;
+
+  /** So many of the first entries in the table of expiries are known to be of removed docs. */
+  private long expiriesPassed;
 
   private Segment(SegmentFile file, DiskFile handle, BlockCache cache) throws IOException {
     this.file = file;
@@ -65,6 +69,7 @@ final class Segment extends Run {
       tables[key + 1] = tables[key] + (long) KEY_BYTES * footer.varint();
     }
     boxes = BoxTree.read(size, footer);
+    ids = new IdFilter(footer.longs());
     words = size <= FEW_DOCS ? null : new WordReader(in.at(tables[Key.ALL.size()]), size);
     states = new byte[size];
   }
@@ -126,9 +131,17 @@ final class Segment extends Run {
 
   @Override
   void visit(Key key, long least, long after, long most, Visitor visitor) throws IOException {
+    if (key == Key.ID && !ids.mayHave(least)) {
+      return;
+    }
     long table = tables[key.ordinal()];
     long count = (tables[key.ordinal() + 1] - table) / KEY_BYTES;
-    long low = 0;
+    while (key == Key.EXPIRY
+        && expiriesPassed < count
+        && states[in.at(table + KEY_BYTES * expiriesPassed + Long.BYTES).readInt()] != LIVE) {
+      expiriesPassed++;
+    }
+    long low = key == Key.EXPIRY ? expiriesPassed : 0;
     for (long high = count; low < high; ) {
       long middle = (low + high) >>> 1;
       long value = in.at(table + KEY_BYTES * middle).readLong();

@@ -68,6 +68,9 @@ final class SegmentWriter {
       words.finish(out);
     }
     boxes.write(footer);
+    IdFilter ids = new IdFilter(size);
+    Arrays.stream(keys[Key.ID.ordinal()]).forEach(ids::add);
+    footer.longs(ids.cells(), ids.cells().length);
     out.drain(footer.i32(footer.size()));
     out.finish();
   }

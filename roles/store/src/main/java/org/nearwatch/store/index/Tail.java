@@ -3,6 +3,8 @@ package org.nearwatch.store.index;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +19,7 @@ import org.nearwatch.core.record.Records;
 /** The newest records, on the heap, in the feed's order. */
 final class Tail extends Run {
   /** What a record takes beside its bytes: its array, keys and vector, and the lists' slack. */
-  private static final int DOC_BYTES = 112;
+  private static final int DOC_BYTES = 128;
 
   private static final int POSTING_BYTES = 6;
   private static final int TERM_BYTES = 96;
@@ -25,6 +27,7 @@ final class Tail extends Run {
   private final List<byte[]> records = new ArrayList<>();
   private final List<LongArrayList> keys = Key.ALL.stream().map(_ -> new LongArrayList()).toList();
   private final Int2ObjectOpenHashMap<IntArrayList> postings = new Int2ObjectOpenHashMap<>();
+  private final LongSet ids = new LongOpenHashSet();
   private double[] vectors = {};
   private long bytes;
 
@@ -39,6 +42,7 @@ final class Tail extends Run {
     Key.ALL.forEach(key -> keys(key).add(key.of(position, record)));
     if (Records.kind(record, 0) == Records.POST) {
       Sphere.unitVector(Records.latE7(record, 0), Records.lonE7(record, 0), vectors, 3 * doc);
+      ids.add(keys(Key.ID).getLong(doc));
       forEachTerm(record, term -> post(term, doc));
     }
   }
@@ -87,6 +91,9 @@ final class Tail extends Run {
 
   @Override
   void visit(Key key, long least, long after, long most, Visitor visitor) throws IOException {
+    if (key == Key.ID && !ids.contains(least)) {
+      return;
+    }
     long[] values = keys(key).elements();
     IntArrayList docs = new IntArrayList();
     for (int doc = 0, size = size(); doc < size; doc++) {
@@ -94,6 +101,7 @@ final class Tail extends Run {
       if (value >= least
           && value <= most
           && value != Key.NONE
+          && states[doc] == LIVE
           && (value > least || position(doc) > after)) {
         docs.add(doc);
       }

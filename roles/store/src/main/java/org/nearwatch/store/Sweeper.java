@@ -1,0 +1,200 @@
+package org.nearwatch.store;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.PresenceReporter;
+import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.cluster.RosterClient;
+import org.nearwatch.core.cluster.Trouble;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Shard;
+import org.nearwatch.core.plan.ShardCopies;
+import org.nearwatch.core.record.Removal;
+import org.nearwatch.feed.Edit;
+import org.nearwatch.feed.FeedWriter;
+import org.nearwatch.feed.Write;
+import org.nearwatch.storage.Stored;
+import org.nearwatch.store.index.Contents;
+
+/**
+ * Writes the removes of posts that have expired, and of those whose id a later post has taken. Any
+ * copy may, however often, since the log removes a post only once. The first live holder does, and
+ * each other one steps in if a post stays due for long.
+ */
+final class Sweeper {
+  /** About how late an expiry is. */
+  private static final long POLL_MILLIS = 100;
+
+  /** For each live holder that is before this one. */
+  private static final long DEFER_MILLIS = 600;
+
+  /** A removal that has been due for longer breaks the promise. */
+  private static final long LATE_MILLIS = 2000;
+
+  private static final int MOST_POSTS = 4000;
+
+  /** The longest post after so much still fits into an edit. */
+  private static final int ENOUGH_BYTES = Write.MAX_EDIT_BYTES / 2;
+
+  /** The sweeping of one shard. */
+  private final class Round {
+    long pollAtMillis = Long.MIN_VALUE;
+    boolean writing;
+
+    /** Where the last sweep ended. Until the copy is there, it would find the same posts. */
+    long sweptAt;
+
+    /** The first post that was due at the last poll, or 0, and since when it has been. */
+    long head;
+
+    long headSinceMillis;
+
+    /** Since when each sweep has been full. */
+    @Nullable Long backlogSinceMillis;
+
+    boolean isLate() {
+      long since = backlogSinceMillis == null ? headSinceMillis : backlogSinceMillis;
+      return head > 0 && loop.nowMillis() - since > LATE_MILLIS;
+    }
+  }
+
+  private final Loop loop;
+  private final NodeSpec self;
+  private final FeedWriter writer;
+  private final RosterClient rosters;
+  private final Map<Integer, Round> rounds = new HashMap<>();
+  private Roster roster = Roster.empty();
+  private long rosterAtMillis = Long.MIN_VALUE / 2;
+  private long otherClockMillis;
+  private long sweeps;
+
+  Sweeper(Env env, ClusterSpec cluster, NodeSpec self) {
+    this.self = self;
+    loop = env.loop();
+    writer = new FeedWriter(env, cluster.logAddresses());
+    rosters = new RosterClient(env, cluster);
+  }
+
+  void review(Plan plan, Collection<ShardCopy> copies) {
+    long now = loop.nowMillis();
+    if (now - rosterAtMillis >= POLL_MILLIS) {
+      roster = rosters.roster();
+      rosterAtMillis = now;
+      otherClockMillis = otherClockMillis(plan);
+    }
+    for (ShardCopy copy : copies) {
+      Shard shard = plan.shards().get(copy.shard);
+      if (!copy.isLive() || shard.holder(self.name()) == null) {
+        rounds.remove(copy.shard);
+        continue;
+      }
+      Round round = rounds.computeIfAbsent(copy.shard, _ -> new Round());
+      if (!round.writing && now >= round.pollAtMillis && copy.position() >= round.sweptAt) {
+        round.pollAtMillis = now + POLL_MILLIS;
+        var _ = copy.read(contents -> poll(round, copy, contents, turn(plan, shard)));
+      }
+    }
+  }
+
+  /**
+   * The time on another host, if the cluster has one. A removal is for good, so no one host's clock
+   * may bring it about, though that host has both the log's leader and this node.
+   */
+  private long otherClockMillis(Plan plan) {
+    List<Member> elsewhere =
+        plan.members().values().stream()
+            .filter(each -> !each.node().host().equals(self.host()))
+            .toList();
+    long latest = elsewhere.isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
+    for (Member member : elsewhere) {
+      Roster.Sighting seen = roster.get(member.name());
+      Double clock =
+          seen == null || !seen.up() ? null : seen.status().figures().get(PresenceReporter.CLOCK);
+      if (seen != null && clock != null) {
+        latest = Math.max(latest, clock.longValue() + seen.ageMillis());
+      }
+    }
+    return latest;
+  }
+
+  /** How many live holders come before this one. Each shard counts from another. */
+  private int turn(Plan plan, Shard shard) {
+    List<String> live = new ArrayList<>(new ShardCopies(plan, roster).liveHolders(shard));
+    Collections.rotate(live, shard.number());
+    return Math.max(0, live.indexOf(self.name()));
+  }
+
+  private void poll(Round round, ShardCopy copy, Contents contents, int turn) throws IOException {
+    long now = loop.nowMillis();
+    long time = Math.min(copy.feedMillis(), Math.min(loop.wallMillis(), otherClockMillis));
+    long head = due(contents, time, 1).keySet().stream().findFirst().orElse(0L);
+    round.headSinceMillis = head == round.head ? round.headSinceMillis : now;
+    round.head = head;
+    if (head == 0) {
+      round.backlogSinceMillis = null;
+    } else if (round.backlogSinceMillis != null
+        || now - round.headSinceMillis >= turn * DEFER_MILLIS) {
+      sweep(round, copy.position(), due(contents, time, MOST_POSTS));
+    }
+  }
+
+  /** The removes of so many posts at most, by position. */
+  private static SortedMap<Long, byte[]> due(Contents contents, long time, int most)
+      throws IOException {
+    SortedMap<Long, byte[]> removes = new TreeMap<>();
+    int[] bytes = {0};
+    BiPredicate<Stored, Removal.Reason> add =
+        (post, reason) -> {
+          byte[] remove = Removal.of(post.position(), post.record(), reason);
+          bytes[0] += removes.putIfAbsent(post.position(), remove) == null ? remove.length : 0;
+          return removes.size() < most && bytes[0] < ENOUGH_BYTES;
+        };
+    if (contents.visitSuperseded(post -> add.test(post, Removal.Reason.REPLACED))) {
+      var _ = contents.visitExpired(time, post -> add.test(post, Removal.Reason.EXPIRED));
+    }
+    return removes;
+  }
+
+  private void sweep(Round round, long readAt, SortedMap<Long, byte[]> removes) {
+    byte[] edit = Edit.sweep(readAt, List.copyOf(removes.values())).toRecord();
+    boolean full = removes.size() == MOST_POSTS || edit.length >= ENOUGH_BYTES;
+    round.backlogSinceMillis =
+        full ? Objects.requireNonNullElse(round.backlogSinceMillis, loop.nowMillis()) : null;
+    round.writing =
+        writer.append(
+            List.of(new Write(edit, null)),
+            outcomes -> {
+              round.writing = false;
+              if (outcomes.getFirst().isInFeed()) {
+                sweeps++;
+                round.sweptAt = outcomes.getFirst().position();
+                round.pollAtMillis = full ? loop.nowMillis() : round.pollAtMillis;
+              }
+            });
+  }
+
+  void report(NodeStatus.Builder status) {
+    status.figure("sweeps_total", sweeps);
+    if (rounds.values().stream().anyMatch(Round::isLate)) {
+      status.trouble(
+          Trouble.Harm.LATE,
+          "posts that have expired, or have been replaced, are removed over 2 s late");
+    }
+  }
+}
