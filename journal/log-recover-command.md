@@ -52,6 +52,12 @@ That costs the room of a feed, for at most two of them.
 
 - **Two logs in a partition.** See [bug-two-logs-go-on](bug-two-logs-go-on.md): both sides see a silence that they must go on through in another history. They now stop the parent on first contact, and erase neither.
 - **A leap below an earlier one.** See [bug-leap-by-slow-clock](bug-leap-by-slow-clock.md). The earlier survivor now keeps its writes and names them.
-- **The last disk, lost while the others refill.** A node gives up its feed only to a leader that has it all, but until it has fetched that again the leader's disk is the only whole one. Keeping both needs room for two feeds. The manual says to copy the folder first.
 
-A recovery that was carried out on a disk which then goes back to an image from before is carried out again, if the others are silent. It draws another term, so it is a sibling, and `RecoverTest` shows the majority going on beside it.
+## Two more faults, tried
+
+**The survivor's disk is lost while the others refill.** On real processes this lost everything at first. A node had given up a feed of 501 positions and been sent 99 entries, and `recover` went on from those. The 501 lay beside them as spares,
+with no checkpoint. Spares now keep their checkpoint and go early only if the fetch needs their room. They count among what the disk holds, and `recover` takes them back if they reach further. What followed that checkpoint, a second at most, is lost with the survivor.
+The test for this found another hole: two empty nodes that had prepared to found a log started it once the third was no longer blank.
+
+
+**The disk goes back to an image with the order still in it.** The order is carried out again, if the others are silent. It draws another term, so it is a sibling, and `RecoverTest` shows the majority going on beside it.

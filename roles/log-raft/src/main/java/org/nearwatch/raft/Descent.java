@@ -41,7 +41,7 @@ record Descent(List<Recovery> recoveries) {
   LogPoint sharedWith(Descent other, LogPoint end) {
     int common = common(other);
     return Stream.of(this, other)
-        .flatMap(each -> each.recoveries.stream().skip(common).limit(1))
+        .flatMap(each -> each.recoveries.stream().skip(common))
         .map(Recovery::kept)
         .min(LogPoint::compareTo)
         .orElse(end);

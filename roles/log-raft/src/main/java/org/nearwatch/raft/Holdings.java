@@ -7,7 +7,7 @@ import org.nearwatch.log.LogPoint;
 /**
  * The writes that a log node's disk holds, which it may give up only to a log that has them all.
  *
- * @param feed as of its checkpoint
+ * @param feed as of its checkpoint, or that of a longer feed which it has yet to replace
  * @param lastWrite the last entry after that checkpoint which has writes, or {@link LogPoint#NONE}.
  *     It counts as committed, since the disk cannot know.
  */

@@ -107,8 +107,10 @@ final class PeerStore {
     appliedMembers = null;
     readPeer(mayGiveUp);
     sprout();
-    FeedSpan span = FeedSpan.checkpointed(disk);
-    LogPoint feed = span.applied();
+    FeedSpan own = FeedSpan.checkpointed(disk);
+    FeedSpan old = FeedSpan.givenUp(disk);
+    FeedSpan span = old.end() > own.end() ? old : own;
+    LogPoint feed = own.applied();
     holdings = new Holdings(span, LogPoint.NONE);
     if (peer == null) {
       return Standing.EMPTY;
@@ -255,12 +257,16 @@ final class PeerStore {
 
   /**
    * Notes an operator's word that these nodes are gone for good. A feed is enough to go on from, so
-   * one that has no peer is given one, in a log of its own.
+   * one that has no peer is given one, in a log of its own. A node that lost its source while it
+   * was being filled takes back the feed that it had.
    */
   synchronized Standing order(Set<String> gone) throws IOException {
-    Standing found = inspect();
-    LogPoint feed = holdings.feed().applied();
-    if (found.end().max(feed).index() < 0) {
+    LogPoint end = inspect().end();
+    if (end.max(FeedSpan.checkpointed(disk).applied()).isBefore(FeedSpan.givenUp(disk).applied())) {
+      FeedSpan.takeBack(disk);
+    }
+    LogPoint feed = FeedSpan.checkpointed(disk).applied();
+    if (end.max(feed).index() < 0) {
       throw new IOException("the folder holds no log to go on from; recover another log node's");
     }
     without = List.copyOf(gone);

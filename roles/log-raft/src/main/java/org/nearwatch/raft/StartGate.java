@@ -131,7 +131,8 @@ final class StartGate {
     if (all.stream().allMatch(Standing::isBlank) && answers.size() == others.size()) {
       return holdings.isEmpty() ? found(own, cluster, answers) : new Hold(NO_MEMBER);
     }
-    boolean stranger = own.isBlank() && !cluster.equals(common);
+    boolean founded = all.stream().anyMatch(each -> each.isMember() && !each.isBlank());
+    boolean stranger = own.isBlank() && !(founded && cluster.equals(common));
     return takePart(own, stranger, common, descent, holdings, answers);
   }
 
@@ -142,7 +143,7 @@ final class StartGate {
         : new GoOnAlone(highestTerm(own, own.descent(), answers), known(own, answers));
   }
 
-  /** A {@code stranger} has founded no log, or another than the {@code common} one. */
+  /** A {@code stranger} has no entry, and is not among those who began the {@code common} log. */
   private Verdict takePart(
       Standing own,
       boolean stranger,

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.log.Forks;
 import org.nearwatch.runtime.NodeRuntime;
@@ -191,6 +192,35 @@ class RecoverTest {
       log.wipe(A);
       log.wipe(C);
       Files.delete(log.folder(B).resolve("files/" + PeerFile.NAME));
+      log.start(A, B, C);
+      log.awaitTrouble(B, "no log node's folder is a member");
+
+      log.stop(B);
+      log.startWithout(B, A_AND_C);
+      log.awaitReady(A, B, C);
+      log.assertNothingLost(0, A, B, C);
+    }
+  }
+
+  @Test
+  void aNodeWhoseSourceIsLostWhileItIsFilledGoesOnFromTheFeedThatItHadGivenUp() throws IOException {
+    try (RealLog log = startWithWrites()) {
+      awaitCheckpoint(log, B, 10);
+      log.stop(A, B, C);
+      log.wipe(A);
+      log.wipe(C);
+      // What a rejoin does before the first entry comes.
+      try (NodeRuntime runtime = new NodeRuntime(log.folder(B), null, _ -> {})) {
+        Disk disk = runtime.start(Env::disk);
+        PeerFile before = PeerFile.read(disk);
+        PeerStore store = new PeerStore("log-1", disk, log.folder(B), List.of());
+        store.forget();
+        Forks.giveUpFeed(disk);
+        store.become(
+            Peer.successor(log.spec.nodes().get(B), List.of(before.peer()), 7),
+            before.cluster(),
+            Descent.FIRST);
+      }
       log.start(A, B, C);
       log.awaitTrouble(B, "no log node's folder is a member");
 

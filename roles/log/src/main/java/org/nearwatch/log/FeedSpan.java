@@ -1,5 +1,6 @@
 package org.nearwatch.log;
 
+import java.io.IOException;
 import java.util.List;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.plan.Losses.Gap;
@@ -19,6 +20,16 @@ public record FeedSpan(LogPoint applied, List<Gap> gaps, long end) {
   public static FeedSpan checkpointed(Disk disk) {
     FeedState state = Checkpoint.ownState(disk);
     return state == null ? NONE : state.span();
+  }
+
+  /** That of a feed which the node has given up, and not yet replaced. Blocks. */
+  public static FeedSpan givenUp(Disk disk) throws IOException {
+    return Spares.oldSpan(disk);
+  }
+
+  /** Makes that feed a stopped node's own again. Blocks. */
+  public static void takeBack(Disk disk) throws IOException {
+    Spares.takeBack(disk);
   }
 
   /** The position at which either feed ends, or leaps as the other does not. */

@@ -124,7 +124,9 @@ final class Mender {
             wish,
             UnaryOperator.identity(),
             (described, lacking) -> {
-              Spares.dropReplaced(env.disk(), described);
+              if (env.disk().freeBytes() < lacking + reserve) {
+                Spares.dropReplaced(env.disk(), described);
+              }
               Leftovers.makeRoom(env.disk(), described, lacking + reserve);
             },
             fetched -> {

@@ -3,8 +3,10 @@ package org.nearwatch.log;
 import java.io.IOException;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
+import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.log.Checkpoint.Listed;
@@ -14,7 +16,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The segments of a feed that this node has given up. One may have the only sound copy of a frame,
  * so it stays until its replacement is durable and has been checked. Its name says to what position
- * that feed had come. Every call blocks.
+ * that feed had come. Its checkpoint stays as long, since the node that it is fetching from may be
+ * lost first. Every call blocks.
  *
  * <p>A feed that was outvoted may be the sound one, since two like faults look like one fault in
  * the third node. It keeps its checkpoint too, and stays whole until an operator deletes it.
@@ -30,6 +33,9 @@ final class Spares {
 
   private static final Pattern KEPT =
       Pattern.compile(MARK.pattern() + Pattern.quote(Checkpoint.FILE));
+
+  /** The checkpoint of a feed that is being replaced. */
+  private static final String OLD = "old.checkpoint";
 
   private static final int MARK_LENGTH = PREFIX.length() + 17;
 
@@ -76,7 +82,44 @@ final class Spares {
       }
     }
     disk.syncNames();
+    if (soundThrough == Long.MAX_VALUE
+        && disk.list().contains(mark)
+        && !names.contains(mark + Checkpoint.FILE)) {
+      disk.rename(mark, mark + OLD);
+    }
     disk.delete(mark);
+  }
+
+  /** The span of the longest feed that is still being replaced. */
+  static FeedSpan oldSpan(Disk disk) throws IOException {
+    List<String> old = oldCheckpoints(disk);
+    try {
+      return old.isEmpty()
+          ? FeedSpan.NONE
+          : Checkpoint.decode(disk.readAll(old.getLast())).readState(Settings.DEFAULTS, 0).span();
+    } catch (MalformedException damaged) {
+      return FeedSpan.NONE;
+    }
+  }
+
+  /** Makes that feed the disk's own again. The checkpoint goes last, so that it can be repeated. */
+  static void takeBack(Disk disk) throws IOException {
+    String checkpoint = oldCheckpoints(disk).getLast();
+    String mark = checkpoint.substring(0, MARK_LENGTH);
+    for (String spare : all(disk)) {
+      if (spare.startsWith(mark)) {
+        disk.rename(spare, spare.substring(MARK_LENGTH));
+      }
+    }
+    disk.syncNames();
+    disk.rename(checkpoint, Checkpoint.FILE);
+    disk.syncNames();
+  }
+
+  private static List<String> oldCheckpoints(Disk disk) throws IOException {
+    return disk.list().stream()
+        .filter(name -> name.matches(MARK.pattern() + Pattern.quote(OLD)))
+        .toList();
   }
 
   private static void keep(Disk disk, String mark) throws IOException {
@@ -170,6 +213,9 @@ final class Spares {
   }
 
   static void dropAll(Disk disk) throws IOException {
+    for (String checkpoint : oldCheckpoints(disk)) {
+      disk.delete(checkpoint);
+    }
     for (String spare : deletable(disk)) {
       disk.delete(spare);
     }

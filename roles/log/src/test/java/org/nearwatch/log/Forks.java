@@ -38,6 +38,11 @@ public final class Forks {
     }
   }
 
+  /** What a node that rejoins does with its feed. */
+  public static void giveUpFeed(Disk disk) throws IOException {
+    Ledger.create(disk, Settings.DEFAULTS, 0).close();
+  }
+
   /**
    * Waits until these nodes' checkpoints are past the last audit. Otherwise a node that is
    * restarted with another state comes to that audit again, and is outvoted by what was agreed
