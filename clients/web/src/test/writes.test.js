@@ -37,6 +37,29 @@ for (const status of [429, 503]) {
   });
 }
 
+test("a refused put is not overtaken by its withdrawal", LIMIT, async (t) => {
+  let tries = 0;
+  const refusePutsThrice = (response, body) => {
+    const isHeldUp = body.includes('"put"') && ++tries <= 3;
+    byLine((id) => (id === "a" && isHeldUp ? 503 : 200))(response, body);
+  };
+  const { client } = await scripted(t, [refusePutsThrice]);
+  const stored = [];
+  const put = client.put({ ...POST, id: "a" }).then(() => stored.push("put"));
+  await client.post(POST);
+  await client.withdraw("a");
+  stored.push("withdraw");
+  await put;
+  assert.deepEqual(stored, ["put", "withdraw"]);
+});
+
+test("the position of a put that changes nothing does not date the next try", LIMIT, async (t) => {
+  const script = [answer(200, { position: 70 }), answer(200, { position: 3, duplicate: true })];
+  const { client, requests } = await scripted(t, script);
+  for (let i = 0; i < 3; i++) await client.put({ ...POST, id: "a" });
+  assert.equal(requests[2].seen, "70");
+});
+
 test("each try names the last position that the client was told", LIMIT, async (t) => {
   const script = [answer(412, { position: 70 }), answer(200, { position: 71 })];
   const { client, requests } = await scripted(t, script, { patienceMs: 0 });

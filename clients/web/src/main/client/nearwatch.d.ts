@@ -18,7 +18,16 @@ export type Post = {
      * with data has both. In a post, it stands in for `data`.
      */
     dataJson?: string;
+    /**
+     * What subscriptions can filter on.
+     */
+    attributes?: Record<string, Value>;
+    /**
+     * An RFC 3339 time. The cluster needs a store.
+     */
+    expires_at?: string;
 };
+export type Value = number | boolean | string;
 export type Subscription = {
     lat: number;
     lon: number;
@@ -28,14 +37,43 @@ export type Subscription = {
      * Makes a repeat harmless. Random if left out.
      */
     key?: string;
+    within_m?: number;
+    /**
+     * By attribute.
+     */
+    where?: Record<string, Value | Value[] | {
+        min?: number;
+        max?: number;
+    }>;
+    /**
+     * A match also mentions each of these.
+     */
+    all?: string[];
+    none?: string[];
+    /**
+     * Live posts from before count too. The cluster needs a store.
+     */
+    existing?: boolean;
+    /**
+     * Your own label, such as a user's id.
+     */
+    owner?: string;
 };
 export type Receipt = {
     id: string;
     position: number;
     /**
-     * An earlier try had stored it.
+     * An earlier try had stored it, or it is a put that equals the live post.
      */
     duplicate: boolean;
+    /**
+     * The position of the post that a put replaced.
+     */
+    replaced?: number;
+    /**
+     * Whether a withdrawal found a live post.
+     */
+    removed?: boolean;
 };
 export type Match = Post & {
     id: string;
@@ -65,7 +103,7 @@ export type Listener = {
     onHeldUp?: (position: number) => void;
     /**
      * The id's last call. It
-     * is lost if an operator has given it up.
+     * is lost if an operator has given it up, in which case it may have been unsubscribed before.
      */
     onEnd?: (id: string, reason: "unsubscribed" | "lost" | "unknown") => void;
     /**
@@ -111,7 +149,10 @@ export type Watch = {
  * @property {unknown} [data] Any JSON, returned with the post.
  * @property {string} [dataJson] The data as JSON text, which keeps long numbers and repeated keys. A match
  *   with data has both. In a post, it stands in for `data`.
+ * @property {Record<string, Value>} [attributes] What subscriptions can filter on.
+ * @property {string} [expires_at] An RFC 3339 time. The cluster needs a store.
  */
+/** @typedef {number | boolean | string} Value */
 /**
  * @typedef {object} Subscription
  * @property {number} lat
@@ -119,12 +160,20 @@ export type Watch = {
  * @property {string[]} keywords
  * @property {number} k
  * @property {string} [key] Makes a repeat harmless. Random if left out.
+ * @property {number} [within_m]
+ * @property {Record<string, Value | Value[] | {min?: number, max?: number}>} [where] By attribute.
+ * @property {string[]} [all] A match also mentions each of these.
+ * @property {string[]} [none]
+ * @property {boolean} [existing] Live posts from before count too. The cluster needs a store.
+ * @property {string} [owner] Your own label, such as a user's id.
  */
 /**
  * @typedef {object} Receipt A write is on disk at this position.
  * @property {string} id
  * @property {number} position
- * @property {boolean} duplicate An earlier try had stored it.
+ * @property {boolean} duplicate An earlier try had stored it, or it is a put that equals the live post.
+ * @property {number} [replaced] The position of the post that a put replaced.
+ * @property {boolean} [removed] Whether a withdrawal found a live post.
  */
 /** @typedef {Post & {id: string, position: number, text: string, keywords: string[], distance_m: number}} Match */
 /**
@@ -141,7 +190,7 @@ export type Watch = {
  * @property {(position: number) => void} [onHeldUp] The connection lives, but has had no progress for too long:
  *   results may be missing after here. A feed that only rests does not cause this. The next `onProgress` ends it.
  * @property {(id: string, reason: "unsubscribed" | "lost" | "unknown") => void} [onEnd] The id's last call. It
- *   is lost if an operator has given it up.
+ *   is lost if an operator has given it up, in which case it may have been unsubscribed before.
  * @property {(cause: NearwatchError) => void} [onInterruption] The stream is being opened again.
  */
 /**
@@ -182,6 +231,25 @@ export declare class Nearwatch {
     });
     /** @param {Post} post */
     post(post: Post): Promise<import("./nearwatch.js").Receipt>;
+    /**
+     * Makes this the live post with its id, unless an equal one is. The cluster needs a store.
+     * @param {Post & {id: string, key?: string}} post
+     */
+    put(post: Post & {
+        id: string;
+        key?: string;
+    }): Promise<import("./nearwatch.js").Receipt>;
+    /**
+     * @param {string} id A post's.
+     * @param {string} [key] Makes a repeat harmless.
+     */
+    withdraw(id: string, key?: string): Promise<import("./nearwatch.js").Receipt>;
+    /**
+     * The live post with an id, if there is one.
+     * @param {string} id
+     * @returns {Promise<Omit<Match, "distance_m"> | undefined>}
+     */
+    livePost(id: string): Promise<Omit<Match, "distance_m"> | undefined>;
     /** @param {Subscription} subscription */
     subscribe(subscription: Subscription): Promise<import("./nearwatch.js").Receipt>;
     /** @param {string} id */

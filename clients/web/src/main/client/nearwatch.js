@@ -20,7 +20,11 @@ export { NearwatchError };
  * @property {unknown} [data] Any JSON, returned with the post.
  * @property {string} [dataJson] The data as JSON text, which keeps long numbers and repeated keys. A match
  *   with data has both. In a post, it stands in for `data`.
+ * @property {Record<string, Value>} [attributes] What subscriptions can filter on.
+ * @property {string} [expires_at] An RFC 3339 time. The cluster needs a store.
  */
+
+/** @typedef {number | boolean | string} Value */
 
 /**
  * @typedef {object} Subscription
@@ -29,13 +33,21 @@ export { NearwatchError };
  * @property {string[]} keywords
  * @property {number} k
  * @property {string} [key] Makes a repeat harmless. Random if left out.
+ * @property {number} [within_m]
+ * @property {Record<string, Value | Value[] | {min?: number, max?: number}>} [where] By attribute.
+ * @property {string[]} [all] A match also mentions each of these.
+ * @property {string[]} [none]
+ * @property {boolean} [existing] Live posts from before count too. The cluster needs a store.
+ * @property {string} [owner] Your own label, such as a user's id.
  */
 
 /**
  * @typedef {object} Receipt A write is on disk at this position.
  * @property {string} id
  * @property {number} position
- * @property {boolean} duplicate An earlier try had stored it.
+ * @property {boolean} duplicate An earlier try had stored it, or it is a put that equals the live post.
+ * @property {number} [replaced] The position of the post that a put replaced.
+ * @property {boolean} [removed] Whether a withdrawal found a live post.
  */
 
 /** @typedef {Post & {id: string, position: number, text: string, keywords: string[], distance_m: number}} Match */
@@ -55,7 +67,7 @@ export { NearwatchError };
  * @property {(position: number) => void} [onHeldUp] The connection lives, but has had no progress for too long:
  *   results may be missing after here. A feed that only rests does not cause this. The next `onProgress` ends it.
  * @property {(id: string, reason: "unsubscribed" | "lost" | "unknown") => void} [onEnd] The id's last call. It
- *   is lost if an operator has given it up.
+ *   is lost if an operator has given it up, in which case it may have been unsubscribed before.
  * @property {(cause: NearwatchError) => void} [onInterruption] The stream is being opened again.
  */
 
@@ -104,6 +116,37 @@ export class Nearwatch {
   /** @param {Post} post */
   post(post) {
     return this.#writes.add({ ...post, op: "post", id: post.id ?? randomName() });
+  }
+
+  /**
+   * Makes this the live post with its id, unless an equal one is. The cluster needs a store.
+   * @param {Post & {id: string, key?: string}} post
+   */
+  put(post) {
+    return this.#writes.add({ ...post, op: "put", key: post.key ?? randomName() });
+  }
+
+  /**
+   * @param {string} id A post's.
+   * @param {string} [key] Makes a repeat harmless.
+   */
+  withdraw(id, key = randomName()) {
+    return this.#writes.add({ op: "withdraw", id, key });
+  }
+
+  /**
+   * The live post with an id, if there is one.
+   * @param {string} id
+   * @returns {Promise<Omit<Match, "distance_m"> | undefined>}
+   */
+  async livePost(id) {
+    try {
+      const post = await this.#gateways.call("GET", `/v1/posts/${encodeURIComponent(id)}`);
+      return parseResult(`{"matches":[${post}]}`).matches[0];
+    } catch (cause) {
+      if (cause instanceof NearwatchError && cause.status === 404) return undefined;
+      throw cause;
+    }
   }
 
   /** @param {Subscription} subscription */

@@ -29,7 +29,9 @@ export class WriteBatcher {
         throw new NearwatchError(413, `a write is at most 16 KiB, got ${json.length} characters`);
       }
       const isUnsubscribe = write.op === "unsubscribe";
-      if (!this.#ordered.offer({ json, isUnsubscribe, since: performance.now(), inDoubt: false, resolve, reject })) {
+      const isEdit = write.op === "put" || write.op === "withdraw";
+      const since = performance.now();
+      if (!this.#ordered.offer({ json, isUnsubscribe, isEdit, since, inDoubt: false, resolve, reject })) {
         throw new NearwatchError(429, `${QUEUED_WRITES} writes are waiting already; await some of them first`);
       }
     });

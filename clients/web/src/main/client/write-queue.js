@@ -9,6 +9,7 @@ import { Patience } from "./patience.js";
  * @typedef {object} Line A write, from the call to its outcome.
  * @property {string} json
  * @property {boolean} isUnsubscribe
+ * @property {boolean} isEdit A put or a withdrawal. It never loses its place, or it could undo a later one.
  * @property {number} since When its patience began.
  * @property {boolean} inDoubt Some try may have stored it.
  * @property {(receipt: Receipt) => void} resolve
@@ -154,9 +155,11 @@ export class WriteQueue {
     const open = [];
     let failure;
     for (const [i, line] of lines.entries()) {
-      const { id, position, duplicate = false, error } = answers[i];
+      const { id, position, duplicate = false, error, ...ofEdit } = answers[i];
       if (isStored(answers[i])) {
-        line.resolve({ id, position, duplicate });
+        line.resolve({ id, position, duplicate, ...ofEdit });
+        // A duplicate's position can be of any age.
+        if (!duplicate) this.#gateways.seen = position;
         continue;
       }
       const refused = refusal(error.status, error);
@@ -167,17 +170,14 @@ export class WriteQueue {
       } else if (!refused.passing || this.#isOutOfPatience(line)) {
         giveUp(line, refused);
         if (isInDoubt(refused)) failure = refused;
-      } else if (!this.#refused || (i > lastStored && !error.singly)) {
+      } else if (!this.#refused || line.isEdit || (i > lastStored && !error.singly)) {
         open.push(line);
         failure = refused;
       } else if (!this.#refused.offer(line)) {
         giveUp(line, refused);
       }
     }
-    if (lastStored >= 0) {
-      this.#gateways.seen = answers[lastStored].position;
-      this.#moved();
-    }
+    if (lastStored >= 0) this.#moved();
     return { open, failure };
   }
 

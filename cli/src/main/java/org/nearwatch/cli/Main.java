@@ -25,6 +25,7 @@ import org.nearwatch.cli.user.StatusCommand;
 import org.nearwatch.cli.user.Typed;
 import org.nearwatch.cli.user.UnsubscribeCommand;
 import org.nearwatch.cli.user.WatchCommand;
+import org.nearwatch.cli.user.WithdrawCommand;
 import org.nearwatch.cli.user.WriteCommand;
 import org.nearwatch.client.NearwatchException;
 import org.nearwatch.core.cluster.NameClaim;
@@ -55,6 +56,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       WriteCommand.SubscribeCommand.class,
       WriteCommand.PostCommand.class,
       WatchCommand.class,
+      WithdrawCommand.class,
       UnsubscribeCommand.class,
       StatusCommand.class,
       OperatorCommand.Drain.class,

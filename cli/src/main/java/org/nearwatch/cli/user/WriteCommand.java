@@ -3,11 +3,15 @@ package org.nearwatch.cli.user;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.Nearwatch;
@@ -73,6 +77,25 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
   /** Adds the fields that only this kind of write has. */
   abstract void addOwnFields(ObjectNode fields) throws IOException;
 
+  CompletableFuture<Receipt> sendOne(Nearwatch client, ObjectNode fields)
+      throws InterruptedException {
+    return new Destination.Cluster(client).send(kind(), fields);
+  }
+
+  static void putJson(ObjectNode fields, String name, @Nullable String json) {
+    try {
+      fields.set(name, json == null ? null : Json.verbatim(json));
+    } catch (IOException e) {
+      throw new IllegalArgumentException("--" + name + " must be JSON, got '" + json + "'", e);
+    }
+  }
+
+  static void putKeywords(ObjectNode fields, String name, List<String> typed) {
+    for (String keyword : Typed.keywords(String.join("\n", typed))) {
+      fields.withArrayProperty(name).add(keyword);
+    }
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
@@ -95,7 +118,7 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
       return 0;
     }
     try (Nearwatch client = connection.open()) {
-      Receipt receipt = new Destination.Cluster(client).send(kind(), fields).join();
+      Receipt receipt = sendOne(client, fields).join();
       out.println(Typed.printable(receipt.id()));
       err.println(
           (receipt.duplicate() ? "there already" : "stored")
@@ -136,9 +159,7 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
     if (lon != null) {
       fields.put("lon", Typed.degrees("lon", lon));
     }
-    for (String keyword : Typed.keywords(String.join("\n", keywords))) {
-      fields.withArrayProperty("keywords").add(keyword);
-    }
+    putKeywords(fields, "keywords", keywords);
     addOwnFields(fields);
     return fields.removeNulls();
   }
@@ -155,6 +176,30 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
     @Option(names = "--data", paramLabel = "JSON", description = "Any JSON to return with it.")
     @Nullable String data;
 
+    @Option(
+        names = "--attributes",
+        paramLabel = "JSON",
+        description = "What filters can test, as in '{\"price\": 80}'.")
+    @Nullable String attributes;
+
+    @Option(
+        names = "--lifetime",
+        paramLabel = "SECONDS",
+        description = "After how long it expires. The cluster needs a store.")
+    @Nullable Integer lifetimeSeconds;
+
+    @Option(
+        names = "--replace",
+        description =
+            "Replace the live post with this --id, if there is one. The cluster needs a store.")
+    boolean replace;
+
+    @Override
+    CompletableFuture<Receipt> sendOne(Nearwatch client, ObjectNode fields)
+        throws InterruptedException {
+      return replace ? client.put(fields) : super.sendOne(client, fields);
+    }
+
     @Override
     WriteKind kind() {
       return WriteKind.POST;
@@ -163,10 +208,16 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
     @Override
     void addOwnFields(ObjectNode fields) {
       fields.put("text", text).put("id", id);
-      try {
-        fields.set("data", data == null ? null : Json.verbatim(data));
-      } catch (IOException e) {
-        throw new IllegalArgumentException("--data must be JSON, got '" + data + "'", e);
+      putJson(fields, "data", data);
+      putJson(fields, "attributes", attributes);
+      if (replace && id == null) {
+        throw new ParameterException(spec.commandLine(), "--replace needs an --id, and no FILE.");
+      } else if (lifetimeSeconds != null && lifetimeSeconds <= 0) {
+        throw new ParameterException(
+            spec.commandLine(), "--lifetime must be above 0, got " + lifetimeSeconds + ".");
+      } else if (lifetimeSeconds != null) {
+        Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+        fields.put("expires_at", now.plusSeconds(lifetimeSeconds).toString());
       }
     }
   }
@@ -182,6 +233,29 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
     @Option(names = "--key", description = "A key of your own, which makes a repeat harmless.")
     @Nullable String key;
 
+    @Option(names = "--within", paramLabel = "METRES", description = "Match only posts this near.")
+    @Nullable BigDecimal within;
+
+    @Option(
+        names = "--where",
+        paramLabel = "JSON",
+        description = "A filter on attributes, as in '{\"price\": {\"max\": 100}}'.")
+    @Nullable String where;
+
+    @Option(names = "--all", description = "Keywords that a match must mention too.")
+    List<String> all = new ArrayList<>();
+
+    @Option(names = "--none", description = "Keywords that a match must not mention.")
+    List<String> none = new ArrayList<>();
+
+    @Option(
+        names = "--existing",
+        description = "Count live posts from before too. The cluster needs a store.")
+    @Nullable Boolean existing;
+
+    @Option(names = "--owner", description = "A label of your own, such as a user's id.")
+    @Nullable String owner;
+
     @Override
     WriteKind kind() {
       return WriteKind.SUBSCRIBE;
@@ -189,7 +263,15 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
 
     @Override
     void addOwnFields(ObjectNode fields) {
-      fields.put("k", k).put("key", key);
+      fields
+          .put("k", k)
+          .put("key", key)
+          .put("within_m", within)
+          .put("existing", existing)
+          .put("owner", owner);
+      putJson(fields, "where", where);
+      putKeywords(fields, "all", all);
+      putKeywords(fields, "none", none);
     }
   }
 }

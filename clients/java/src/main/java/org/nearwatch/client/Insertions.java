@@ -11,8 +11,8 @@ final class Insertions {
   private Insertions() {}
 
   /**
-   * A result only gains posts and loses its farthest, so the old matches fill the ranks between the
-   * new ones, in their order. After a resume a post that is held may come again.
+   * The old matches fill the ranks between the new ones, in their order. After a resume or a
+   * removal a post that is held may come again, and pushes those that have left past the end.
    *
    * @throws IndexOutOfBoundsException if the change does not fit
    */
@@ -37,6 +37,9 @@ final class Insertions {
         meters,
         post.text(),
         post.keywords(),
-        post.dataJson());
+        post.dataJson(),
+        post.attributesJson(),
+        post.expiresAt(),
+        post.cause());
   }
 }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * A post in a result.
  *
  * @param dataJson the post's data as JSON text, with its numbers and keys as they were given
+ * @param attributesJson its attributes, likewise
+ * @param expiresAt its RFC 3339 time, as it was given
+ * @param cause only in a {@link Change}: {@code new}, {@code edited} or {@code moved_up}
  */
 public record Match(
     String id,
@@ -25,7 +28,28 @@ public record Match(
     @Nullable String text,
     List<String> keywords,
     @JsonProperty("data") @JsonRawValue @JsonDeserialize(using = Spelling.class)
-        @Nullable String dataJson) {
+        @Nullable String dataJson,
+    @JsonProperty("attributes") @JsonRawValue @JsonDeserialize(using = Spelling.class)
+        @Nullable String attributesJson,
+    @JsonProperty("expires_at") @Nullable String expiresAt,
+    @Nullable String cause) {
+
+  public Match(
+      String id,
+      long position,
+      double lat,
+      double lon,
+      double distanceMeters,
+      @Nullable String text,
+      List<String> keywords,
+      @Nullable String dataJson) {
+    this(id, position, lat, lon, distanceMeters, text, keywords, dataJson, null, null, null);
+  }
+
+  /** The post's attributes as a new tree, which is empty if it has none. */
+  public JsonNode attributes() {
+    return Json.orMissing(attributesJson == null ? "{}" : attributesJson);
+  }
 
   /**
    * The post's data as a new {@link Json#tree tree}, in which the last of a repeated key counts.

@@ -20,6 +20,7 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
@@ -72,6 +73,33 @@ public final class Nearwatch implements AutoCloseable {
     return write("post", "id", post);
   }
 
+  /** Makes this the live post with its id, unless an equal one is. The cluster needs a store. */
+  public CompletableFuture<Receipt> put(Post post) throws InterruptedException {
+    return put(Json.MAPPER.<ObjectNode>valueToTree(post));
+  }
+
+  /** Puts a post that is already in the API's form, which may have a {@code key}. */
+  public CompletableFuture<Receipt> put(ObjectNode post) throws InterruptedException {
+    return write("put", "key", post);
+  }
+
+  public CompletableFuture<Receipt> withdraw(String postId) throws InterruptedException {
+    return write("withdraw", "key", Json.MAPPER.createObjectNode().put("id", postId));
+  }
+
+  /** The live post with an id, as a match at no distance. */
+  public Optional<Match> livePost(String id) throws InterruptedException {
+    String path = "/v1/posts/" + URLEncoder.encode(id, UTF_8).replace("+", "%20");
+    try {
+      return Optional.of(Json.answer(gateways.call("GET", path), Match.class));
+    } catch (NearwatchException e) {
+      if (e.status() == 404) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
   public CompletableFuture<Receipt> subscribe(Subscription subscription)
       throws InterruptedException {
     return subscribe(Json.MAPPER.<ObjectNode>valueToTree(subscription));
@@ -92,7 +120,7 @@ public final class Nearwatch implements AutoCloseable {
     if (!line.hasNonNull(retryField)) {
       line.put(retryField, UUID.randomUUID().toString());
     }
-    return writes.add(Json.encodable(line.toString()).getBytes(UTF_8), op.equals("unsubscribe"));
+    return writes.add(Json.encodable(line.toString()).getBytes(UTF_8), op);
   }
 
   /** The result as of a position at or past all that was acknowledged or shown before. */

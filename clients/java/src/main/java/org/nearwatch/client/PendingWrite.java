@@ -6,6 +6,10 @@ import java.util.concurrent.CompletableFuture;
 final class PendingWrite {
   final byte[] json;
   final boolean isUnsubscribe;
+
+  /** A put or a withdrawal. It never loses its place, or it could undo a later one. */
+  final boolean isEdit;
+
   final CompletableFuture<Receipt> outcome = new CompletableFuture<>();
 
   /** When its patience began. */
@@ -13,9 +17,10 @@ final class PendingWrite {
 
   boolean inDoubt;
 
-  PendingWrite(byte[] json, boolean isUnsubscribe) {
+  PendingWrite(byte[] json, String op) {
     this.json = json;
-    this.isUnsubscribe = isUnsubscribe;
+    isUnsubscribe = op.equals("unsubscribe");
+    isEdit = op.equals("put") || op.equals("withdraw");
   }
 
   /** For a failure that says nothing of earlier tries. */

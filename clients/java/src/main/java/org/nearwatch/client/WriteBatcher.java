@@ -37,12 +37,12 @@ final class WriteBatcher {
   }
 
   /** Blocks while the queue is full. */
-  CompletableFuture<Receipt> add(byte[] json, boolean isUnsubscribe) throws InterruptedException {
+  CompletableFuture<Receipt> add(byte[] json, String op) throws InterruptedException {
     if (json.length > LINE_BYTES) {
       return CompletableFuture.failedFuture(
           new NearwatchException(413, "a write is at most 16 KiB, got " + json.length + " bytes"));
     }
-    var write = new PendingWrite(json, isUnsubscribe);
+    var write = new PendingWrite(json, op);
     var receipt = new CompletableFuture<Receipt>();
     CompletableFuture<Receipt> continued =
         write.outcome.whenCompleteAsync(

@@ -213,7 +213,9 @@ final class WriteQueue {
       } else if (!refusal.isPassing() || gateways.isOutOfPatience(write.sinceNanos)) {
         write.giveUp(refusal);
         failure = refusal.isInDoubt() ? refusal : failure;
-      } else if (refused == null || (i > lastStored && !error.path("singly").asBoolean())) {
+      } else if (refused == null
+          || write.isEdit
+          || (i > lastStored && !error.path("singly").asBoolean())) {
         batch.add(write);
         failure = refusal;
       } else if (!refused.offer(write)) {
@@ -221,9 +223,13 @@ final class WriteQueue {
       }
     }
     if (lastStored >= 0) {
-      gateways.saw(receipt(answers.get(lastStored)).position());
       moved();
     }
+    // A duplicate's position can be of any age.
+    answers.stream()
+        .filter(each -> isStored(each) && !each.has("duplicate"))
+        .reduce((earlier, later) -> later)
+        .ifPresent(newest -> gateways.saw(newest.path("position").asLong()));
     return failure;
   }
 
@@ -271,6 +277,8 @@ final class WriteQueue {
     return new Receipt(
         answer.path("id").asText(),
         answer.path("position").asLong(),
-        answer.path("duplicate").asBoolean());
+        answer.path("duplicate").asBoolean(),
+        answer.path("replaced").asLong(),
+        answer.path("removed").asBoolean());
   }
 }

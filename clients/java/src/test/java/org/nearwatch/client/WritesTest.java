@@ -32,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WritesTest {
   private final List<String> paths = new CopyOnWriteArrayList<>();
   private final List<String> stored = new CopyOnWriteArrayList<>();
+  private final List<String> ops = new CopyOnWriteArrayList<>();
 
   /** By the number of the request, from 1. */
   private volatile IntUnaryOperator batchStatus = request -> 200;
@@ -44,6 +45,9 @@ class WritesTest {
 
   /** Further members of each line's problem. */
   private volatile String inProblem = "";
+
+  /** As a gateway does, it refuses the withdrawals that follow such a put in its batch too. */
+  private final AtomicInteger putsToRefuse = new AtomicInteger();
 
   private final List<Long> batchLines = new CopyOnWriteArrayList<>();
   private final List<String> seen = new CopyOnWriteArrayList<>();
@@ -71,11 +75,15 @@ class WritesTest {
       batchLines.add(body.lines().count());
       seen.add(exchange.getRequestHeaders().getFirst("Nearwatch-Seen"));
       var out = new StringBuilder(status == 412 ? "{\"position\":70}" : "");
+      boolean heldUp = false;
       for (String line : status == 200 ? body.lines().toList() : List.<String>of()) {
         String id = Json.orMissing(line).path("id").asText();
-        int own = lineStatus.applyAsInt(path, id);
+        String op = Json.orMissing(line).path("op").asText();
+        heldUp |= op.equals("put") && putsToRefuse.getAndDecrement() > 0;
+        int own = heldUp && !op.equals("post") ? 503 : lineStatus.applyAsInt(path, id);
         if (own == 200) {
           stored.add(id);
+          ops.add(op);
         }
         out.append(
             own == 200
@@ -183,6 +191,25 @@ class WritesTest {
       expected.add("last");
     }
     assertThat(stored).isEqualTo(expected);
+  }
+
+  @Test
+  void aRefusedPutIsNotOvertakenByItsWithdrawal() throws InterruptedException {
+    var queued = new CompletableFuture<Integer>();
+    batchStatus = request -> request == 1 ? queued.join() : 200;
+    putsToRefuse.set(3);
+    try (Nearwatch client = connect()) {
+      client.post(post("first"));
+      while (paths.isEmpty()) {
+        Thread.onSpinWait();
+      }
+      client.put(post("a"));
+      CompletableFuture<Receipt> other = client.post(post("other"));
+      queued.complete(200);
+      other.join();
+      client.withdraw("a");
+    }
+    assertThat(ops).containsExactly("post", "post", "put", "withdraw");
   }
 
   @Test
