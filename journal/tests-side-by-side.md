@@ -38,7 +38,7 @@ One 32-core virtual machine, on which other builds ran throughout, with load ave
 | The other 17 modules | 819 | 450 | 250 |
 | The browser and nginx tests | | not reached | 498 |
 | The build | | in the above | 136 of wall time |
-| **The whole run** | 2,253 in Java | **stopped after 44 minutes**, with four fault classes to go | **11:24** |
+| **The whole run** | 2,253 in Java | **stopped after 44 minutes**, with three fault classes to go | **11:24** |
 
 Each module that both runs finished had the same number of tests, but for those added in between. The run used 152 minutes of processor time, so 32 cores cannot do it in under 4.8.
 Its longest jobs were `StoredClusterIT` (385 s), `CrashIT` (286), `RollingRestartIT` (280) and `BackupIT` (277).
