@@ -142,6 +142,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 
 ## Testing
 
+- [tests-side-by-side](tests-side-by-side.md): How CI went from 40 minutes to 11, and why each job has cores of its own.
 - [simulation-findings](simulation-findings.md): What the seeded simulation found, and which planted bugs it catches.
 - [fault-findings](fault-findings.md): What the tests on real processes found.
 - [fuzzing](fuzzing.md): Fuzzing whole nodes, and its findings.
