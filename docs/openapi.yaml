@@ -98,6 +98,25 @@ paths:
         "429": { $ref: "#/components/responses/Busy" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /v1/subscriptions:
+    get:
+      operationId: listSubscriptions
+      summary: List subscriptions, oldest first
+      description: It needs a store. Without an owner it lists all, and needs the operator's token.
+      security: [{ subscribe: [] }, { operate: [] }]
+      parameters:
+        - { name: owner, in: query, schema: { $ref: "#/components/schemas/Name" } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+        - { name: cursor, in: query, description: That of the page before., schema: { type: string } }
+      responses:
+        "200":
+          description: A page. The last has no cursor, and any may have fewer than the limit.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Listing" } } }
+        "400": { $ref: "#/components/responses/Invalid" }
+        "401": { $ref: "#/components/responses/NoCredential" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        "429": { $ref: "#/components/responses/Busy" }
+        "503": { $ref: "#/components/responses/Unavailable" }
     post:
       operationId: subscribe
       summary: Subscribe
@@ -702,6 +721,31 @@ components:
       allOf:
         - { $ref: "#/components/schemas/Post" }
         - { type: object, required: [id, position, text, keywords], properties: { position: { $ref: "#/components/schemas/Position" } } }
+    Listing:
+      type: object
+      required: [subscriptions]
+      additionalProperties: false
+      properties:
+        cursor: { type: string }
+        subscriptions:
+          type: array
+          items:
+            type: object
+            required: [id, since, lat, lon, keywords, k]
+            additionalProperties: false
+            properties:
+              id: { type: string }
+              since: { $ref: "#/components/schemas/Position" }
+              lat: { $ref: "#/components/schemas/Lat" }
+              lon: { $ref: "#/components/schemas/Lon" }
+              keywords: { $ref: "#/components/schemas/Strings" }
+              k: { $ref: "#/components/schemas/K" }
+              within_m: { type: number, exclusiveMinimum: 0 }
+              where: { $ref: "#/components/schemas/Where" }
+              all: { $ref: "#/components/schemas/Keywords" }
+              none: { $ref: "#/components/schemas/Keywords" }
+              existing: { type: boolean }
+              owner: { $ref: "#/components/schemas/Name" }
     Result:
       type: object
       required: [id, position, since, lat, lon, keywords, k, matches]

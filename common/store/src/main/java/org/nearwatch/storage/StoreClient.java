@@ -8,7 +8,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Plan;
@@ -65,7 +67,7 @@ public final class StoreClient {
   public void nearest(
       List<Question> questions, long leastPosition, Reply<List<List<Match>>> reply) {
     List<List<Match>> nearest = new ArrayList<>(Collections.nCopies(questions.size(), List.of()));
-    Parts<List<List<Match>>> parts = new Parts<>(nearest, leastPosition, reply);
+    Parts<List<List<Match>>> parts = new Parts<>(() -> nearest, leastPosition, reply);
     for (int from = 0; from < questions.size(); from += StoreProtocol.MAX_ITEMS) {
       int to = Math.min(questions.size(), from + StoreProtocol.MAX_ITEMS);
       List<Question> some = List.copyOf(questions.subList(from, to));
@@ -98,7 +100,7 @@ public final class StoreClient {
       int shard, long[] positions, long leastPosition, Reply<SortedMap<Long, byte[]>> reply) {
     SortedMap<Long, byte[]> bodies = new TreeMap<>();
     long least = Math.max(leastPosition, Arrays.stream(positions).max().orElse(0));
-    Parts<SortedMap<Long, byte[]>> parts = new Parts<>(bodies, least, reply);
+    Parts<SortedMap<Long, byte[]>> parts = new Parts<>(() -> bodies, least, reply);
     for (int from = 0; from < positions.length; from += StoreProtocol.MAX_ITEMS) {
       int to = Math.min(positions.length, from + StoreProtocol.MAX_ITEMS);
       WireWriter ask = new WireWriter().u8(Call.BODIES.ordinal());
@@ -110,6 +112,23 @@ public final class StoreClient {
     }
   }
 
+  /**
+   * The first live subscribes after one position and through another, which every shard has
+   * reached. A page of long ones may have fewer than the limit.
+   *
+   * @param owner as {@code SubscribeFacts} has it, or null for those of anybody
+   */
+  public void list(
+      byte @Nullable [] owner, long after, long through, int limit, Reply<Listing> reply) {
+    Listing[] page = {new Listing(List.of(), false)};
+    Parts<Listing> parts = new Parts<>(() -> page[0], through, reply);
+    WireWriter ask = new WireWriter().u8(Call.LIST.ordinal()).bool(owner != null);
+    ask.bytes(owner == null ? new byte[0] : owner).varint(after).varint(through).varint(limit);
+    for (int shard = 0; shard < asker.shards(); shard++) {
+      parts.ask(shard, ask, Listing::read, found -> page[0] = page[0].with(found, limit));
+    }
+  }
+
   /** Open calls hear nothing more. */
   public void close() {
     asker.close();
@@ -117,14 +136,14 @@ public final class StoreClient {
 
   /** The asks that make up one call, and fill in its answer. */
   private final class Parts<T> {
-    private final T answer;
+    private final Supplier<T> answer;
     private final long leastPosition;
     private final Reply<T> reply;
     private long position = Long.MAX_VALUE;
     private int open = 1;
     private boolean failed;
 
-    Parts(T answer, long leastPosition, Reply<T> reply) {
+    Parts(Supplier<T> answer, long leastPosition, Reply<T> reply) {
       this.answer = answer;
       this.leastPosition = leastPosition;
       this.reply = reply;
@@ -159,7 +178,7 @@ public final class StoreClient {
 
     private void endPart() {
       if (--open == 0) {
-        reply.onAnswer(answer, position == Long.MAX_VALUE ? leastPosition : position);
+        reply.onAnswer(answer.get(), position == Long.MAX_VALUE ? leastPosition : position);
       }
     }
   }

@@ -27,7 +27,12 @@ public final class StoreProtocol {
     /** A list of {@link Question}; for each, a list of {@link Match}. */
     NEAREST,
     /** A list of positions; a list of {@link Stored}. */
-    BODIES
+    BODIES,
+    /**
+     * Whether of one owner, that owner, the positions after and through which, a limit; a {@link
+     * Listing}.
+     */
+    LIST
   }
 
   private StoreProtocol() {}

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -18,6 +19,7 @@ import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.io.Env;
@@ -39,6 +41,7 @@ import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.feed.Write;
+import org.nearwatch.storage.Listing;
 import org.nearwatch.storage.StoreClient;
 import org.nearwatch.storage.Stored;
 
@@ -93,6 +96,7 @@ public final class GatewayNode implements Node {
   private final WriteCoalescer singles;
   private final StoreClient store;
   private final Editor editor;
+  private final StoreLag storeLag;
   private final long lifetimeMillis;
   private final List<Node> parts = new ArrayList<>();
 
@@ -121,6 +125,7 @@ public final class GatewayNode implements Node {
     newDelivery = () -> new DeliveryClient(trunks.own(), seat, limits, watches);
     delivery = newDelivery.get();
     store = new StoreClient(env, STORE_PATIENCE_MILLIS);
+    storeLag = new StoreLag(cluster.settings());
     editor = new Editor(loop, store::lookUp, writer::position, writer::mayBeAbandoned);
     lifetimeMillis = 1000 * cluster.settings().get(Setting.POST_LIFETIME_SECONDS);
     plans = new PlanFollower(env, cluster.logAddresses(), this::follow, this::startOver);
@@ -175,11 +180,29 @@ public final class GatewayNode implements Node {
    * before, or null. The cluster must have a store.
    */
   public void livePost(byte[] id, Consumer<@Nullable Stored> done, Consumer<Problem> failed) {
-    StoreClient.Reply<List<Stored>> reply =
+    this.<List<Stored>>askStore(
+        (position, reply) -> store.lookUp(id, position, reply),
+        live -> done.accept(live.isEmpty() ? null : live.getLast()),
+        failed);
+  }
+
+  /** The same for a page of the live subscribes after a position, of one owner or of any. */
+  public void subscriptions(
+      byte @Nullable [] owner,
+      long after,
+      int limit,
+      Consumer<Listing> done,
+      Consumer<Problem> failed) {
+    askStore((position, reply) -> store.list(owner, after, position, limit, reply), done, failed);
+  }
+
+  private <T> void askStore(
+      BiConsumer<Long, StoreClient.Reply<T>> ask, Consumer<T> done, Consumer<Problem> failed) {
+    StoreClient.Reply<T> reply =
         new StoreClient.Reply<>() {
           @Override
-          public void onAnswer(List<Stored> live, long position) {
-            done.accept(live.isEmpty() ? null : live.getLast());
+          public void onAnswer(T answer, long position) {
+            done.accept(answer);
           }
 
           @Override
@@ -189,7 +212,7 @@ public final class GatewayNode implements Node {
         };
     resolve(
         NEWEST,
-        position -> store.lookUp(id, position, reply),
+        position -> ask.accept(position, reply),
         () -> failed.accept(Problem.unavailable(NO_LEADER)));
   }
 
@@ -216,9 +239,9 @@ public final class GatewayNode implements Node {
     if (logIsBehind) {
       return logRefusal;
     }
-    Problem noDisk = posts > 0 ? fullDisks.refusal() : null;
-    if (noDisk != null) {
-      return noDisk;
+    Problem ofPosts = fullDisks.refusal() == null ? storeLag.refusal() : fullDisks.refusal();
+    if (posts > 0 && ofPosts != null) {
+      return ofPosts;
     }
     int subscribes = count(writes, Records.SUBSCRIBE);
     RoomGate.Price price = RoomGate.Price.of(writes);
@@ -434,7 +457,9 @@ public final class GatewayNode implements Node {
   }
 
   private void reviewGroups() {
-    fullDisks.review(plans.plan(), roster.roster());
+    Roster heard = roster.roster();
+    fullDisks.review(plans.plan(), heard);
+    storeLag.review(plans.plan(), heard, writer.position(), loop.nowMillis());
     if (delivery.reachesEveryGroup()) {
       lostGroups.clear();
     } else {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.ShardState;
 import org.nearwatch.core.plan.Hosts;
@@ -156,8 +157,16 @@ final class ShardPlacement {
 
   private List<String> takers(Shard shard) {
     return stores().stream()
-        .filter(each -> shard.holder(each) == null && canKeep(each) && liveness.isUp(each))
+        .filter(
+            each ->
+                shard.holder(each) == null && canKeep(each) && liveness.isUp(each) && !isFull(each))
         .toList();
+  }
+
+  /** Posts would be refused if it held a copy, or it has yet to say that they would not. */
+  private boolean isFull(String store) {
+    Roster.Sighting seen = copies.roster().get(store);
+    return seen == null || seen.status().figures().getOrDefault(Room.SHEDDING, 1.0) > 0;
   }
 
   private boolean canKeep(String store) {

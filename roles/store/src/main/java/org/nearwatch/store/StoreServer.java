@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
@@ -12,6 +13,7 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.storage.Listing;
 import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoreProtocol;
@@ -26,6 +28,9 @@ final class StoreServer implements LinkHandler {
 
   /** The asks beyond so many that wait are refused. */
   private static final int MOST_WAITING = 10_000;
+
+  /** A shard's page of subscribes ends once it has so much. */
+  private static final int PAGE_BYTES = 256 << 10;
 
   private interface Answer {
     void write(Contents contents, WireWriter out) throws IOException;
@@ -104,6 +109,7 @@ final class StoreServer implements LinkHandler {
       }
       case NEAREST -> nearest(in.list(Question::read));
       case BODIES -> bodies(in.longs());
+      case LIST -> list(in);
     };
   }
 
@@ -127,6 +133,26 @@ final class StoreServer implements LinkHandler {
         }
       }
       out.list(found, Stored::write);
+    };
+  }
+
+  private static Answer list(WireReader in) {
+    boolean owned = in.bool();
+    byte[] owner = in.bytes();
+    long after = in.varlong();
+    long through = in.varlong();
+    int limit = Math.clamp(in.varint(), 1, Listing.MAX_LIMIT);
+    return (contents, out) -> {
+      List<Stored> page = new ArrayList<>();
+      int[] bytes = {0};
+      Predicate<Stored> add =
+          each -> {
+            boolean fits = page.size() < limit && bytes[0] < PAGE_BYTES;
+            bytes[0] += each.record().length;
+            return fits && page.add(each);
+          };
+      boolean whole = contents.visitSubscribes(owned ? owner : null, after, through, add);
+      new Listing(page, !whole).write(out);
     };
   }
 

@@ -17,6 +17,12 @@ final class Upkeep {
 
   private static final long RETRY_MILLIS = 1000;
 
+  /**
+   * A removed record leaves the disk within about this time. No segment is rewritten for that more
+   * often.
+   */
+  private static final long PURGE_MILLIS = 12 * 3_600_000;
+
   /** A pass over all files begins so long after the last has ended. */
   private static final long SCRUB_PAUSE_MILLIS = 600_000;
 
@@ -121,7 +127,7 @@ final class Upkeep {
         };
     shelf.save(
         () -> {
-          snapshot.rewrite().write(shop.env.disk(), name, salt, shop.cache);
+          snapshot.rewrite().write(shop.env.disk(), name, salt, loop.wallMillis(), shop.cache);
           return new Checkpoint(shard, position, checksum, snapshot.image());
         },
         _ -> {
@@ -143,7 +149,8 @@ final class Upkeep {
   }
 
   private void merge() {
-    Rewrite merge = contents.dueMerge(shop.sizes.largestSegmentBytes());
+    Rewrite merge =
+        contents.dueMerge(shop.sizes.largestSegmentBytes(), loop.wallMillis() - PURGE_MILLIS);
     if (merge == null) {
       mergeMayBeDue = false;
       return;
@@ -164,7 +171,7 @@ final class Upkeep {
         };
     loop.offloadChore(
         () -> {
-          merge.write(shop.env.disk(), name, salt, shop.cache);
+          merge.write(shop.env.disk(), name, salt, loop.wallMillis(), shop.cache);
           return merge;
         },
         _ -> {

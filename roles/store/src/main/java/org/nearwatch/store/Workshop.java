@@ -11,10 +11,14 @@ import org.nearwatch.store.index.BlockCache;
 
 /** What the copies of one node share: its disk, with the state of that, and its heap. */
 final class Workshop {
-  /** A disk that has refused a checkpoint, or sits on one, for so long counts as failing. */
+  /** The planner avoids a disk for so long after it has refused a write, or once it sits on one. */
   private static final long FAILING_MILLIS = 30_000;
 
+  /** A write that is still needed is tried again sooner than this. */
+  private static final long TROUBLE_MILLIS = 5000;
+
   private static final long MEASURE_MILLIS = 500;
+  private static final long UNMEASURED = Long.MAX_VALUE;
 
   final Env env;
   final StoreSizes sizes;
@@ -30,7 +34,7 @@ final class Workshop {
   long damages;
 
   private final long reserveBytes;
-  private long freeBytes = Long.MAX_VALUE;
+  private long freeBytes = UNMEASURED;
   private boolean measuring;
   private long refusedAtMillis = Long.MIN_VALUE / 2;
 
@@ -69,18 +73,19 @@ final class Workshop {
   }
 
   void report(NodeStatus.Builder status) {
-    boolean failing =
-        env.loop().nowMillis() - refusedAtMillis < FAILING_MILLIS
-            || work.longestMillis() > FAILING_MILLIS;
+    long refusedMillisAgo = env.loop().nowMillis() - refusedAtMillis;
+    boolean hangs = work.longestMillis() > FAILING_MILLIS;
     // Posts stop while there is still room to merge, which is how removals free space.
     boolean full = freeBytes - sizes.largestSegmentBytes() < reserveBytes;
     status
-        .figure("disk_failing", failing ? 1 : 0)
-        .figure(Room.SHEDDING, full ? 1 : 0)
+        .figure("disk_failing", hangs || refusedMillisAgo < FAILING_MILLIS ? 1 : 0)
         .figure("checkpoints_total", checkpoints)
         .figure("segment_merges_total", merges)
         .figure("shard_damages_total", damages);
-    if (failing) {
+    if (freeBytes != UNMEASURED) {
+      status.figure(Room.SHEDDING, full ? 1 : 0);
+    }
+    if (hangs || refusedMillisAgo < TROUBLE_MILLIS) {
       status.trouble(
           Trouble.Harm.AT_RISK,
           "its disk takes no writes, so the log must keep ever more feed for it: free space, or"

@@ -4,13 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.feed.Write;
+import org.nearwatch.storage.Listing;
 import org.nearwatch.storage.Sharding;
 import org.nearwatch.storage.Stored;
 
@@ -101,6 +105,37 @@ class AnswersTest {
                 Records.unsubscribe(Records.key(stored.answer.get(position), 0, position)), null)));
 
     rig.await("its end", () -> rig.figure("s0", "stored_subscribes") == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"anna, 7, 10", "anna, 1000, 30000", ", 50, 10", "nobody, 1, 10"})
+  void pagesListEachSubscribeOnce(String owner, int limit, int bodyBytes) {
+    Rig rig = Rig.trimmed("a", "b");
+    List<Long> wanted = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      String own = i % 2 == 0 ? "anna" : "";
+      var facts =
+          new SubscribeFacts(
+              4, false, Double.POSITIVE_INFINITY, 1, new int[0], own.getBytes(UTF_8), new byte[0]);
+      byte[] record = Records.subscribe(i, 2, 3, "red".getBytes(UTF_8), facts, new byte[bodyBytes]);
+      long position = rig.log.append(List.of(new Write(record, null))).getFirst().position();
+      if (owner == null || owner.equals(own)) {
+        wanted.add(position);
+      }
+    }
+
+    List<Long> listed = new ArrayList<>();
+    for (boolean more = true; more; rig.churn(3)) {
+      long after = listed.isEmpty() ? 0 : listed.getLast();
+      byte[] name = owner == null ? null : owner.getBytes(UTF_8);
+      Rig.Heard<Listing> page =
+          rig.call(reply -> rig.client.list(name, after, rig.committed, limit, reply));
+      assertThat(page.answer.subscribes()).hasSizeLessThanOrEqualTo(Math.min(limit, 60));
+      page.answer.subscribes().forEach(each -> listed.add(each.position()));
+      more = page.answer.more();
+      assertThat(more).isEqualTo(listed.size() < wanted.size());
+    }
+    assertThat(listed).isEqualTo(wanted);
   }
 
   @Test

@@ -112,8 +112,8 @@ public final class ContentsBench {
     long began = System.nanoTime();
     for (Rewrite next = contents.snapshot().rewrite();
         next != null;
-        next = contents.dueMerge(sizes.largestSegmentBytes())) {
-      next.write(disk, "segment-" + files++, 0, cache);
+        next = contents.dueMerge(sizes.largestSegmentBytes(), 0)) {
+      next.write(disk, "segment-" + files++, 0, 0, cache);
       contents.replace(next);
       for (SegmentFile source : next.sources()) {
         disk.delete(source.name());

@@ -4,18 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.storage.Match;
+import org.nearwatch.storage.Question;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.store.index.BlockCache;
 import org.nearwatch.store.index.Contents;
@@ -45,7 +49,7 @@ class ContentsTest {
       churn(random.nextInt(4) == 0 ? 5 : 300);
       Contents.Snapshot snapshot = contents.snapshot();
       NavigableMap<Long, Truth.Draft> then = new TreeMap<>(truth.live);
-      Rewrite merge = contents.dueMerge(1 << 20);
+      Rewrite merge = contents.dueMerge(1 << 20, 0);
       // What comes while they are written must not be lost, nor get into the checkpoint.
       churn(50);
       found += check();
@@ -82,12 +86,38 @@ class ContentsTest {
     contents.age();
     contents = Contents.open(0, checkpoint(), disk, cache);
     assertThat(contents.body(gone)).isEqualTo(record);
-    assertThat(contents.dueMerge(1 << 20)).isNull();
+    assertThat(contents.dueMerge(1 << 20, 0)).isNull();
 
     contents.age();
     assertThat(contents.body(gone)).isNull();
-    contents.replace(written(contents.dueMerge(1 << 20)));
+    contents.replace(written(contents.dueMerge(1 << 20, 0)));
     assertThat(checkpoint().files()).isEmpty();
+  }
+
+  @Test
+  void oneRemovedPostIsEnoughToRewriteAnOldSegment() throws IOException {
+    churn(200);
+    contents.age();
+    contents.age();
+    checkpoint();
+    assertThat(contents.dueMerge(1 << 20, 1)).isNull();
+    long gone = truth.anyLive();
+    contents.removePost(gone);
+    contents.age();
+    contents.age();
+    assertThat(contents.dueMerge(1 << 20, 0)).isNull();
+    String text = "text of " + truth.live.remove(gone).id();
+    int before = occurrences(text);
+
+    contents.replace(written(contents.dueMerge(1 << 20, 1)));
+
+    assertThat(occurrences(text)).isEqualTo(before - 1);
+  }
+
+  private int occurrences(String text) throws IOException {
+    String file =
+        new String(disk.readAll(contents.files().getFirst().name()), StandardCharsets.ISO_8859_1);
+    return file.split(Pattern.quote((char) text.length() + text), -1).length - 1;
   }
 
   @Test
@@ -121,7 +151,11 @@ class ContentsTest {
     List<Long> listed = new ArrayList<>();
     for (int page = 0; page < 20; page++) {
       long after = listed.isEmpty() ? 0 : listed.getLast();
-      listed.addAll(positions(contents.ownedBy("anna".getBytes(UTF_8), after, 7)));
+      contents.visitSubscribes(
+          "anna".getBytes(UTF_8),
+          after,
+          300,
+          each -> listed.add(each.position()) && listed.size() % 7 > 0);
     }
     assertThat(listed).isEqualTo(annas);
     assertThat(contents.subscribes()).isEqualTo(299);
@@ -147,6 +181,33 @@ class ContentsTest {
     assertThat(met).isGreaterThan(50);
   }
 
+  @Test
+  void aSearchThatAFailedReadHasCutShortSpoilsNoLaterOne() throws IOException {
+    for (int i = 0; i < 20_000; i++) {
+      contents.add(
+          ++position, new Truth.Draft("id-" + i, i, i, "w" + i + " w" + i / 2, -1, 0, 0).record());
+    }
+    Image image = checkpoint();
+    contents = Contents.open(0, image, disk, new BlockCache(0));
+    int failed = 0;
+    for (int round = 0; round < 2000; round++) {
+      int word = random.nextInt(10_000, 20_000);
+      byte[] subscribe = Records.subscribe(0, 0, 1, ("w" + word).getBytes(UTF_8), new byte[0]);
+      Question question = new Question(subscribe, 0, Reach.EVERYWHERE, 1);
+      String file = image.files().getFirst().name();
+      long size = disk.open(file).size();
+      disk.spoilSector(file, (int) (size - 1 - random.nextLong(size / 8)));
+      try {
+        contents.nearest(question);
+      } catch (DamageException e) {
+        failed++;
+      }
+      disk.spoilSector(file, -1);
+      assertThat(contents.nearest(question)).extracting(Match::position).containsExactly(word + 1L);
+    }
+    assertThat(failed).isGreaterThan(20);
+  }
+
   private void churn(int writes) throws IOException {
     for (int i = 0; i < writes; i++) {
       position++;
@@ -168,7 +229,7 @@ class ContentsTest {
   }
 
   private Rewrite written(Rewrite rewrite) throws IOException {
-    rewrite.write(disk, "segment-" + files++, random.nextLong(), cache);
+    rewrite.write(disk, "segment-" + files++, random.nextLong(), 0, cache);
     return rewrite;
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.core.plan.Hosts;
 import org.nearwatch.core.plan.Shard;
 import org.nearwatch.testkit.SimDisk;
@@ -105,6 +106,16 @@ class PlacementTest {
     rig.world.network().heal();
 
     rig.await("the shards that it had", () -> rig.figure("s1", "shards_live") == shards);
+  }
+
+  @Test
+  void aFullNodeIsGivenNoCopy() {
+    Rig rig = Rig.trimmed("a", "a");
+    rig.world.node(new Address("s2", 1)).disk().setCapacityBytes(3 << 19);
+    rig.join("s2", "a");
+    rig.world.runFor(20_000);
+
+    assertThat(held(rig, "s2")).isZero();
   }
 
   private static long held(Rig rig, String store) {

@@ -16,6 +16,7 @@ enum Endpoint {
   WITHDRAW("DELETE /v1/posts/{id}?key", Right.POST),
   LIVE_POST("GET /v1/posts/{id}", Right.POST, Right.SUBSCRIBE),
   SUBSCRIBE("POST /v1/subscriptions", Right.SUBSCRIBE),
+  LIST("GET /v1/subscriptions?owner&limit&cursor", Right.SUBSCRIBE),
   UNSUBSCRIBE("DELETE /v1/subscriptions/{id}", Right.SUBSCRIBE),
   BATCH("POST /v1/batch", Right.POST, Right.SUBSCRIBE),
   RESULT("GET /v1/subscriptions/{id}?min_position&run&token", Right.SUBSCRIBE, READ),

@@ -15,6 +15,7 @@ import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Resume;
 import org.nearwatch.gateway.Seal;
 import org.nearwatch.gateway.access.Caller;
+import org.nearwatch.gateway.access.Right;
 import org.nearwatch.gateway.access.Tokens;
 import org.nearwatch.gateway.json.Events;
 import org.nearwatch.gateway.json.JsonOut;
@@ -23,6 +24,7 @@ import org.nearwatch.gateway.json.RecordJson;
 import org.nearwatch.gateway.json.Results;
 import org.nearwatch.gateway.json.WatchRequest;
 import org.nearwatch.gateway.json.WriteParser;
+import org.nearwatch.storage.Listing;
 import org.nearwatch.storage.Stored;
 
 /** Reads, streams, and the tokens that allow them. */
@@ -43,6 +45,8 @@ final class ReadCalls {
 
   /** What an id takes, besides its text, until its stream starts and delivery counts it. */
   private static final int ID_BYTES = 60;
+
+  private static final int LISTED_BY_DEFAULT = 100;
 
   private final Shared shared;
   private final WatchPieces pieces;
@@ -87,6 +91,25 @@ final class ReadCalls {
           }
         };
     exchange.onNode(() -> shared.node().livePost(stored, answer, exchange::fail));
+  }
+
+  /** A cursor is the position of the last subscribe that was listed. */
+  void list(Exchange exchange, Caller caller, Query query) {
+    String owner = query.text("owner");
+    if (owner == null) {
+      caller.require(Right.OPERATE);
+    }
+    byte[] stored = owner == null ? null : WriteParser.storedName("owner", owner);
+    int limit = (int) query.number("limit", 1, Listing.MAX_LIMIT, LISTED_BY_DEFAULT);
+    long after = query.number("cursor", 0, Limits.POSITION, 0);
+    shared.node().keeping().requireStore("listing subscriptions");
+    Consumer<Listing> answer =
+        page -> {
+          byte[] json = RecordJson.listing(page, shared.node().seal());
+          exchange.answerIfRoom(Exchange.JSON, json.length, () -> json);
+        };
+    exchange.onNode(
+        () -> shared.node().subscriptions(stored, after, limit, answer, exchange::fail));
   }
 
   void events(Exchange exchange, Caller caller, String id, Query query) {

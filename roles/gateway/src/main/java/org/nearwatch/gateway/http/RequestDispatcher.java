@@ -137,6 +137,7 @@ final class RequestDispatcher {
       case WITHDRAW -> writes.withdraw(exchange, variable, query.text("key"));
       case LIVE_POST -> reads.post(exchange, variable);
       case SUBSCRIBE -> writes.single(exchange, Op.SUBSCRIBE);
+      case LIST -> reads.list(exchange, caller, query);
       case UNSUBSCRIBE -> writes.unsubscribe(exchange, variable);
       case BATCH -> writes.batch(exchange, caller);
       case RESULT -> reads.result(exchange, variable, query);

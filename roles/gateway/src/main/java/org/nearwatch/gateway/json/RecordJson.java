@@ -9,6 +9,8 @@ import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.gateway.Seal;
+import org.nearwatch.storage.Listing;
+import org.nearwatch.storage.Stored;
 
 /** Turns the feed's records back into the fields that were written. */
 public final class RecordJson {
@@ -61,6 +63,25 @@ public final class RecordJson {
       subscription(out, record, at, body);
     }
     out.raw("}\n");
+  }
+
+  /** A page of subscriptions, each as a read shows it but for its position and matches. */
+  public static byte[] listing(Listing page, Seal seal) {
+    var out = new JsonOut().raw("{\"subscriptions\":[");
+    String gap = "";
+    for (Stored each : page.subscribes()) {
+      byte[] record = each.record();
+      out.raw(gap).raw("{\"id\":\"").raw(seal.idOf(Records.key(record, 0, each.position())));
+      out.raw("\",\"since\":").number(each.position());
+      subscription(out, record, 0, new RecordBody(record, 0, record.length));
+      out.raw('}');
+      gap = ",";
+    }
+    out.raw(']');
+    if (page.more()) {
+      out.raw(",\"cursor\":\"").number(page.subscribes().getLast().position()).raw('"');
+    }
+    return out.raw("}\n").toBytes();
   }
 
   /** A live post, as a match shows it but for its distance. */

@@ -120,7 +120,12 @@ public final class WriteParser {
 
   /** A post's id as records have it. Throws a {@link Problem} if no post can have it. */
   public static byte[] storedId(String id) {
-    return JsonOut.escape(ObjectReader.checkName("id", id)).getBytes(UTF_8);
+    return storedName("id", id);
+  }
+
+  /** The same for another field that is a name, such as an owner. */
+  public static byte[] storedName(String field, String name) {
+    return JsonOut.escape(ObjectReader.checkName(field, name)).getBytes(UTF_8);
   }
 
   private Op read(@Nullable Op given, byte[] bytes, int from, int to) {

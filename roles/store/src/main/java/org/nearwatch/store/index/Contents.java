@@ -145,21 +145,6 @@ public final class Contents {
     return found;
   }
 
-  /** The first live subscribes of an owner after a position. */
-  public List<Stored> ownedBy(byte[] owner, long after, int limit) throws IOException {
-    long hash = Key.hash(owner);
-    List<Stored> found = new ArrayList<>();
-    Predicate<Stored> add =
-        each -> {
-          if (Arrays.equals(SubscribeFacts.of(each.record(), 0).owner(), owner)) {
-            found.add(each);
-          }
-          return found.size() < limit;
-        };
-    var _ = visit(Key.OWNER, hash, after, hash, add);
-    return found;
-  }
-
   /**
    * Gives the live posts whose expiry is no later than a time of day, for as long as the visitor
    * says true, and says whether it always did.
@@ -176,6 +161,22 @@ public final class Contents {
       }
     }
     return true;
+  }
+
+  /**
+   * The same for the live subscribes between two positions, oldest first, of one owner or of any.
+   */
+  public boolean visitSubscribes(
+      byte @Nullable [] owner, long after, long through, Predicate<Stored> visitor)
+      throws IOException {
+    if (owner == null) {
+      return visit(Key.SUBSCRIBE, after, after, through, visitor);
+    }
+    Predicate<Stored> isOther =
+        each ->
+            each.position() > through
+                || !Arrays.equals(SubscribeFacts.of(each.record(), 0).owner(), owner);
+    return visit(Key.OWNER, Key.hash(owner), after, Key.hash(owner), isOther.or(visitor));
   }
 
   private boolean visit(Key key, long least, long after, long most, Predicate<Stored> visitor)
@@ -247,14 +248,18 @@ public final class Contents {
     return new Snapshot();
   }
 
-  /** The merge that is most due, if any is. Only one may be open. */
-  public @Nullable Rewrite dueMerge(long largestBytes) {
+  /**
+   * The merge that is most due, if any is. Only one may be open.
+   *
+   * @param purgeBeforeMillis a segment from before this time of day may keep no doc that is gone
+   */
+  public @Nullable Rewrite dueMerge(long largestBytes, long purgeBeforeMillis) {
     List<Segment> segments = segments(runs);
     double[] weights = new double[segments.size()];
     for (int i = 0; i < weights.length; i++) {
       Segment segment = segments.get(i);
       double share = (double) Rewrite.kept(segment.states) / segment.size();
-      if (share <= WORTH_KEEPING) {
+      if (share <= WORTH_KEEPING || (share < 1 && segment.writtenAtMillis < purgeBeforeMillis)) {
         return new Rewrite(runs.subList(i, i + 1));
       }
       weights[i] = share * segment.file.length();

@@ -12,8 +12,10 @@ enum Key {
   ID,
   /** The time of day at which a post expires. */
   EXPIRY,
-  /** The hash of a subscribe's owner, which may be empty. */
-  OWNER;
+  /** The hash of a subscribe's owner. */
+  OWNER,
+  /** The position of a subscribe. */
+  SUBSCRIBE;
 
   static final List<Key> ALL = List.of(values());
 
@@ -27,6 +29,7 @@ enum Key {
       case ID -> isPost ? hash(Records.id(record, 0, record.length)) : NONE;
       case EXPIRY -> isPost ? PostFacts.expiresAtMillis(record, 0) : NONE;
       case OWNER -> isPost ? NONE : hash(SubscribeFacts.of(record, 0).owner());
+      case SUBSCRIBE -> isPost ? NONE : position;
     };
   }
 

@@ -52,7 +52,8 @@ public final class Rewrite {
   }
 
   /** Writes the segment, if any doc is left. Its bytes are then durable, but not yet its name. */
-  public void write(Disk disk, String name, long salt, BlockCache cache) throws IOException {
+  public void write(Disk disk, String name, long salt, long wallMillis, BlockCache cache)
+      throws IOException {
     int size = states.stream().mapToInt(Rewrite::kept).sum();
     if (size == 0) {
       return;
@@ -62,7 +63,7 @@ public final class Rewrite {
       BlockWriter out = new BlockWriter(file, salt);
       SegmentWriter writer = new SegmentWriter(out, size);
       merge(disk, writer);
-      writer.finish();
+      writer.finish(wallMillis);
       length = out.length();
     }
     segment = Segment.open(disk, new SegmentFile(name, salt, length), cache);

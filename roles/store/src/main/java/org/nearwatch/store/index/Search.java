@@ -1,5 +1,7 @@
 package org.nearwatch.store.index;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,7 +31,7 @@ final class Search {
     int of(int term) throws IOException;
   }
 
-  private record Spelling(byte[] bytes, int term, int[] words) {}
+  private record Spelling(byte[] bytes, String text, int term, int[] words) {}
 
   private final Question question;
   private final int shard;
@@ -77,7 +79,12 @@ final class Search {
       byte[] bytes = Arrays.copyOfRange(subscribe, start, end);
       IntArrayList words = new IntArrayList();
       Run.forEachTerm(bytes, 0, bytes.length, words::add);
-      spellings.add(new Spelling(bytes, Terms.of(bytes, 0, bytes.length), words.toIntArray()));
+      spellings.add(
+          new Spelling(
+              bytes,
+              new String(bytes, ISO_8859_1),
+              Terms.of(bytes, 0, bytes.length),
+              words.toIntArray()));
       if (Phrases.isPhrase(bytes, 0, bytes.length)) {
         phrases.add(bytes);
       }
@@ -168,6 +175,14 @@ final class Search {
     if (Records.kind(post, 0) != Records.POST || !Where.passes(where, 0, where.length, post, 0)) {
       return false;
     }
+    // Most posts that have a phrase's rarest word lack the phrase, and this is far quicker to see.
+    int from = Records.wordsFrom(post, 0);
+    String words = new String(post, from, Records.wordsTo(post, 0) - from, ISO_8859_1);
+    for (List<Spelling> spellings : required) {
+      if (!containsAny(words, spellings)) {
+        return false;
+      }
+    }
     batch.clear();
     batch.add(position, post);
     for (List<Spelling> spellings : required) {
@@ -176,6 +191,15 @@ final class Search {
       }
     }
     return !mentions(post, forbidden);
+  }
+
+  private static boolean containsAny(String words, List<Spelling> spellings) {
+    for (Spelling spelling : spellings) {
+      if (words.contains(spelling.text())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean mentions(byte[] post, List<Spelling> spellings) {

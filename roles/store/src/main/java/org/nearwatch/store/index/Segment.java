@@ -17,7 +17,7 @@ import org.nearwatch.core.wire.WireReader;
  *   each doc:  lat:4  lon:4  position:8  offset of the above:8
  *   for each {@link Key}, each doc that has one, by key and position:  key:8  doc:4
  *   the postings of a {@link WordWriter}, unless the docs are few
- *   format  docs  first position  last position  offset of the rows  each key's count  boxes  ids
+ *   format  time  docs  first and last position  offset of the rows  each key's count  boxes  ids
  *   the length of that last line:4
  * </pre>
  */
@@ -34,6 +34,9 @@ final class Segment extends Run {
   private static final int DOCS_A_SCAN = 8;
 
   final SegmentFile file;
+
+  /** The time of day at which it was begun. */
+  final long writtenAtMillis;
 
   private final DiskFile handle;
   private final BlockInput in;
@@ -52,6 +55,9 @@ final class Segment extends Run {
   /** So many of the first entries in the table of expiries are known to be of removed docs. */
   private long expiriesPassed;
 
+  /** Whether the last search ended in an exception. */
+  private boolean wasCutShort;
+
   private Segment(SegmentFile file, DiskFile handle, BlockCache cache) throws IOException {
     this.file = file;
     this.handle = handle;
@@ -60,6 +66,7 @@ final class Segment extends Run {
     int length = in.at(end).readInt();
     WireReader footer = new WireReader(in.at(end - length).readBytes(length));
     FORMAT.expect(footer);
+    writtenAtMillis = footer.i64();
     size = footer.varint();
     firstPosition = footer.varlong();
     lastPosition = footer.varlong();
@@ -169,9 +176,14 @@ final class Segment extends Run {
       }
       return;
     }
+    if (wasCutShort) {
+      words.startAfresh();
+    }
+    wasCutShort = true;
     for (int term : search.rarestTerms(words::seek)) {
       new Walk(search, words, term).descend(1, 0, boxes.span());
     }
+    wasCutShort = false;
   }
 
   private void offer(int doc, Search search) throws IOException {

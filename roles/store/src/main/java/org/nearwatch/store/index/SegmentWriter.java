@@ -50,10 +50,10 @@ final class SegmentWriter {
     return docs++;
   }
 
-  void finish() throws IOException {
+  void finish(long wallMillis) throws IOException {
     long[] positions = keys[Key.POSITION.ordinal()];
     LongSummaryStatistics range = Arrays.stream(positions).summaryStatistics();
-    WireWriter footer = Segment.FORMAT.write(new WireWriter());
+    WireWriter footer = Segment.FORMAT.write(new WireWriter()).i64(wallMillis);
     footer.varint(size).varint(range.getMin()).varint(range.getMax()).varint(out.length());
     out.drain(rows);
     for (long[] values : keys) {

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.store.BaseDirectory;
 import org.apache.lucene.store.IOContext;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads what a {@link WordWriter} wrote, one term at a time. It holds nothing but heap. */
 final class WordReader {
   private final BytesRef bytes = new BytesRef(new byte[Integer.BYTES]);
-  private final TermsEnum terms;
+  private final @Nullable Terms field;
+  private TermsEnum terms = TermsEnum.EMPTY;
   private @Nullable PostingsEnum postings;
 
   WordReader(BlockInput in, int docs) throws IOException {
@@ -32,8 +34,14 @@ final class WordReader {
     if (leaves.size() != 1 || leaves.getFirst().reader().maxDoc() != docs) {
       throw new IllegalStateException("the postings are not those of their segment");
     }
-    var field = leaves.getFirst().reader().terms(WordWriter.FIELD);
+    field = leaves.getFirst().reader().terms(WordWriter.FIELD);
+    startAfresh();
+  }
+
+  /** Call it after any read has failed, which leaves Lucene's cursors in no known state. */
+  void startAfresh() throws IOException {
     terms = field == null ? TermsEnum.EMPTY : field.iterator();
+    postings = null;
   }
 
   /** Turns to a term, and says how many documents have it. */
