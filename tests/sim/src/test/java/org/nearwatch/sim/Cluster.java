@@ -55,7 +55,7 @@ final class Cluster {
   final @Nullable Room scarce;
 
   private final Limits limits;
-  private final StoreSizes storeSizes;
+  private StoreSizes storeSizes;
   private final Dice edits;
   private final UnaryOperator<Settings> fixed;
   private final Map<NodeSpec, Node> nodes = new HashMap<>();
@@ -189,6 +189,12 @@ final class Cluster {
     PresenceReporter.start(env, spec, self, node);
     nodes.put(self, node);
     runs.add(Map.entry(self, node));
+  }
+
+  void restartStores(StoreSizes sizes) {
+    storeSizes = sizes;
+    all(Role.STORE).forEach(node -> machine(node).kill());
+    all(Role.STORE).forEach(this::start);
   }
 
   /** The capacity of any disk that the node is given, while no fault has filled it. */

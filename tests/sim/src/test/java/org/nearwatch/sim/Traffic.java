@@ -90,10 +90,14 @@ final class Traffic {
     }
     byte[] body = body(serial, dice.anyScale(400));
     if (offering == Offering.STORE) {
-      body = new WireWriter().u8(ID_AND_DATA).string(id).bytes(body).toBytes();
+      body = bodyWithId(id, body);
     }
     return Records.post(
         place.latE7(), place.lonE7(), words.toString().getBytes(UTF_8), postFacts(), body);
+  }
+
+  static byte[] bodyWithId(String id, byte[] data) {
+    return new WireWriter().u8(ID_AND_DATA).string(id).bytes(data).toBytes();
   }
 
   private PostFacts postFacts() {

@@ -1,0 +1,232 @@
+package org.nearwatch.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nearwatch.sim.Bazaar.lamp;
+import static org.nearwatch.sim.Bazaar.search;
+import static org.nearwatch.sim.Bazaar.withdrawal;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.feed.Write;
+import org.nearwatch.store.StoreSizes;
+import org.nearwatch.testkit.SimDisk;
+
+/** How matchers get the next nearest posts, and their bodies, from the store. */
+class RefillsTest {
+  private static List<Write> each(int from, int to, IntFunction<Write> write) {
+    return IntStream.rangeClosed(from, to).mapToObj(write).toList();
+  }
+
+  @Test
+  void oneCopyWritesOneWidenAndOneFillForAResultThatHasRunOut() {
+    Bazaar bazaar = new Bazaar();
+    Subscription nearest = bazaar.subscribe(false);
+    List<Long> lamps = bazaar.write(each(1, 5, Bazaar::lamp));
+
+    bazaar.write(each(1, 2, Bazaar::withdrawal));
+
+    assertThat(bazaar.result(nearest)).containsExactly(lamps.get(2));
+    bazaar.world.runFor(5000);
+    assertThat(bazaar.cluster.total("widens_total")).isEqualTo(1);
+    assertThat(bazaar.cluster.total("fills_total")).isEqualTo(1);
+    assertThat(bazaar.cluster.total("bodies_borrowed_total")).isEqualTo(1);
+  }
+
+  @Test
+  void trapTheStoreIsReadAtOrPastTheWiden() {
+    Bazaar bazaar = new Bazaar();
+    bazaar.delay(Role.LOG, Role.STORE, 600);
+
+    long lamp = bazaar.write(lamp(1));
+
+    assertThat(bazaar.result(bazaar.subscribe(true))).containsExactly(lamp);
+  }
+
+  @Test
+  void trapTheOtherCopyAsksForASourceThatCannot() {
+    Bazaar bazaar = new Bazaar();
+    bazaar.write(lamp(1));
+    for (NodeSpec holder : bazaar.holders(bazaar.subscribe(true))) {
+      bazaar.heal();
+      bazaar.cut(List.of(holder), Role.STORE);
+      long before = bazaar.cluster.total("fills_total");
+
+      bazaar.subscribe(true);
+      bazaar.world.runFor(1000);
+
+      assertThat(bazaar.cluster.total("fills_total")).isEqualTo(before + 1);
+    }
+  }
+
+  @Test
+  void trapAFillIsAskedForAgainAfterSilenceAndHealthTellsOfTheWait() {
+    Bazaar bazaar = new Bazaar();
+    long lamp = bazaar.write(lamp(1));
+    bazaar.cut(bazaar.cluster.all(Role.MATCHER), Role.STORE);
+
+    Subscription waiting = bazaar.subscribe(true);
+    bazaar.world.runFor(Recovery.FRESH_MILLIS + 200);
+
+    assertThat(bazaar.problems()).anyMatch(words -> words.contains("1 results wait for the store"));
+    assertThat(bazaar.read(waiting, 0)).isInstanceOf(ReadOutcome.Unavailable.class);
+    bazaar.heal();
+    assertThat(bazaar.result(waiting)).containsExactly(lamp);
+  }
+
+  @Test
+  void trapAnOpenWidenIsAskedForAgainAfterAPowerCut() {
+    Bazaar bazaar = new Bazaar();
+    long lamp = bazaar.write(lamp(1));
+    List<NodeSpec> matchers = bazaar.cluster.all(Role.MATCHER);
+    bazaar.cut(matchers, Role.STORE);
+    Subscription waiting = bazaar.subscribe(true);
+    bazaar.await(
+        "checkpoints with the open widen",
+        () ->
+            bazaar.holders(waiting).stream()
+                .allMatch(
+                    each -> bazaar.cluster.status(each).durablePosition() >= bazaar.feed.end()));
+
+    matchers.forEach(each -> bazaar.cluster.machine(each).cutPower());
+    bazaar.heal();
+
+    bazaar.await("a fill that no reader urges", () -> bazaar.cluster.total("fills_total") > 0);
+    assertThat(bazaar.result(waiting)).containsExactly(lamp);
+  }
+
+  @Test
+  void trapAStaleFillIsAskedForAgain() {
+    Bazaar bazaar = new Bazaar(settings -> settings.with(Setting.RETRY_WINDOW_POSITIONS, 300));
+    long lamp = bazaar.write(lamp(1));
+    bazaar.delay(Role.STORE, Role.MATCHER, 1500);
+    Subscription waiting = bazaar.subscribe(true);
+    bazaar.world.runFor(500);
+
+    for (int first = 2; first < 400; first += 50) {
+      bazaar.write(each(first, first + 49, Bazaar::lamp));
+    }
+    bazaar.await("a refusal", () -> bazaar.cluster.total("refill_failures_total") > 0);
+    bazaar.delay(Role.STORE, Role.MATCHER, 0);
+
+    assertThat(bazaar.result(waiting)).containsExactly(lamp);
+  }
+
+  /** The youngest may take none of the posts that answer the shared question. */
+  @Test
+  void trapACrowdSharesQuestionsButEachTakesOnlyPostsAfterItsSubscribe() {
+    Bazaar bazaar = new Bazaar();
+    List<Long> crowd = new ArrayList<>();
+    for (int wave = 0; wave < 3; wave++) {
+      crowd.addAll(bazaar.write(each(1, 60, _ -> search(0, false))));
+      bazaar.write(each(10 + 20 * wave, 29 + 20 * wave, Bazaar::lamp));
+    }
+    bazaar.write(each(1, 2, Bazaar::lamp));
+
+    bazaar.write(each(1, 2, Bazaar::withdrawal));
+
+    crowd.forEach(each -> assertThat(bazaar.result(bazaar.feed.subscription(each))).hasSize(1));
+    assertThat(bazaar.cluster.total("fills_total")).isEqualTo(crowd.size());
+    assertThat(bazaar.cluster.total("fill_questions_total")).isLessThan(crowd.size() / 10);
+  }
+
+  @Test
+  void aBacklogOfThoseWhoOnlyLackSparesHoldsUpNoResultThatWaits() {
+    Bazaar bazaar = new Bazaar();
+    for (int first = 0; first < 1500; first += 150) {
+      bazaar.write(each(first, first + 149, north -> search(north, false)));
+      bazaar.world.runFor(200);
+    }
+    bazaar.write(each(1, 4, Bazaar::lamp));
+    bazaar.delay(Role.STORE, Role.MATCHER, 50);
+    bazaar.write(withdrawal(1));
+    bazaar.world.runFor(200);
+
+    bazaar.result(bazaar.subscribe(true));
+
+    assertThat(bazaar.cluster.total("fills_total")).isLessThan(500);
+    bazaar.await("all spares", () -> bazaar.cluster.total("fills_total") > 1500);
+  }
+
+  @Test
+  void trapAResultWhoseBodyIsGoneIsHeldUntilPastTheRemovalAndIsNoDamage() {
+    Bazaar bazaar = new Bazaar();
+    bazaar.cluster.restartStores(new StoreSizes(16 << 10, 1 << 20, 256 << 10, 0));
+    bazaar.heal();
+    List<Long> lamps = bazaar.write(each(1, 200, Bazaar::lamp));
+    Subscription nearest = bazaar.subscribe(true);
+    bazaar.world.runFor(1000);
+    long filled = bazaar.feed.end();
+    bazaar.cut(bazaar.cluster.all(Role.MATCHER), Role.ROUTER);
+    bazaar.write(each(1, 199, Bazaar::withdrawal));
+    bazaar.world.runFor(3000);
+
+    assertThat(bazaar.read(nearest, filled)).isInstanceOf(ReadOutcome.Unavailable.class);
+
+    assertThat(bazaar.cluster.total("bodies_gone_total")).isPositive();
+    assertThat(bazaar.cluster.total("bodies_missing")).isZero();
+    bazaar.heal();
+    assertThat(bazaar.result(nearest)).containsExactly(lamps.getLast());
+  }
+
+  @Test
+  void aBodyThatEveryHolderHasLostIsFoundInTheStore() throws IOException {
+    Bazaar bazaar = new Bazaar(settings -> settings.with(Setting.RETENTION_BYTES, 0));
+    Subscription nearest = bazaar.subscribe(false);
+    long lamp = bazaar.write(lamp(1));
+    bazaar.write(each(100, 400, Bazaar::lamp));
+    bazaar.world.runFor(1000);
+    bazaar.write(withdrawal(400));
+    bazaar.await(
+        "a trimmed log",
+        () ->
+            bazaar.cluster.all(Role.LOG).stream()
+                .allMatch(log -> bazaar.cluster.log.node(log).oldestPosition() >= lamp));
+
+    for (NodeSpec holder : bazaar.holders(nearest)) {
+      bazaar.cluster.machine(holder).kill();
+      SimDisk disk = bazaar.cluster.machine(holder).disk();
+      for (String file : disk.list()) {
+        if (file.startsWith("bodies")) {
+          disk.delete(file);
+        }
+      }
+    }
+    bazaar.heal();
+
+    assertThat(bazaar.result(nearest)).containsExactly(lamp);
+    assertThat(bazaar.cluster.total("bodies_mended_total")).isPositive();
+  }
+
+  /** A copy that asked anew would have other reaches than one that returns with its disk. */
+  @Test
+  void trapARebuildTakesTheRemovesWidensAndFillsOfItsAncestors() {
+    Bazaar bazaar = new Bazaar(settings -> settings.with(Setting.GROUP_SUBSCRIPTIONS, 6));
+    Subscription nearest = bazaar.subscribe(false);
+    bazaar.write(each(3, 7, Bazaar::lamp));
+    bazaar.write(each(3, 4, Bazaar::withdrawal));
+    List<Long> filled = bazaar.result(nearest);
+    long end = bazaar.feed.end();
+    bazaar.write(each(1, 30, north -> search(north * 1_000_000, false)));
+    bazaar.await("a split", () -> bazaar.feed.plan().locate(nearest.key).bornAt() > end);
+    bazaar.heal();
+    long fills = bazaar.cluster.total("fills_total");
+
+    for (NodeSpec matcher : bazaar.cluster.all(Role.MATCHER)) {
+      bazaar.cluster.machine(matcher).kill();
+      bazaar.cluster.machine(matcher).replaceDisk(new SimDisk());
+    }
+    bazaar.heal();
+
+    assertThat(bazaar.cluster.total("copies_rebuilt_total")).isPositive();
+    assertThat(bazaar.result(nearest)).isEqualTo(filled);
+    assertThat(bazaar.cluster.total("fills_total")).isEqualTo(fills);
+  }
+}
