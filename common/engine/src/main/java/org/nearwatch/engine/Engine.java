@@ -201,7 +201,7 @@ public final class Engine {
       judge.trail.departs(page(record), Arena.at(record), judge.reaches.tickEnd);
     }
     int[] terms = Subscriptions.terms(page(record), Arena.at(record));
-    judge.reaches.wants.forget(key.position());
+    judge.reaches.forget(key.position());
     store.remove(record);
     fates.unsubscribed(key, batch.position(pick));
     for (int term : terms) {
@@ -283,8 +283,7 @@ public final class Engine {
   /** Makes {@link #drainWants} give every want again. It reads all subscriptions. */
   public void noteAllWants() {
     if (hasSpares()) {
-      store.subscriptions.forEach(
-          record -> judge.reaches.wants.note(page(record), Arena.at(record)));
+      store.subscriptions.forEach(record -> judge.reaches.enrol(page(record), Arena.at(record)));
     }
   }
 
@@ -387,6 +386,15 @@ public final class Engine {
   /** Gives, in no order, each subscription's {@link Trail#hash} that lies in [from, to). */
   public void forEachHash(long from, long to, IntConsumer sink) {
     store.subscriptions.byPosition.forEachKey(from, to, sink);
+  }
+
+  /** The same, for those that are short. */
+  public void forEachShortHash(long from, long to, IntConsumer sink) {
+    judge.reaches.shorts.forEachHash(from, to, sink);
+  }
+
+  public int shortCount() {
+    return judge.reaches.shorts.size();
   }
 
   /** Visits the subscriptions that have the first {@code count} hashes, in the order of those. */

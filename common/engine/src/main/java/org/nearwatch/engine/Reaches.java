@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  */
 final class Reaches {
   final Wants wants = new Wants();
+  final Shorts shorts = new Shorts();
 
   /** The end of the tick that is being applied. */
   long tickEnd;
@@ -32,12 +33,26 @@ final class Reaches {
     borrowed.trim();
   }
 
+  /** Takes note of what a record waits for, as when it has been loaded. */
+  void enrol(byte[] page, int at) {
+    wants.note(page, at);
+    if (Subscriptions.has(page, at, Subscriptions.SHORT)) {
+      shorts.set(Subscriptions.position(page, at), true);
+    }
+  }
+
+  void forget(long subscription) {
+    wants.forget(subscription);
+    shorts.set(subscription, false);
+  }
+
   /** Makes a newcomer's subscribe its own widen, with nothing sure. */
   void awaitExisting(byte[] page, int at) {
     long position = Subscriptions.position(page, at);
     Spares.setWiden(page, at, position, 0, 0);
     Spares.setLostAt(page, at, position);
     Subscriptions.set(page, at, Subscriptions.SHORT, true);
+    shorts.set(position, true);
     wants.note(page, at);
   }
 
@@ -148,6 +163,7 @@ final class Reaches {
     if (isShort != Subscriptions.has(page, at, Subscriptions.SHORT)) {
       noteLoss(page, at);
       Subscriptions.set(page, at, Subscriptions.SHORT, isShort);
+      shorts.set(Subscriptions.position(page, at), isShort);
       judge.noteChange(page, at, 0);
     }
   }

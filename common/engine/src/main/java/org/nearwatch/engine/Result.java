@@ -36,6 +36,7 @@ public record Result(List<Match> matches, long lostAt, boolean isShort) {
       if (past.until() > position) {
         switch (past) {
           case Trail.Stay stay -> then.add(stay.match());
+          case Trail.Departure _ -> {}
           case Trail.Standing standing ->
               first = standing.until() < first.until() ? standing : first;
         }

@@ -118,7 +118,13 @@ record Snapshot(Store store, long lastPosition, Fates fates) {
     Sphere.unitVector(key.latE7(), key.lonE7(), vector, 0);
     var shape =
         new Subscriptions.Shape(
-            key, k, extras.spares(), extras.existing(), extras.cap(), extras.filters());
+            key,
+            k,
+            extras.spares(),
+            extras.existing(),
+            extras.cap(),
+            extras.filters(),
+            extras.owner());
     int record = into.add(shape, vector, 0, terms.length, length);
     byte[] page = into.arena.page(record);
     int at = Arena.at(record);

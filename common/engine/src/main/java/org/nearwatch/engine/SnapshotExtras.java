@@ -9,10 +9,10 @@ import org.nearwatch.core.wire.WireWriter;
 
 /**
  * What a {@link Snapshot} has of a subscription beyond its k, words and entries. Without spares,
- * filters or a cap that is one byte. Numbers with no size are varints.
+ * filters, an owner or a cap that is one byte. Numbers with no size are varints.
  *
  * <pre>
- * before the entries:  parts:1  [filters]  [spares:1  cap:8]
+ * before the entries:  parts:1  [filters]  [owner]  [spares:1  cap:8]
  * after them:          [reach: key:8  position]
  *                      [lost at  widen  [sure: key:8  position]
  *                       for each entry, 1 + its shard:1    for each match, its stamp or 0]
@@ -21,9 +21,10 @@ import org.nearwatch.core.wire.WireWriter;
  * <p>A stamp of 0 is the post's own position. What is shown, and whether that is short, follow from
  * the rest.
  */
-record SnapshotExtras(int parts, byte[] filters, int spares, long cap) {
+record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long cap) {
   /** Those of a version before 4. */
-  static final SnapshotExtras NONE = new SnapshotExtras(0, Filters.NONE, 0, Results.EVERYWHERE);
+  static final SnapshotExtras NONE =
+      new SnapshotExtras(0, Filters.NONE, Filters.NONE, 0, Results.EVERYWHERE);
 
   private static final int FILTERS = 1;
   private static final int SPARES = 2;
@@ -32,16 +33,23 @@ record SnapshotExtras(int parts, byte[] filters, int spares, long cap) {
   /** The list is not full, and does not reach everywhere. */
   private static final int REACH = 8;
 
+  private static final int OWNER = 16;
+
   static void writeHead(byte[] page, int at, WireWriter out) {
     int filters = Subscriptions.filtersLength(page, at);
     boolean spared = Subscriptions.has(page, at, Subscriptions.SPARED);
+    byte[] owner = Subscriptions.owner(page, at);
     out.u8(
         (filters > 0 ? FILTERS : 0)
+            | (owner.length > 0 ? OWNER : 0)
             | (spared ? SPARES : 0)
             | (Subscriptions.has(page, at, Subscriptions.EXISTING) ? EXISTING : 0)
             | (hasReach(page, at) ? REACH : 0));
     if (filters > 0) {
       out.u16(filters).raw(page, Subscriptions.filtersFrom(page, at), filters);
+    }
+    if (owner.length > 0) {
+      out.u16(owner.length).raw(owner, 0, owner.length);
     }
     if (spared) {
       out.u8(Subscriptions.places(page, at) - Spares.k(page, at)).i64(Spares.cap(page, at));
@@ -78,19 +86,24 @@ record SnapshotExtras(int parts, byte[] filters, int spares, long cap) {
     if (parts == 0) {
       return NONE;
     }
-    int length = (parts & FILTERS) == 0 ? 0 : in.u16();
-    int from = in.skip(length);
-    byte[] filters = Arrays.copyOfRange(in.array(), from, from + length);
-    require(length == 0 || Filters.isSound(filters, fields), position, "bad filters");
+    byte[] filters = (parts & FILTERS) == 0 ? Filters.NONE : readSection(in);
+    require(filters.length == 0 || Filters.isSound(filters, fields), position, "bad filters");
+    byte[] owner = (parts & OWNER) == 0 ? Filters.NONE : readSection(in);
     int spares = (parts & SPARES) == 0 ? 0 : in.u8();
     long cap = (parts & SPARES) == 0 ? Results.EVERYWHERE : readKey(in, position);
     require(
-        parts < 2 * REACH
+        parts < 2 * OWNER
             && k + spares <= SubscribeFacts.MAX_PLACES
             && (spares > 0 || (parts & (SPARES | EXISTING)) == 0),
         position,
         "bad spares");
-    return new SnapshotExtras(parts, filters, spares, cap);
+    return new SnapshotExtras(parts, filters, owner, spares, cap);
+  }
+
+  private static byte[] readSection(WireReader in) {
+    int length = in.u16();
+    int from = in.skip(length);
+    return Arrays.copyOfRange(in.array(), from, from + length);
   }
 
   boolean existing() {

@@ -90,12 +90,13 @@ final class Store {
     SubscriptionKey key = Records.key(data, at, position);
     int k = Records.k(data, at);
     if (!Records.hasFacts(data, at)) {
-      return new Subscriptions.Shape(key, k, 0, false, Results.EVERYWHERE, Filters.NONE);
+      return new Subscriptions.Shape(
+          key, k, 0, false, Results.EVERYWHERE, Filters.NONE, Filters.NONE);
     }
     SubscribeFacts facts = SubscribeFacts.of(data, at);
     long cap = Results.boundKey(facts.cap());
     return new Subscriptions.Shape(
-        key, k, facts.spares(), facts.existing(), cap, Filters.of(facts, fields));
+        key, k, facts.spares(), facts.existing(), cap, Filters.of(facts, fields), facts.owner());
   }
 
   /** A record with spares as a subscribe, with no owner or body. */

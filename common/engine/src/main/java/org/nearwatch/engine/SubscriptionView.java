@@ -31,6 +31,21 @@ public final class SubscriptionView {
     return Subscriptions.k(page, at);
   }
 
+  /** Escaped as for JSON, without quotes; empty if it has none. */
+  public byte[] owner() {
+    return Subscriptions.owner(page, at);
+  }
+
+  /** Whether live posts from before it count too. */
+  public boolean takesExisting() {
+    return Subscriptions.has(page, at, Subscriptions.EXISTING);
+  }
+
+  /** Whether its posts can leave, so that their positions do not say when it changed. */
+  public boolean hasSpares() {
+    return Subscriptions.has(page, at, Subscriptions.SPARED);
+  }
+
   /** The size of its list: k, and its spares. */
   public int places() {
     return Subscriptions.places(page, at);

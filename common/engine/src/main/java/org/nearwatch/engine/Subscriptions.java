@@ -18,6 +18,7 @@ import org.nearwatch.core.wire.Bytes;
  *    anchor: int    lane: u16    terms: ints
  *    the {@link Spares}                                                only if SPARED
  *    the {@link Filters}                                               only if FILTERED
+ *    the owner, after its length as a u16                              only if OWNED
  *    keywords, after their length as a u16                             only if SPELLED
  * </pre>
  *
@@ -47,8 +48,11 @@ final class Subscriptions {
   /** Live posts from before it count too. */
   static final int EXISTING = 64;
 
+  /** It has an owner, which each of its changes names. */
+  static final int OWNED = 128;
+
   /** What a copy of a record always keeps. */
-  private static final int LASTING = SPELLED | SPARED | SHORT | FILTERED | EXISTING;
+  private static final int LASTING = SPELLED | SPARED | SHORT | FILTERED | EXISTING | OWNED;
 
   static final int VECTOR_BYTES = 24;
 
@@ -94,9 +98,16 @@ final class Subscriptions {
    *
    * @param cap the greatest key that it takes
    * @param filters empty if it has none
+   * @param owner likewise
    */
   record Shape(
-      SubscriptionKey key, int k, int spares, boolean existing, long cap, byte[] filters) {}
+      SubscriptionKey key,
+      int k,
+      int spares,
+      boolean existing,
+      long cap,
+      byte[] filters,
+      byte[] owner) {}
 
   /**
    * Adds a record with an empty result. The caller fills in its terms.
@@ -110,11 +121,13 @@ final class Subscriptions {
     int flags =
         (shape.spares > 0 ? SPARED : 0)
             | (shape.filters.length > 0 ? FILTERED : 0)
+            | (shape.owner.length > 0 ? OWNED : 0)
             | (shape.existing ? EXISTING : 0);
     int bytes =
         (RESULTS + places * Results.ENTRY_BYTES + TERMS + 4 * termCount)
             + (shape.spares > 0 ? Spares.bytes(shape.k, places) : 0)
             + sectionBytes(shape.filters.length)
+            + sectionBytes(shape.owner.length)
             + sectionBytes(spelledBytes);
     int record = arena.allocate(Blocks.units(bytes));
     byte[] page = arena.page(record);
@@ -141,6 +154,9 @@ final class Subscriptions {
     }
     if (shape.filters.length > 0) {
       putSection(page, filtersFrom(page, at), shape.filters, 0, shape.filters.length);
+    }
+    if (shape.owner.length > 0) {
+      putSection(page, ownerFrom(page, at), shape.owner, 0, shape.owner.length);
     }
     return enrol(record);
   }
@@ -490,8 +506,22 @@ final class Subscriptions {
     return has(page, at, FILTERED) ? Bytes.getU16(page, filtersFrom(page, at) - 2) : 0;
   }
 
-  static int keywordsFrom(byte[] page, int at) {
+  private static int ownerFrom(byte[] page, int at) {
     return filtersFrom(page, at) + sectionBytes(filtersLength(page, at));
+  }
+
+  /** Empty unless the record is {@link #OWNED}. */
+  static byte[] owner(byte[] page, int at) {
+    if (!has(page, at, OWNED)) {
+      return Filters.NONE;
+    }
+    int from = ownerFrom(page, at);
+    return Arrays.copyOfRange(page, from, from + Bytes.getU16(page, from - 2));
+  }
+
+  static int keywordsFrom(byte[] page, int at) {
+    int owner = ownerFrom(page, at);
+    return owner + (has(page, at, OWNED) ? sectionBytes(Bytes.getU16(page, owner - 2)) : 0);
   }
 
   /** Zero unless the record is {@link #SPELLED}. */

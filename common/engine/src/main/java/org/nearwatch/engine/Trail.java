@@ -17,7 +17,7 @@ import org.nearwatch.core.record.Terms;
  *     An unsubscribe has one for each older post, and one with 0.
  * @param departed those that unsubscribed
  * @param pasts for the subscriptions with spares, whose entries all have 0: what {@link
- *     Result#asOf} needs
+ *     Result#asOf} needs. Any subscription may have a {@link Departure}
  */
 public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> pasts) {
   /** Something that held when the trail began, until the tick that ends at {@link #until}. */
@@ -37,10 +37,9 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
   public record Standing(long subscription, long until, long lostAt, boolean isShort)
       implements Past {}
 
-  /** A trail of subscriptions that have no spares. */
-  public Trail(long[] entries, List<SubscriptionKey> departed) {
-    this(entries, departed, List.of());
-  }
+  /** One that has unsubscribed had an owner, or took existing posts. */
+  public record Departure(long subscription, long until, byte[] owner, boolean takesExisting)
+      implements Past {}
 
   /** Names a subscription as its position does. Its low half is the {@link #hash}. */
   public static long tag(long subscription) {
@@ -120,6 +119,11 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
     void departs(byte[] page, int at, long tickEnd) {
       departed.add(Subscriptions.key(page, at));
       changed(page, at, 0);
+      byte[] owner = Subscriptions.owner(page, at);
+      boolean existing = Subscriptions.has(page, at, Subscriptions.EXISTING);
+      if ((owner.length > 0 || existing) && takeRoom(Past.BYTES)) {
+        pasts.add(new Departure(Subscriptions.position(page, at), tickEnd, owner, existing));
+      }
       boolean spared = Subscriptions.has(page, at, Subscriptions.SPARED);
       for (int nearer = Subscriptions.shown(page, at) - 1; nearer >= 0; nearer--) {
         if (spared) {

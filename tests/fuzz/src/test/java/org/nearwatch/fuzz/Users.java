@@ -177,7 +177,7 @@ final class Users implements EventSink {
     @Override
     public void changes(Page page) {
       try {
-        page.forEach((_, _, added) -> show("change", added));
+        page.forEach(change -> show("change", change.added()));
         gateway.loop().execute(stream::taken);
       } catch (MalformedException e) {
         gateway.loop().execute(stream::close);

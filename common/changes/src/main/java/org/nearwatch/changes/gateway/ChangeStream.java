@@ -10,6 +10,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.protocol.Page;
 import org.nearwatch.changes.protocol.Part;
+import org.nearwatch.changes.protocol.Waits;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Losses;
@@ -21,7 +22,10 @@ import org.nearwatch.core.plan.Plan;
  * have one position, and once every group has answered, a progress there is true.
  *
  * <p>A group that cannot answer holds back only the progress. When nothing is left to ask, the next
- * round starts without waiting. Confined to its loop.
+ * round starts without waiting. So it is with a result that is short at the aim: a later round has
+ * it whole, with all that entered meanwhile. But newcomers that take existing posts are short at
+ * first, and some may be at every aim. So progress waits only for those that had come by an earlier
+ * aim, and passes over the rest, which have no match yet. Confined to its loop.
  */
 public final class ChangeStream {
   /** A group that nobody offers is mostly being split, and worth this wait to finish a round. */
@@ -75,6 +79,9 @@ public final class ChangeStream {
 
   /** The last progress, or where the stream began. */
   private long settled;
+
+  /** Progress passes over the newcomers that have subscribed after this aim. */
+  private long passesAfter = NEVER;
 
   private long aim = -1;
   private boolean reached;
@@ -173,7 +180,7 @@ public final class ChangeStream {
     }
     return parents.size() == 1
         ? parents.getFirst().heir(group.id(), part)
-        : new Lap(group.id(), part, parents.stream().mapToLong(Lap::known).min().orElseThrow());
+        : Lap.joining(group.id(), part, parents);
   }
 
   /** Tries the blocked laps again, and starts the next round if it is time. */
@@ -196,10 +203,24 @@ public final class ChangeStream {
       return now >= cutShortAtMillis;
     }
     if (blocked.isEmpty()) {
-      return aim < 0 || (reached && (now - aimedAtMillis >= everyMillis || restsPastAim(now)));
+      return aim < 0
+          || (reached ? now - aimedAtMillis >= everyMillis || restsPastAim(now) : awaitsFills());
     }
     return blocked.stream().allMatch(lap -> matchers.isLive(lap.group))
         || now - answeredAtMillis >= Math.max(ABSENCE_MILLIS, everyMillis);
+  }
+
+  private boolean awaitsFills() {
+    long oldest = oldestNewcomer();
+    return oldest != NEVER && oldest <= passesAfter;
+  }
+
+  /** As in {@link Waits}, over all groups. */
+  private long oldestNewcomer() {
+    return laps.values().stream()
+        .mapToLong(lap -> lap.waits().oldestNewcomer())
+        .min()
+        .orElse(NEVER);
   }
 
   /** Whether the writes since the aim have stopped, so that a progress is owed for the rest. */
@@ -220,7 +241,10 @@ public final class ChangeStream {
     long mark = matchers.commonMark(laps.keySet());
     cutShortAtMillis = NEVER;
     if (mark > aim && mark >= floor) {
-      long least = laps.values().stream().mapToLong(Lap::known).min().orElseThrow();
+      // A feed in which no round meets a wait keeps the promise with no exception.
+      long waited = oldestNewcomer() == NEVER ? NEVER : aim;
+      passesAfter = reached ? waited : Math.min(passesAfter, waited);
+      long least = laps.values().stream().mapToLong(Lap::owedAfter).min().orElseThrow();
       known = Math.max(known, Math.min(least, client.planCompleteThrough()));
       // Those furthest behind go first, so that each has its turn however few rounds end.
       boolean wasCutShort = !due.isEmpty();
@@ -260,7 +284,8 @@ public final class ChangeStream {
         && asking == 0
         && due.isEmpty()
         && blocked.isEmpty()
-        && client.planCompleteThrough() >= aim) {
+        && client.planCompleteThrough() >= aim
+        && !awaitsFills()) {
       reached = true;
       known = aim;
       settled = aim;

@@ -5,6 +5,7 @@ import java.util.List;
 import org.nearwatch.changes.protocol.Page;
 import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.changes.protocol.Question;
+import org.nearwatch.changes.protocol.Waits;
 
 /**
  * How far one stream has come in one group. A lap goes once through the part's hashes. If the
@@ -16,12 +17,19 @@ final class Lap {
   /** The matchers that have refused it at the present aim. */
   final List<MatcherLink> refusers = new ArrayList<>(0);
 
-  /** The reader has every match that it asked for, up to here, that is still in a result. */
+  /**
+   * The reader has every match that it asked for, up to here, that is still in a result, but for
+   * the {@link #waits}.
+   */
   private long known;
 
   /** The same, for the hashes that this lap has passed. */
   private long knownBelowCursor;
 
+  /** What the last whole lap left out, and what this one has so far. */
+  private Waits waits = Waits.NONE;
+
+  private Waits waitsBelowCursor = Waits.NONE;
   private long cursor;
 
   Lap(int group, Part part, long known) {
@@ -30,10 +38,19 @@ final class Lap {
     cursor = part.fromHash();
   }
 
+  /** For a group that was merged from others. */
+  static Lap joining(int group, Part part, List<Lap> parents) {
+    Lap lap = new Lap(group, part, parents.stream().mapToLong(Lap::known).min().orElseThrow());
+    lap.waits = parents.stream().map(Lap::waits).reduce(Waits.NONE, Waits::and);
+    return lap;
+  }
+
   /** For a child of a split, whose subscriptions keep their hashes. */
   Lap heir(int child, Part part) {
     Lap heir = new Lap(child, part, known);
     heir.knownBelowCursor = knownBelowCursor;
+    heir.waits = waits;
+    heir.waitsBelowCursor = waitsBelowCursor;
     heir.cursor = cursor;
     return heir;
   }
@@ -42,17 +59,29 @@ final class Lap {
     return known;
   }
 
+  Waits waits() {
+    return waits;
+  }
+
+  /** The reader lacks no match up to here, even of the results that were left out. */
+  long owedAfter() {
+    return Math.min(known, waits.owedAfter());
+  }
+
   Question next(Part part, long aim) {
-    return new Question(group, known, aim, cursor, part.toHash());
+    return new Question(group, owedAfter(), known, aim, cursor, part.toHash());
   }
 
   void advance(Part part, Page page) {
     if (cursor == part.fromHash()) {
       knownBelowCursor = page.position();
     }
+    waitsBelowCursor = waitsBelowCursor.and(page.waits());
     cursor = page.nextHash();
     if (cursor == part.toHash()) {
       known = knownBelowCursor;
+      waits = waitsBelowCursor;
+      waitsBelowCursor = Waits.NONE;
       cursor = part.fromHash();
     }
   }

@@ -3,7 +3,6 @@ package org.nearwatch.changes.matcher;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
@@ -173,29 +172,47 @@ public final class ChangeServer {
     }
     fetches++;
     long readAtNanos = loop.nowNanos();
-    BiConsumer<Draft, byte[] @Nullable []> supplied =
-        (page, records) -> {
+    Consumer<Draft> supplied =
+        page -> {
           fetches--;
           fileNanos += loop.nowNanos() - readAtNanos;
-          remember(page.missing(), records);
-          page.supply(records);
           send(link, asked, page, Reply.COLD_PAGE);
           wake();
         };
-    archive.read(
-        draft.missing(),
-        0,
-        RUN_BYTES,
+    long[] kept = draft.missing(/* borrowed= */ false);
+    Consumer<List<byte[]>> read =
         run -> {
-          if (run.size() == draft.missing().length) {
-            supplied.accept(draft, run.toArray(byte[][]::new));
+          byte[][] records = run.toArray(byte[][]::new);
+          remember(kept, records);
+          if (run.size() == kept.length) {
+            draft.supply(kept, records);
+            fetch(question.group(), draft, draft.missing(/* borrowed= */ true), supplied);
           } else {
-            remember(draft.missing(), run.toArray(byte[][]::new));
             Draft shorter = new Draft(question, found, memory, FETCHED_RECORDS);
             // A fetch also tells damage from a record that is no longer needed.
-            bodies.fetch(
-                question.group(), shorter.missing(), records -> supplied.accept(shorter, records));
+            fetch(question.group(), shorter, shorter.missing(), supplied);
           }
+        };
+    if (kept.length == 0) {
+      read.accept(List.of());
+    } else {
+      archive.read(kept, 0, RUN_BYTES, read);
+    }
+  }
+
+  private void fetch(int group, Draft draft, long[] posts, Consumer<Draft> supplied) {
+    if (posts.length == 0) {
+      supplied.accept(draft);
+      return;
+    }
+    bodies.fetch(
+        group,
+        posts,
+        draft.shardsOf(posts),
+        records -> {
+          remember(posts, records);
+          draft.supply(posts, records);
+          supplied.accept(draft);
         });
   }
 

@@ -10,9 +10,13 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.protocol.Page;
 import org.nearwatch.changes.protocol.Question;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.engine.Match;
 
 /** The results of a page, while their new matches' records are gathered. */
 final class Draft {
+  /** A fetch from the store has no limit in bytes, so a page ends once it needs so many posts. */
+  private static final int MOST_BORROWED = 64;
+
   private final Question question;
   private final Search.Found found;
 
@@ -21,6 +25,10 @@ final class Draft {
 
   private final List<byte @Nullable []> records = new ArrayList<>();
   private final long[] missing;
+
+  /** The shard of each missing post that came by a fill. */
+  private final Long2IntOpenHashMap shards = new Long2IntOpenHashMap(0);
+
   private int changes;
   private int matches;
   private long eventBytes;
@@ -37,23 +45,30 @@ final class Draft {
     this.question = question;
     indexes = new Long2IntOpenHashMap(2 * all.changes().size());
     indexes.defaultReturnValue(-1);
+    shards.defaultReturnValue(Match.NO_SHARD);
     LongArrayList absent = new LongArrayList();
     Search.Found taken = all;
     long bytes = 0;
     long lastHash = -1;
     for (int i = 0; i < all.changes().size(); i++) {
-      Search.Change change = all.changes().get(i);
-      if ((bytes >= Page.EVENT_BYTES || absent.size() >= mostMissing) && change.hash() > lastHash) {
-        taken = new Search.Found(all.changes().subList(0, i), change.hash());
+      Change change = all.changes().get(i);
+      boolean isFull =
+          bytes >= Page.EVENT_BYTES
+              || absent.size() >= mostMissing
+              || shards.size() >= MOST_BORROWED;
+      if (isFull && change.hash() > lastHash) {
+        taken = new Search.Found(all.changes().subList(0, i), change.hash(), all.waits());
         break;
       }
       lastHash = change.hash();
-      for (long post : change.order()) {
-        if (post > question.after() && indexes.putIfAbsent(post, records.size()) < 0) {
+      for (int rank = 0; rank < change.order().length; rank++) {
+        long post = change.order()[rank];
+        if (change.isAdded(rank) && indexes.putIfAbsent(post, records.size()) < 0) {
           byte[] record = memory.apply(post);
           records.add(record);
           if (record == null) {
             absent.add(post);
+            noteShard(post, change.shard(rank));
           } else {
             bytes += record.length;
           }
@@ -65,34 +80,51 @@ final class Draft {
     Arrays.sort(missing);
   }
 
+  private void noteShard(long post, int shard) {
+    if (shard != Match.NO_SHARD) {
+      shards.put(post, shard);
+    }
+  }
+
   /** The positions of the other records, in the order of the files. */
   long[] missing() {
     return missing;
   }
 
-  void supply(byte[] @Nullable [] fetched) {
-    for (int i = 0; i < missing.length; i++) {
-      records.set(indexes.get(missing[i]), fetched[i]);
+  /** Those of them that only the store has, or else those that the matcher has kept. */
+  long[] missing(boolean borrowed) {
+    return Arrays.stream(missing).filter(post -> shards.containsKey(post) == borrowed).toArray();
+  }
+
+  int[] shardsOf(long[] posts) {
+    return Arrays.stream(posts).mapToInt(shards::get).toArray();
+  }
+
+  void supply(long[] posts, byte[] @Nullable [] fetched) {
+    for (int i = 0; i < posts.length; i++) {
+      records.set(indexes.get(posts[i]), fetched[i]);
     }
   }
 
   /** Appends as many results as fit in a page. False if a record is not to be had. */
   boolean write(WireWriter out) {
-    Page.Writer page = new Page.Writer(out, question);
+    Page.Writer page = new Page.Writer(out, question, found.waits());
     int[] numbers = new int[records.size()];
     long lastHash = -1;
-    for (Search.Change change : found.changes()) {
+    for (Change change : found.changes()) {
       if (eventBytes >= Page.EVENT_BYTES && change.hash() > lastHash) {
         page.finish(change.hash());
         return true;
       }
       lastHash = change.hash();
       changes++;
-      eventBytes += Page.OVERHEAD_BYTES;
-      page.result(change.key(), change.order().length);
-      for (long post : change.order()) {
-        page.match(post);
-        if (post > question.after() && !writeRecord(page, indexes.get(post), numbers)) {
+      eventBytes += Page.OVERHEAD_BYTES + change.owner().length;
+      matches += change.added() == 0 ? 1 : 0;
+      page.result(change.key(), change.owner(), change.order().length);
+      for (int rank = 0; rank < change.order().length; rank++) {
+        long post = change.order()[rank];
+        page.match(post, change.isAdded(rank), change.hasMovedUp(rank));
+        if (change.isAdded(rank) && !writeRecord(page, indexes.get(post), numbers)) {
           return false;
         }
       }

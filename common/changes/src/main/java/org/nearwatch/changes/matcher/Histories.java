@@ -81,7 +81,7 @@ public final class Histories {
       return;
     }
     copy.history.add(position, trail);
-    addedBytes += (long) Long.BYTES * trail.entries().length;
+    addedBytes += History.bytesOf(trail);
     if (addedBytes > maxBytes) {
       fit();
     }

@@ -26,15 +26,32 @@ final class History {
   /** Roughly the heap that the key of a departed subscription takes. */
   private static final int KEY_BYTES = 40;
 
-  /** A step that changed something. It took the copy from {@code start} to {@code end}. */
-  record Step(long start, long end, Trail trail) {
+  /**
+   * A step that changed something. It took the copy from {@code start} to {@code end}.
+   *
+   * @param pastTags the tag of each of the trail's pasts, since a page looks at all and wants few
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Step(long start, long end, Trail trail, long[] pastTags) {
+    Step(long start, long end, Trail trail) {
+      this(
+          start,
+          end,
+          trail,
+          trail.pasts().stream().mapToLong(past -> Trail.tag(past.subscription())).toArray());
+    }
+
     long bytes() {
-      return STEP_BYTES + 8L * trail.entries().length + (long) KEY_BYTES * trail.departed().size();
+      return STEP_BYTES + bytesOf(trail);
+    }
+
+    boolean isEmpty() {
+      return trail.entries().length == 0 && trail.pasts().isEmpty() && trail.departed().isEmpty();
     }
 
     Step withDeparted(Predicate<SubscriptionKey> isKept) {
       List<SubscriptionKey> departed = trail.departed().stream().filter(isKept).toList();
-      return new Step(start, end, new Trail(trail.entries(), departed));
+      return new Step(start, end, new Trail(trail.entries(), departed, trail.pasts()), pastTags);
     }
 
     /** Only what it took out of the results as they were at an earlier position. */
@@ -46,9 +63,26 @@ final class History {
           taken.addElements(taken.size(), entries, i, 2);
         }
       }
-      return new Step(start, end, new Trail(taken.toLongArray(), trail.departed()))
+      List<Trail.Past> pasts = trail.pasts().stream().filter(past -> heldAt(past, at)).toList();
+      return new Step(start, end, new Trail(taken.toLongArray(), trail.departed(), pasts))
           .withDeparted(key -> key.position() <= at);
     }
+
+    private static boolean heldAt(Trail.Past past, long at) {
+      return past.subscription() <= at
+          && switch (past) {
+            case Trail.Stay stay -> stay.match().entered() <= at;
+            case Trail.Standing standing -> standing.lostAt() <= at;
+            case Trail.Departure _ -> true;
+          };
+    }
+  }
+
+  /** Roughly the heap that it takes to keep a trail. */
+  static long bytesOf(Trail trail) {
+    return (long) Long.BYTES * trail.entries().length
+        + (long) KEY_BYTES * trail.departed().size()
+        + (long) (Trail.Past.BYTES + Long.BYTES) * trail.pasts().size();
   }
 
   /** What is left of a forgotten step: enough to undo it for this aim, and for all earlier ones. */
@@ -134,7 +168,7 @@ final class History {
   }
 
   private void keep(long aim, Step rest) {
-    if (rest.trail.entries().length > 0) {
+    if (!rest.isEmpty()) {
       remnants.add(new Remnant(aim, rest));
       heldBytes += rest.bytes();
     }

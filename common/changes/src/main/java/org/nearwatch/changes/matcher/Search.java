@@ -4,21 +4,28 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.changes.protocol.Question;
+import org.nearwatch.changes.protocol.Waits;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.Result;
 import org.nearwatch.engine.SubscriptionView;
 import org.nearwatch.engine.Trail;
 
 /**
  * Finds the results for one page, as they were at the question's position. It looks at those that
- * the history names, or at all if the history is too short, and undoes what came later.
+ * the history names, or at all if the history is too short, and undoes what came later. One that
+ * was short then is left out, and counted among the page's {@link Waits}.
  */
 final class Search {
   /** The subscriptions that a page looks at, on average: a tenth of a millisecond. */
@@ -30,11 +37,10 @@ final class Search {
   /** A guess between the usual one and the 20 of a catch-up, so that a batch seldom overshoots. */
   private static final int MATCHES_A_CHANGE = 4;
 
-  /** A result that has a new match. */
-  record Change(long hash, SubscriptionKey key, long[] order) {}
+  private static final byte[] NO_OWNER = {};
 
   /** All the changes whose hashes are below {@code nextHash}, by hash. */
-  record Found(List<Change> changes, long nextHash) {}
+  record Found(List<Change> changes, long nextHash, Waits waits) {}
 
   private final Question question;
   private final List<Change> changes = new ArrayList<>();
@@ -42,11 +48,21 @@ final class Search {
   /** By tag: the posts that were in its result and have left since, nearest first. */
   private final Long2ObjectMap<LongArrayList> left = new Long2ObjectOpenHashMap<>();
 
+  /** By subscription: what undoes the later steps, if it has spares or has departed. */
+  private final Long2ObjectMap<List<Trail.Past>> pasts = new Long2ObjectOpenHashMap<>();
+
+  /** Whether a subscription may have been left out of the last answers, for being short. */
+  private LongPredicate hasWaited = _ -> true;
+
   /** By hash: those that have unsubscribed since. */
   private final Long2ObjectMap<List<SubscriptionKey>> departed = new Long2ObjectOpenHashMap<>();
 
   private final long[] order = new long[Records.MAX_K];
-  private long departures;
+  private Waits waits = Waits.NONE;
+
+  /** How many are looked at besides those that have changed: the departed, and the short. */
+  private long others;
+
   private long toHash;
   private int matches;
 
@@ -63,18 +79,26 @@ final class Search {
     Search search = new Search(question);
     List<History.Step> later = history.backTo(question.at());
     IntArrayList hashes;
-    search.departures = later.stream().mapToLong(step -> step.trail().departed().size()).sum();
+    search.others =
+        engine.shortCount()
+            + later.stream().mapToLong(step -> step.trail().departed().size()).sum();
     if (question.after() >= history.since()) {
       List<History.Step> steps = history.after(question.after());
-      hashes = search.candidates(engine, steps.subList(later.size(), steps.size()));
+      List<History.Step> earlier = steps.subList(later.size(), steps.size());
+      hashes = search.candidates(engine, earlier);
+      search.noteEndedWaits(earlier);
+      engine.forEachShortHash(question.fromHash(), search.toHash, hashes::add);
     } else {
       hashes = search.everyone(engine);
     }
-    later.forEach(search::noteLeavers);
+    for (History.Step step : later) {
+      search.noteLeavers(step);
+      search.notePasts(step, hashes);
+    }
     search.departed.keySet().forEach((long hash) -> hashes.add((int) hash));
     search.visit(engine, hashes, wanted);
     search.changes.sort(Comparator.comparingLong(Change::hash));
-    return new Found(search.changes, search.toHash);
+    return new Found(search.changes, search.toHash, search.waits);
   }
 
   private IntArrayList candidates(Engine engine, List<History.Step> steps) {
@@ -105,7 +129,7 @@ final class Search {
 
   /** Sets the page's run of hashes, given how many candidates all hashes have. */
   private IntArrayList startWith(long count) {
-    long width = Part.HASHES * CANDIDATES / Math.max(1, count + departures);
+    long width = Part.HASHES * CANDIDATES / Math.max(1, count + others);
     toHash = Math.min(question.toHash(), question.fromHash() + width);
     return new IntArrayList();
   }
@@ -127,6 +151,47 @@ final class Search {
       long tag = Trail.tag(key.position());
       if (isInRange(tag)) {
         departed.computeIfAbsent(Trail.hash(tag), _ -> new ArrayList<>(1)).add(key);
+      }
+    }
+  }
+
+  /** One that was short at the question's position is looked at, though it may not have changed. */
+  private void notePasts(History.Step step, IntArrayList hashes) {
+    forEachPastInRange(
+        step,
+        past -> {
+          pasts.computeIfAbsent(past.subscription(), _ -> new ArrayList<>(2)).add(past);
+          if (endsAWait(past)) {
+            hashes.add((int) Trail.tag(past.subscription()));
+          }
+        });
+  }
+
+  private void noteEndedWaits(List<History.Step> steps) {
+    if (question.owedAfter() < question.after()) {
+      LongSet waited = new LongOpenHashSet();
+      for (History.Step step : steps) {
+        forEachPastInRange(
+            step,
+            past -> {
+              if (endsAWait(past)) {
+                waited.add(past.subscription());
+              }
+            });
+      }
+      hasWaited = waited::contains;
+    }
+  }
+
+  private static boolean endsAWait(Trail.Past past) {
+    return past instanceof Trail.Standing standing && standing.isShort();
+  }
+
+  private void forEachPastInRange(History.Step step, Consumer<Trail.Past> visitor) {
+    long[] tags = step.pastTags();
+    for (int i = 0; i < tags.length; i++) {
+      if (isInRange(tags[i])) {
+        visitor.accept(step.trail().pasts().get(i));
       }
     }
   }
@@ -156,21 +221,55 @@ final class Search {
   }
 
   private void visit(SubscriptionView view) {
+    if (view.hasSpares()) {
+      // Most are unchanged, if the history is too short to say which.
+      if (view.isShort() || view.exactFrom() > question.after()) {
+        visitSpared(view.key(), view.owner(), view.takesExisting(), view.result());
+      }
+      return;
+    }
     int count = 0;
     for (int i = 0, filled = view.result(order); i < filled; i++) {
       order[count] = order[i];
       count += order[i] <= question.at() ? 1 : 0;
     }
     count = restore(view.position(), count);
-    if (countNew(count)) {
-      add(view.key(), count);
+    if (hasNewPost(count)) {
+      addPosts(view.key(), view.owner(), count);
     }
   }
 
   private void visitDeparted(SubscriptionKey key) {
+    var departure = new Trail.Departure(key.position(), 0, NO_OWNER, /* takesExisting= */ false);
+    boolean hadSpares = false;
+    for (Trail.Past past : pasts.getOrDefault(key.position(), List.of())) {
+      departure = past instanceof Trail.Departure its ? its : departure;
+      hadSpares |= past instanceof Trail.Standing;
+    }
+    if (hadSpares) {
+      visitSpared(key, departure.owner(), departure.takesExisting(), Result.ENDED);
+      return;
+    }
     int count = restore(key.position(), 0);
-    if (countNew(count)) {
-      add(key, count);
+    if (hasNewPost(count)) {
+      addPosts(key, departure.owner(), count);
+    }
+  }
+
+  private void visitSpared(SubscriptionKey key, byte[] owner, boolean takesExisting, Result now) {
+    long subscribe = key.position();
+    if (subscribe > question.at()) {
+      return;
+    }
+    Result then = now.asOf(question.at(), pasts.getOrDefault(subscribe, List.of()));
+    if (then.isShort()) {
+      boolean isNewcomer = then.lostAt() == subscribe && then.matches().isEmpty();
+      long owedAfter = Math.max(question.owedAfter(), subscribe - 1);
+      waits = waits.and(new Waits(owedAfter, isNewcomer ? subscribe : 0));
+    } else if (then.changedAt() > question.after()) {
+      boolean isOwed = then.lostAt() > question.after() && hasWaited.test(subscribe);
+      long after = isOwed ? question.owedAfter() : question.after();
+      add(Change.ofMatches(key, owner, takesExisting, then.matches(), after));
     }
   }
 
@@ -184,17 +283,21 @@ final class Search {
     return count + posts.size();
   }
 
-  /** Adds the new matches to the page's, and tells whether there are any. */
-  private boolean countNew(int count) {
-    int before = matches;
+  private boolean hasNewPost(int count) {
     for (int i = 0; i < count; i++) {
-      matches += order[i] > question.after() ? 1 : 0;
+      if (order[i] > question.after()) {
+        return true;
+      }
     }
-    return matches > before;
+    return false;
   }
 
-  private void add(SubscriptionKey key, int count) {
-    changes.add(
-        new Change(Trail.hash(Trail.tag(key.position())), key, Arrays.copyOf(order, count)));
+  private void addPosts(SubscriptionKey key, byte[] owner, int count) {
+    add(Change.ofPosts(key, owner, Arrays.copyOf(order, count), question.after()));
+  }
+
+  private void add(Change change) {
+    changes.add(change);
+    matches += Math.max(1, Integer.bitCount(change.added()));
   }
 }

@@ -2,6 +2,8 @@ package org.nearwatch.changes.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.Bytes;
@@ -14,21 +16,44 @@ import org.nearwatch.delivery.Post;
  * The answer to a {@link Question}. It stays bytes until it is visited, which any thread may do.
  *
  * <pre>
- *   nextHash, then to the end of the message, for each result:
- *   key  count  then for each match, nearest first, how far it is before `at`
- *        and, if it is after `after`: 0 and its record, or n for the nth record of this page
+ *   nextHash  {@link Waits}, then to the end of the message, for each result:
+ *   key  owner  count  then for each match, nearest first:
+ *        how far it is before `at`, and under that a bit if it moved up and one if it is added
+ *        if it is added: 0 and its record, or n for the nth record of this page
  * </pre>
  *
  * @param nextHash the first that it does not cover
  * @param cold whether the matcher had to read records from files
  */
 public record Page(
-    Question question, long nextHash, boolean cold, byte[] data, int from, int length) {
+    Question question,
+    long nextHash,
+    Waits waits,
+    boolean cold,
+    byte[] data,
+    int from,
+    int length) {
   /** A page ends once its events come to about this, which takes a millisecond to render. */
   public static final int EVENT_BYTES = 192 << 10;
 
   /** What an event, and a match in it, take besides the record. */
   public static final int OVERHEAD_BYTES = 160;
+
+  private static final int ADDED = 1;
+  private static final int MOVED_UP = 2;
+  private static final int FLAG_BITS = 2;
+
+  /**
+   * A result that is exact as of the page's position. Its lists are valid only during the visit.
+   *
+   * @param owner escaped as for JSON, without quotes; empty if it has none
+   * @param order the posts' positions, nearest first
+   * @param added those of them that have entered, in that order
+   * @param causes one for each that has
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Handed over once, and never compared.
+  public record Change(
+      SubscriptionKey key, byte[] owner, long[] order, List<Post> added, List<Cause> causes) {}
 
   /** Receives results that are exact as of the page's position. */
   public interface Visitor {
@@ -46,7 +71,11 @@ public record Page(
     if (nextHash <= question.fromHash() || nextHash > question.toHash()) {
       throw new MalformedException("a page that ends at " + nextHash + " answers " + question);
     }
-    return new Page(question, nextHash, cold, in.array(), in.offset(), in.remaining());
+    Waits waits = new Waits(in.i64(), in.i64());
+    if (waits.owedAfter() < question.owedAfter()) {
+      throw new MalformedException("a page with " + waits + " answers " + question);
+    }
+    return new Page(question, nextHash, waits, cold, in.array(), in.offset(), in.remaining());
   }
 
   public long position() {
@@ -58,21 +87,34 @@ public record Page(
   }
 
   public void forEach(Visitor visitor) {
+    forEach(change -> visitor.change(change.key(), change.order(), change.added()));
+  }
+
+  public void forEach(Consumer<Change> visitor) {
     WireReader in = new WireReader(data, from, length);
     List<Post> posts = new ArrayList<>();
     List<Post> added = new ArrayList<>();
+    List<Cause> causes = new ArrayList<>();
     while (in.hasMore()) {
       SubscriptionKey key = SubscriptionKey.read(in);
+      byte[] owner = in.bytes();
       long[] order = new long[in.count(1)];
       added.clear();
+      causes.clear();
       for (int i = 0; i < order.length; i++) {
-        order[i] = position() - in.varlong();
-        if (order[i] > question.after()) {
+        long match = in.varlong();
+        order[i] = position() - (match >>> FLAG_BITS);
+        if ((match & ADDED) != 0) {
           added.add(readPost(in, order[i], posts));
+          causes.add((match & MOVED_UP) != 0 ? Cause.MOVED_UP : causeOfPosting(added.getLast()));
         }
       }
-      visitor.change(key, order, added);
+      visitor.accept(new Change(key, owner, order, added, causes));
     }
+  }
+
+  private static Cause causeOfPosting(Post post) {
+    return PostFacts.replaces(post.record(), 0) ? Cause.EDITED : Cause.NEW;
   }
 
   private static Post readPost(WireReader in, long position, List<Post> posts) {
@@ -96,20 +138,22 @@ public record Page(
     private final int nextHashAt;
     private int records;
 
-    public Writer(WireWriter out, Question question) {
+    public Writer(WireWriter out, Question question, Waits waits) {
       this.out = out;
       this.question = question;
       nextHashAt = out.reserve(Long.BYTES);
+      out.i64(waits.owedAfter()).i64(waits.oldestNewcomer());
     }
 
-    public void result(SubscriptionKey key, int matches) {
+    public void result(SubscriptionKey key, byte[] owner, int matches) {
       key.write(out);
-      out.varint(matches);
+      out.bytes(owner).varint(matches);
     }
 
-    /** One that is after {@link Question#after} must be followed by its record, or repeat one. */
-    public void match(long position) {
-      out.varint(question.at() - position);
+    /** One that is added must be followed by its record, or repeat one. */
+    public void match(long position, boolean added, boolean movedUp) {
+      int flags = (added ? ADDED : 0) | (movedUp ? MOVED_UP : 0);
+      out.varint((question.at() - position) << FLAG_BITS | flags);
     }
 
     /** Returns the record's number. */

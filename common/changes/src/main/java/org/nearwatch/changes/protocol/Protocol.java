@@ -25,7 +25,7 @@ import org.nearwatch.core.wire.Format;
  * </pre>
  */
 public final class Protocol {
-  public static final Format SERVICE = new Format("nearwatch-changes", 2);
+  public static final Format SERVICE = new Format("nearwatch-changes", 3);
 
   /** Stands in place of a question's id. */
   public static final long AIMS = 0;

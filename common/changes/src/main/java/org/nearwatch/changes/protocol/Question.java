@@ -5,18 +5,24 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
 /**
- * Which of a group's results, as of {@code at}, have a match after {@code after}? It is asked of
+ * Which of a group's results, as of {@code at}, have changed since {@code after}? It is asked of
  * the subscriptions whose hashes lie in [fromHash, toHash), and the answer covers the first of
  * them.
+ *
+ * @param owedAfter takes the place of {@code after} for a result that was left out of the last
+ *     answers because it was short; see {@link Waits}
  */
-public record Question(int group, long after, long at, long fromHash, long toHash) {
+public record Question(int group, long owedAfter, long after, long at, long fromHash, long toHash) {
   public void write(WireWriter out) {
-    out.varint(group).varint(after).varint(at).varint(fromHash).varint(toHash);
+    out.varint(group).varint(owedAfter).varint(after).varint(at).varint(fromHash).varint(toHash);
   }
 
   public static Question read(WireReader in) {
-    var read = new Question(in.varint(), in.varlong(), in.varlong(), in.varlong(), in.varlong());
-    if (read.after < 0
+    var read =
+        new Question(
+            in.varint(), in.varlong(), in.varlong(), in.varlong(), in.varlong(), in.varlong());
+    if (read.owedAfter < 0
+        || read.owedAfter > read.after
         || read.after >= read.at
         || read.fromHash < 0
         || read.fromHash >= read.toHash

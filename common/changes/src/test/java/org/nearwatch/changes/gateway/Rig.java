@@ -186,9 +186,9 @@ final class Rig implements ChangeSink {
   public void changes(Page page) {
     show(page.position(), pageMillis);
     page.forEach(
-        (key, order, added) -> {
-          assertThat(order).containsExactly(page.position());
-          added.forEach(post -> sent.get(key.position()).add(post.position()));
+        change -> {
+          assertThat(change.order()).containsExactly(page.position());
+          change.added().forEach(post -> sent.get(change.key().position()).add(post.position()));
         });
   }
 

@@ -133,7 +133,7 @@ class HistoriesTest {
   }
 
   private static Question question(int group, long at) {
-    return new Question(group, 0, at, 0, Part.HASHES);
+    return new Question(group, 0, 0, at, 0, Part.HASHES);
   }
 
   private void assertResultsAt(int group, long at) {

@@ -20,6 +20,8 @@ import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.changes.protocol.Question;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.engine.Engine;
@@ -104,7 +106,7 @@ class SearchTest {
     long at = fortySteps().getLast();
     step(0, live.size(), 0);
 
-    var question = new Question(1, 0, at, 0, Part.HASHES);
+    var question = new Question(1, 0, 0, at, 0, Part.HASHES);
     assertThat(Search.run(engine, history, question, 100).changes()).hasSizeBetween(5, 40);
     Map<Long, List<Long>> found = new HashMap<>();
     follow(Part.WHOLE, 0, at, found);
@@ -117,7 +119,7 @@ class SearchTest {
   @Test
   void aPageOfLongPostsGathersFewOfThem() {
     long at = fortySteps().getLast();
-    var question = new Question(1, 0, at, 0, Part.HASHES);
+    var question = new Question(1, 0, 0, at, 0, Part.HASHES);
     Search.Found found = Search.run(engine, history, question, 1000);
     List<Long> taken = new ArrayList<>();
 
@@ -135,6 +137,33 @@ class SearchTest {
     assertThat(new Draft(question, found, _ -> null, 16).missing()).hasSizeBetween(16, 35);
   }
 
+  @Test
+  void aChangeNamesItsOwnerAfterASnapshotAndAfterAnUnsubscribe() {
+    byte[] owner = "ann".getBytes(UTF_8);
+    var facts =
+        new SubscribeFacts(0, false, Double.POSITIVE_INFINITY, 1, new int[0], owner, new byte[0]);
+    byte[] word = word();
+    var batch = new RecordBatch();
+    long gone = add(batch, Records.subscribe(0, 0, 1, word, facts, new byte[0]));
+    add(batch, Records.subscribe(0, 0, 1, word, facts, new byte[0]));
+    add(batch, Records.subscribe(0, 0, 1, word, new byte[0]));
+    long at = add(batch, Records.post(0, 0, word, new byte[0]));
+    engine.apply(batch);
+    var snapshot = new WireWriter();
+    engine.write(snapshot);
+    Engine loaded = Engine.read(new WireReader(snapshot.toBytes()));
+    loaded.keepTrail(new Trail.Room(Long.MAX_VALUE));
+    var since = new History(at);
+    batch = new RecordBatch();
+    long end = add(batch, Records.unsubscribe(Records.key(records.get(gone), 0, gone)));
+    loaded.apply(batch);
+    since.add(end, requireNonNull(loaded.takeTrail()));
+
+    assertThat(Search.run(loaded, since, new Question(1, 0, 0, at, 0, Part.HASHES), 10).changes())
+        .map(change -> change.key().position() + new String(change.owner(), UTF_8))
+        .containsExactlyInAnyOrder("1ann", "2ann", "3");
+  }
+
   /** Returns their ends. */
   private List<Long> fortySteps() {
     engine.keepTrail(new Trail.Room(Long.MAX_VALUE));
@@ -147,16 +176,18 @@ class SearchTest {
 
   private void follow(Part part, long after, long at, Map<Long, List<Long>> found) {
     for (long cursor = part.fromHash(); cursor < part.toHash(); ) {
-      var question = new Question(1, after, at, cursor, part.toHash());
+      var question = new Question(1, after, after, at, cursor, part.toHash());
       Search.Found some = Search.run(engine, history, question, 1 + random.nextInt(1000));
       var out = new WireWriter();
       assertThat(new Draft(question, some, records::get, 1).write(out)).isTrue();
       Page page = Page.read(question, false, new WireReader(out.toBytes()));
       page.forEach(
-          (key, order, added) -> {
+          change -> {
+            SubscriptionKey key = change.key();
+            long[] order = change.order();
             assertThat(part.has(key.position())).isTrue();
             assertThat(found.put(key.position(), Arrays.stream(order).boxed().toList())).isNull();
-            assertThat(added.stream().map(post -> post.record()))
+            assertThat(change.added().stream().map(post -> post.record()))
                 .containsExactlyElementsOf(
                     Arrays.stream(order).filter(p -> p > after).mapToObj(records::get).toList());
           });

@@ -105,7 +105,7 @@ final class FrameWriter {
       return Outcome.SHORT;
     }
     int count = view.result(order);
-    boolean isDated = view.places() > view.k();
+    boolean isDated = view.hasSpares();
     long[] entered = isDated ? stampsOf(view, count) : order;
     long changedAt = view.lostAt();
     for (int rank = 0; rank < count; rank++) {

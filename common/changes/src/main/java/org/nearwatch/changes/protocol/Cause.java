@@ -1,0 +1,11 @@
+package org.nearwatch.changes.protocol;
+
+/** Why a match has entered a result. */
+public enum Cause {
+  /** It was posted, and replaced nothing. */
+  NEW,
+  /** It was posted in place of one with its id. */
+  EDITED,
+  /** A nearer one left, or it was there before the subscription. */
+  MOVED_UP
+}
