@@ -59,6 +59,7 @@ paths:
         "408": { $ref: "#/components/responses/Stalled" }
         "409": { $ref: "#/components/responses/Conflict" }
         "412": { $ref: "#/components/responses/Late" }
+        "428": { $ref: "#/components/responses/Undated" }
         "429": { $ref: "#/components/responses/Busy" }
         "503": { $ref: "#/components/responses/Unavailable" }
     delete:
@@ -78,6 +79,7 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "409": { $ref: "#/components/responses/Conflict" }
         "412": { $ref: "#/components/responses/Late" }
+        "428": { $ref: "#/components/responses/Undated" }
         "429": { $ref: "#/components/responses/Busy" }
         "503": { $ref: "#/components/responses/Unavailable" }
     get:
@@ -581,7 +583,7 @@ components:
       description: The feed is far past Nearwatch-Seen. Nothing was stored.
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Undated:
-      description: The cluster has require_seen, and a post or a subscribe came without Nearwatch-Seen. Nothing was stored.
+      description: The cluster has require_seen, and the write came without Nearwatch-Seen. Nothing was stored.
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Gone:
       description: Unsubscribed, given up as lost, or older than the retained feed.
