@@ -83,6 +83,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [gateway-linger](gateway-linger.md): Letting results share a write as the machine fills, and smaller gains in overload.
 - [delivery-held-up-or-resting](delivery-held-up-or-resting.md): Telling a stalled stream from an idle feed.
 - [all-changes](all-changes.md): How `/v1/changes` gives a true `progress` over all subscriptions.
+- [delivery-when-posts-leave](delivery-when-posts-leave.md): Streams and `/v1/changes` with removals, and what `progress` does about a result that waits for the store.
 - [changes-pages](changes-pages.md): Why readers of `/v1/changes` fell behind, and where a page waits.
 - [delivery-gaps-and-progress](delivery-gaps-and-progress.md): The first way of knowing where `progress` is true. **Superseded** by [delivery-cuts-and-credit](delivery-cuts-and-credit.md).
 - [delivery-crowds](delivery-crowds.md): Pacing a surge's results in rounds. **Superseded** by [delivery-cuts-and-credit](delivery-cuts-and-credit.md).

@@ -31,11 +31,17 @@ public final class Results {
       if (i > 0) {
         out.raw(',');
       }
-      Rendering post = rendering(posts.get(i));
-      out.raw(inStream ? post.streamed : post.json).raw(",\"distance_m\":");
-      out.tenths(post.metersTo(pins, at)).raw('}');
+      openMatch(out, posts.get(i), pins, at, inStream);
+      out.raw('}');
     }
     out.raw(']');
+  }
+
+  /** One such match, without its closing brace. */
+  void openMatch(JsonOut out, Post match, double[] pins, int at, boolean inStream) {
+    Rendering post = rendering(match);
+    out.raw(inStream ? post.streamed : post.json).raw(",\"distance_m\":");
+    out.tenths(post.metersTo(pins, at));
   }
 
   Rendering rendering(Post post) {

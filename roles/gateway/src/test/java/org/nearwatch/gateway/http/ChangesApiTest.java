@@ -3,6 +3,7 @@ package org.nearwatch.gateway.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,10 +44,31 @@ class ChangesApiTest {
       assertThat(change.get("id").asText()).isEqualTo(id);
       assertThat(change.get("order").toString()).isEqualTo("[" + fresh + "," + old + "]");
       assertThat(change.get("added")).hasSize(1);
-      assertThat(change.at("/added/0"))
-          .isEqualTo(client.get("/v1/subscriptions/" + id).json().at("/matches/0"));
+      var read = (ObjectNode) client.get("/v1/subscriptions/" + id).json().at("/matches/0");
+      assertThat(change.at("/added/0")).isEqualTo(read.put("cause", "new"));
+      assertThat(change.has("owner")).isFalse();
       assertThat(stream.next("progress").get("position").asLong()).isEqualTo(fresh);
       assertThat(stream.next("progress").get("position").asLong()).as("at rest").isEqualTo(fresh);
+    }
+  }
+
+  @Test
+  void aChangeNamesItsOwnerOnOneLine() throws IOException {
+    String body =
+        "{\"lat\":0,\"lon\":0,\"keywords\":[\"desk\"],\"k\":1,\"owner\":\"\\\"é\\u2028\"}";
+    client.post("/v1/subscriptions", body).expect(201);
+    long post = client.postAt(0, "desk");
+
+    try (Client.Stream stream = client.stream("GET", "/v1/changes?after=" + (post - 1), "")) {
+      String data =
+          stream
+              .lines()
+              .lines()
+              .filter(line -> line.startsWith("data: {\"id\""))
+              .findFirst()
+              .orElseThrow();
+      assertThat(data).doesNotContain("\u2028");
+      assertThat(OpenApi.parse(data.substring(6)).get("owner").asText()).isEqualTo("\"é\u2028");
     }
   }
 
