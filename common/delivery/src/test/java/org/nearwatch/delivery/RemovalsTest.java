@@ -57,10 +57,12 @@ class RemovalsTest {
   @Test
   void trapADeltaAddsAnOldPostThatMovesUp() {
     SubscriptionKey key = rig.subscribe(1, 2);
-    List<Long> posts = ladder(3);
+    List<Long> posts = ladder(2);
+    long nearer = rig.postNearer(1);
+    rig.world.runFor(200);
     CheckedSink sink = fresh(rig.watch(List.of(key)));
 
-    feed.remove(posts.getFirst());
+    feed.remove(nearer);
 
     assertThat(fresh(sink).added).containsExactly(posts.getLast());
   }

@@ -1,12 +1,14 @@
 package org.nearwatch.changes.matcher;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Map.entry;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +28,8 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Trail;
+import org.nearwatch.testkit.Market;
+import org.nearwatch.testkit.Trade;
 
 /** A group that takes many pages, which those of the simulation never do. */
 class SearchTest {
@@ -135,6 +139,48 @@ class SearchTest {
 
     assertThat(taken).hasSizeBetween(12, 32);
     assertThat(new Draft(question, found, _ -> null, 16).missing()).hasSizeBetween(16, 35);
+  }
+
+  @Test
+  void anAimThatIsHeldOutlastsRemovalsAndWaits() {
+    var market = new Market(0, _ -> 1);
+    var kind = new Trade.Kind(true, 60, List.of("a", "b"), () -> new int[] {place(), place()});
+    var trade = new Trade(market, kind, random);
+    var batch = new RecordBatch();
+    engine.keepTrail(new Trail.Room(Long.MAX_VALUE));
+    Map<Long, Set<Long>> whole = new TreeMap<>();
+    for (int step = 0; step < 60; step++) {
+      batch.clear();
+      trade.tick().forEach(batch::add);
+      batch.endTick(market.committed());
+      engine.apply(batch);
+      history.add(market.committed(), requireNonNull(engine.takeTrail()));
+      if (step % 10 == 5) {
+        Set<Long> changed = new HashSet<>();
+        engine.forEachSubscription(
+            view -> {
+              if (!view.isShort() && view.result().changedAt() > 0) {
+                changed.add(view.position());
+              }
+            });
+        whole.put(market.committed(), changed);
+      }
+    }
+    history.hold(whole.keySet());
+    history.forgetThrough(market.committed());
+
+    whole.forEach(
+        (at, changed) -> {
+          var question = new Question(1, 0, 0, at, 0, Part.HASHES);
+          assertThat(Search.run(engine, history, question, Integer.MAX_VALUE).changes())
+              .map(change -> entry(change.key(), Arrays.stream(change.order()).boxed().toList()))
+              .isNotEmpty()
+              .containsExactlyInAnyOrderElementsOf(
+                  market.searchesAt(at).stream()
+                      .filter(search -> changed.contains(search.key.position()))
+                      .map(search -> entry(search.key, search.resultAt(at)))
+                      .toList());
+        });
   }
 
   @Test
