@@ -719,6 +719,7 @@ components:
           data: { description: Absent if the post had none. }
           attributes: { $ref: "#/components/schemas/Attributes" }
           expires_at: { $ref: "#/components/schemas/Expiry" }
+          cause: { type: string, enum: [new, edited, moved_up], description: "Only in /v1/changes: why it entered the result." }
     LivePost:
       allOf:
         - { $ref: "#/components/schemas/Post" }
@@ -805,7 +806,8 @@ components:
         id: { type: string }
         position: { $ref: "#/components/schemas/Position" }
         order: { type: array, items: { $ref: "#/components/schemas/Position" } }
-        added: { $ref: "#/components/schemas/Matches" }
+        added: { allOf: [{ $ref: "#/components/schemas/Matches" }, { type: array, items: { type: object, required: [cause] } }] }
+        owner: { $ref: "#/components/schemas/Name" }
         run: { $ref: "#/components/schemas/Run" }
     ResultsEvent:
       type: object
