@@ -1,0 +1,102 @@
+package org.nearwatch.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nearwatch.faults.Programs.await;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.client.Match;
+import org.nearwatch.client.Nearwatch;
+import org.nearwatch.client.Post;
+import org.nearwatch.client.Receipt;
+import org.nearwatch.client.Result;
+import org.nearwatch.client.Subscription;
+import org.nearwatch.client.Watch;
+
+/** A listing's life on a cluster with a store, through the Java client and the command line. */
+class ListingsIT {
+  private static final String AWKWARD_ID = "ad 1/ü+?%";
+
+  @Test
+  void listingsAreRepricedSoldAndExpiredAndTheNextNearestMovesUp() throws Exception {
+    try (var cluster = Cluster.start("listings", Cluster.SMALLEST + " --stores 2");
+        Nearwatch client = Nearwatch.at(cluster.urls.getFirst().toString()).connect()) {
+      client.put(bike(AWKWARD_ID, 0, 80));
+      for (int i = 1; i <= 30; i++) {
+        client.put(bike("ad" + i, i, 80));
+      }
+      var cheap = Map.of("price", new Subscription.Range(null, 100));
+      var search =
+          Subscription.of(52, 13, 2, "bike")
+              .where(cheap)
+              .withNone("kids")
+              .within(9000)
+              .withExisting();
+      String id = client.subscribe(search).join().id();
+      var latest = new AtomicReference<>(new Result(id, 0, List.of()));
+
+      try (Watch _ = client.watch(List.of(id), latest::set)) {
+        assertThat(ids(client.read(id))).containsExactly(AWKWARD_ID, "ad1");
+        Match live = client.livePost(AWKWARD_ID).orElseThrow();
+        assertThat(live.attributes().path("price").asInt()).isEqualTo(80);
+        assertThat(client.put(bike(AWKWARD_ID, 0, 80)).join())
+            .isEqualTo(new Receipt(AWKWARD_ID, live.position(), true));
+        assertThat(client.put(bike(AWKWARD_ID, 0, 120)).join().replaced())
+            .isEqualTo(live.position());
+
+        // More than the subscription has spares for.
+        for (int i = 1; i < 20; i++) {
+          client.withdraw("ad" + i);
+        }
+        assertThat(client.withdraw("ad20").join().removed()).isTrue();
+        assertThat(client.livePost("ad20")).isEmpty();
+        assertThat(ids(client.read(id))).containsExactly("ad21", "ad22");
+
+        client.put(bike("ad21", 21, 80).expiringAt(Instant.now())).join();
+        await("the expiry", () -> ids(latest.get()).equals(List.of("ad22", "ad23")));
+        assertThat(latest.get().matches().getFirst().attributesJson()).isEqualTo("{\"price\":80}");
+      }
+
+      String other =
+          command(
+                  cluster,
+                  "subscribe --lat 52 --lon 13 -k 1 --keywords bike --all red --existing --where"
+                      + " {\"price\":5}")
+              .lines()
+              .findFirst()
+              .orElseThrow();
+      command(
+          cluster,
+          "post --replace --id ad30 --lat 52 --lon 13 --keywords red,bike --lifetime 3600"
+              + " --attributes {\"price\":5}");
+      assertThat(client.read(other).matches())
+          .singleElement()
+          .extracting(Match::expiresAt)
+          .isNotNull();
+      assertThat(command(cluster, "withdraw ad30 ad1"))
+          .contains("ad30 was withdrawn", "ad1 was not live");
+      assertThat(client.read(other).matches()).isEmpty();
+    }
+  }
+
+  private static Post bike(String id, int steps, int price) {
+    return Post.of(52 + 0.001 * steps, 13, "Red bike")
+        .withId(id)
+        .withAttributes(Map.of("price", price));
+  }
+
+  private static List<String> ids(Result result) {
+    return result.matches().stream().map(Match::id).toList();
+  }
+
+  /** What a command prints. Its arguments have no spaces. */
+  private static String command(Cluster cluster, String line) throws Exception {
+    List<String> arguments = new ArrayList<>(List.of(line.split(" ", -1)));
+    arguments.addAll(List.of("--url", cluster.urls.getFirst().toString()));
+    return Programs.run(Programs.nearwatch(arguments));
+  }
+}
