@@ -168,6 +168,7 @@ tests:
       - *logLeads
       - *plannerLeads
       - { series: 'nearwatch_node_groups_without_copy{node="g"}', values: 1x60 }
+      - { series: nearwatch_cluster_shards_without_copy, values: 1x60 }
       - { series: 'nearwatch_node_feed_bytes{node="l1"}', values: 1e9+1e8x60 }
       - { series: 'nearwatch_node_feed_oldest_position{node="l1"}', values: 500x60 }
       - { series: 'nearwatch_node_disk_free_bytes{node="l1",role="log"}', values: 1e8x60 }
@@ -179,6 +180,7 @@ tests:
         eval_time: 1h
         exp_samples:
           - { labels: '{alertname="NearwatchGroupsWithoutCopy"}', value: 1 }
+          - { labels: '{alertname="NearwatchShardsWithoutCopy"}', value: 1 }
           - { labels: '{alertname="NearwatchFeedNotTrimmed",node="l1"}', value: 1 }
           - { labels: '{alertname="NearwatchDiskLow",node="l1"}', value: 1 }
           - { labels: '{alertname="NearwatchDiskFailing",node="l1"}', value: 1 }

@@ -32,6 +32,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "A client has seen acknowledged writes that the log lacks." }
 
+      - alert: NearwatchShardsWithoutCopy
+        expr: max(nearwatch_cluster_shards_without_copy) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Some posts cannot be edited or withdrawn, and results that need the store wait." }
+
       - alert: NearwatchResultsLate
         expr: >-
           histogram_quantile(0.99,
@@ -57,7 +63,7 @@ groups:
         annotations: { summary: "{{ $labels.node }} cannot write to its disk." }
 
       - alert: NearwatchDiskLow
-        expr: max by (node) (nearwatch_node_disk_free_bytes{role=~"log|matcher"}) < 4 * 2^30
+        expr: max by (node) (nearwatch_node_disk_free_bytes{role=~"log|matcher|store"}) < 4 * 2^30
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.node }} has less than 4 GiB of disk left." }

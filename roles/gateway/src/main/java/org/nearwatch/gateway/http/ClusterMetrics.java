@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.plan.ShardCopies;
 import org.nearwatch.gateway.ClusterView;
 
 /** Turns a view of the cluster into metrics, so that scraping one gateway shows every node. */
@@ -32,6 +33,11 @@ final class ClusterMetrics {
     put("cluster_position", Labels.EMPTY, (double) view.position());
     put("cluster_groups", Labels.EMPTY, view.plan().groups().size());
     put("cluster_copies", Labels.EMPTY, view.plan().copies());
+    ShardCopies copies = new ShardCopies(view.plan(), view.roster());
+    long unserved =
+        view.plan().shards().stream().filter(shard -> copies.liveHolders(shard).isEmpty()).count();
+    put("cluster_shards", Labels.EMPTY, view.plan().shards().size());
+    put("cluster_shards_without_copy", Labels.EMPTY, (double) unserved);
     put("cluster_moves_total", Labels.EMPTY, (double) view.plan().moves());
     for (NodeSpec node : view.nodes().values()) {
       Labels labels = Labels.of("node", node.name(), "role", node.role().label());
