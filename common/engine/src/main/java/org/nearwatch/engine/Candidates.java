@@ -23,7 +23,10 @@ final class Candidates {
   private final Arena records;
   private final Judge judge;
   private final Summaries summaries;
+  private final FilterIndex filters;
   private final boolean removing;
+  private final boolean hasFilterTerms;
+  private final boolean hasSpares;
 
   Candidates(
       Queues queues,
@@ -33,6 +36,9 @@ final class Candidates {
       Summaries summaries,
       boolean removing) {
     this.removing = removing;
+    this.filters = store.filters;
+    this.hasFilterTerms = !filters.isEmpty();
+    this.hasSpares = store.subscriptions.hasSpared();
     this.q = queues;
     this.batch = batch;
     this.index = store.index;
@@ -46,7 +52,19 @@ final class Candidates {
     int count = q.candidates.take(q.visit, q.cell);
     findRecords(count);
     records.warm(q.record, count, Subscriptions.PLACING_BYTES);
+    if (hasSpares) {
+      warmSpares(count);
+    }
     refit(offer(count));
+  }
+
+  /** They lie past the list, whose length is known only once the head is here. */
+  private void warmSpares(int count) {
+    for (int i = 0; i < count; i++) {
+      int at = Arena.at(q.record[i]);
+      q.spares[i] = q.record[i] + (Subscriptions.termsEnd(records.page(q.record[i]), at) - at) / 4;
+    }
+    records.warm(q.spares, count, Spares.USUAL_BYTES);
   }
 
   private void findRecords(int count) {
@@ -71,6 +89,9 @@ final class Candidates {
       int code = Subscriptions.code(page, at);
       int old = index.leaves.swapCode(q.cell[i], code);
       summaries.noteShrunk(index, q.term[probe], q.list[probe], old, code);
+      if (hasFilterTerms) {
+        filters.follow(q.record[i], old, code, summaries);
+      }
       q.visit[shrunk] = visit;
       shrunk += -((old ^ code) >> REFIT_BITS) >>> 31;
     }

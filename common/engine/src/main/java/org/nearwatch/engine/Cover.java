@@ -17,7 +17,8 @@ final class Cover {
   /** A shorter run is not worth the sines. */
   private static final int FEW = 3;
 
-  private final Store store;
+  private final TermIndex index;
+  private final Arena arena;
   private final Leaves leaves;
   private final Directories directories;
   private final int[] indexes = new int[TermIndex.LEAF];
@@ -35,10 +36,11 @@ final class Cover {
   private double eastX;
   private double eastY;
 
-  Cover(Store store) {
-    this.store = store;
-    this.leaves = store.index.leaves;
-    this.directories = store.index.directories;
+  Cover(TermIndex index, Arena arena) {
+    this.index = index;
+    this.arena = arena;
+    this.leaves = index.leaves;
+    this.directories = index.directories;
   }
 
   /** Warms the way to the widest circles of the next few terms, and returns how many it took. */
@@ -47,22 +49,22 @@ final class Cover {
     while (count < indexes.length && terms.hasNext()) {
       indexes[count++] = terms.nextInt();
     }
-    int found = store.index.lists.getAll(indexes, count, records);
-    store.index.slab.warm(records, found, Slab.WARM_BYTES);
+    int found = index.lists.getAll(indexes, count, records);
+    index.slab.warm(records, found, Slab.WARM_BYTES);
     for (int i = 0; i < found; i++) {
       records[i] = widestLeaf(records[i]);
     }
-    store.index.slab.warm(records, found, Slab.WARM_BYTES);
+    index.slab.warm(records, found, Slab.WARM_BYTES);
     for (int i = 0; i < found; i++) {
       records[i] = leaves.record(records[i], leaves.widest(records[i]));
     }
-    store.subscriptions.arena.warm(records, found, Subscriptions.HEAD_BYTES);
+    arena.warm(records, found, Subscriptions.HEAD_BYTES);
     return count;
   }
 
   private int widestLeaf(int list) {
-    int root = store.index.labels.root(list);
-    return store.index.labels.hasDirectory(list)
+    int root = index.labels.root(list);
+    return index.labels.hasDirectory(list)
         ? directories.leaf(root, directories.widest(root))
         : root;
   }
@@ -70,15 +72,27 @@ final class Cover {
   /** The code of about the widest ball of a list, found without reading a record. */
   int widestCode(int list) {
     int leaf = widestLeaf(list);
-    return Balls.code(store.index.slab.ints[Leaves.cell(leaf, leaves.widest(leaf))]);
+    return Balls.code(index.slab.ints[Leaves.cell(leaf, leaves.widest(leaf))]);
   }
 
-  long of(int list) {
+  /**
+   * The box of a term, which may have no list. One that is everywhere pays for the next at once.
+   */
+  long ofTerm(int term) {
+    int list = index.lists.get(term);
+    long found = list == Blocks.NONE ? Box.EMPTY : of(list);
+    if (found == Box.EVERYWHERE) {
+      index.labels.addProbes(list, SummarySink.HIGHEST_PRICE);
+    }
+    return found;
+  }
+
+  private long of(int list) {
     box = Box.EMPTY;
     inner = Box.EMPTY;
     widest = 0;
-    boolean deep = store.index.labels.hasDirectory(list);
-    int root = store.index.labels.root(list);
+    boolean deep = index.labels.hasDirectory(list);
+    int root = index.labels.root(list);
     int leaf = widestLeaf(list);
     int first = leaves.widest(leaf);
     tighten(leaf, first);
@@ -93,7 +107,7 @@ final class Cover {
         directories.refit(root, directories.link(root, place));
       }
     }
-    store.index.labels.setWidest(list, widest);
+    index.labels.setWidest(list, widest);
     return box;
   }
 
@@ -111,7 +125,7 @@ final class Cover {
         records[count++] = leaves.record(leaf, i);
       }
     }
-    store.subscriptions.arena.warm(records, count, Subscriptions.HEAD_BYTES);
+    arena.warm(records, count, Subscriptions.HEAD_BYTES);
     for (int i = 0; i < count; i++) {
       // Most are outliers only because their balls are stale, and need no box of their own.
       tighten(leaf, indexes[i]);
@@ -123,14 +137,13 @@ final class Cover {
 
   private void tighten(int leaf, int i) {
     int record = leaves.record(leaf, i);
-    int code = Subscriptions.code(store.subscriptions.arena.page(record), Arena.at(record));
+    int code = Subscriptions.code(arena.page(record), Arena.at(record));
     leaves.swapCode(Leaves.cell(leaf, i), code);
     widest = Math.max(widest, code);
   }
 
   private void add(int record) {
-    box =
-        Box.union(box, Subscriptions.box(store.subscriptions.arena.page(record), Arena.at(record)));
+    box = Box.union(box, Subscriptions.box(arena.page(record), Arena.at(record)));
   }
 
   /** A ball's own slack covers the rounding here. */

@@ -185,7 +185,7 @@ public final class Engine {
     if (Subscriptions.has(page(record), Arena.at(record), Subscriptions.EXISTING)) {
       judge.reaches.awaitExisting(page(record), Arena.at(record));
     }
-    summaries.noteWidened(store.index, page(record), Arena.at(record));
+    summaries.noteWidened(store, page(record), Arena.at(record));
     batch.keep(pick);
     arrivals++;
   }
@@ -200,12 +200,12 @@ public final class Engine {
     if (judge.trail != null) {
       judge.trail.departs(page(record), Arena.at(record), judge.reaches.tickEnd);
     }
-    int[] terms = Subscriptions.terms(page(record), Arena.at(record));
+    int[] terms = Subscriptions.allTerms(page(record), Arena.at(record));
     judge.reaches.forget(key.position());
     store.remove(record);
     fates.unsubscribed(key, batch.position(pick));
     for (int term : terms) {
-      summaries.noteDeparture(store.index, term);
+      summaries.noteDeparture(store, term);
     }
     return true;
   }
@@ -568,9 +568,9 @@ public final class Engine {
     return store.size();
   }
 
-  /** The number of distinct terms. */
+  /** The number of distinct terms. One that is in a keyword and in a filter counts twice. */
   public int termCount() {
-    return store.index.lists.size();
+    return store.index.lists.size() + store.filters.index.lists.size();
   }
 
   /** The heap that the subscriptions, results and index hold, spare room included. */

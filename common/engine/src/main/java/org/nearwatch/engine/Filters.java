@@ -1,5 +1,6 @@
 package org.nearwatch.engine;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
@@ -24,6 +25,7 @@ import org.nearwatch.core.wire.WireWriter;
 final class Filters {
   static final byte[] NONE = {};
 
+  private static final int[] NO_TERMS = {};
   private static final int COUNT = 1;
   private static final int SIZES = 2;
 
@@ -61,6 +63,27 @@ final class Filters {
     }
     Where.check(in);
     return sound && used <= fields && count <= Records.MAX_KEYWORDS;
+  }
+
+  /** The distinct terms of a record's {@code all} and {@code none}. */
+  static int[] terms(byte[] page, int at) {
+    int keywords =
+        Subscriptions.has(page, at, Subscriptions.FILTERED)
+            ? page[Subscriptions.filtersFrom(page, at)]
+            : 0;
+    if (keywords == 0) {
+      return NO_TERMS;
+    }
+    IntArrayList terms = new IntArrayList(2);
+    int start = Subscriptions.keywordsFrom(page, at);
+    int last = start + Subscriptions.keywordsLength(page, at);
+    for (int end; start < last; start = end + 1) {
+      end = Terms.fieldEnd(page, start, last);
+      if (keywords-- <= 0 && !terms.contains(Terms.of(page, start, end))) {
+        terms.add(Terms.of(page, start, end));
+      }
+    }
+    return terms.toIntArray();
   }
 
   /** The facts of a record with so many fields of words, but for its owner. */

@@ -100,7 +100,9 @@ final class Pull {
           nearest.offerTo(page, at);
         }
         int code = Subscriptions.code(page, at);
-        summaries.noteShrunk(store.index, term, list, leaves.swapCode(cells[i], code), code);
+        int old = leaves.swapCode(cells[i], code);
+        summaries.noteShrunk(store.index, term, list, old, code);
+        store.filters.follow(records[i], old, code, summaries);
       }
       directories.refit(directory, directories.link(directory, place));
     }

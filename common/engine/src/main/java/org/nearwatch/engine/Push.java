@@ -19,6 +19,7 @@ final class Push {
   private final Queues q = Queues.ofThisThread();
   private final RecordBatch batch;
   private final TermIndex index;
+  private final FilterIndex filters;
   private final Summaries summaries;
   private final Candidates candidates;
   private final Pull pull;
@@ -32,6 +33,7 @@ final class Push {
     this.kind = kind;
     this.batch = batch;
     this.index = store.index;
+    this.filters = store.filters;
     this.summaries = summaries;
     this.candidates = new Candidates(q, batch, store, judge, summaries, removing);
     this.pull = new Pull(batch, store, judge, summaries, tuning.pullAtVisits(), removing);
@@ -47,6 +49,9 @@ final class Push {
     int count = q.words.sort(batch, picks.terms(), from, to, kind);
     for (int i = 0; i < count; i++) {
       addProbe(q.words.sorted(i));
+    }
+    for (int i = 0; !filters.isEmpty() && i < count; i++) {
+      filters.probe(q.words.term(q.words.sorted(i)), summaries);
     }
     runProbes();
     crowdLeaves = Integer.MAX_VALUE;

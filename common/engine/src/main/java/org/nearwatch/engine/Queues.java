@@ -37,6 +37,7 @@ final class Queues {
   final int[] visit = new int[Hits.MOST];
   final int[] cell = new int[Hits.MOST];
   final int[] record = new int[Hits.MOST];
+  final int[] spares = new int[Hits.MOST];
 
   private Queues() {}
 

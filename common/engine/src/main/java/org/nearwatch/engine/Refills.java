@@ -24,16 +24,16 @@ record Refills(Store store, Judge judge, Summaries summaries) {
       if (record == Blocks.NONE) {
         // Routers have given its terms boxes all the same.
         for (int term : entry.terms()) {
-          summaries.noteDeparture(store.index, term);
+          summaries.noteDeparture(store, term);
         }
         continue;
       }
       byte[] page = store.subscriptions.arena.page(record);
       int at = Arena.at(record);
       if (judge.reaches.widen(page, at, position, Results.boundKey(entry.rank()))) {
-        store.resizeBalls(record);
+        store.resizeBalls(record, summaries);
       }
-      summaries.noteWidened(store.index, page, at);
+      summaries.noteWidened(store, page, at);
     }
   }
 

@@ -92,7 +92,8 @@ record Snapshot(Store store, long lastPosition, Fates fates) {
     int k = in.u8();
     require(k >= 1 && k <= Records.MAX_K, position, "a k out of range");
     int[] terms = new int[in.u8()];
-    require(terms.length >= 1 && terms.length <= Records.MAX_TERMS, position, "a bad term count");
+    require(
+        terms.length >= 1 && terms.length <= Records.MAX_SPELLINGS, position, "a bad term count");
     for (int i = 0; i < terms.length; i++) {
       terms[i] = in.i32();
       require(!Store.isRepeat(terms, i), position, "a term twice");
@@ -104,7 +105,7 @@ record Snapshot(Store store, long lastPosition, Fates fates) {
     SnapshotExtras extras =
         version < 4 ? SnapshotExtras.NONE : SnapshotExtras.readHead(in, position, k, fields);
     int most = Filters.dividesWords(extras.filters()) ? Records.MAX_TERMS : Records.MAX_SPELLINGS;
-    require(Math.max(fields, terms.length) <= most, position, "bad keywords");
+    require(fields <= most, position, "bad keywords");
     long after = extras.existing() ? 0 : position;
     int filled = in.u8();
     int entries = in.skip(filled * SnapshotEntries.BYTES);

@@ -19,6 +19,9 @@ final class Spares {
   /** In a stamp: the match entered when a fill made it sure. */
   static final long WAITED = Results.POSITION_LIMIT;
 
+  /** Up to the stamps of the first eight matches or so. */
+  static final int USUAL_BYTES = 128;
+
   private static final int K = 0;
   private static final int SHOWN = 1;
   private static final int LOST_AT = 2;

@@ -17,15 +17,21 @@ final class Store {
 
   final Subscriptions subscriptions;
   final TermIndex index;
+  final FilterIndex filters;
 
   Store(Scan scan) {
     this.subscriptions = new Subscriptions(0);
     this.index = new TermIndex(subscriptions.arena, scan, 0, 0);
+    this.filters = new FilterIndex(subscriptions.arena, scan);
   }
 
   Store(Subscriptions subscriptions, TermIndex index) {
     this.subscriptions = subscriptions;
     this.index = index;
+    this.filters = new FilterIndex(subscriptions.arena, index.scan);
+    if (subscriptions.hasFiltered()) {
+      subscriptions.forEachInMemory(filters::add);
+    }
   }
 
   int size() {
@@ -36,7 +42,9 @@ final class Store {
     return subscriptions.arena.reservedBytes()
         + index.slab.reservedBytes()
         + subscriptions.byPosition.bytes()
-        + index.lists.bytes();
+        + index.lists.bytes()
+        + (filters.isEmpty() ? 0 : filters.index.lists.bytes())
+        + filters.index.slab.reservedBytes();
   }
 
   /**
@@ -44,8 +52,12 @@ final class Store {
    * there, which pays for the copy.
    */
   boolean isWasteful() {
-    long used = subscriptions.arena.usedBytes() + index.slab.usedBytes();
-    long reserved = subscriptions.arena.reservedBytes() + index.slab.reservedBytes();
+    long used =
+        subscriptions.arena.usedBytes() + index.slab.usedBytes() + filters.index.slab.usedBytes();
+    long reserved =
+        subscriptions.arena.reservedBytes()
+            + index.slab.reservedBytes()
+            + filters.index.slab.reservedBytes();
     return used == 0 || reserved - used > used * 3 / 4 + SPARE_BYTES;
   }
 
@@ -57,7 +69,10 @@ final class Store {
     Subscriptions.Shape shape = shape(data, offset, batch.position(i), terms.length);
     int termCount = 0;
     boolean spelled = Filters.dividesWords(shape.filters());
-    for (int keyword = batch.firstTerm(i); keyword < batch.firstTerm(i + 1); keyword++) {
+    int keywordsTo = Records.keywordsTo(data, offset);
+    for (int keyword = batch.firstTerm(i);
+        keyword < batch.firstTerm(i + 1) && batch.termTo(keyword) <= keywordsTo;
+        keyword++) {
       int from = batch.termFrom(keyword);
       int to = batch.termTo(keyword);
       int term = batch.term(keyword);
@@ -83,6 +98,7 @@ final class Store {
       Subscriptions.setTerm(page, at, t, terms[t]);
       index.add(terms[t], place, x, y, z, record);
     }
+    filters.add(record);
     return record;
   }
 
@@ -116,7 +132,8 @@ final class Store {
   }
 
   /** Fits all of a record's balls to its reach, as they must be at once when that has grown. */
-  void resizeBalls(int record) {
+  void resizeBalls(int record, Summaries summaries) {
+    filters.resize(record, summaries);
     byte[] page = subscriptions.arena.page(record);
     int at = Arena.at(record);
     long place = Subscriptions.curveKey(page, record);
@@ -141,6 +158,7 @@ final class Store {
     for (int i = 0; i < Subscriptions.termCount(page, at); i++) {
       index.remove(Subscriptions.term(page, at, i), place, record);
     }
+    filters.remove(record);
     subscriptions.remove(record);
   }
 

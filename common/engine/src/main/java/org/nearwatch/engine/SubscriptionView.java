@@ -112,7 +112,7 @@ public final class SubscriptionView {
     return Results.rank(Subscriptions.reachKey(page, at));
   }
 
-  /** The number of its distinct terms, those of its filters included. */
+  /** The number of distinct terms among its keywords. */
   public int termCount() {
     return Subscriptions.termCount(page, at);
   }

@@ -2,6 +2,7 @@ package org.nearwatch.engine;
 
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -490,6 +491,16 @@ final class Subscriptions {
     int[] terms = new int[termCount(page, at)];
     Arrays.setAll(terms, i -> term(page, at, i));
     return terms;
+  }
+
+  /** With those of its filters, and none twice. */
+  static int[] allTerms(byte[] page, int at) {
+    int[] more = Filters.terms(page, at);
+    return more.length == 0
+        ? terms(page, at)
+        : IntStream.concat(Arrays.stream(terms(page, at)), Arrays.stream(more))
+            .distinct()
+            .toArray();
   }
 
   static int termsEnd(byte[] page, int at) {

@@ -2,8 +2,11 @@ package org.nearwatch.engine;
 
 import static org.nearwatch.engine.SummarySink.HIGHEST_PRICE;
 
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.nearwatch.core.geo.Box;
 
@@ -20,11 +23,13 @@ import org.nearwatch.core.geo.Box;
  * stays so, and costs nothing. A subscribe opens its terms to the whole world, so their next box is
  * worth its price at once.
  *
+ * <p>A term may have a second list, in the {@link FilterIndex}. Its box holds both.
+ *
  * <p>Nothing is noted before the first summary, so an engine with no route has no queue to bound.
  */
 final class Summaries {
   /** This many codes halve a ball's area. */
-  private static final int HALF_AREA = 4;
+  static final int HALF_AREA = 4;
 
   /** Terms whose box has paid for a new one, or that have lost their list; oldest first. */
   private final IntLinkedOpenHashSet due = new IntLinkedOpenHashSet(0);
@@ -33,10 +38,16 @@ final class Summaries {
   private int price = HIGHEST_PRICE;
 
   /** Notes that routers have added a record's circle to its terms' boxes, or perhaps more. */
-  void noteWidened(TermIndex index, byte[] page, int at) {
-    int code = Subscriptions.code(page, at);
-    for (int i = 0; published && i < Subscriptions.termCount(page, at); i++) {
-      int list = index.lists.get(Subscriptions.term(page, at, i));
+  void noteWidened(Store store, byte[] page, int at) {
+    if (published) {
+      noteWidened(store.index, Subscriptions.terms(page, at), Subscriptions.code(page, at));
+      noteWidened(store.filters.index, Filters.terms(page, at), Subscriptions.code(page, at));
+    }
+  }
+
+  private static void noteWidened(TermIndex index, int[] terms, int code) {
+    for (int term : terms) {
+      int list = index.lists.get(term);
       if (code == Balls.EVERYWHERE) {
         index.labels.setWidest(list, code);
         index.labels.addProbes(list, HIGHEST_PRICE);
@@ -50,15 +61,19 @@ final class Summaries {
   }
 
   /** Notes a term that has lost a subscription. Its last one always frees the box. */
-  void noteDeparture(TermIndex index, int term) {
-    if (published) {
-      int list = index.lists.get(term);
-      if (list == Blocks.NONE) {
-        due.add(term);
-      } else {
-        index.labels.setStale(list, true);
-      }
+  void noteDeparture(Store store, int term) {
+    if (published && !(markStale(store.index, term) || markStale(store.filters.index, term))) {
+      due.add(term);
     }
+  }
+
+  /** Returns whether the term has a list. */
+  private static boolean markStale(TermIndex index, int term) {
+    int list = index.lists.get(term);
+    if (list != Blocks.NONE) {
+      index.labels.setStale(list, true);
+    }
+    return list != Blocks.NONE;
   }
 
   void noteProbe(TermIndex index, int term, int list) {
@@ -87,10 +102,11 @@ final class Summaries {
 
   /** Notes every term of a store that has just been rebuilt, and so forgot its widest balls. */
   void noteAll(Store store) {
-    AddressTable lists = store.index.lists;
-    for (int slot = 0; published && slot < lists.slots(); slot++) {
-      if (lists.address(slot) != Blocks.NONE) {
-        due.add(lists.key(slot));
+    for (AddressTable lists : List.of(store.index.lists, store.filters.index.lists)) {
+      for (int slot = 0; published && slot < lists.slots(); slot++) {
+        if (lists.address(slot) != Blocks.NONE) {
+          due.add(lists.key(slot));
+        }
       }
     }
   }
@@ -111,6 +127,7 @@ final class Summaries {
   void summarize(Store store, SummarySink sink) {
     boolean first = !published;
     published = true;
+    Int2LongMap filterBoxes = filterBoxes(store, first);
     AddressTable lists = store.index.lists;
     long[] boxes = new long[lists.slots()];
     byte[] widest = new byte[boxes.length];
@@ -134,9 +151,26 @@ final class Summaries {
           store.index.labels.addProbes(
               lists.address(slot), boxes[slot] == Box.EVERYWHERE ? HIGHEST_PRICE : 0);
         }
-        sink.accept(lists.key(slot), boxes[slot]);
+        sink.accept(lists.key(slot), Box.union(boxes[slot], filterBoxes.remove(lists.key(slot))));
       }
     }
+    filterBoxes.forEach(sink::accept);
+  }
+
+  /** This forgets the lists' notes, so after a further summary they count as stale. */
+  private static Int2LongMap filterBoxes(Store store, boolean first) {
+    TermIndex index = store.filters.index;
+    Cover cover = new Cover(index, store.subscriptions.arena);
+    Int2LongMap boxes = new Int2LongLinkedOpenHashMap(0);
+    boxes.defaultReturnValue(Box.EMPTY);
+    for (int slot = 0; slot < index.lists.slots(); slot++) {
+      int list = index.lists.address(slot);
+      if (list != Blocks.NONE) {
+        boxes.put(index.lists.key(slot), cover.ofTerm(index.lists.key(slot)));
+        index.labels.setStale(list, !first);
+      }
+    }
+    return boxes;
   }
 
   /**
@@ -147,7 +181,7 @@ final class Summaries {
     TermIndex index = store.index;
     if (!published) {
       published = true;
-      Cover cover = new Cover(store);
+      Cover cover = new Cover(index, store.subscriptions.arena);
       index.lists.forEachWarmed(
           index.slab,
           Slab.WARM_BYTES,
@@ -155,6 +189,13 @@ final class Summaries {
           index.lists.size(),
           list -> index.labels.setWidest(list, cover.widestCode(list)));
     }
+    TermIndex filters = store.filters.index;
+    filters.lists.forEachWarmed(
+        filters.slab,
+        Slab.WARM_BYTES,
+        0,
+        filters.lists.size(),
+        list -> filters.labels.setStale(list, true));
     Subscriptions all = store.subscriptions;
     all.byPosition.forEachWarmed(
         all.arena,
@@ -177,18 +218,16 @@ final class Summaries {
     if (!published) {
       summarize(store, sink);
     } else if (!due.isEmpty()) {
-      Cover cover = new Cover(store);
+      Cover cover = new Cover(store.index, store.subscriptions.arena);
+      Cover filters = new Cover(store.filters.index, store.subscriptions.arena);
       for (int warmed = 0; !due.isEmpty() && hasTime.getAsBoolean(); warmed--) {
         if (warmed == 0) {
           warmed = cover.warm(due.iterator());
         }
         int term = due.removeFirstInt();
-        int list = store.index.lists.get(term);
-        long box = list == Blocks.NONE ? Box.EMPTY : cover.of(list);
-        if (box == Box.EVERYWHERE) {
-          // The box that it replaces is no narrower, so it is not worth saying.
-          store.index.labels.addProbes(list, HIGHEST_PRICE);
-        } else {
+        long box = Box.union(cover.ofTerm(term), filters.ofTerm(term));
+        // The box that it would replace is no narrower, so everywhere is not worth saying.
+        if (box != Box.EVERYWHERE) {
           sink.accept(term, box);
         }
       }

@@ -67,16 +67,18 @@ final class TermIndex {
     }
   }
 
-  /** Gives a subscription's ball a radius that may be wider. */
-  void resizeBall(int term, long key, int record, int code) {
+  /** Gives a subscription's ball a radius that may be wider, and returns the code that it had. */
+  int resizeBall(int term, long key, int record, int code) {
     int list = lists.get(term);
     int root = labels.root(list);
     boolean deep = labels.hasDirectory(list);
     int index = deep ? directories.search(root, key) : 0;
-    leaves.swapCode(leaves.cellOf(deep ? directories.leaf(root, index) : root, record), code);
+    int old =
+        leaves.swapCode(leaves.cellOf(deep ? directories.leaf(root, index) : root, record), code);
     if (deep) {
       directories.refit(root, directories.link(root, index));
     }
+    return old;
   }
 
   /** Takes out a subscription's ball, and the list if that was its last. */

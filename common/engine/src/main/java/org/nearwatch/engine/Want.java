@@ -50,7 +50,7 @@ public record Want(
         Subscriptions.places(page, at),
         Subscriptions.after(page, at),
         store.subscribeOf(page, at),
-        Subscriptions.terms(page, at),
+        Subscriptions.allTerms(page, at),
         Subscriptions.has(page, at, Subscriptions.SHORT),
         Subscriptions.has(page, at, Subscriptions.WATCHED));
   }

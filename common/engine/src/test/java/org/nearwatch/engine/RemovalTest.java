@@ -306,6 +306,29 @@ class RemovalTest {
   }
 
   @Test
+  void aWordOfAllOrNoneMakesNobodyACandidateAndItsBoxNarrowsAndGoesLikeAnyOther() {
+    Search search =
+        market.subscribe(
+            0, 0, new Wish(1, 0, false, NO_CAP, List.of("a"), List.of(), List.of("b"), -1));
+    market.post(0, 0, "b", Search.ANY_PRICE);
+    step();
+    assertThat(copy.engine.candidates()).isZero();
+    Map<Integer, Long> boxes = new HashMap<>();
+    copy.engine.summarize(boxes::put);
+    assertThat(boxes).containsEntry(Terms.of("b"), Box.EVERYWHERE);
+    post(10);
+    step();
+    copy.engine.drainNarrowings(boxes::put);
+    assertThat(boxes.get(Terms.of("b")))
+        .isEqualTo(boxes.get(Terms.of("a")))
+        .isNotEqualTo(Box.EVERYWHERE);
+    market.unsubscribe(search);
+    step();
+    copy.engine.drainNarrowings(boxes::put);
+    assertThat(boxes.values()).containsOnly(Box.EMPTY);
+  }
+
+  @Test
   void manyRemovesCostACrowdOfNewcomersOneVisitEach() {
     List<Listing> old = IntStream.range(0, 500).mapToObj(i -> post(i % 50)).toList();
     IntStream.range(0, 2000).forEach(i -> market.subscribe(i, i, Wish.plain(1, 1, "a")));
