@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.nearwatch.core.record.Tick;
 import org.nearwatch.engine.Tuning;
 import org.nearwatch.workload.WorkloadOptions;
 import picocli.CommandLine.Command;
@@ -34,7 +35,9 @@ public final class EngineBench implements Callable<Integer> {
     large,
     groups,
     upkeep,
-    pull
+    pull,
+    spares,
+    filters
   }
 
   /** The rate at the full size. */
@@ -54,6 +57,7 @@ public final class EngineBench implements Callable<Integer> {
         "groups: one matcher's share of 40 million, as they load and once the peak begins.",
         "upkeep: snapshot, split, merge and summary of 60,000.",
         "pull: a surge with each rule for switching from push to pull.",
+        "spares, filters: what those cost at 1 million, and what removals do.",
         "The default is the first four."
       })
   Set<Trial> chosen = EnumSet.range(Trial.small, Trial.large);
@@ -69,8 +73,13 @@ public final class EngineBench implements Callable<Integer> {
   @Option(names = "--pin", description = "Put the surge on one exact point, with one word.")
   boolean pin;
 
-  @Option(names = "--tick-posts", description = "Posts in a batch (${DEFAULT-VALUE}).")
+  @Option(names = "--tick-posts", description = "Posts in a tick (${DEFAULT-VALUE}).")
   int tickPosts = 1000;
+
+  @Option(
+      names = "--step-ticks",
+      description = "Ticks in a step, for spares and filters (${DEFAULT-VALUE}).")
+  int stepTicks = 1;
 
   @Option(names = "--rounds", description = "Timed rounds of 60,000 posts (${DEFAULT-VALUE}).")
   int rounds = 5;
@@ -117,12 +126,25 @@ public final class EngineBench implements Callable<Integer> {
     if (chosen.contains(Trial.pull)) {
       surge.comparePushAndPull();
     }
+    if (chosen.contains(Trial.spares)) {
+      compare(trials, EnumSet.of(Variant.PLAIN, Variant.SPARES, Variant.REMOVALS));
+    }
+    if (chosen.contains(Trial.filters)) {
+      compare(trials, EnumSet.range(Variant.PLAIN, Variant.NONE));
+    }
     if (json) {
       figures.put("seed", seed);
       figures.put("scale", scale);
       trials.print(new ObjectMapper().writeValueAsString(figures));
     }
     return 0;
+  }
+
+  private void compare(Trials trials, Set<Variant> variants) {
+    trials.print("%,d subscriptions".formatted(scaled(1_000_000)));
+    for (Variant variant : variants) {
+      new Features(trials, variant, stepTicks).run(scaled(1_000_000), rounds, scaled(POST_RATE));
+    }
   }
 
   private void million(Trials trials, Tuning tuning, Surge surge) {
@@ -177,6 +199,7 @@ public final class EngineBench implements Callable<Integer> {
     try {
       workload.validate();
       WorkloadOptions.require("--tick-posts", tickPosts, 1, POST_RATE);
+      WorkloadOptions.require("--step-ticks", stepTicks, 1, Tick.LONGEST_STRIDE);
       WorkloadOptions.require("--rounds", rounds, 1, 1000);
       WorkloadOptions.require("--scale", scale, 0.001, 2);
       long heap = Runtime.getRuntime().maxMemory();

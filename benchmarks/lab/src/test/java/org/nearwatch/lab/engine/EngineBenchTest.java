@@ -40,6 +40,15 @@ class EngineBenchTest {
   }
 
   @Test
+  void sparesRemovalsAndFiltersAreAuditedToo() {
+    assertThat(
+            run("--trials spares,filters --scale 0.003 --rounds 1 --tick-posts 50 --step-ticks 3"))
+        .as("%s", text)
+        .isZero();
+    assertThat(text.toString().lines().filter(line -> line.matches(".* \\d{3} exact"))).hasSize(9);
+  }
+
+  @Test
   void theAuditCatchesAnEngineThatMissedATick() {
     Trials trials = new Trials(new WorkloadOptions(), 2000, 500, new PrintWriter(text));
     Trials.Warm warm = trials.warm(1000, Tuning.DEFAULT);

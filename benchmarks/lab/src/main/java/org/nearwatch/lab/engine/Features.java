@@ -1,0 +1,148 @@
+package org.nearwatch.lab.engine;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.nearwatch.core.record.Fill;
+import org.nearwatch.core.record.Reach;
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.Widen;
+import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.SubscriptionView;
+import org.nearwatch.engine.Want;
+import org.nearwatch.workload.Post;
+import org.nearwatch.workload.Subscription;
+import org.nearwatch.workload.Tidewell;
+
+/**
+ * What spares, removals and each filter cost. All subscriptions come first, and stay. With removals
+ * the stock is steady from the end of the warming, and each want is met in the next step.
+ */
+final class Features {
+  private static final int AUDITED = 300;
+
+  private final Trials trials;
+  private final Variant variant;
+  private final int stepTicks;
+  private final Tidewell tidewell;
+  private final Engine engine = new Engine();
+  private final Stock stock = new Stock();
+  private long position;
+  private long posts;
+  private long fills;
+  private double seconds;
+
+  /** A step takes so many ticks. */
+  Features(Trials trials, Variant variant, int stepTicks) {
+    this.trials = trials;
+    this.variant = variant;
+    this.stepTicks = stepTicks;
+    tidewell = new Tidewell(trials.workload());
+  }
+
+  void run(int subscriptions, int rounds, int postsPerRound) {
+    for (int first = 0; first < subscriptions; first += Traffic.LOAD_BATCH) {
+      RecordBatch batch = new RecordBatch();
+      for (int i = first; i < Math.min(subscriptions, first + Traffic.LOAD_BATCH); i++) {
+        batch.add(++position, variant.encode(tidewell.subscription(i)));
+      }
+      engine.apply(batch);
+    }
+    // With removals, half of the stock turns over first, so that the lists have thinned.
+    play(trials.warmPosts() + (variant == Variant.REMOVALS ? trials.warmPosts() / 2 : 0));
+    long postsBefore = posts;
+    long candidates = engine.candidates();
+    long changes = engine.insertions() + engine.removals();
+    fills = 0;
+    double[] rates = new double[rounds];
+    Arrays.setAll(rates, _ -> play(postsPerRound));
+    double measured = (double) (posts - postsBefore);
+    trials.print(
+        "  %-34s %,9.0f posts/s %4.0f bytes; a post: %5.1f candidates, %4.1f changes, %.3f fills; %d exact"
+            .formatted(
+                variant.label,
+                Trials.median(rates),
+                (double) engine.bytes() / engine.size(),
+                (double) (engine.candidates() - candidates) / measured,
+                (double) (engine.insertions() + engine.removals() - changes) / measured,
+                (double) fills / measured,
+                audit(subscriptions)));
+  }
+
+  /** Applies about so many posts, and returns how many that made a second. */
+  private double play(int count) {
+    long before = posts;
+    seconds = 0;
+    while (posts < before + count) {
+      List<Want> wants = new ArrayList<>();
+      seconds += Trials.cpuSeconds(() -> engine.drainWants(Integer.MAX_VALUE, wants::add));
+      RecordBatch batch = new RecordBatch();
+      wants.forEach(want -> batch.add(++position, meet(want)));
+      IntStream.range(0, stepTicks).forEach(_ -> addTick(batch));
+      batch.vectors();
+      seconds += Trials.cpuSeconds(() -> engine.apply(batch));
+    }
+    return (double) (posts - before) / seconds;
+  }
+
+  private void addTick(RecordBatch batch) {
+    while (variant == Variant.REMOVALS && stock.size() > trials.warmPosts()) {
+      Stock.Item old = stock.removeOldest();
+      batch.add(++position, Removal.of(old.position(), old.record(), Removal.Reason.EXPIRED));
+    }
+    for (int i = 0; i < trials.tickPosts(); i++) {
+      Post post = tidewell.post(posts++);
+      byte[] record = variant.encode(post);
+      batch.add(++position, record);
+      stock.add(position, post, record);
+    }
+    batch.endTick(position);
+  }
+
+  private byte[] meet(Want want) {
+    if (want.needsWiden()) {
+      return new Widen(0, List.of(want.widenEntry())).toRecord();
+    }
+    fills++;
+    List<Stock.Hit> hits = nearest(want.subscription(), want.rank(), want.places());
+    Reach bound =
+        hits.size() < want.places()
+            ? Reach.through(want.rank())
+            : new Reach(hits.getLast().rank(), hits.getLast().item().position());
+    List<Fill.Post> found =
+        hits.stream()
+            .map(Stock.Hit::item)
+            .map(
+                item -> new Fill.Post(item.position(), item.post().latE7(), item.post().lonE7(), 0))
+            .toList();
+    int[] all = IntStream.range(0, found.size()).toArray();
+    var entry = new Fill.Entry(want.subscription(), want.widen(), bound, all);
+    return new Fill(0, position, found, List.of(entry)).toRecord();
+  }
+
+  private List<Stock.Hit> nearest(long subscription, double most, int count) {
+    Subscription asked = tidewell.subscription(subscription - 1);
+    return stock.nearest(asked, most, count, post -> variant.passes(asked, post));
+  }
+
+  /** Returns how many results it compared, or throws at the first wrong one. */
+  private int audit(int subscriptions) {
+    int checked = 0;
+    for (int at = 1; at <= subscriptions; at += Math.ceilDiv(subscriptions, AUDITED)) {
+      SubscriptionView view = Objects.requireNonNull(engine.view(at));
+      if (view.isShort()) {
+        continue;
+      }
+      checked++;
+      List<Long> own = view.result().matches().stream().map(match -> match.post()).toList();
+      List<Stock.Hit> truth = nearest(at, variant.cap(), view.k());
+      if (!own.equals(truth.stream().map(hit -> hit.item().position()).toList())) {
+        throw new IllegalStateException(variant.label + ": subscription " + at + " is wrong");
+      }
+    }
+    return checked;
+  }
+}
