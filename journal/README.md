@@ -36,6 +36,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [log-slow-leader](log-slow-leader.md): Telling a starved leader from an overloaded one, and handing over.
 - [log-vanished-segment](log-vanished-segment.md): How a look at the Raft log could delete its newest file.
 - [log-tick-length](log-tick-length.md): What the length of a tick costs the log alone. **Partly superseded** by [log-roofline](log-roofline.md), for the default.
+- [store-lookups-in-the-log](store-lookups-in-the-log.md): How the log knows that the store's answer is still true, and the records of edits and filters.
 - [log-backup](log-backup.md): Backup of a running cluster, and how a restore keeps positions unique.
 
 ## Routing

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.faults.Programs.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,9 +19,8 @@ class ReadmeIT {
   @Test
   void theWalkThroughWorksFromThePackageInAPathWithASpace() throws Exception {
     assertThat(Programs.HOME.toString()).contains(" ");
-    String readme = Files.readString(Programs.HOME.resolve("README.md"));
-    String section = readme.split("## A first subscription", -1)[1].split("\n## ", -1)[0];
-    List<String> blocks = BLOCK.matcher(section).results().map(block -> block.group(1)).toList();
+    String section = section("A first subscription");
+    List<String> blocks = blocks(section);
     assertThat(blocks).as("subscribe; post and read; watch").hasSize(3);
 
     try (var cluster = Cluster.start("read me", "--matchers 2")) {
@@ -52,6 +52,28 @@ class ReadmeIT {
       }
       assertThat(Programs.run(shell("bin/nearwatch status"))).contains("matcher-2");
     }
+  }
+
+  @Test
+  void theNextBikeTakesThePlaceOfTheOneThatIsSold() throws Exception {
+    String section = section("Posts that leave");
+    assertThat(section).contains("up --stores 2");
+
+    try (var _ = Cluster.start("read me too", "--matchers 2 --stores 2")) {
+      String printed = Programs.run(shell("exec 2>/dev/null\n" + blocks(section).getFirst()));
+      assertThat(printed.lines().filter(line -> line.contains("\"since\"")))
+          .map(line -> Json.parse(line).path("matches").findValuesAsText("id"))
+          .containsExactly(List.of("red"), List.of("old"));
+    }
+  }
+
+  private static String section(String title) throws IOException {
+    String readme = Files.readString(Programs.HOME.resolve("README.md"));
+    return readme.split("## " + title, -1)[1].split("\n## ", -1)[0];
+  }
+
+  private static List<String> blocks(String section) {
+    return BLOCK.matcher(section).results().map(block -> block.group(1)).toList();
   }
 
   private static ProcessBuilder shell(String script) {
