@@ -1,5 +1,6 @@
 package org.nearwatch.sim;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -130,6 +131,26 @@ final class Bazaar {
     world.network().heal();
     cluster.all().forEach(cluster::start);
     recovery.awaitHealth();
+  }
+
+  /** Until the holders of a subscription have all of the feed on their disks. */
+  void awaitCheckpoints(Subscription subscription) {
+    await(
+        "checkpoints",
+        () ->
+            holders(subscription).stream()
+                .allMatch(each -> cluster.status(each).durablePosition() >= feed.end()));
+  }
+
+  /** Posts lamps that are far away, until no log node has the feed through a position. */
+  void awaitTrimmed(long position) {
+    for (int steps = 100;
+        cluster.all(Role.LOG).stream()
+            .anyMatch(log -> cluster.log.node(log).oldestPosition() < position);
+        steps += 100) {
+      write(IntStream.range(steps, steps + 100).mapToObj(Bazaar::lamp).toList());
+      world.runFor(500);
+    }
   }
 
   List<String> problems() {

@@ -40,7 +40,12 @@ class ChangesTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void noMatchIsMissedThroughStormsAndAllCatchUpAfterwards(long seed) {
-    Simulation simulation = new Simulation(seed);
+    follow(seed, Offering.PLAIN);
+  }
+
+  /** Runs a seed with notifiers, and gives the counts of what happened. */
+  static Map<String, Long> follow(long seed, Offering offering) {
+    Simulation simulation = new Simulation(seed, offering);
     List<Notifier> notifiers = notifiers(simulation, seed);
 
     simulation.run();
@@ -48,6 +53,7 @@ class ChangesTest {
     settle(simulation, notifiers);
     requireFresh(simulation, notifiers);
     assertThat(simulation.trace.counts().get("changes: match")).isGreaterThan(100);
+    return simulation.trace.counts();
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -1,5 +1,6 @@
 package org.nearwatch.sim;
 
+import java.util.Objects;
 import static org.nearwatch.sim.Promise.POSITIONS_NEVER_GO_BACK;
 import static org.nearwatch.sim.Promise.POSTS_COME_AND_GO;
 import static org.nearwatch.sim.Promise.RESULTS_ARE_EXACT;
@@ -129,11 +130,7 @@ final class Feed {
     switch (Records.kind(record, 0)) {
       case Records.POST -> posted(new Listing(position, record));
       case Records.REMOVE -> removed(position, record);
-      case Records.FILL -> {
-        if (Fill.read(record, 0, record.length).posts().stream().anyMatch(Fill.Post::isStruck)) {
-          trace.count("struck from a fill");
-        }
-      }
+      case Records.FILL -> filled(position, Fill.read(record, 0, record.length));
       case Records.SUBSCRIBE -> subscribed(new Subscription(position, record, posts));
       case Records.UNSUBSCRIBE -> subscriptions.get(Records.target(record, 0)).end(position);
       default -> {}
@@ -168,6 +165,26 @@ final class Feed {
     post.removedAt = position;
   }
 
+  private void filled(long position, Fill fill) {
+    for (Fill.Post post : fill.posts()) {
+      if (post.isStruck()) {
+        trace.count("struck from a fill");
+      } else {
+        RESULTS_ARE_EXACT.require(
+            postsByPosition.get(post.position()).isLiveAt(position),
+            () -> "the fill at " + position + " names " + post + ", which has left");
+      }
+    }
+    for (Fill.Entry entry : fill.entries()) {
+      List<Listing> named =
+          Arrays.stream(entry.posts())
+              .mapToObj(index -> postsByPosition.get(fill.posts().get(index).position()))
+              .filter(Objects::nonNull)
+              .toList();
+      subscriptions.get(entry.subscription()).filled(position, named);
+    }
+  }
+
   /** Oldest first. */
   List<Listing> liveAt(String id, long position) {
     return postsById.getOrDefault(id, List.of()).stream()
@@ -175,9 +192,14 @@ final class Feed {
         .toList();
   }
 
-  /** Those that are live now. */
-  List<Listing> live() {
-    return posts.stream().filter(post -> post.isLiveAt(end())).toList();
+  /** The live posts that have expired, or whose id a later one has taken. */
+  List<Listing> due() {
+    return posts.stream()
+        .filter(post -> hasStore && post.isLiveAt(end()))
+        .filter(
+            post ->
+                post.expiresAtMillis <= wallMillis || !liveAt(post.id(), end()).getLast().equals(post))
+        .toList();
   }
 
   /** The time of day by the last tick. */

@@ -1,5 +1,8 @@
 package org.nearwatch.sim;
 
+import org.nearwatch.changes.protocol.Cause;
+import org.nearwatch.core.record.PostFacts;
+import java.util.stream.LongStream;
 import static org.nearwatch.sim.Promise.PROGRESS_IS_TRUE;
 import static org.nearwatch.sim.Promise.RESULTS_ARE_EXACT;
 
@@ -34,6 +37,12 @@ final class Notifier {
   private final Dice dice;
   private final Part part;
   private final List<Subscription> own = new ArrayList<>();
+
+  /** All that any connection has been sent since it began, or last went back in time. */
+  private final Set<Match> told = new HashSet<>();
+
+  private final Set<Long> toldOf = new HashSet<>();
+  private long toldAfter = GatewayNode.NEWEST;
   private Connection connection;
   private boolean fickle = true;
   private long stored = GatewayNode.NEWEST;
@@ -74,10 +83,20 @@ final class Notifier {
       connection = new Connection(stored);
     } else if (fickle && dice.oneIn(60)) {
       connection.close();
-      stored = dice.oneIn(3) ? dice.below((int) feed.end() + 1) : stored;
+      if (dice.oneIn(3)) {
+        stored = dice.below((int) feed.end() + 1);
+        toldAfter = stored;
+        told.clear();
+        toldOf.clear();
+      }
       awayMillis = dice.anyScale(3000);
     }
     cluster.world.after(LOOK_MILLIS + awayMillis, this::look);
+  }
+
+  private static boolean has(Subscription subscription, long position, long post) {
+    return subscription.key.position() <= position
+        && Arrays.stream(subscription.resultAt(position)).anyMatch(each -> each == post);
   }
 
   private final class Connection implements ChangeSink {
@@ -127,10 +146,13 @@ final class Notifier {
     @Override
     public void changes(Page page) {
       advance(page.position());
-      page.forEach(this::check);
+      page.forEach((Page.Change change) -> check(change));
     }
 
-    private void check(SubscriptionKey key, long[] order, List<Post> added) {
+    private void check(Page.Change change) {
+      SubscriptionKey key = change.key();
+      long[] order = change.order();
+      List<Post> added = change.added();
       trace.count("changes: change");
       Subscription subscription = feed.subscription(key.position());
       RESULTS_ARE_EXACT.require(
@@ -138,14 +160,33 @@ final class Notifier {
           () -> key + " is not of " + part);
       feed.checkResult(RESULTS_ARE_EXACT, subscription, position, order);
       feed.checkBodies(added);
-      for (Post post : added) {
+      for (int i = 0; i < added.size(); i++) {
+        Post post = added.get(i);
         RESULTS_ARE_EXACT.require(
-            post.position() > after && Arrays.stream(order).anyMatch(at -> at == post.position()),
+            (post.position() > after || subscription.hasSpares()) && Arrays.stream(order).anyMatch(at -> at == post.position()),
             () -> subscription + " has no new match " + post.position());
         boolean first = sent.add(new Match(key.position(), post.position()));
         trace.count(first ? "changes: match" : "changes: match again");
+        checkCause(subscription, post, change.causes().get(i), first);
+        told.add(new Match(key.position(), post.position()));
       }
+      toldOf.add(key.position());
       requireSent(RESULTS_ARE_EXACT, subscription);
+    }
+
+    /** No alert is lost: a post that has been a match ever since it was posted is news. */
+    private void checkCause(Subscription subscription, Post post, Cause cause, boolean first) {
+      long at = post.position();
+      trace.count("changes: " + cause);
+      boolean isYounger = at > subscription.key.position();
+      RESULTS_ARE_EXACT.require(
+          cause == Cause.MOVED_UP
+              ? !(first
+                  && isYounger
+                  && at > after
+                  && LongStream.rangeClosed(at, position).allMatch(p -> has(subscription, p, at)))
+              : isYounger && (cause == Cause.EDITED) == PostFacts.replaces(post.record(), 0),
+          () -> "%s got %d at %d as %s".formatted(subscription, at, position, cause));
     }
 
     @Override
@@ -153,8 +194,11 @@ final class Notifier {
       advance(at);
       trace.count("changes: progress");
       after = after == GatewayNode.NEWEST ? at : after;
+      toldAfter = toldAfter == GatewayNode.NEWEST && !closed ? at : toldAfter;
       for (Subscription each : own) {
-        if (each.key.position() <= at && at < each.lostAt() && !each.hasEndedBy(at)) {
+        // A newcomer that still waits for its first matches may be passed over.
+        boolean waits = !toldOf.contains(each.key.position()) && each.mayAwaitExistingAt(at);
+        if (each.key.position() <= at && at < each.lostAt() && !each.hasEndedBy(at) && !waits) {
           requireSent(PROGRESS_IS_TRUE, each);
         }
       }
@@ -163,8 +207,14 @@ final class Notifier {
 
     private void requireSent(Promise promise, Subscription subscription) {
       for (long post : subscription.resultAt(position)) {
+        Match match = new Match(subscription.key.position(), post);
         promise.require(
-            post <= after || sent.contains(new Match(subscription.key.position(), post)),
+            subscription.hasSpares()
+                ? closed
+                    || toldAfter == GatewayNode.NEWEST
+                    || told.contains(match)
+                    || has(subscription, toldAfter, post)
+                : post <= after || sent.contains(match),
             () -> "%s has %d at %d, and it was not sent".formatted(subscription, post, position));
       }
     }

@@ -83,6 +83,19 @@ final class Recovery {
                 .toList());
   }
 
+  /** What is due for removal goes. It needs clocks that agree. */
+  void checkExpiries() {
+    List<Listing> due = feed.due();
+    await(
+        HEALTHY_MEANS_FRESH,
+        FRESH_MILLIS,
+        () ->
+            due.stream()
+                .filter(post -> post.isLiveAt(feed.end()))
+                .map(post -> "post " + post.position + " is still live")
+                .toList());
+  }
+
   /** Every log node can give all the feed that it says it has. */
   void auditLogs() {
     long end = feed.end();

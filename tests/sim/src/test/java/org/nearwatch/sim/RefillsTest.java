@@ -1,5 +1,8 @@
 package org.nearwatch.sim;
 
+import java.util.Map;
+import java.util.HashMap;
+import org.nearwatch.log.ModelConsensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.sim.Bazaar.lamp;
 import static org.nearwatch.sim.Bazaar.search;
@@ -88,12 +91,7 @@ class RefillsTest {
     List<NodeSpec> matchers = bazaar.cluster.all(Role.MATCHER);
     bazaar.cut(matchers, Role.STORE);
     Subscription waiting = bazaar.subscribe(true);
-    bazaar.await(
-        "checkpoints with the open widen",
-        () ->
-            bazaar.holders(waiting).stream()
-                .allMatch(
-                    each -> bazaar.cluster.status(each).durablePosition() >= bazaar.feed.end()));
+    bazaar.awaitCheckpoints(waiting);
 
     matchers.forEach(each -> bazaar.cluster.machine(each).cutPower());
     bazaar.heal();
@@ -181,14 +179,7 @@ class RefillsTest {
     Bazaar bazaar = new Bazaar(settings -> settings.with(Setting.RETENTION_BYTES, 0));
     Subscription nearest = bazaar.subscribe(false);
     long lamp = bazaar.write(lamp(1));
-    bazaar.write(each(100, 400, Bazaar::lamp));
-    bazaar.world.runFor(1000);
-    bazaar.write(withdrawal(400));
-    bazaar.await(
-        "a trimmed log",
-        () ->
-            bazaar.cluster.all(Role.LOG).stream()
-                .allMatch(log -> bazaar.cluster.log.node(log).oldestPosition() >= lamp));
+    bazaar.awaitTrimmed(lamp);
 
     for (NodeSpec holder : bazaar.holders(nearest)) {
       bazaar.cluster.machine(holder).kill();
@@ -203,6 +194,33 @@ class RefillsTest {
 
     assertThat(bazaar.result(nearest)).containsExactly(lamp);
     assertThat(bazaar.cluster.total("bodies_mended_total")).isPositive();
+  }
+
+  /** Its result names no lost post, and still lacks one, whose withdrawal is lost. */
+  @Test
+  void trapACheckpointThatHasSeenALostRemovalRescuesNothing() {
+    Bazaar bazaar = new Bazaar(settings -> settings.with(Setting.RETENTION_BYTES, 64 << 10));
+    Cluster cluster = bazaar.cluster;
+    Subscription nearest = bazaar.subscribe(false);
+    bazaar.awaitTrimmed(bazaar.write(each(1, 2, Bazaar::lamp)).getLast());
+    Map<NodeSpec, SimDisk> disks = new HashMap<>();
+    cluster.all(Role.LOG).forEach(log -> disks.put(log, cluster.machine(log).disk().copy()));
+    ModelConsensus.Image entries = cluster.log.consensus().image();
+    bazaar.write(withdrawal(1));
+    bazaar.awaitCheckpoints(nearest);
+
+    cluster.log.witness((_, _) -> {});
+    cluster.all().forEach(node -> cluster.machine(node).kill());
+    disks.forEach((log, disk) -> cluster.machine(log).replaceDisk(disk));
+    cluster.log.consensus().goBackTo(entries);
+    cluster.all(Role.LOG).forEach(cluster::start);
+    cluster.log.consensus().leapAt(cluster.log.addresses().getFirst());
+    cluster.all().forEach(cluster::start);
+
+    bazaar.await(
+        "the loss to be known",
+        () -> bazaar.problems().stream().anyMatch(words -> words.contains("With a store, giving")));
+    assertThat(bazaar.holders(nearest)).allMatch(each -> cluster.status(each).remnants().isEmpty());
   }
 
   /** A copy that asked anew would have other reaches than one that returns with its disk. */

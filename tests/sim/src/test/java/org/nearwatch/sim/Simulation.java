@@ -136,6 +136,9 @@ final class Simulation {
     recovery.awaitHealth();
     trace.note("healthy", feed.end());
     recovery.checkFresh();
+    if (!trace.counts().containsKey("fault: " + Faults.Kind.CLOCK_JUMP)) {
+      recovery.checkExpiries();
+    }
     recovery.auditLogs();
   }
 }

@@ -21,6 +21,7 @@ class StoreSeedsTest {
             "put: DUPLICATE",
             "put: NO_STORE",
             "refill_failures_total",
+            "removed: EXPIRED",
             "removed: REPLACED",
             "removed: WITHDRAWN",
             "struck from a fill",

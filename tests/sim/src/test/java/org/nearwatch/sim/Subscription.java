@@ -32,6 +32,8 @@ final class Subscription {
   private final List<Ranked> hits = new ArrayList<>();
 
   private int scanned;
+  private long firstFillAt = Long.MAX_VALUE;
+  private List<Listing> firstFill = List.of();
   private long endedAt = Long.MAX_VALUE;
   private long lostAt = Long.MAX_VALUE;
   private long doubtedAt = Long.MAX_VALUE;
@@ -58,6 +60,19 @@ final class Subscription {
   /** Whether matches can leave its result, and older posts enter it. */
   boolean hasSpares() {
     return facts.spares() > 0;
+  }
+
+  void filled(long position, List<Listing> named) {
+    if (position < firstFillAt) {
+      firstFillAt = position;
+      firstFill = named;
+    }
+  }
+
+  /** Whether it asked for existing posts, and none that the store first gave it is there. */
+  boolean mayAwaitExistingAt(long position) {
+    return facts.existing()
+        && (position < firstFillAt || firstFill.stream().noneMatch(post -> post.isLiveAt(position)));
   }
 
   void end(long position) {

@@ -169,9 +169,14 @@ public final class Health {
           ("%s are lost (%s): no matcher has their state, and the feed no longer has their history."
                + " Their subscriptions cannot be read, and subscribes in their areas are refused,"
                + " until a matcher starts on a disk that has them, or you run `nearwatch give-up`."
-               + " Until then the log trims nothing, and its disks fill")
+               + " Until then the log trims nothing, and its disks fill%s")
               .formatted(
-                  share(lost.size()), listed(lost.stream().map(id -> "group " + id).toList())));
+                  share(lost.size()),
+                  listed(lost.stream().map(id -> "group " + id).toList()),
+                  plan.hasStore()
+                      ? ". With a store, giving up keeps only the subscriptions that are still in"
+                          + " the feed, since a checkpoint may hold posts that have left"
+                      : ""));
     }
   }
 
