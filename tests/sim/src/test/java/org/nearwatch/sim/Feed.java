@@ -1,6 +1,5 @@
 package org.nearwatch.sim;
 
-import java.util.Objects;
 import static org.nearwatch.sim.Promise.POSITIONS_NEVER_GO_BACK;
 import static org.nearwatch.sim.Promise.POSTS_COME_AND_GO;
 import static org.nearwatch.sim.Promise.RESULTS_ARE_EXACT;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.nearwatch.core.cluster.Remnant;
@@ -198,7 +198,8 @@ final class Feed {
         .filter(post -> hasStore && post.isLiveAt(end()))
         .filter(
             post ->
-                post.expiresAtMillis <= wallMillis || !liveAt(post.id(), end()).getLast().equals(post))
+                post.expiresAtMillis <= wallMillis
+                    || !liveAt(post.id(), end()).getLast().equals(post))
         .toList();
   }
 

@@ -1,8 +1,5 @@
 package org.nearwatch.sim;
 
-import org.nearwatch.changes.protocol.Cause;
-import org.nearwatch.core.record.PostFacts;
-import java.util.stream.LongStream;
 import static org.nearwatch.sim.Promise.PROGRESS_IS_TRUE;
 import static org.nearwatch.sim.Promise.RESULTS_ARE_EXACT;
 
@@ -11,12 +8,15 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.nearwatch.changes.gateway.ChangeSink;
 import org.nearwatch.changes.gateway.ChangeStream;
+import org.nearwatch.changes.protocol.Cause;
 import org.nearwatch.changes.protocol.Page;
 import org.nearwatch.changes.protocol.Part;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.Post;
@@ -146,7 +146,7 @@ final class Notifier {
     @Override
     public void changes(Page page) {
       advance(page.position());
-      page.forEach((Page.Change change) -> check(change));
+      page.forEach(change -> check(change));
     }
 
     private void check(Page.Change change) {
@@ -163,7 +163,8 @@ final class Notifier {
       for (int i = 0; i < added.size(); i++) {
         Post post = added.get(i);
         RESULTS_ARE_EXACT.require(
-            (post.position() > after || subscription.hasSpares()) && Arrays.stream(order).anyMatch(at -> at == post.position()),
+            (post.position() > after || subscription.hasSpares())
+                && Arrays.stream(order).anyMatch(at -> at == post.position()),
             () -> subscription + " has no new match " + post.position());
         boolean first = sent.add(new Match(key.position(), post.position()));
         trace.count(first ? "changes: match" : "changes: match again");

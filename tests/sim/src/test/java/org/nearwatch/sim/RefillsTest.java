@@ -1,8 +1,5 @@
 package org.nearwatch.sim;
 
-import java.util.Map;
-import java.util.HashMap;
-import org.nearwatch.log.ModelConsensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.sim.Bazaar.lamp;
 import static org.nearwatch.sim.Bazaar.search;
@@ -10,7 +7,9 @@ import static org.nearwatch.sim.Bazaar.withdrawal;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +18,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.feed.Write;
+import org.nearwatch.log.ModelConsensus;
 import org.nearwatch.store.StoreSizes;
 import org.nearwatch.testkit.SimDisk;
 

@@ -72,7 +72,8 @@ final class Subscription {
   /** Whether it asked for existing posts, and none that the store first gave it is there. */
   boolean mayAwaitExistingAt(long position) {
     return facts.existing()
-        && (position < firstFillAt || firstFill.stream().noneMatch(post -> post.isLiveAt(position)));
+        && (position < firstFillAt
+            || firstFill.stream().noneMatch(post -> post.isLiveAt(position)));
   }
 
   void end(long position) {
