@@ -192,10 +192,18 @@ public final class RouteClient {
     return route != null && route.caughtUp && route.position >= route.exactAt;
   }
 
-  /** Whether some router takes the group's summary from this copy. */
+  /**
+   * Whether the first router that is up takes the group's summary from this copy. Routers may
+   * differ on that for a while, so no other is asked.
+   */
   public boolean isSource(int group) {
     ClientRoute route = routes.get(group);
-    return route != null && !route.audience.isEmpty();
+    for (RouterLink link : pool.links()) {
+      if (link.isOpen()) {
+        return route != null && route.audience.containsKey(link);
+      }
+    }
+    return false;
   }
 
   /** Whether a router is passing on the feed. */

@@ -97,7 +97,7 @@ class ChangesTest {
         Promise.PROGRESS_IS_TRUE,
         (in, out) -> {
           long id = in.varlong();
-          out.varint(id).i64(in.i64());
+          out.varint(id).i64(in.i64()).i64(in.i64()).i64(in.i64());
           return id % 50 == 0 ? out : out.raw(in.array(), in.offset(), in.remaining());
         });
   }
@@ -108,12 +108,12 @@ class ChangesTest {
     assertCaught(
         Promise.RESULTS_ARE_EXACT,
         (in, out) -> {
-          out.varint(in.varlong()).i64(in.i64());
+          out.varint(in.varlong()).i64(in.i64()).i64(in.i64()).i64(in.i64());
           if (in.hasMore()) {
             SubscriptionKey.read(in).write(out);
-            out.varint(in.varint());
-            long age = in.varlong();
-            out.varint(age == 1 ? 0 : age);
+            out.bytes(in.bytes()).varint(in.varint());
+            long ageAndFlags = in.varlong();
+            out.varint(ageAndFlags >>> 2 == 1 ? ageAndFlags & 3 : ageAndFlags);
           }
           return out.raw(in.array(), in.offset(), in.remaining());
         });
