@@ -31,7 +31,7 @@ final class CsvRows {
 
   /** Where a number belongs, these can only say that there is none. */
   private static final Pattern NO_VALUE =
-      Pattern.compile("(?i)#?n/?a|nan|null|nil|none|unknown|missing|\\\\N|[-?]*+");
+      Pattern.compile("(?i)#?n/?a|#[a-z/0]++[!?]|nan|null|nil|none|unknown|missing|\\\\N|[-?]*+");
 
   private static final Pattern RULE = Pattern.compile("[-=+:]{3,}+");
 
@@ -83,7 +83,7 @@ final class CsvRows {
   /** Returns what refuses the file. */
   private List<String> pass() throws IOException, InterruptedException {
     passOverTitles();
-    var rest = new Rest(in);
+    var rest = new Rest(dialect.filter(in));
     CSVFormat format = dialect.format();
     CSVParser parser = format.parse(rest);
     Iterator<CSVRecord> records = parser.iterator();
@@ -154,7 +154,7 @@ final class CsvRows {
             "a quote in this row seems to enclose the rows below it; if the file quotes no value,"
                 + " add --quotes text, and if this is one value, --quotes enclose");
       } else if (sink == null) {
-        dialect.notice(line, record, layout.placeColumns());
+        dialect.notice(line, record, layout);
       } else {
         send(number, dialect.cellsOf(record), sink);
       }

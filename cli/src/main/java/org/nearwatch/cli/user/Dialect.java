@@ -1,5 +1,6 @@
 package org.nearwatch.cli.user;
 
+import java.io.Reader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.cli.user.Header.Line;
 
 /**
- * How one pass reads a table's quotes, backslashes and null marks. It notices those that could be
- * read otherwise, and has the user asked.
+ * How one pass reads a table's quotes, backslashes and null marks. It notices what could be read
+ * otherwise, and has the user asked.
  */
 final class Dialect {
   private static final String NULL = "NULL";
@@ -29,6 +30,7 @@ final class Dialect {
   private final boolean quotes;
   private @Nullable String aboutNull;
   private @Nullable String aboutEscape;
+  private @Nullable String aboutUnplaced;
 
   /** Whether there is a backslash or a line break that a program that escapes would not write. */
   private boolean hasUnescaped;
@@ -47,29 +49,41 @@ final class Dialect {
   CSVFormat format() {
     return base.builder()
         .setQuote(quotes ? base.getQuoteCharacter() : null)
-        .setEscape(marks.backslashes == Marks.Backslashes.ESCAPE ? Character.valueOf('\\') : null)
+        .setEscape(escapes() ? Character.valueOf('\\') : null)
         .setNullString(NULL)
         .setQuoteMode(QuoteMode.ALL_NON_NULL)
         .get();
   }
 
+  Reader filter(Reader in) {
+    return escapes() ? new Escapes(in) : in;
+  }
+
+  private boolean escapes() {
+    return marks.backslashes == Marks.Backslashes.ESCAPE;
+  }
+
   static Line lineOf(long number, CSVRecord record) {
     List<String> cells = new ArrayList<>(record.size());
     for (String value : record.values()) {
-      cells.add(value == null ? NULL : value);
+      cells.add(textOf(value));
     }
     return new Line(number, cells);
   }
 
   /** A missing value is an empty cell. */
   List<Cell> cellsOf(CSVRecord record) {
+    String missing = escapes() ? Escapes.MISSING : ESCAPED_NULL;
     List<Cell> cells = new ArrayList<>(record.size());
     for (String value : record.values()) {
-      boolean isMissing =
-          value == null ? marks.nulls != Marks.Null.TEXT : value.equals(ESCAPED_NULL);
-      cells.add(new Cell(isMissing ? "" : value == null ? NULL : value, Cell.Type.TABLE));
+      boolean isMissing = value == null ? marks.nulls != Marks.Null.TEXT : value.equals(missing);
+      cells.add(new Cell(isMissing ? "" : textOf(value), Cell.Type.TABLE));
     }
     return cells;
+  }
+
+  private static String textOf(@Nullable String value) {
+    return value == null ? NULL : value.replace(Escapes.MISSING, ESCAPED_NULL);
   }
 
   /** Programs that write tabs or bars seldom quote, so two stray quotes can join their rows. */
@@ -87,9 +101,17 @@ final class Dialect {
         : "";
   }
 
-  /** Looks at a whole row, whose location is in the columns {@code place}. */
-  void notice(Line line, CSVRecord record, List<Integer> place) {
+  /** Looks at a whole row. */
+  void notice(Line line, CSVRecord record, Layout layout) {
     opensInLastRow = false;
+    if (aboutUnplaced == null && layout.hasOnlyWords(line.cells())) {
+      aboutUnplaced =
+          Refusal.at(
+              line.number(),
+              "the row has only text, so it may be a part of the row beside it; join the two, or if"
+                  + " such rows just lack a location, add --unplaced reject");
+    }
+    List<Integer> place = layout.placeColumns();
     for (int column = 0; column < record.size(); column++) {
       String cell = line.cells().get(column);
       if (record.get(column) == null && aboutNull == null && !place.contains(column)) {
@@ -148,6 +170,9 @@ final class Dialect {
     }
     if (aboutNull != null && marks.nulls == null) {
       questions.add(aboutNull);
+    }
+    if (aboutUnplaced != null && marks.unplaced == null) {
+      questions.add(aboutUnplaced);
     }
     return questions;
   }

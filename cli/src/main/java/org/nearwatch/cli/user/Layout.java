@@ -36,10 +36,23 @@ record Layout(
 
   /** Whether a cell may be only one line of its value: a text's may, and any other's with words. */
   boolean mayHaveMoreLines(int column, String cell) {
-    return gives("text", column)
-        || gives("keywords", column)
+    return givesWords(column)
         || ((others.contains(column) || gives("data", column))
             && cell.codePoints().anyMatch(Character::isLetter));
+  }
+
+  /** A table that is laid out for reading wraps a long text onto such rows. */
+  boolean hasOnlyWords(List<String> cells) {
+    for (int column = 0; column < cells.size(); column++) {
+      if (!Typed.trim(cells.get(column)).isEmpty() && !givesWords(column)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean givesWords(int column) {
+    return gives("text", column) || gives("keywords", column);
   }
 
   private boolean gives(String field, int column) {

@@ -23,6 +23,10 @@ final class Marks {
     TEXT
   }
 
+  enum Unplaced {
+    REJECT
+  }
+
   @Option(
       names = "--quotes",
       paramLabel = "enclose|text",
@@ -40,4 +44,11 @@ final class Marks {
       paramLabel = "missing|text",
       description = "Whether a table's NULL is a missing value.")
   @Nullable Null nulls;
+
+  @Option(
+      names = "--unplaced",
+      paramLabel = "reject",
+      description =
+          "A table's row that has only text lacks its location, and is no part of another.")
+  @Nullable Unplaced unplaced;
 }

@@ -260,7 +260,7 @@ class RowsTest {
   void eachTableHasItsOwnFooterWhichCountsBadRowsToo() throws Exception {
     String first = "text|lat|lon\na|1|2\n(1 row)\n";
     String second = "lat|lon|text\n||b\n3|4|c\n(2 rows)\n";
-    assertThat(read(WriteKind.POST, first + second))
+    assertThat(read(WriteKind.POST, first + second, "--unplaced=reject"))
         .containsExactly(
             "2 {'lat':1,'lon':2,'text':'a'}", "5 {'text':'b'}", "6 {'lat':3,'lon':4,'text':'c'}");
   }
@@ -291,6 +291,9 @@ class RowsTest {
         "lat,lon,text\n1,2,Desk\n120,80,oiled\n",
         "lat,lon,text\n1,2,\"Sizes\n38,40,42\"\n1,2,\"Like new\" sofa\n",
         "lat,lon,text\n1,2,Oak\ndesk\n",
+        "lat,lon,text,size\n1,2,Oak\ndesk,40\n3,4,Lamp,\n",
+        "lat,lon,text\n1,2,a\n13.4 E,52 N,x\n",
+        "lat,lon,text\n1,2,a\n1,x,b\n",
         "lat,lon,text\n5,6,Vase\n1,2,Cinema seats\n(2 rows)\n",
         "lat,lon,text\n1,2,Cinema seats\n(1 row)\nlat,lon,text\n5,6,Vase\n",
         "lat|lon|text\n1|2|Cinema seats\n(1 row)\n(1 row)\n",
@@ -395,6 +398,52 @@ class RowsTest {
     assertThat(refusal(table))
         .containsPattern("line [34]: ")
         .containsAnyOf("delete", "a quote is not closed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lat,lon,text\n1,2,Oak desk with\n,,two drawers\n3,4,b\n",
+        "id,lat,lon,title,description,price\n7,1,2,Oak,With,80\n, ,,desk,drawers,\n8,3,4,b,,5\n",
+        "lat,lon,keywords\n1,2,oak\n,,desk\n3,4,b\n"
+      })
+  void aRowOfTextAloneMayGoOnFromAnotherSoItIsAskedAbout(String table) throws Exception {
+    assertThat(refusal(table)).startsWith("line 3: ").contains("join", "--unplaced reject");
+    assertThat(read(WriteKind.POST, table, "--unplaced=reject"))
+        .hasSize(3)
+        .filteredOn(row -> row.contains("'lat':"))
+        .hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",,b,5", "n/a,n/a,b,", "1,,b,", "#VALUE!,#REF!,b,", "#NAME?,#DIV/0!,b,"})
+  void aRowThatShowsThatItLacksOnlyItsLocationStopsNoOther(String row) throws Exception {
+    assertThat(read(WriteKind.POST, "lat,lon,text,price\n1,2,a,4\n" + row + "\n"))
+        .hasSize(2)
+        .startsWith("2 {'lat':1,'lon':2,'text':'a','data':{'price':'4'}}");
+  }
+
+  @Test
+  void allEscapesOfDatabasesAreRead() throws Exception {
+    String table =
+        """
+        lat\tlon\ttext\tnote
+        1\t2\ta\\vb\\0c\\Zd\\\\v\t\\\\N
+        3\t4\ttwo\r\\
+        lines\t\\N
+        """;
+    assertThat(read(WriteKind.POST, table, "--backslashes=escape"))
+        .containsExactly(
+            "2 {'lat':1,'lon':2,'text':'a\\u000Bb\\u0000c\\u001Ad\\\\v','data':{'note':'\\\\N'}}",
+            "3 {'lat':3,'lon':4,'text':'two\\r\\nlines'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"13.4 E,52 N,x", "120,2,x"})
+  void aRefusalAsksWhetherDegreesAreSwapped(String row) {
+    assertThat(refusal("lat,lon,text\n" + row + "\n"))
+        .startsWith("line 2: lat")
+        .contains("swapped");
   }
 
   @Test
