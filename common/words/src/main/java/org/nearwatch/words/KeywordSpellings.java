@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Collects the spellings in which a subscription's keywords are stored: each one's {@link
  * PlainSpelling}, with each joint open and closed up, each letter between two numbers on and off
  * the second, and each number with either decimal mark. A keyword gets all of them or is refused,
- * unless it is a code. Reusable, and confined to one thread.
+ * but for those inside its codes. Reusable, and confined to one thread.
  */
 public final class KeywordSpellings {
   /** A record has room for so many of each keyword. */
@@ -30,8 +30,10 @@ public final class KeywordSpellings {
   private static final Pattern NUMBER_WITH_MARK =
       Pattern.compile("(?<![^ ])\\d++(?:[.,]\\d++)++(?![^ ])");
 
-  /** A serial number or a hash. People copy it, so its letters and digits need no other spacing. */
-  private static final Pattern CODE = Pattern.compile("(?=.*\\d)[\\w#:/-]++");
+  /** A serial number, a hash or a slug. People copy it, so it needs no other spacing. */
+  private static final Pattern CODE =
+      Pattern.compile(
+          "(?<!\\S)(?!\\S*\\d[.,]\\d)(?=(?:\\S*?\\d[a-zA-Z]){2}|(?:[^\\s-]*+-){4})\\S++");
 
   private final Words words = new Words();
   private final List<String> spellings = new ArrayList<>();
@@ -44,9 +46,7 @@ public final class KeywordSpellings {
 
   /** Adds a keyword and returns null, or returns the rule that it breaks, to follow "must be". */
   public @Nullable String add(String keyword) {
-    words.clear();
-    words.addField(keyword);
-    List<Reading> readings = words.readingsOfKeyword();
+    List<Reading> readings = readingsOf(keyword);
     if (readings.isEmpty()) {
       return "at least one word";
     }
@@ -61,11 +61,10 @@ public final class KeywordSpellings {
       }
       addSpellings(reading);
     }
-    if (spellings.size() > MOST && CODE.matcher(keyword).matches()) {
-      spellings.clear();
-      keep(closedUp(readings.getFirst(), _ -> false));
-      keep(closedUp(readings.getFirst(), _ -> true));
-    } else if (spellings.size() > MOST) {
+    if (spellings.size() > MOST) {
+      spellRoundCodes(keyword);
+    }
+    if (spellings.size() > MOST) {
       return "a phrase of at most "
           + MOST
           + " spellings, where each hyphen, decimal mark or model such as s 21 doubles them (use"
@@ -82,6 +81,38 @@ public final class KeywordSpellings {
   /** The spellings of all keywords, as fields. */
   public byte[] toBytes() {
     return out.toBytes();
+  }
+
+  private List<Reading> readingsOf(String text) {
+    words.clear();
+    words.addField(text);
+    return words.readingsOfKeyword();
+  }
+
+  /** Each code has all its joints open or all closed, and the words between have every spelling. */
+  private void spellRoundCodes(String keyword) {
+    List<String> starts = List.of("");
+    String[] parts = CODE.splitWithDelimiters(keyword, 0);
+    for (int i = 0; i < parts.length; i++) {
+      spellings.clear();
+      for (Reading reading : readingsOf(parts[i])) {
+        if (i % 2 == 0) {
+          addSpellings(reading);
+        } else {
+          keep(closedUp(reading, _ -> false));
+          keep(closedUp(reading, _ -> true));
+        }
+      }
+      if (!spellings.isEmpty()) {
+        starts =
+            starts.stream()
+                .flatMap(start -> spellings.stream().map(end -> (start + " " + end).strip()))
+                .limit(MOST + 1)
+                .toList();
+      }
+    }
+    spellings.clear();
+    spellings.addAll(starts);
   }
 
   private void addSpellings(Reading typed) {

@@ -281,7 +281,9 @@ public final class Words {
     int at = 0;
     while (at < limit) {
       if (!isWordByte(text[at])) {
-        metAmpersand |= text[at] == '&' && Signs.mayJoinInitials(text, at, limit);
+        if (text[at] == '&' && Signs.mayJoinInitials(text, at, limit)) {
+          metAmpersand = true;
+        }
         at++;
         continue;
       }

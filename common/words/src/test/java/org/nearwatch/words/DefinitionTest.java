@@ -35,6 +35,7 @@ class DefinitionTest {
       }
     }
     assertThat(List.of(found, missed)).allMatch(count -> count > 0.4 * PAIRS);
+    assertThat(PAIRS - found - missed).as("refused").isLessThan(PAIRS / 200);
   }
 
   @Test

@@ -35,7 +35,11 @@ class RefusedKeywordsTest {
           bike <100          → not compared
           bike >= $100       → not compared
           bike 100..200      → not compared
-          a-b-c-d-e-f        → 16 spellings
+          a-b c-d e-f g-h i-j → 16 spellings
+          a7k2m9x1 a-b c-d e-f g-h i-j → 16 spellings
+          "bike" OR "scooter" → each choice
+          BMW OR VW          → each choice
+          iPad AND PS5       → next to each other
           1 a1 b1 c1 d1 e1   → 16 spellings
           1.5 2.5 3.5 4.5 5.5 → 16 spellings
           ﷺﷺﷺﷺﷺﷺﷺﷺﷺ → ligatures
@@ -46,6 +50,13 @@ class RefusedKeywordsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"DO NOT DISTURB", "Portland OR 97201", "M*A*S*H", "bag -5", "I <3 NY"})
+  void aRefusalSaysThatQuotesMakeAPhraseOfIt(String phrase) {
+    assertThat(Stored.refusal(phrase)).contains("put the whole keyword in quotes");
+    assertThat(Stored.mentions(Stored.post(phrase), Stored.keywords('"' + phrase + '"'))).isTrue();
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "e-bike",
@@ -53,6 +64,13 @@ class RefusedKeywordsTest {
         "Damen- und Herrenrad",
         "not for sale",
         "Black and Decker",
+        "BLACK AND DECKER",
+        "-5",
+        "sleeping bag -5°C",
+        "Sale -50%",
+        "lenses -2.5",
+        "коляска «Малыш»",
+        "Verkäufer*in",
         "Portland OR",
         "NOTEBOOK",
         "\"coffee table\"",

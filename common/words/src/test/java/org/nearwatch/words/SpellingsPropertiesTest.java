@@ -53,8 +53,9 @@ class SpellingsPropertiesTest {
     released.addField(text);
     released.addField(keyword);
     assertThat(Stored.words(text, keyword)).hasToString(released.toString());
-    assertThat(Stored.post(text, keyword) + "\n")
-        .startsWith(released.length() == 0 ? "" : released + "\n");
+    if (released.length() > 0 || !Signs.SPELLED.containsSome(text + " " + keyword)) {
+      assertThat(Stored.post(text, keyword) + "\n").startsWith(released + "\n");
+    }
   }
 
   @Property(tries = 20_000)
@@ -78,6 +79,9 @@ class SpellingsPropertiesTest {
     // Without joints, there is no closed-up spelling.
     String typed = Words.of(String.join("", pieces)).replace(" ", " / ");
     String plain = PlainSpelling.of(Words.of(typed));
+    if (Stored.refusal(typed) == null) {
+      assertThat(Stored.keywords(typed).lines()).first().isEqualTo(plain);
+    }
     String post = Stored.post(typed);
     List<String> words = plain.isEmpty() ? List.of() : List.of(plain.split(" "));
     String asTyped = Words.of(typed);

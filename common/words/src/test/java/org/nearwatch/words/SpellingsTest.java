@@ -223,6 +223,22 @@ class SpellingsTest {
         .containsExactly("ab-cd1e2f3a4b5c6");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          q8bp1i9rtw10 a7k2m9x1 b3c4d5e6 | Keys: q8bp1i9rtw10, a7k2m9x1, b3c4d5e6
+          e-bike s 21 a1b2c3d4e5f6a7b8   | ebike S21 A1B2C3D4E5F6A7B8
+          order 1b9d6bcd-bbfd-4b2d-9b5d-ab8dfbbd4bed, | Order 1b9d6bcd-bbfd-4b2d-9b5d-ab8dfbbd4bed
+          how-to-fix-a-bike-chain        | How to fix a bike chain
+          how-to-fix-a-bike-chain        | #howtofixabikechain
+          shop.example/küche-mit-herd-und-spüle-neu | shop.example/küche-mit-herd-und-spüle-neu
+          """)
+  void aPhraseMayHoldCodesAndSlugs(String keyword, String text) {
+    assertThat(finders(text, keyword, keyword + "z")).containsExactly(keyword);
+  }
+
   @Test
   void whatMayBeASizeOrAModelIsFoundAsBoth() {
     assertThat(finders("бумага А4", "4", "а4")).hasSize(2);
@@ -237,7 +253,7 @@ class SpellingsTest {
         .filter(one -> Stored.mentions(Stored.post(text), Stored.keywords(one)));
   }
 
-  /** The middle column is how 8cd0e2e stored the keyword. */
+  /** The middle column is how 0.2.0 stored the keyword. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -25,7 +25,7 @@ class SecondAsksTest {
   private final WriteParser parser =
       new WriteParser(new SplittableRandom(1), () -> new Seal(new byte[32]));
 
-  /** The checks are those that 8cd0e2e gave, before and after it had split "いろ〱". */
+  /** The checks are those that 0.2.0 gave, before and after it had split "いろ〱". */
   @ParameterizedTest
   @CsvSource({"ed8b3557759b0000, 8809704a1fd70000", "ed8b8e88c27a0000, 880960a68dc00000"})
   void aRetryIsKnownHoweverTheReleaseSplitIt(String post, String subscribe) {
