@@ -44,6 +44,7 @@ an eighth of the circle. Intersecting the postings of a phrase's words is the ne
 
 - **A cursor outlived a failed read.** One `TermsEnum` is reused for each segment. The simulation failed a read inside it, and the next search broke one of Lucene's assertions, which production does not run. A search that ends in an exception now drops the cursors.
 - **A full node was given a copy** in the half second before it first measured its disk. A node that has not said counts as full.
+- **A shard that was made again from the feed reported the checkpoint that it was replacing**, so the log could have trimmed the feed from under it. It also began on a feed that had its first tick, but a hole later. Both were found by reading.
 - **The first test of a relieved node** restarted it on a checkpoint that the log was free to trim past, and passed by luck until other messages changed the timing.
 
 ## Smaller choices

@@ -105,7 +105,9 @@ final class ShardCopy {
 
   /** Its checkpoint, if that is known to be sound and of the log's history. */
   @Nullable Checkpoint soundCheckpoint() {
-    return vouched && !needsReplacing() ? shelf.durable() : null;
+    return open != null && open.upkeep().hasCheckpoint() && vouched && !needsReplacing()
+        ? shelf.durable()
+        : null;
   }
 
   boolean waitsForDisk() {
@@ -202,11 +204,11 @@ final class ShardCopy {
     reloadAtMillis = Long.MIN_VALUE;
   }
 
-  /** The feed does not lead on from its position. Its checkpoint may be from before a leap. */
+  /** The feed does not lead on from its position. It may from its checkpoint, as before a leap. */
   void strand(String why, long oldestPosition) {
     LOG.warn("shard {} cannot go on from position {}: {}", shard, position, why);
     Checkpoint durable = shelf.durable();
-    boolean mayGoBack = durable != null && durable.position() < position;
+    boolean mayGoBack = durable != null && durable.position() != position;
     close();
     lack = why;
     leastPosition = oldestPosition;

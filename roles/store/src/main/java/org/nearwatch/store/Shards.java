@@ -1,11 +1,10 @@
 package org.nearwatch.store;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -15,6 +14,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.cluster.ShardState;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
@@ -22,7 +22,6 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Shard;
-import org.nearwatch.feed.FeedCheck;
 import org.nearwatch.replica.Download;
 import org.nearwatch.replica.Fetcher;
 import org.nearwatch.replica.Handover;
@@ -40,15 +39,12 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   private final SortedMap<Integer, ShardCopy> copies;
   private final Workshop shop;
   private final Env env;
-  private final List<Address> logs;
+  private final RosterClient rosters;
   private final String self;
   private final Followers followers;
   private final Fetcher fetcher;
   private final Handover handover;
   private final List<String> filesAtStart;
-
-  /** Those that nobody has offered, and whose feed is being looked at. */
-  private final Set<Integer> probing = new HashSet<>();
 
   /** Those that nobody has offered, and whose feed was not whole. */
   private final SortedSet<Integer> sourceless = new TreeSet<>();
@@ -59,12 +55,13 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   Shards(
       Workshop shop,
       List<Address> logs,
+      RosterClient rosters,
       NodeSpec spec,
       List<String> filesAtStart,
       SortedMap<Integer, ShardCopy> copies,
       Runnable progress) {
     this.shop = shop;
-    this.logs = logs;
+    this.rosters = rosters;
     this.copies = copies;
     this.filesAtStart = filesAtStart;
     env = shop.env;
@@ -159,30 +156,22 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     copy(checkpoint.shard()).begin(checkpoint, fetched.contents());
   }
 
-  /** An empty shard at the start of the feed is right, but of use only if the log has all of it. */
+  /**
+   * An empty shard at the start of the feed is right, but of use only if the log has all of it,
+   * with no hole.
+   */
   @Override
   public void onNoSource(int shard) {
-    if (!probing.add(shard)) {
+    OptionalLong oldest = rosters.roster().oldestPosition();
+    if (oldest.isEmpty() || !copy(shard).needsReplacing()) {
       return;
     }
-    FeedCheck.Listener listener =
-        new FeedCheck.Listener() {
-          @Override
-          public void onCompared(boolean same) {
-            probing.remove(shard);
-            if (holds(shard) && copy(shard).needsReplacing()) {
-              copy(shard).begin(Checkpoint.atStart(shard), Contents.empty(shard));
-              seekCopies();
-            }
-          }
-
-          @Override
-          public void onGone(long oldestPosition) {
-            probing.remove(shard);
-            sourceless.add(shard);
-          }
-        };
-    var _ = new FeedCheck(env, logs, 0, 0, listener);
+    if (oldest.getAsLong() > 0) {
+      sourceless.add(shard);
+    } else {
+      copy(shard).begin(Checkpoint.atStart(shard), Contents.empty(shard));
+      seekCopies();
+    }
   }
 
   @Override

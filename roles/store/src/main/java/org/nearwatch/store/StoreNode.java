@@ -11,6 +11,7 @@ import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Tick;
@@ -39,6 +40,7 @@ public final class StoreNode implements Node {
   private final IntFunction<StoreSizes> sizes;
   private final SortedMap<Integer, ShardCopy> copies = new TreeMap<>();
   private final StoreServer server;
+  private final RosterClient rosters;
 
   /** Null until the disk has been read, and there is a plan. */
   private @Nullable Parts parts;
@@ -57,6 +59,7 @@ public final class StoreNode implements Node {
     this.self = self;
     this.sizes = sizes;
     server = new StoreServer(env, copies);
+    rosters = new RosterClient(env, cluster);
     readDisk();
   }
 
@@ -104,7 +107,7 @@ public final class StoreNode implements Node {
   private final class Parts implements FeedReader.Listener {
     final Workshop shop;
     final Shards shards;
-    final Sweeper sweeper = new Sweeper(env, cluster, self);
+    final Sweeper sweeper;
     private final PlanFollower follower;
     private final FeedReader probe;
 
@@ -117,7 +120,9 @@ public final class StoreNode implements Node {
     Parts(PlanFollower follower, List<String> files) {
       this.follower = follower;
       shop = new Workshop(env, cluster.settings(), sizes.apply(follower.plan().shards().size()));
-      shards = new Shards(shop, cluster.logAddresses(), self, files, copies, server::review);
+      shards =
+          new Shards(shop, cluster.logAddresses(), rosters, self, files, copies, server::review);
+      sweeper = new Sweeper(env, cluster, rosters, self);
       probe = FeedReader.ofOutlines(env, cluster.logAddresses(), FeedReader.NEWEST, this);
       env.loop().every(REVIEW_MILLIS, this::review);
       env.loop().every(SECOND_MILLIS, this::eachSecond);

@@ -84,11 +84,11 @@ final class Sweeper {
   private long otherClockMillis;
   private long sweeps;
 
-  Sweeper(Env env, ClusterSpec cluster, NodeSpec self) {
+  Sweeper(Env env, ClusterSpec cluster, RosterClient rosters, NodeSpec self) {
     this.self = self;
     loop = env.loop();
     writer = new FeedWriter(env, cluster.logAddresses());
-    rosters = new RosterClient(env, cluster);
+    this.rosters = rosters;
   }
 
   void review(Plan plan, Collection<ShardCopy> copies) {

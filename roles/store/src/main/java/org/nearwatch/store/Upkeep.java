@@ -73,6 +73,11 @@ final class Upkeep {
     contents.close();
   }
 
+  /** Whether the checkpoint on the disk is of these contents, and not of some that they replace. */
+  boolean hasCheckpoint() {
+    return savedPosition > 0;
+  }
+
   /** Whether a read has failed, and no later pass has found all the files sound. */
   boolean isDamaged() {
     return damaged;

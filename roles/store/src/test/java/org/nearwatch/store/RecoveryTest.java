@@ -114,9 +114,11 @@ class RecoveryTest {
     rig.world.runFor(5000);
     rig.machine("s0").disk().flipBit(rig.segments("s0").getFirst(), 20, 1);
 
+    double fetchedAtFounding = rig.figure("s0", "copies_fetched_total");
+
     rig.world.runFor(610_000);
 
-    assertThat(rig.figure("s0", "copies_fetched_total")).isOne();
+    assertThat(rig.figure("s0", "copies_fetched_total")).isEqualTo(fetchedAtFounding + 1);
     rig.checkAlone("s0");
   }
 
@@ -187,6 +189,46 @@ class RecoveryTest {
     rig.restartOn("s0", new SimDisk());
     rig.awaitWhole();
 
+    rig.checkAlone("s0");
+  }
+
+  @Test
+  void aShardThatIsMadeAgainDoesNotCountItsOldCheckpoint() throws IOException {
+    Rig rig = new Rig(1, "a", "b");
+    rig.await("a plan", () -> rig.plan().hasStore());
+    rig.machine("s1").kill();
+    rig.machine("s0").kill();
+    rig.churn(30);
+    rig.start("s0");
+    rig.await("a checkpoint", () -> rig.status("s0").durablePosition() >= rig.end);
+    rig.machine("s0").kill();
+    SimDisk disk = rig.machine("s0").disk();
+    new Checkpoint(0, rig.end, 12_345, Image.EMPTY).save(disk, "shard-0");
+    disk.setCapacityBytes(0);
+    // While another holder has no checkpoint, the log keeps its whole feed.
+    rig.start("s0");
+
+    rig.await("the rebuild", () -> rig.status("s0").ready());
+
+    assertThat(rig.status("s0").shards().getFirst().durablePosition()).isZero();
+  }
+
+  @Test
+  void theOnlyCopySurvivesAPowerCutAtEveryStepOfItsWrites() {
+    Rig rig = Rig.trimmed("a");
+    SimNode machine = rig.machine("s0");
+    machine.disk().setLosesOutOfOrder(true);
+    for (int round = 0; round < 120; round++) {
+      machine.disk().crashAfter(round % 30, machine::cutPower);
+      while (machine.isRunning()) {
+        rig.churn(10);
+        rig.world.runFor(500);
+      }
+      rig.start("s0");
+      rig.await("its copies", () -> rig.status("s0").ready());
+    }
+
+    rig.await("the client to give up its link to the dead machine", rig::answers);
     rig.checkAlone("s0");
   }
 
