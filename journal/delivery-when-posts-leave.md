@@ -14,6 +14,15 @@ it can gain an old post, and for a moment it can be **short**, waiting for a fil
 
 A wrong guess: that labelling events with posts and ticks' ends kept them out of edits. A stream starts at the reader's `min_position`, which can be any number, and its first results were labelled with that.
 
+With no store it costs nothing that can be seen. Four alternating runs of `bench delivery`'s surge, on three cores of a heavily loaded machine, in thousands a second:
+
+| | matcher's results | gateway's events |
+|---|---|---|
+| 0.3.0 | 658, 650, 645, 614 | 583, 584, 619, 575 |
+| now | 659, 692, 644, 649 | 586, 725, 626, 618 |
+
+An earlier pair gave 785 and 814 for 0.3.0 against 638 and 447, with 11 s of system time in the second run against 3 s.
+
 ## A result that is short at a round's aim
 
 `progress` promises every match that is in a result as of its position. Nobody knows a short result as of the aim, and nobody ever will: the store answers only about its present.
@@ -39,6 +48,9 @@ Passing over a newcomer is safe to resume from, since all its matches enter late
 is as old as the reader's position, each that came by a wait and was posted after the subscribe is `new` or `edited`. That can call a post new that moved up in a later wait, which is an alert too many and never one too few.
 
 A result can be short since before the history begins, so the engine keeps its short subscriptions by hash. Looking back through the history instead misses a wait that began before the reader came.
+
+A wrong guess: that the history shows every wait that has ended since the last aim. The other copy may have taken one step across that aim, with the whole wait inside it. Three of 300 seeds lost an alert so.
+Now a copy trusts its history for this only if the last aim is the end of one of its steps.
 
 **The cost** is that the promise has an exception: a post to a subscription that is a round or two old may come after the `progress` that covers it. A store that is down stops `progress` once any result is short.
 

@@ -86,7 +86,10 @@ final class Search {
       List<History.Step> steps = history.after(question.after());
       List<History.Step> earlier = steps.subList(later.size(), steps.size());
       hashes = search.candidates(engine, earlier);
-      search.noteEndedWaits(earlier);
+      // A step does not tell of a wait that began and ended within it.
+      if (question.owedAfter() < question.after() && history.knows(question.after())) {
+        search.noteEndedWaits(earlier);
+      }
       engine.forEachShortHash(question.fromHash(), search.toHash, hashes::add);
     } else {
       hashes = search.everyone(engine);
@@ -168,19 +171,17 @@ final class Search {
   }
 
   private void noteEndedWaits(List<History.Step> steps) {
-    if (question.owedAfter() < question.after()) {
-      LongSet waited = new LongOpenHashSet();
-      for (History.Step step : steps) {
-        forEachPastInRange(
-            step,
-            past -> {
-              if (endsAWait(past)) {
-                waited.add(past.subscription());
-              }
-            });
-      }
-      hasWaited = waited::contains;
+    LongSet waited = new LongOpenHashSet();
+    for (History.Step step : steps) {
+      forEachPastInRange(
+          step,
+          past -> {
+            if (endsAWait(past)) {
+              waited.add(past.subscription());
+            }
+          });
     }
+    hasWaited = waited::contains;
   }
 
   private static boolean endsAWait(Trail.Past past) {

@@ -55,17 +55,6 @@ public record Page(
   public record Change(
       SubscriptionKey key, byte[] owner, long[] order, List<Post> added, List<Cause> causes) {}
 
-  /** Receives results that are exact as of the page's position. */
-  public interface Visitor {
-    /**
-     * Takes one result.
-     *
-     * @param order the posts' positions, nearest first
-     * @param added those of them that are new, in that order; valid only during the call
-     */
-    void change(SubscriptionKey key, long[] order, List<Post> added);
-  }
-
   public static Page read(Question question, boolean cold, WireReader in) {
     long nextHash = in.i64();
     if (nextHash <= question.fromHash() || nextHash > question.toHash()) {
@@ -84,10 +73,6 @@ public record Page(
 
   public boolean isEmpty() {
     return length == 0;
-  }
-
-  public void forEach(Visitor visitor) {
-    forEach(change -> visitor.change(change.key(), change.order(), change.added()));
   }
 
   public void forEach(Consumer<Change> visitor) {

@@ -169,7 +169,7 @@ class RemovalsTest {
   }
 
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, Long.getLong("changes.seeds", 24));
+    return LongStream.rangeClosed(1, Long.getLong("changes.seeds", 40));
   }
 
   /** Run more with {@code -Dchanges.seeds=1000}. */
