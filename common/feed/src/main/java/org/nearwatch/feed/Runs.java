@@ -1,6 +1,7 @@
 package org.nearwatch.feed;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -66,6 +67,41 @@ public final class Runs {
       end = starts[i];
     }
     return -1;
+  }
+
+  /**
+   * The position through which feeds with these and those runs are the same, if they have come so
+   * far, or {@link Long#MAX_VALUE} if no run parts them.
+   */
+  public long sharedWith(Runs other) {
+    int common = Math.min(agreed(ids, other.ids), agreed(starts, other.starts));
+    return Math.min(startOf(common), other.startOf(common));
+  }
+
+  /** Whether each has had a leader that the other lacks, which no two replicas of one log have. */
+  public boolean hasPartedFrom(Runs other) {
+    return agreed(ids, other.ids) < Math.min(ids.length, other.ids.length);
+  }
+
+  private static int agreed(long[] one, long[] other) {
+    int mismatch = Arrays.mismatch(one, other);
+    return mismatch < 0 ? one.length : mismatch;
+  }
+
+  private long startOf(int index) {
+    return index < starts.length ? starts[index] : Long.MAX_VALUE;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Runs that
+        && Arrays.equals(ids, that.ids)
+        && Arrays.equals(starts, that.starts);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(ids);
   }
 
   public void write(WireWriter out) {

@@ -21,6 +21,19 @@ class RunsTest {
   }
 
   @Test
+  void twoFeedsAreTheSameUntilEitherBeginsARunThatTheOtherDoesNot() {
+    Runs earlier = Runs.NONE.with(7, 2);
+    Runs sibling = earlier.with(5, 3);
+
+    assertThat(runs.sharedWith(runs)).isEqualTo(Long.MAX_VALUE);
+    assertThat(earlier.sharedWith(runs)).isEqualTo(4);
+    assertThat(runs.sharedWith(sibling)).isEqualTo(3);
+    assertThat(runs.hasPartedFrom(sibling)).isTrue();
+    assertThat(runs.hasPartedFrom(earlier)).isFalse();
+    assertThat(runs.hasPartedFrom(earlier.with(8, 5))).as("a fork in one log").isFalse();
+  }
+
+  @Test
   void aRunEndsWhereTheNextBegins() {
     assertThat(LongStream.of(Runs.UNNAMED, 7, 8, -9, 5).map(runs::endOf))
         .containsExactly(2L, 4L, 4L, Long.MAX_VALUE, -1L);

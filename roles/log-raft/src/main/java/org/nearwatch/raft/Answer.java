@@ -15,7 +15,8 @@ import org.nearwatch.log.LogPoint;
  * @param fit its disk works and has room, so it may be given the lead
  * @param cluster whose log it has
  * @param ordered it waits at the gate with an order to go on alone
- * @param feed the span of its feed, once it has applied all that was committed when it started
+ * @param feed the span of its feed, once it has applied all that was committed when it started; at
+ *     the gate, that of its checkpoint
  */
 record Answer(
     Standing standing,
@@ -31,6 +32,20 @@ record Answer(
   /** From a node whose server is not running. */
   static Answer resting(Standing standing, LogPoint floor, ClusterId cluster, boolean ordered) {
     return new Answer(standing, floor, false, -1, -1, 0, false, cluster, ordered, FeedSpan.NONE);
+  }
+
+  Answer withFeed(FeedSpan span) {
+    return new Answer(
+        standing,
+        floor,
+        leading,
+        askerAcknowledged,
+        appliedIndex,
+        run,
+        fit,
+        cluster,
+        ordered,
+        span);
   }
 
   boolean isOf(Descent descent) {

@@ -7,15 +7,21 @@ import org.nearwatch.log.LogPoint;
 /**
  * The writes that a log node's disk holds, which it may give up only to a log that has them all.
  *
- * @param feed as of its checkpoint, or that of a longer feed which it has yet to replace
+ * @param checkpointed its feed, as of its checkpoint
+ * @param givenUp a feed that it has yet to replace
  * @param lastWrite the last entry after that checkpoint which has writes, or {@link LogPoint#NONE}.
  *     It counts as committed, since the disk cannot know.
  */
-record Holdings(FeedSpan feed, LogPoint lastWrite) {
-  static final Holdings NONE = new Holdings(FeedSpan.NONE, LogPoint.NONE);
+record Holdings(FeedSpan checkpointed, FeedSpan givenUp, LogPoint lastWrite) {
+  static final Holdings NONE = new Holdings(FeedSpan.NONE, FeedSpan.NONE, LogPoint.NONE);
+
+  /** The longer of the two. */
+  FeedSpan feed() {
+    return givenUp.end() > checkpointed.end() ? givenUp : checkpointed;
+  }
 
   boolean isEmpty() {
-    return feed.end() == 0 && lastWrite.equals(LogPoint.NONE);
+    return feed().end() == 0 && lastWrite.equals(LogPoint.NONE);
   }
 
   /** Names the writes that a leader's log lacks, or is null if it lacks none. */
@@ -28,6 +34,7 @@ record Holdings(FeedSpan feed, LogPoint lastWrite) {
     LogPoint kept = own.descent().sharedWith(leader.standing().descent(), leader.standing().end());
     boolean unrecorded = kept.term() - own.term() >= PeerStore.FORCED_TERMS;
     boolean later = (unrecorded ? LogPoint.NONE : kept).isBefore(lastWrite);
+    FeedSpan feed = feed();
     long shared = feed.sharedWith(leader.feed());
     if (shared < feed.end()) {
       return "the writes after position %d, through %d%s"

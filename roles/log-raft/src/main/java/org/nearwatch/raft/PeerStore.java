@@ -109,9 +109,8 @@ final class PeerStore {
     sprout();
     FeedSpan own = FeedSpan.checkpointed(disk);
     FeedSpan old = FeedSpan.givenUp(disk);
-    FeedSpan span = old.end() > own.end() ? old : own;
     LogPoint feed = own.applied();
-    holdings = new Holdings(span, LogPoint.NONE);
+    holdings = new Holdings(own, old, LogPoint.NONE);
     if (peer == null) {
       return Standing.EMPTY;
     }
@@ -134,7 +133,7 @@ final class PeerStore {
       appliedMembers = log.applied();
       // Entries that were released may have had writes, and only a checkpoint could tell.
       LogPoint lastWrite = log.lastWrite().max(released);
-      holdings = new Holdings(span, feed.isBefore(lastWrite) ? lastWrite : LogPoint.NONE);
+      holdings = new Holdings(own, old, feed.isBefore(lastWrite) ? lastWrite : LogPoint.NONE);
       if (!without.isEmpty() && configuration != null && isOwnRecovery(configuration, members)) {
         LogPoint kept = log.beforeConfiguration().max(released);
         descent = descent.then(new Descent.Recovery(kept, configuration.getTerm()));

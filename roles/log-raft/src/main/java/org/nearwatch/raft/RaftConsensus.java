@@ -603,7 +603,9 @@ final class RaftConsensus implements Consensus {
       if (absence != null && absence.isExcused(probe.isSound())) {
         reply.accept(Answer.resting(Standing.EMPTY, floor, ClusterId.UNKNOWN, false));
       } else if (atGate != null) {
-        reply.accept(Answer.resting(atGate, floor, store.cluster(), !store.without().isEmpty()));
+        reply.accept(
+            Answer.resting(atGate, floor, store.cluster(), !store.without().isEmpty())
+                .withFeed(store.holdings().checkpointed()));
       } else if (running != null) {
         running.noteFeed(replica.span());
         running.answer(question, floor, isFit(), reply);

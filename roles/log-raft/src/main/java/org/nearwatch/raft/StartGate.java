@@ -42,7 +42,9 @@ final class StartGate {
    * Logs are compared only within the descent that prevails. The others' nodes count as empty.
    *
    * All that holds only among disks of one cluster. While two logs are of different clusters no node
-   * starts, and none is emptied: two against one does not show which the operator wants.
+   * starts, and none is emptied: two against one does not show which the operator wants. So it is
+   * with two histories of one log, which old images of most of its disks begin. They have used the
+   * same terms, so Raft would take them for one, and join the start of one to the end of the other.
    */
 
   sealed interface Verdict {}
@@ -128,12 +130,31 @@ final class StartGate {
           "the log nodes' folders come of different forced recoveries, so it takes no part: choose"
               + " one log, and start the other's nodes on empty folders");
     }
+    String rival = own.isMember() ? rival(own, holdings, answers) : null;
+    if (rival != null) {
+      return new Hold(
+          ("its folder and that of %s are of two histories of the log, as when old disks were put"
+                  + " back, so it takes no part: move the folders of one history aside, and run"
+                  + " `nearwatch recover` if only one folder is left")
+              .formatted(rival));
+    }
     if (all.stream().allMatch(Standing::isBlank) && answers.size() == others.size()) {
       return holdings.isEmpty() ? found(own, cluster, answers) : new Hold(NO_MEMBER);
     }
     boolean founded = all.stream().anyMatch(each -> each.isMember() && !each.isBlank());
     boolean stranger = own.isBlank() && !(founded && cluster.equals(common));
     return takePart(own, stranger, common, descent, holdings, answers);
+  }
+
+  /** A member of the same descent whose feed is of another history. */
+  private static @Nullable String rival(
+      Standing own, Holdings holdings, Map<String, Answer> answers) {
+    return own.descent().among(answers).entrySet().stream()
+        .filter(each -> each.getValue().standing().isMember())
+        .filter(each -> each.getValue().feed().runs().hasPartedFrom(holdings.checkpointed().runs()))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(null);
   }
 
   private Verdict goOnAlone(Standing own, Map<String, Answer> answers, Set<String> gone) {

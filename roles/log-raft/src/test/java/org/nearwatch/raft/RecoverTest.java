@@ -153,6 +153,56 @@ class RecoverTest {
   }
 
   @Test
+  void aDiskKeepsItsWritesThoughOldImagesHaveGivenOutAllItsPositionsAgain() throws IOException {
+    try (RealLog log = startWithWrites()) {
+      Path right = overtakeADisk(log);
+      log.startWithout(B, A_AND_C);
+      log.awaitReady(B);
+
+      log.restore(A, right);
+      log.start(A);
+      assertThat(log.awaitTrouble(A, KEEPS)).contains("after position 10, through 20");
+    }
+  }
+
+  @Test
+  void disksOfTwoHistoriesOfOneLogStartNoRaftUntilOneIsChosen() throws IOException {
+    try (RealLog log = startWithWrites()) {
+      log.restore(A, overtakeADisk(log));
+      log.start(A, B, C);
+      for (int node : List.of(A, B, C)) {
+        log.awaitTrouble(node, "two histories");
+        assertThat(log.figure(node, "raft_starts_total")).isZero();
+      }
+
+      log.stop(A);
+      log.wipe(A);
+      log.start(A);
+      log.awaitReady(A, B, C);
+      log.assertNothingLost(0, A, B, C);
+    }
+  }
+
+  /** Returns A's disk at position 20, and leaves all stopped on old images that have passed it. */
+  private static Path overtakeADisk(RealLog log) throws IOException {
+    log.stop(A, B, C);
+    List<Path> images = List.of(log.copyDisk(A), log.copyDisk(B), log.copyDisk(C));
+    log.start(A, B, C);
+    awaitCheckpoint(log, A, log.writeOnce(10));
+    log.stop(A, B, C);
+    Path right = log.copyDisk(A);
+    for (int node : List.of(A, B, C)) {
+      log.restore(node, images.get(node));
+    }
+    log.startAfresh();
+    log.start(A, B, C);
+    long end = log.write(100);
+    List.of(B, C).forEach(node -> awaitCheckpoint(log, node, end));
+    log.stop(A, B, C);
+    return right;
+  }
+
+  @Test
   void aCrashBetweenTheRecoverysEntriesAndItsPeerFileFinishesIt() throws IOException {
     try (RealLog log = startWithWrites()) {
       log.stop(A, B, C);

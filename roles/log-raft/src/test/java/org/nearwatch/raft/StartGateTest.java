@@ -14,6 +14,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.plan.Losses;
+import org.nearwatch.feed.Runs;
 import org.nearwatch.log.FeedSpan;
 import org.nearwatch.log.LogPoint;
 
@@ -171,14 +172,17 @@ class StartGateTest {
     LogPoint end = new LogPoint(2 * PeerStore.FORCED_TERMS, 50);
     Standing survivor =
         new Standing(peers.get(1), end.term(), end, peers.subList(1, 2), Descent.FIRST);
-    FeedSpan leapt = new FeedSpan(end, List.of(new Losses.Gap(7, 1000)), 1005);
+    FeedSpan leapt = new FeedSpan(end, Runs.NONE, List.of(new Losses.Gap(7, 1000)), 1005);
     Answer leader = new Answer(survivor, end, true, -1, 50, 1, true, OURS, false, leapt);
     BiFunction<Integer, LogPoint, StartGate.Verdict> verdict =
         (position, lastWrite) ->
             gate.decide(
                 member(0, 1, 1, 30),
                 OURS,
-                new Holdings(new FeedSpan(new LogPoint(1, 20), List.of(), position), lastWrite),
+                new Holdings(
+                    new FeedSpan(new LogPoint(1, 20), Runs.NONE, List.of(), position),
+                    FeedSpan.NONE,
+                    lastWrite),
                 Map.of("log-1", leader),
                 Set.of());
 

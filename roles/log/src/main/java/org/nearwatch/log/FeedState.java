@@ -150,7 +150,7 @@ final class FeedState {
 
   FeedSpan span() {
     var gaps = leaps.stream().map(leap -> new Losses.Gap(leap.from(), leap.to() + 1));
-    return new FeedSpan(applied, gaps.toList(), position);
+    return new FeedSpan(applied, runs, gaps.toList(), position);
   }
 
   /** Whether a leap passed over this position, so that whoever stands there saw what is lost. */

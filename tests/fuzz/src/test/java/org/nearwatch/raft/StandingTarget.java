@@ -7,6 +7,7 @@ import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.Runs;
 import org.nearwatch.fuzz.Target;
 import org.nearwatch.log.FeedSpan;
 import org.nearwatch.log.LogPoint;
@@ -18,7 +19,8 @@ public final class StandingTarget implements Target {
   public List<byte[]> seeds() {
     List<Peer> peers = SimLog.threeNodes().stream().map(Peer::founder).toList();
     Descent descent = Descent.FIRST.then(new Descent.Recovery(new LogPoint(1, 4), 2));
-    FeedSpan feed = new FeedSpan(new LogPoint(3, 7), List.of(new Losses.Gap(3, 90)), 99);
+    FeedSpan feed =
+        new FeedSpan(new LogPoint(3, 7), Runs.NONE.with(5, 2), List.of(new Losses.Gap(3, 90)), 99);
     Standing standing = new Standing(peers.getFirst(), 3, new LogPoint(3, 9), peers, descent);
     return List.of(
         bytesOf(
