@@ -61,3 +61,16 @@ The test for this found another hole: two empty nodes that had prepared to found
 
 
 **The disk goes back to an image with the order still in it.** The order is carried out again, if the others are silent. It draws another term, so it is a sibling, and `RecoverTest` shows the majority going on beside it.
+
+## What an operator's mistakes then found
+
+**A right disk, put back beside old ones, was erased.** All folders went back to old images, which then gave out more positions than had been lost. `problems` advises putting the right disks back. The first one "lacked entries that it
+acknowledged", its feed ended before the leader's and had the same leaps, and so it rejoined: 200 acknowledged posts were gone from it, with `healthy` true. A span of positions does not name a history. Spans now carry their runs.
+
+**Raft joined the two histories.** Both had used the same terms. With all three nodes restarted and the right disk's log the longer, the other two appended its last entries to their own, and then all three feeds differed.
+So the gate now starts no member while another's runs have parted from its own. It compares only the leaders' ids, which a fork within one log cannot change. Letting two outvote one was rejected, as for two clusters: the one may be the right disk.
+An image of a running node whose history has had no election since is not caught here, and is kept as an outvoted feed.
+
+**Going back loses old subscriptions.** A recovery from a folder that lacked 30 posts was taken back as the manual said, 25 s later and with a checkpoint each second. The matchers had replaced their checkpoints by then, the feed was trimmed, and all 50 subscriptions were lost.
+With the matchers' checkpoints past the stale folder's end, their groups did not start in between, and all came back. A cure is to keep each group's last checkpoint from before a leap, with its posts, until every log node has rejoined. It is not built,
+and the manual has the operator copy the folders.

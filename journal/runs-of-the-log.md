@@ -62,6 +62,7 @@ is lost. Half of the clients in `RecoveriesTest` send runs. The known bug `noPos
 | case | why |
 |---|---|
 | A client that sends no run, once the feed has passed its position | It sends the same bytes as a sound one. A forced recovery mends its watches. A reader of `/v1/changes` must begin again from 0 |
+| An `EventSource` on `/v1/changes` reconnects with the run of its first URL, after an election | It gets every match again. Ignoring that run beside `Last-Event-ID` would spare it that, but its position may as well be of a lost history, and a repeat is safe where a miss is not |
 | A leader's process is copied with its memory, and both copies run | Both have one id, and one state of the random generator |
 | A gateway that slept through the loss takes an id or a position before it has heard the log again | It judges by the old list, and drops `known_at` if it knows that it has no leader. Asking first would make reads with `min_position` need a leader |
 | A matcher's files of posts from a lost history, once the log has trimmed that far | They are not compared. A fetched copy's own files come first, and compaction drops the old ones. From reading the code, a peer that mends a damaged post in between could be given one; that was not shown |

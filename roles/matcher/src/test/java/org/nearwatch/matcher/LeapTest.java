@@ -18,6 +18,7 @@ import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** Routers, matchers and a stream, when an operator forces the log on and positions leap. */
@@ -102,6 +103,32 @@ class LeapTest {
 
     assertThat(cluster.figure("m1", "copies_lacking")).isEqualTo(2);
     assertThat(cluster.status("m1").remnants()).hasSize(leapt ? 0 : 2);
+  }
+
+  @Test
+  @KnownBug(
+      value = "matchers drop their checkpoints from before a forced recovery that is taken back",
+      failsWith = "[copies that m1 lacks]")
+  void groupsOutliveAForcedRecoveryThatIsTakenBack() {
+    BackEnd cluster = new BackEnd(5, BackEnd.FORGETFUL.with(Setting.RETENTION_BYTES, 64 << 10));
+    cluster.awaitTrimmed(cluster.history.position());
+    cluster.setLoaded(false);
+    cluster.world.runFor(3000);
+    Plan before = cluster.plan();
+    long kept = cluster.entries();
+    List<SimDisk> disks = cluster.logDisks();
+    // Real leaps would both land on one position, since the simulated clock is not set.
+    cluster.change(new Step.Leapt(cluster.history.position()));
+    cluster.world.runFor(3000);
+    List<String> others = List.of("r1", "r2", "m1", "m2", "m3");
+    others.forEach(name -> cluster.node(name).kill());
+
+    cluster.loseAfter(kept, before, disks);
+    cluster.leap();
+    others.forEach(cluster::start);
+    cluster.world.runFor(10_000);
+
+    assertThat(cluster.figure("m1", "copies_lacking")).as("copies that m1 lacks").isZero();
   }
 
   /** The lost history has also used the ids that the new groups get. */
