@@ -32,6 +32,9 @@ The exports came from PostgreSQL 15 (`COPY` as text and CSV, `psql --csv`, `-A` 
 - `--null text` first kept `\N` as text too. But `COPY` writes the text `NULL` and the mark `\N` in one file, so `\N` is always missing.
 - A backslash before a real line break passed for proof that backslashes are text. It is how MySQL escapes one.
 - The rule `---|---` under a header passed for a row without a location. Tables that are drawn for reading wrap their values onto such rows, so a rule refuses the file.
+- `,,two drawers` passed for a row without a location, and the row above was stored cut. Reports wrap texts that way with no rule to show it. Other filled columns in the table would hint at it,
+  but a table of location and text has none, so any row of text alone is now asked about. A row with a price, an id or `n/a` is still rejected alone.
+- The CSV library keeps escapes that it does not know, so `\v`, `\0` and `\Z` stayed as text, and `\\N` was read as missing. MySQL leaves the first half of a Windows line break bare, which ended the row.
 
 A dry run rejected good rows because the printer added `columns` to the fields that another thread was checking. It also passed a second row with the same id and other content, which the log refuses.
 

@@ -1,5 +1,6 @@
 package org.nearwatch.words;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -35,8 +36,8 @@ public final class Spellings {
   }
 
   /**
-   * The words to store for a post, or null if they are the words as typed. If they do not fit, the
-   * mixes of hyphens are not combined with those of sizes and models.
+   * The words to store for a post, or null if they are the words as typed. If they do not fit, some
+   * mixes of hyphens with sizes and models are left out.
    *
    * @param mostBytes it stops once it is past this, so the caller must refuse a longer result
    */
@@ -55,22 +56,33 @@ public final class Spellings {
       changes = post.others().changes.stream().map(at -> post.nextFieldStart() + at).toArray();
     }
     Reading marked = Bars.withDoubtsMarked(all);
-    List<int[]> partings = partings(all.reading());
-    spell(marked, partings, begin(marked, length, changes), /* inFull= */ true, mostBytes);
-    Bars.resolveDoubts(out, length);
-    if (out.length > mostBytes) {
-      spell(marked, partings, begin(marked, length, changes), /* inFull= */ false, mostBytes);
-      Bars.resolveDoubts(out, length);
-    }
+    out.length = 0;
+    out.add(marked.words, 0, length);
+    var stretches = new Stretches(out);
+    stretches.add(marked.words, marked.length, changes);
+    List<Reading> parted = addNeeded(marked, partings(all.reading()), stretches, mostBytes);
+    int needed = out.length;
+    parted.forEach(reading -> addMixes(reading, stretches, mostBytes));
+    addHyphenMixes(marked, stretches, mostBytes);
+    parted.forEach(reading -> addHyphenMixes(reading, stretches, mostBytes));
+    finish(length, needed, mostBytes);
     return out.length == length ? null : out.toBytes();
   }
 
-  private Stretches begin(Reading post, int typedLength, int[] changes) {
-    out.length = 0;
-    out.add(post.words, 0, typedLength);
-    var stretches = new Stretches(out);
-    stretches.add(post.words, post.length, changes);
-    return stretches;
+  /** Adds the bars, and drops the last fields past {@code needed} that leave them no room. */
+  private void finish(int typedLength, int needed, int mostBytes) {
+    byte[] marked = out.toBytes();
+    Bars.resolveDoubts(out, typedLength);
+    if (out.length > mostBytes) {
+      int bars = out.length - marked.length;
+      int end = Math.max(needed, mostBytes - bars);
+      while (end > needed && marked[end] != '\n') {
+        end--;
+      }
+      out.length = 0;
+      out.add(marked, 0, end);
+      Bars.resolveDoubts(out, typedLength);
+    }
   }
 
   /** Where gaps are put for three more readings. A keyword may need one gap and not the next. */
@@ -83,24 +95,23 @@ public final class Spellings {
         sure, models.length > sure.length ? models : none, all.length > models.length ? all : none);
   }
 
-  /** In full this may copy the post 192 times, and otherwise some 22 times. */
-  private void spell(
-      Reading typed, List<int[]> partings, Stretches stretches, boolean inFull, int mostBytes) {
+  /**
+   * Adds what no post is stored without, and returns the parted readings. This may copy the post
+   * some 22 times, and all mixes take that to 192.
+   */
+  private List<Reading> addNeeded(
+      Reading typed, List<int[]> partings, Stretches stretches, int mostBytes) {
     addPlain(typed, stretches);
     addMixes(typed, stretches, mostBytes);
-    if (inFull) {
-      addHyphenMixes(typed, stretches, mostBytes);
-    }
+    List<Reading> parted = new ArrayList<>();
     for (int[] parting : partings) {
       if (parting.length > 0 && out.length <= mostBytes) {
-        Reading parted = addParted(typed, parting, stretches);
-        addClosedUp(parted, _ -> true, stretches);
-        if (inFull) {
-          addMixes(parted, stretches, mostBytes);
-          addHyphenMixes(parted, stretches, mostBytes);
-        }
+        parted.add(addParted(typed, parting, stretches));
+        addClosedUp(parted.getLast(), _ -> true, stretches);
       }
     }
+    // The reading with the most gaps serves the most keywords, so it is the last to lose mixes.
+    return parted.reversed();
   }
 
   private static Reading addParted(Reading typed, int[] parting, Stretches stretches) {

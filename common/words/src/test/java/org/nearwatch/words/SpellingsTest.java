@@ -199,15 +199,35 @@ class SpellingsTest {
 
   @Test
   @KnownBug(
-      value = "a post whose spellings do not fit has its sizes only with all hyphens or none",
-      failsWith = "to be true but was false")
+      value = "a post whose spellings do not fit lacks some mixes of its sizes and hyphens",
+      failsWith = "Expecting empty but was")
   void aKeywordMayLeaveOutSomeHyphensBesideASizeInAPostThatIsFullOfBoth() {
-    var text = new StringBuilder("205/55R16 Run-Flat-Reifen");
-    for (int n = 0; text.length() < 15_000; n++) {
-      text.append(" ab-cd-a%db%d".formatted(n % 9, n));
+    assertThat(missedInAListOfTyres(15_000)).isEmpty();
+  }
+
+  @Test
+  void aPostThatIsTooLargeInFullKeepsTheMixesThatFit() {
+    assertThat(Stored.post(tyres(4_000))).hasSizeGreaterThan(448 << 10);
+    assertThat(missedInAListOfTyres(4_000)).isEmpty();
+  }
+
+  private static String tyres(int length) {
+    var text = new StringBuilder();
+    for (int n = 100; text.length() < length; n++) {
+      text.append("%d 205/55R16 Run-Flat-Reifen S 21 S 22 E-Bike-Akku 90 x200, ".formatted(n));
     }
-    byte[] stored = new Spellings().ofPost(Stored.words(text.toString()), 448 << 10);
-    assertThat(Stored.mentions(new String(stored, UTF_8), Stored.keywords("r16 runflat"))).isTrue();
+    return text.append("end").toString();
+  }
+
+  private static List<String> missedInAListOfTyres(int length) {
+    String text = tyres(length);
+    byte[] stored = new Spellings().ofPost(Stored.words(text), 448 << 10);
+    assertThat(stored).hasSizeLessThanOrEqualTo(448 << 10);
+    String post = new String(stored, UTF_8);
+    return Stream.of(
+            "r16 runflat", "ebike akku 90x200 150", "133 205/55 r16 run flatreifen s21 s 22 ebike")
+        .filter(keyword -> !Stored.mentions(post, Stored.keywords(keyword)))
+        .toList();
   }
 
   @Test
@@ -326,13 +346,15 @@ class SpellingsTest {
   @Test
   void aPostWithNoRoomForAllMixesKeepsItsSizesAndItsBars() {
     String text = "Run-Flat-Reifen 205/55R16 e-bike-akku 2m x 4m S 21 90 x200";
-    int most = Stored.post(text).length() - 1;
-    byte[] stored = new Spellings().ofPost(Stored.words(text), most);
-    assertThat(stored).hasSizeLessThanOrEqualTo(most);
-    String post = new String(stored, UTF_8);
-    assertThat(List.of("runflat reifen", "r16 ebikeakku", "s21 90x200"))
-        .allMatch(keyword -> Stored.mentions(post, Stored.keywords(keyword)));
-    assertThat(Stored.mentions(post, "x4")).isFalse();
+    int whole = Stored.post(text).length();
+    for (int most = whole / 2; most < whole; most++) {
+      byte[] stored = new Spellings().ofPost(Stored.words(text), most);
+      assertThat(stored).hasSizeLessThanOrEqualTo(most);
+      String post = new String(stored, UTF_8);
+      assertThat(List.of("runflat reifen", "r16 ebikeakku", "s21 90x200"))
+          .allMatch(keyword -> Stored.mentions(post, Stored.keywords(keyword)));
+      assertThat(Stored.mentions(post, "x4")).isFalse();
+    }
   }
 
   @Test
