@@ -9,6 +9,7 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
+import org.nearwatch.core.io.Probe;
 import org.nearwatch.core.io.Redial;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -85,7 +86,12 @@ final class RouterLink implements LinkHandler {
     this.address = address;
     this.listener = listener;
     link = new Redial(env, () -> address, RouteProtocol.SERVICE, this);
-    probe = new Probe(env.network(), address);
+    probe =
+        new Probe(
+            env.network(),
+            address,
+            RouteProtocol.SERVICE,
+            in -> in.oneOf(Reply.values()) == Reply.HELLO ? in.i64() : null);
   }
 
   boolean isOpen() {

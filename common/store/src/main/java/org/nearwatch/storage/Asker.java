@@ -20,6 +20,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.io.Probe;
 import org.nearwatch.core.io.Redial;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
@@ -46,7 +47,7 @@ final class Asker {
   private final Map<Long, Ask<?>> asks = new LinkedHashMap<>();
   private List<Shard> shards = List.of();
   private Loop.@Nullable Timer review;
-  private long numbers;
+  private long numbers = StoreProtocol.GREETING + 1;
 
   Asker(Env env, long patienceMillis) {
     this.env = env;
@@ -69,7 +70,7 @@ final class Asker {
     for (String name : List.copyOf(lines.keySet())) {
       Member member = plan.members().get(name);
       if (member == null || !member.node().address().equals(line(name).address)) {
-        line(name).link.close();
+        line(name).close();
         lines.remove(name);
       }
     }
@@ -95,7 +96,7 @@ final class Asker {
 
   void close() {
     asks.clear();
-    lines.values().forEach(line -> line.link.close());
+    lines.values().forEach(Line::close);
   }
 
   private Line line(String store) {
@@ -103,6 +104,7 @@ final class Asker {
   }
 
   private void review() {
+    lines.values().forEach(Line::review);
     for (Ask<?> ask : List.copyOf(asks.values())) {
       if (loop.nowMillis() < ask.deadlineMillis) {
         ask.refusedBy.clear();
@@ -171,6 +173,7 @@ final class Asker {
   private final class Line implements LinkHandler {
     final Address address;
     final Redial link;
+    private final Probe probe;
 
     /** The asks that the node has not answered, though another may have. */
     final Set<Long> owed = new HashSet<>();
@@ -181,6 +184,26 @@ final class Asker {
     Line(Address address) {
       this.address = address;
       link = new Redial(env, () -> address, StoreProtocol.SERVICE, this);
+      probe =
+          new Probe(
+              env.network(),
+              address,
+              StoreProtocol.SERVICE,
+              in -> in.varlong() == StoreProtocol.GREETING ? in.i64() : null);
+    }
+
+    /** Dials again if the link has outlived its node's process. */
+    void review() {
+      if (isSilent() && probe.findsDead(REVIEW_MILLIS, 0)) {
+        probe.reset();
+        owed.clear();
+        link.redial();
+      }
+    }
+
+    void close() {
+      probe.reset();
+      link.close();
     }
 
     boolean isSilent() {
@@ -204,6 +227,11 @@ final class Asker {
     public void onMessage(Link from, WireReader in) {
       long number = in.varlong();
       heardAtMillis = loop.nowMillis();
+      probe.reset();
+      if (number == StoreProtocol.GREETING) {
+        probe.greeted(in.i64());
+        return;
+      }
       Ask<?> ask = owed.remove(number) ? asks.get(number) : null;
       if (ask != null && in.bool()) {
         ask.take(in);
@@ -216,6 +244,7 @@ final class Asker {
 
     @Override
     public void onClosed(Link closed) {
+      probe.reset();
       owed.clear();
       asks.values().forEach(Ask::advance);
     }

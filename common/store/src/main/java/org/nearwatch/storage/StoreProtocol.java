@@ -6,6 +6,7 @@ import org.nearwatch.core.wire.Format;
  * The messages between a {@link StoreClient} and a store node. Answers come in any order.
  *
  * <pre>
+ *   greeting  0  the run:8   a node's first message. Each start of it is another run
  *   ask     number  shard  least position  a {@link Call}  its content
  *   answer  number  true  the position at which it was true  its content
  *           number  false       no copy here is live, or at that position just now
@@ -19,6 +20,9 @@ public final class StoreProtocol {
    * longest records must fit in a message.
    */
   public static final int MAX_ITEMS = 32;
+
+  /** The number that no ask has. */
+  public static final long GREETING = 0;
 
   /** What is asked, and the contents of the ask and of its answer. */
   public enum Call {

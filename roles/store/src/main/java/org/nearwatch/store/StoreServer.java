@@ -41,6 +41,7 @@ final class StoreServer implements LinkHandler {
 
   private final Loop loop;
   private final Map<Integer, ShardCopy> copies;
+  private final long run;
   private List<Ask> waiting = new ArrayList<>();
   private long answered;
   private long refused;
@@ -48,7 +49,13 @@ final class StoreServer implements LinkHandler {
   StoreServer(Env env, Map<Integer, ShardCopy> copies) {
     this.copies = copies;
     loop = env.loop();
+    run = loop.random().nextLong();
     env.network().serve(StoreProtocol.SERVICE, _ -> this);
+  }
+
+  @Override
+  public void onOpen(Link link) {
+    link.send(new WireWriter().varint(StoreProtocol.GREETING).i64(run));
   }
 
   @Override

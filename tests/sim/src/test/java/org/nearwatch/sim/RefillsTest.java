@@ -101,6 +101,20 @@ class RefillsTest {
   }
 
   @Test
+  void linksThatHaveOutlivedTheirStoresHoldUpNoFill() {
+    Bazaar bazaar = new Bazaar();
+    long lamp = bazaar.write(lamp(1));
+    List<NodeSpec> stores = bazaar.cluster.all(Role.STORE);
+    stores.forEach(each -> bazaar.cluster.machine(each).cutPower());
+    stores.forEach(bazaar.cluster::start);
+    long began = bazaar.world.nowMillis();
+
+    assertThat(bazaar.result(bazaar.subscribe(true))).containsExactly(lamp);
+
+    assertThat(bazaar.world.nowMillis() - began).isLessThan(Recovery.FRESH_MILLIS);
+  }
+
+  @Test
   void trapAStaleFillIsAskedForAgain() {
     Bazaar bazaar = new Bazaar(settings -> settings.with(Setting.RETRY_WINDOW_POSITIONS, 300));
     long lamp = bazaar.write(lamp(1));
