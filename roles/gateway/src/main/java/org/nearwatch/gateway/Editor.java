@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Removal;
@@ -26,8 +27,21 @@ import org.nearwatch.storage.Stored;
  * follows it, and both steps are taken again from there. So a batch keeps its order.
  */
 final class Editor {
-  /** So many lookups are under way for one batch. Their answers are held until the log's comes. */
+  /*
+   * A remove has all its post's words, so a line of 30 bytes may bring back 448 KiB, and only the
+   * store's answer tells. So a run's lookups go in growing waves, and it ends at the first answer
+   * for which there is no room.
+   */
+
+  /** The most lookups of one run. Their removes are held until the log has answered. */
   private static final int RUN_LOOKUPS = 1024;
+
+  private static final int FIRST_WAVE = 4;
+  private static final int WAVE_GROWTH = 4;
+  private static final int RUN_BYTES = 1 << 20;
+
+  /** For the removes of all runs. The second half is kept for the first edit of each. */
+  private static final int ALL_BYTES = 16 << 20;
 
   /** Asks one copy of an id's shard for its live posts, oldest first. */
   interface Store {
@@ -39,6 +53,7 @@ final class Editor {
   private final LongSupplier feedEnd;
   private final LongPredicate mayBeAbandoned;
   private long racesLost;
+  private long heldBytes;
 
   /** {@code mayBeAbandoned} says of a batch of some age whether its caller may have given it up. */
   Editor(Loop loop, Store store, LongSupplier feedEnd, LongPredicate mayBeAbandoned) {
@@ -87,12 +102,19 @@ final class Editor {
     private final Consumer<List<Outcome>> done;
     private final List<Outcome> outcomes = new ArrayList<>();
     private List<Write> run = List.of();
-    private int lookups;
+    private long leastPosition;
 
-    /** How much of the run can be sent, and why no more. */
+    /** How much of the run has been looked at, how many lookups that took, and those still open. */
+    private int passed;
+
+    private int asked;
+    private int lookups;
+    private long runBytes;
+
+    /** How much of the run can be sent, and why no more; null if the rest can follow. */
     private int sendable;
 
-    private String obstacle = "";
+    private @Nullable String obstacle;
 
     Job(List<Write> writes, long beganMillis, LongPosts.Log log, Consumer<List<Outcome>> done) {
       this.writes = writes;
@@ -112,20 +134,31 @@ final class Editor {
         run.add(write);
       }
       sendable = run.size();
-      lookups = ids.size() + 1;
-      for (int i = 0; i < run.size(); i++) {
-        Write.Draft draft = run.get(i).draft();
+      obstacle = null;
+      leastPosition = feedEnd.getAsLong();
+      passed = 0;
+      asked = 0;
+      startWave();
+    }
+
+    private void startWave() {
+      lookups = 1;
+      for (int most = Math.max(FIRST_WAVE, WAVE_GROWTH * asked);
+          passed < sendable && asked < most;
+          passed++) {
+        Write.Draft draft = run.get(passed).draft();
         if (draft != null) {
-          lookUp(i, draft);
+          lookups++;
+          lookUp(passed, draft, asked++ == 0);
         }
       }
       looked();
     }
 
-    private void lookUp(int index, Write.Draft draft) {
+    private void lookUp(int index, Write.Draft draft, boolean first) {
       store.lookUp(
           draft.id(),
-          feedEnd.getAsLong(),
+          leastPosition,
           new StoreClient.Reply<>() {
             @Override
             public void onAnswer(List<Stored> live, long readAt) {
@@ -136,9 +169,8 @@ final class Editor {
                     "the id has "
                         + live.size()
                         + " long posts, of which the older are about to go");
-              } else {
-                boolean leads = index < run.size() - 1;
-                run.set(index, run.get(index).as(edit(draft, live, readAt, leads)));
+              } else if (index < sendable) {
+                hold(index, edit(draft, live, readAt, index < run.size() - 1), first);
               }
               looked();
             }
@@ -151,7 +183,25 @@ final class Editor {
           });
     }
 
-    private void stopAt(int index, String why) {
+    private void hold(int index, Edit edit, boolean first) {
+      long bytes = edit.removes().stream().mapToLong(remove -> remove.length).sum();
+      if (first && heldBytes + bytes > ALL_BYTES) {
+        stopAt(index, "too many removals of long posts are waiting for the log");
+      } else if (!first && (runBytes + bytes > RUN_BYTES || heldBytes + bytes > ALL_BYTES / 2)) {
+        stopAt(index, null);
+      } else {
+        runBytes += bytes;
+        heldBytes += bytes;
+        run.set(index, run.get(index).as(edit));
+      }
+    }
+
+    private void release() {
+      heldBytes -= runBytes;
+      runBytes = 0;
+    }
+
+    private void stopAt(int index, @Nullable String why) {
       if (index < sendable) {
         sendable = index;
         obstacle = why;
@@ -163,6 +213,8 @@ final class Editor {
         return;
       } else if (mayBeAbandoned.test(loop.nowMillis() - beganMillis)) {
         end(new Outcome(Status.UNKNOWN, 0, null));
+      } else if (passed < sendable) {
+        startWave();
       } else if (sendable == 0) {
         answered(List.of());
       } else {
@@ -171,6 +223,7 @@ final class Editor {
     }
 
     private void answered(List<Outcome> answers) {
+      release();
       List<Outcome> settled =
           answers.stream().takeWhile(each -> each.status() != Status.STALE).toList();
       boolean lostRace = settled.size() < answers.size();
@@ -179,7 +232,7 @@ final class Editor {
       Outcome stop = settled.stream().filter(Outcome::stopsLaterWrites).findAny().orElse(null);
       if (stop != null) {
         end(stop);
-      } else if (!lostRace && sendable < run.size()) {
+      } else if (!lostRace && obstacle != null) {
         end(new Outcome(Status.NO_STORE, 0, null, obstacle));
       } else if (outcomes.size() < writes.size()
           && loop.nowMillis() - beganMillis < GatewayNode.PATIENCE_MILLIS) {
@@ -190,6 +243,7 @@ final class Editor {
     }
 
     private void end(Outcome ofTheRest) {
+      release();
       outcomes.addAll(Collections.nCopies(writes.size() - outcomes.size(), ofTheRest));
       done.accept(outcomes);
     }

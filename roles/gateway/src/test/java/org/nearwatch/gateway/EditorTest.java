@@ -1,14 +1,17 @@
 package org.nearwatch.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,6 +23,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.json.Answers;
 import org.nearwatch.gateway.json.JsonOut;
 import org.nearwatch.gateway.json.Line;
@@ -32,6 +36,8 @@ import org.nearwatch.testkit.SimWorld;
 
 /** Puts and withdrawals against a real log, and a store whose answers take a while to arrive. */
 class EditorTest {
+  private static final int LONG_POSTS = 80;
+
   private final SimWorld world = new SimWorld(1);
   private final SimLog log = new SimLog(world, Settings.DEFAULTS);
   private final WriteParser parser =
@@ -145,6 +151,41 @@ class EditorTest {
     assertThat(end).isEqualTo(3L * stored);
   }
 
+  @Test
+  void aBatchWithdrawsLongPostsAFewAtATime() {
+    var gateway = new Gateway(1);
+    String[] lines = putLongPosts(gateway);
+
+    assertThat(gateway.run(lines)).allMatch(answer -> answer.endsWith("'removed':true}"));
+    assertThat(live).isEmpty();
+    assertThat(gateway.mostSentBytes).isLessThan(2L << 20);
+    assertThat(gateway.lookups).as("few answers are wasted").isLessThan(4 * LONG_POSTS);
+  }
+
+  @Test
+  void requestsThatWithdrawLongPostsAllAtOnceAreHeldToOneLimit() {
+    var gateway = new Gateway(1);
+    String[] lines = putLongPosts(gateway);
+    List<String> answers = new ArrayList<>();
+
+    Stream.of(lines).forEach(line -> gateway.send(answers, line));
+    world.await("all answers", 10_000, () -> answers.size() == lines.length);
+
+    assertThat(gateway.mostSentBytes).isLessThan(17L << 20);
+    assertThat(live).hasSize(Collections.frequency(answers, "503"));
+    assertThat(gateway.run(lines)).as("the room has come back").doesNotContain("503");
+    assertThat(live).isEmpty();
+  }
+
+  /** Each has 340 KiB of words with their spellings. Gives the lines that withdraw them. */
+  private static String[] putLongPosts(Gateway gateway) {
+    String text =
+        IntStream.range(0, 1300).mapToObj(i -> "y-z-y-" + i + "z" + i % 7).collect(joining(" "));
+    IntStream.range(0, LONG_POSTS).forEach(i -> gateway.run(put("p" + i, text)));
+    gateway.lookups = 0;
+    return IntStream.range(0, LONG_POSTS).mapToObj(i -> withdraw("p" + i)).toArray(String[]::new);
+  }
+
   private static String post(String id) {
     return put(id, "old").replace("'put'", "'post'");
   }
@@ -161,6 +202,12 @@ class EditorTest {
     final Env env;
     final FeedWriter writer;
     final Editor editor;
+    int lookups;
+
+    /** Of the edits that the log has yet to answer. */
+    long sentBytes;
+
+    long mostSentBytes;
 
     Gateway(int number) {
       env = world.node(new Address("gateway-" + number, 1)).boot();
@@ -171,6 +218,7 @@ class EditorTest {
     private void lookUp(byte[] id, long leastPosition, StoreClient.Reply<List<Stored>> reply) {
       assertThat(leastPosition).isLessThanOrEqualTo(end);
       long readAt = end;
+      lookups++;
       List<Stored> found =
           live.entrySet().stream()
               .filter(
@@ -199,10 +247,23 @@ class EditorTest {
       editor.send(
           lines.stream().map(Line.Good::write).toList(),
           env.loop().nowMillis(),
-          (writes, done) -> writer.appendAdmitted(writes, null, done),
+          this::append,
           outcomes ->
               IntStream.range(0, json.length)
                   .forEach(i -> answers.add(shown(lines.get(i), outcomes.get(i)))));
+    }
+
+    private void append(List<Write> writes, Consumer<List<Outcome>> done) {
+      long bytes = writes.stream().mapToLong(each -> each.record().length).sum();
+      sentBytes += bytes;
+      mostSentBytes = Math.max(mostSentBytes, sentBytes);
+      writer.appendAdmitted(
+          writes,
+          null,
+          outcomes -> {
+            sentBytes -= bytes;
+            done.accept(outcomes);
+          });
     }
 
     private static String shown(Line.Good line, Outcome outcome) {
