@@ -50,7 +50,7 @@ an eighth of the circle. Intersecting the postings of a phrase's words is the ne
 ## Smaller choices
 
 - **Z-order, not Hilbert.** It is one library call, and only speed depends on it. The difference was not measured.
-- **Matching is not written again.** Postings only propose, and `RecordBatch` judges, so bars and phrases cannot differ from the matchers'.
+- **Postings only propose, and `PostWords` judges.** At first the matchers' `RecordBatch` did, so that the two could not differ. But it finds every term of a post; see [long posts](store-long-posts.md). A test holds the two equal.
 - **A damaged copy goes on serving** until its replacement is here. No read of it can be wrong, and two copies that are damaged in different places still answer nearly everything.
 - **The third clock is not "a host other than the leader's".** A store learns who leads from a roster that may be a second old, which is time enough for a new leader with a bad clock to expire everything. Asking any host other than the writer's needs no such knowledge.
 - **Shards have their own placement**, of 190 lines. `Repair` and `Moves` work on loads, lanes and lineage, none of which shards have. They share `Liveness`, `Membership` and `Screening`.

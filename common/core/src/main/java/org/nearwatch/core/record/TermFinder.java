@@ -135,23 +135,9 @@ final class TermFinder {
     starts[words] = to + 1;
     barred.clear();
     if (to > from && data[to - 1] == Terms.BARS_END) {
-      readBars(data, starts[--words], to, words);
+      Terms.readBars(data, starts[--words], to, words, barred);
     }
     return words;
-  }
-
-  private void readBars(byte[] data, int from, int to, int words) {
-    int word = 0;
-    int step = 0;
-    for (int at = from; at < to && word + step < words; at++) {
-      if (data[at] >= '0' && data[at] <= '9') {
-        step = 10 * step + data[at] - '0';
-      } else {
-        word += step;
-        step = 0;
-        barred.set(word);
-      }
-    }
   }
 
   /** Probes every pair of words before any answer is needed, so that the cache's misses overlap. */

@@ -2,6 +2,8 @@ package org.nearwatch.core.record;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.BitSet;
+
 /**
  * Folded words and their hashes.
  *
@@ -94,6 +96,21 @@ public final class Terms {
     long bits = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
     bits = (bits ^ (bits >>> 27)) * 0x94d049bb133111ebL;
     return bits ^ (bits >>> 31);
+  }
+
+  /** Sets those of the first so many words that a field of bars names. */
+  static void readBars(byte[] data, int from, int to, int words, BitSet barred) {
+    int word = 0;
+    int step = 0;
+    for (int at = from; at < to && word + step < words; at++) {
+      if (data[at] >= '0' && data[at] <= '9') {
+        step = 10 * step + data[at] - '0';
+      } else {
+        word += step;
+        step = 0;
+        barred.set(word);
+      }
+    }
   }
 
   static boolean isGap(byte b) {

@@ -5,15 +5,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.nearwatch.core.geo.Sphere;
-import org.nearwatch.core.record.Phrases;
+import org.nearwatch.core.record.PostWords;
 import org.nearwatch.core.record.Reach;
-import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.Terms;
@@ -23,7 +21,7 @@ import org.nearwatch.storage.Question;
 
 /**
  * The nearest matches of one question so far. Terms and boxes only propose posts. Each that is near
- * enough is then judged on its record, by the same code that finds a post's terms for the matchers.
+ * enough is then judged on its record.
  */
 final class Search {
   /** Says how many of a run's docs have a term. */
@@ -31,7 +29,7 @@ final class Search {
     int of(int term) throws IOException;
   }
 
-  private record Spelling(byte[] bytes, String text, int term, int[] words) {}
+  private record Spelling(String text, int[] words) {}
 
   private final Question question;
   private final int shard;
@@ -42,7 +40,6 @@ final class Search {
   private final List<List<Spelling>> required = new ArrayList<>();
 
   private final List<Spelling> forbidden;
-  private final RecordBatch batch;
   private final NavigableSet<Match> found = new TreeSet<>();
   private Reach reach;
 
@@ -59,9 +56,7 @@ final class Search {
     SubscribeFacts facts = SubscribeFacts.of(subscribe, 0);
     where = facts.where();
     reach = Collections.min(List.of(question.reach(), Reach.through(facts.cap())));
-    Phrases phrases = new Phrases();
-    List<Spelling> spellings = spellings(subscribe, phrases);
-    batch = new RecordBatch(phrases);
+    List<Spelling> spellings = spellings(subscribe);
     int next = facts.keywords();
     required.add(spellings.subList(0, next));
     for (int size : facts.all()) {
@@ -71,23 +66,15 @@ final class Search {
     forbidden = spellings.subList(next, spellings.size());
   }
 
-  private static List<Spelling> spellings(byte[] subscribe, Phrases phrases) {
+  private static List<Spelling> spellings(byte[] subscribe) {
     List<Spelling> spellings = new ArrayList<>();
     int to = Records.wordsTo(subscribe, 0);
     for (int start = Records.wordsFrom(subscribe, 0), end; start < to; start = end + 1) {
       end = Terms.fieldEnd(subscribe, start, to);
-      byte[] bytes = Arrays.copyOfRange(subscribe, start, end);
       IntArrayList words = new IntArrayList();
-      Run.forEachTerm(bytes, 0, bytes.length, words::add);
+      Run.forEachTerm(subscribe, start, end, words::add);
       spellings.add(
-          new Spelling(
-              bytes,
-              new String(bytes, ISO_8859_1),
-              Terms.of(bytes, 0, bytes.length),
-              words.toIntArray()));
-      if (Phrases.isPhrase(bytes, 0, bytes.length)) {
-        phrases.add(bytes);
-      }
+          new Spelling(new String(subscribe, start, end - start, ISO_8859_1), words.toIntArray()));
     }
     return spellings;
   }
@@ -160,7 +147,7 @@ final class Search {
       return;
     }
     byte[] post = run.record(doc);
-    if (matches(position, post)) {
+    if (matches(post)) {
       found.add(new Match(rank, position, Records.latE7(post, 0), Records.lonE7(post, 0), shard));
       if (found.size() > question.count()) {
         found.removeLast();
@@ -171,45 +158,23 @@ final class Search {
     }
   }
 
-  private boolean matches(long position, byte[] post) {
+  private boolean matches(byte[] post) {
     if (Records.kind(post, 0) != Records.POST || !Where.passes(where, 0, where.length, post, 0)) {
       return false;
     }
-    // Most posts that have a phrase's rarest word lack the phrase, and this is far quicker to see.
-    int from = Records.wordsFrom(post, 0);
-    String words = new String(post, from, Records.wordsTo(post, 0) - from, ISO_8859_1);
+    PostWords words = new PostWords(post);
     for (List<Spelling> spellings : required) {
-      if (!containsAny(words, spellings)) {
+      if (!mentionsAny(words, spellings)) {
         return false;
       }
     }
-    batch.clear();
-    batch.add(position, post);
-    for (List<Spelling> spellings : required) {
-      if (!mentions(post, spellings)) {
-        return false;
-      }
-    }
-    return !mentions(post, forbidden);
+    return !mentionsAny(words, forbidden);
   }
 
-  private static boolean containsAny(String words, List<Spelling> spellings) {
+  private static boolean mentionsAny(PostWords words, List<Spelling> spellings) {
     for (Spelling spelling : spellings) {
-      if (words.contains(spelling.text())) {
+      if (words.mentions(spelling.text())) {
         return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean mentions(byte[] post, List<Spelling> spellings) {
-    for (Spelling spelling : spellings) {
-      byte[] bytes = spelling.bytes();
-      for (int t = 0; t < batch.firstTerm(1); t++) {
-        if (batch.term(t) == spelling.term()
-            && Arrays.equals(post, batch.termFrom(t), batch.termTo(t), bytes, 0, bytes.length)) {
-          return true;
-        }
       }
     }
     return false;
