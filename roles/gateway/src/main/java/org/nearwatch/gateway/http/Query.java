@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.CharacterCodingException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -14,6 +15,22 @@ import org.nearwatch.gateway.Problem;
 /** A request's query parameters. */
 record Query(Map<String, List<String>> values) {
   private static final Pattern DIGITS = Pattern.compile("[0-9]{1,18}");
+
+  /**
+   * Throws {@link IllegalArgumentException} for a bad percent sign. Bytes that are not UTF-8 are
+   * refused, or two keys that differ in them would be one.
+   */
+  static Query of(String uri) {
+    Map<String, List<String>> values = new LinkedHashMap<>();
+    new QueryStringDecoder(uri, ISO_8859_1)
+        .parameters()
+        .forEach(
+            (bytes, given) -> {
+              String name = decode("a query parameter's name", bytes);
+              values.put(name, given.stream().map(each -> decode(name, each)).toList());
+            });
+    return new Query(values);
+  }
 
   /** Refuses a parameter that the endpoint does not have, or that is repeated. */
   void requireOnly(List<String> names) {
@@ -43,12 +60,15 @@ record Query(Map<String, List<String>> values) {
 
   /** A segment of a path, whose percent signs are known to be sound. A plus sign is itself. */
   static String decodeSegment(String raw) {
-    String bytes = new QueryStringDecoder(raw, ISO_8859_1).path();
+    return decode("the id or name in the path", new QueryStringDecoder(raw, ISO_8859_1).path());
+  }
+
+  /** The error does not repeat the value, which may be a token. */
+  private static String decode(String what, String bytes) {
     try {
       return UTF_8.newDecoder().decode(ISO_8859_1.encode(bytes)).toString();
     } catch (CharacterCodingException _) {
-      throw Problem.invalid(
-          "the id or name in the path", "percent-encoded UTF-8", Problem.quote(raw));
+      throw Problem.invalid(what, "percent-encoded UTF-8", "other bytes");
     }
   }
 

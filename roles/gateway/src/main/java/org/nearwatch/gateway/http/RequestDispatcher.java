@@ -49,7 +49,7 @@ final class RequestDispatcher {
       var target = new QueryStringDecoder(exchange.request.uri());
       path = target.path();
       rawPath = target.rawPath();
-      query = new Query(target.parameters());
+      query = Query.of(exchange.request.uri());
     } catch (IllegalArgumentException e) {
       throw Problem.invalid("each % in the URL must be followed by two hexadecimal digits");
     }

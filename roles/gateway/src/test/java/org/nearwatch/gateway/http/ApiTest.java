@@ -276,6 +276,8 @@ class ApiTest {
   void brokenHttpGetsAProblem() throws IOException {
     assertThat(client.rawAnswer("what\r\n\r\n")).startsWith("HTTP/1.1 400");
     assertThat(client.rawAnswer("GET /%zz HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 400");
+    assertThat(client.rawAnswer("DELETE /v1/posts/a?key=%e9 HTTP/1.0\r\n\r\n"))
+        .contains("key must be percent-encoded UTF-8");
     assertThat(
             client.rawAnswer("POST /v1/batch HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"))
         .startsWith("HTTP/1.1 400");
