@@ -87,12 +87,45 @@ class LostGroupIT {
     }
   }
 
+  @Test
+  void aStoreKeepsThePostsOfAGroupThatIsGivenUpAndListsNoLostSubscription() throws Exception {
+    try (var cluster = start("store-1")) {
+      cluster.awaitHealthy();
+      JsonNode old = cluster.insist("POST", "/v1/subscriptions", SUBSCRIBE.formatted("old"));
+      long first = cluster.insist("PUT", "/v1/posts/first", POST).path("position").asLong();
+      awaitTrimmed(cluster, first);
+      assertThat(listed(cluster)).containsExactly(old.path("id"));
+
+      NodeProcess matcher = cluster.node("matcher-1");
+      matcher.kill();
+      matcher.wipe();
+      matcher.start();
+      cluster.awaitStatus(
+          "the loss", now -> now.path("lost_groups").size() == now.path("groups").asInt());
+      cluster.insist("POST", "/v1/groups/lost/give-up", "");
+      cluster.awaitHealthy();
+      String existing = SUBSCRIBE.formatted("new").replace("{", "{\"existing\":true,");
+      JsonNode fresh = cluster.insist("POST", "/v1/subscriptions", existing);
+
+      JsonNode result = cluster.insist("GET", "/v1/subscriptions/" + fresh.path("id").asText(), "");
+      assertThat(result.at("/matches/0/position").asLong()).isEqualTo(first);
+      assertThat(listed(cluster)).containsExactly(fresh.path("id"));
+    }
+  }
+
+  private static List<JsonNode> listed(Cluster cluster) throws Exception {
+    return cluster.insist("GET", "/v1/subscriptions", "").findValues("id");
+  }
+
   /** One node of each role but the log, which keeps no feed that it need not. */
-  private static Cluster start() throws Exception {
+  private static Cluster start(String... stores) throws Exception {
+    List<String> names =
+        new ArrayList<>(
+            List.of("log-1", "log-2", "log-3", "planner-1", "router-1", "matcher-1", "gateway-1"));
+    names.addAll(List.of(stores));
     List<String> nodes = new ArrayList<>();
     int port = Cluster.PORT;
-    for (String name :
-        List.of("log-1", "log-2", "log-3", "planner-1", "router-1", "matcher-1", "gateway-1")) {
+    for (String name : names) {
       String role = name.substring(0, name.indexOf('-'));
       String api = role.equals("gateway") ? ",\"http_port\":" + Cluster.PORT : "";
       port += 20;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.ReadOutcome;
@@ -105,7 +106,8 @@ final class ReadCalls {
     shared.node().keeping().requireStore("listing subscriptions");
     Consumer<Listing> answer =
         page -> {
-          byte[] json = RecordJson.listing(page, shared.node().seal());
+          Losses losses = shared.node().view().plan().losses();
+          byte[] json = RecordJson.listing(page, losses, shared.node().seal());
           exchange.answerIfRoom(Exchange.JSON, json.length, () -> json);
         };
     exchange.onNode(
