@@ -194,6 +194,12 @@ record ClusterFile(
     if (logs != 3) {
       throw new IllegalArgumentException("a cluster has 3 log nodes, got " + logs);
     }
+    if (spec.settings().get(Setting.POST_LIFETIME_SECONDS) > 0
+        && spec.withRole(Role.STORE).isEmpty()) {
+      throw new IllegalArgumentException(
+          "post_lifetime_seconds needs a store, and this cluster lists no store nodes, so its posts"
+              + " would never leave");
+    }
     var _ = new Origins(allowedOrigins(), false);
     Set<String> names = new HashSet<>();
     Set<Address> taken = new HashSet<>();

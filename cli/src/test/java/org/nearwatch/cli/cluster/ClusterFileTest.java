@@ -48,6 +48,7 @@ class ClusterFileTest {
         "\"g\" | \"../g\" | a node's name",
         "\"g\" | \"a\" | two nodes are called a",
         "\"copies\": 2 | \"copies\": 9 | copies must be from 1 to 3, got 9",
+        "copies | post_lifetime_seconds | post_lifetime_seconds needs a store",
         "copies | copy | no setting is called \"copy\"",
         "\"copies\": 2 | \"copies\": 2.5 | line 1: settings.copies must be a whole number",
         "\"copies\": 2 | \"copies\": null | settings.copies must be a whole number",

@@ -24,7 +24,7 @@ public final class Releasing {
       throws RejectedException {
     String name = member.name();
     if (member.node().role() != Role.MATCHER) {
-      throw new RejectedException(name + " is no matcher, so it holds no copies");
+      throw new RejectedException(name + " is no matcher, and only a matcher can be released");
     }
     if (roster.isUp(name)) {
       throw new RejectedException(name + " is still up: drain it, or stop it first");
