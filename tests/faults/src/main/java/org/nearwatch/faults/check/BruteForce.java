@@ -13,6 +13,7 @@ import java.util.PriorityQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.nearwatch.faults.history.Write;
 
@@ -24,16 +25,23 @@ final class BruteForce {
   private static final Pattern GAP = Pattern.compile("[^a-z0-9]+");
   private static final Pattern ACCENT = Pattern.compile("\\p{Mn}");
 
-  /** A post, with the words of its text and of each of its keywords. */
-  record Known(Write.Post post, long position, Geometry at, List<List<String>> fields) {
-    Known(Write.Post post, long position) {
+  static final long NEVER = Long.MAX_VALUE;
+
+  /** A post, with where it was removed, and the words of its text and of each of its keywords. */
+  record Known(Write.Post post, long position, long until, Geometry at, List<List<String>> fields) {
+    Known(Write.Post post, long position, long until) {
       this(
           post,
           position,
+          until,
           Geometry.of(post.location()),
           Stream.concat(Stream.of(post.text()), post.keywords().stream())
               .map(BruteForce::words)
               .toList());
+    }
+
+    boolean isLiveAt(long when) {
+      return position <= when && when < until;
     }
 
     boolean mentions(List<String> phrase) {
@@ -41,15 +49,26 @@ final class BruteForce {
     }
   }
 
-  /** Every post that was ever in one subscription's result. */
+  /** Every post that may ever have been in one subscription's result. */
   static final class Changes {
     private final int k;
+    private final long since;
+
+    /** Where the result may have changed. */
     private final long[] positions;
+
     private final List<Known> nearestFirst;
 
-    private Changes(Geometry pin, int k, List<Known> entered) {
+    private Changes(Geometry pin, int k, long since, List<Known> entered) {
       this.k = k;
-      positions = entered.stream().mapToLong(Known::position).toArray();
+      this.since = since;
+      positions =
+          entered.stream()
+              .flatMapToLong(post -> LongStream.of(Math.max(since, post.position()), post.until()))
+              .filter(at -> at != NEVER)
+              .sorted()
+              .distinct()
+              .toArray();
       nearestFirst =
           entered.stream()
               .sorted(
@@ -60,8 +79,8 @@ final class BruteForce {
 
     List<Known> resultAt(long position) {
       List<Known> result = new ArrayList<>(k);
-      for (int i = 0; i < nearestFirst.size() && result.size() < k; i++) {
-        if (nearestFirst.get(i).position() <= position) {
+      for (int i = 0; position >= since && i < nearestFirst.size() && result.size() < k; i++) {
+        if (nearestFirst.get(i).isLiveAt(position)) {
           result.add(nearestFirst.get(i));
         }
       }
@@ -69,8 +88,15 @@ final class BruteForce {
     }
 
     long nextAfter(long position, long otherwise) {
-      int past = countThrough(positions, position);
-      return past < positions.length ? positions[past] : otherwise;
+      List<Known> result = resultAt(position);
+      for (int i = countThrough(positions, position);
+          i < positions.length && positions[i] < otherwise;
+          i++) {
+        if (!resultAt(positions[i]).equals(result)) {
+          return positions[i];
+        }
+      }
+      return otherwise;
     }
   }
 
@@ -107,13 +133,15 @@ final class BruteForce {
     }
   }
 
-  /** How the result changes, for posts in {@code (since, until]}. */
+  /** How the result changes, from {@code since} to {@code until}. */
   Changes changes(Write.Subscribe subscribe, long since, long until) {
     Geometry pin = Geometry.of(subscribe.location());
     Mentions[] lists = subscribe.keywords().stream().map(this::mentioning).toArray(Mentions[]::new);
-    int[] next = Stream.of(lists).mapToInt(list -> countThrough(list.positions, since)).toArray();
+    long after = subscribe.existing() ? 0 : since;
+    int[] next = Stream.of(lists).mapToInt(list -> countThrough(list.positions, after)).toArray();
     List<Known> entered = new ArrayList<>();
-    // The k least distances so far. A post that only ties with the greatest came later, and loses.
+    // The k least distances so far of posts that stay. One that ties with the greatest is later,
+    // and loses.
     PriorityQueue<Double> nearest = new PriorityQueue<>(Comparator.reverseOrder());
     double reach = Double.POSITIVE_INFINITY;
     for (int word = earliest(lists, next, until); word >= 0; word = earliest(lists, next, until)) {
@@ -124,7 +152,9 @@ final class BruteForce {
         // A post that mentions two keywords comes by twice.
         if (entered.isEmpty() || entered.getLast().position() != post.position()) {
           entered.add(post);
-          nearest.add(distance);
+          if (post.until() == NEVER) {
+            nearest.add(distance);
+          }
           if (nearest.size() > subscribe.k()) {
             nearest.remove();
           }
@@ -132,7 +162,7 @@ final class BruteForce {
         }
       }
     }
-    return new Changes(pin, subscribe.k(), entered);
+    return new Changes(pin, subscribe.k(), since, entered);
   }
 
   boolean anyMentions(Write.Subscribe subscribe) {

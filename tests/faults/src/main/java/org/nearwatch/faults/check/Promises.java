@@ -10,18 +10,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.nearwatch.faults.check.ServicePromises.Wait;
 import org.nearwatch.faults.history.History;
 
-/** Each promise with its validator. */
+/** Each promise with its validators. */
 @SuppressWarnings("ImmutableEnumChecker") // The validators are static methods.
 public enum Promises {
-  ACKNOWLEDGED_WRITES_SURVIVE(WritePromises::survive),
+  ACKNOWLEDGED_WRITES_SURVIVE(WritePromises::survive, RemovalPromises::leaveWhenAsked),
   RETRIES_ARE_STORED_ONCE(WritePromises::storedOnce),
   WRITES_LAND_IN_ORDER(WritePromises::ordered),
-  RESULTS_ARE_EXACT(ResultPromises::exact),
+  RESULTS_ARE_EXACT(
+      ResultPromises::exact, RemovalPromises::lookupsAreExact, RemovalPromises::editsAreWhole),
   PROGRESS_HIDES_NO_CHANGE(ResultPromises::progressIsTrue),
   RESUMES_SEND_ONLY_NEWS(ResultPromises::resumesSendOnlyNews),
   ALL_CHANGES_MISS_NOTHING(ChangePromises::missNothing),
@@ -41,10 +41,14 @@ public enum Promises {
   private static final int WORST_WAITS = 5;
   private static final long APART_NANOS = 10_000_000_000L;
 
-  private final BiConsumer<Truth, Verdict> validator;
+  private interface Validator {
+    void check(Truth truth, Verdict verdict);
+  }
 
-  Promises(BiConsumer<Truth, Verdict> validator) {
-    this.validator = validator;
+  private final List<Validator> validators;
+
+  Promises(Validator... validators) {
+    this.validators = List.of(validators);
   }
 
   public static List<Verdict> judge(History history, List<Promises> promises) {
@@ -53,7 +57,7 @@ public enum Promises {
         .map(
             promise -> {
               var verdict = new Verdict(promise.name().toLowerCase(Locale.ROOT).replace('_', ' '));
-              promise.validator.accept(truth, verdict);
+              promise.validators.forEach(validator -> validator.check(truth, verdict));
               return verdict;
             })
         .toList();

@@ -30,7 +30,9 @@ final class ResultPromises {
           result.id().equals(read.id())
               && read.since() == truth.since(read.id())
               && read.echo()
-                  .equals(new Write.Subscribe("", made.location(), made.keywords(), made.k())),
+                  .equals(
+                      new Write.Subscribe(
+                          "", made.location(), made.keywords(), made.k(), made.existing())),
           "not the subscription that was made",
           made,
           read);
@@ -43,8 +45,10 @@ final class ResultPromises {
           compare(truth, verdict, result.id(), result.position(), result.matches());
         } else if (event instanceof Event.Delta delta
             && (stream.knownAt() == 0 || truth.knows(delta.id()))) {
+          // Where posts leave, a resume may repeat one that has been out of the result meanwhile.
+          boolean mayRepeat = !shown.containsKey(delta.id()) && !truth.history.removals.isEmpty();
           List<Match> before = shown.computeIfAbsent(delta.id(), id -> held(truth, stream, id));
-          List<Match> matches = apply(before, delta, verdict);
+          List<Match> matches = apply(before, delta, mayRepeat, verdict);
           shown.put(delta.id(), matches);
           compare(truth, verdict, delta.id(), delta.position(), matches);
         }
@@ -84,7 +88,8 @@ final class ResultPromises {
     }
   }
 
-  private static List<Match> apply(List<Match> before, Event.Delta delta, Verdict verdict) {
+  private static List<Match> apply(
+      List<Match> before, Event.Delta delta, boolean mayRepeat, Verdict verdict) {
     Map<Long, Match> known = new HashMap<>();
     before.forEach(match -> known.put(match.position(), match));
     List<Long> lacking = delta.order().stream().filter(at -> !known.containsKey(at)).toList();
@@ -97,7 +102,8 @@ final class ResultPromises {
       }
     }
     verdict.expect(
-        lacking.size() == delta.added().size() && after.size() == delta.order().size(),
+        (mayRepeat || lacking.size() == delta.added().size())
+            && after.size() == delta.order().size(),
         "a delta added other posts than its client lacked (lacked, got)",
         lacking,
         delta);

@@ -35,6 +35,8 @@ final class ServicePromises {
       boolean named =
           switch (ack.write()) {
             case Write.Post post -> post.id().equals(ack.id());
+            case Write.Put put -> put.post().id().equals(ack.id());
+            case Write.Withdraw withdraw -> withdraw.id().equals(ack.id());
             case Write.Unsubscribe(String id) -> id.equals(ack.id());
             case Write.Subscribe _ -> URL_SAFE.matcher(ack.id()).matches();
           };

@@ -20,7 +20,7 @@ import org.nearwatch.faults.history.Write;
 final class Truth {
   final History history;
 
-  /** The first answer to each write. */
+  /** The first answer to each write, by what the feed lists of it. */
   final Map<Write, Ack> firstAcks = new LinkedHashMap<>();
 
   /** The first answer to each subscribe, by the id that it issued. */
@@ -29,6 +29,10 @@ final class Truth {
   /** The earliest that an unsubscribe was sent, by id. */
   final Map<String, Long> unsubscribeSentNanos = new HashMap<>();
 
+  /** Where each post that has left was removed, by its position. */
+  private final Map<Long, Long> removedAt = new HashMap<>();
+
+  private final Map<String, Long> firstShown = new HashMap<>();
   private final Map<String, Long> endedBy = new HashMap<>();
   private final NavigableMap<Long, Long> highestSeen = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
   private final Map<String, Changes> changes = new ConcurrentHashMap<>();
@@ -38,7 +42,7 @@ final class Truth {
   Truth(History history) {
     this.history = history;
     for (Ack ack : history.acks) {
-      firstAcks.putIfAbsent(ack.write(), ack);
+      firstAcks.putIfAbsent(ack.write().listed(), ack);
       if (ack.write() instanceof Write.Subscribe) {
         subscriptions.putIfAbsent(ack.id(), ack);
       } else if (ack.write() instanceof Write.Unsubscribe(String id)) {
@@ -54,8 +58,11 @@ final class Truth {
     }
     Stream.concat(events(), history.changes.stream().flatMap(stream -> stream.events().stream()))
         .forEach(event -> seen(event.atNanos(), event.position()));
+    history.removals.forEach(removal -> removedAt.putIfAbsent(removal.post(), removal.position()));
+    history.reads.forEach(read -> firstShown.merge(read.id(), read.result().position(), Math::min));
     stored = posts(firstAcks.keySet().stream());
-    perhapsStored = posts(history.pending.stream().filter(w -> !firstAcks.containsKey(w)));
+    perhapsStored =
+        posts(history.pending.stream().map(Write::listed).filter(w -> !firstAcks.containsKey(w)));
     // Most of the judging is here, so it is done at once and on all cores.
     List.copyOf(subscriptions.keySet()).parallelStream()
         .forEach(id -> changes.put(id, stored.changes(subscribe(id), since(id), endedBy(id))));
@@ -71,6 +78,13 @@ final class Truth {
   /** The highest position acknowledged or shown to any client before a moment. */
   long seenBefore(long nanos) {
     return highestSeen.lowerEntry(nanos).getValue();
+  }
+
+  /** When the highest position that any client had seen rose to each of these. */
+  NavigableMap<Long, Long> firstSeenNanos() {
+    NavigableMap<Long, Long> nanos = new TreeMap<>();
+    highestSeen.forEach((at, position) -> nanos.put(position, at));
+    return nanos;
   }
 
   /** A position by which a subscription had ended. A retried unsubscribe may stand earlier too. */
@@ -112,6 +126,15 @@ final class Truth {
     return changes(id).nextAfter(position, endedBy(id));
   }
 
+  /** Whether its first result may still have been waiting for the store at a position. */
+  boolean mayBeFilling(String id, long position) {
+    return subscribe(id).existing() && position < firstShown.getOrDefault(id, Long.MAX_VALUE);
+  }
+
+  Known known(Write.Post post, long position) {
+    return new Known(post, position, removedAt.getOrDefault(position, BruteForce.NEVER));
+  }
+
   private Ack subscribeAck(String id) {
     return Objects.requireNonNull(subscriptions.get(id), () -> "no one was issued " + id);
   }
@@ -127,7 +150,7 @@ final class Truth {
             .map(
                 write -> {
                   Ack ack = firstAcks.get(write);
-                  return new Known((Write.Post) write, ack == null ? 0 : ack.position());
+                  return known((Write.Post) write, ack == null ? 0 : ack.position());
                 })
             .toList());
   }

@@ -30,8 +30,10 @@ final class WritePromises {
         verdict.expect(first.write().equals(ack.write()), "two subscribes have one id", ack, first);
       }
       var range = listedRanges.lowerEntry(ack.position());
-      if (range != null && ack.position() <= range.getValue()) {
-        var expected = new Stored(ack.position(), ack.id(), ack.write());
+      if (range != null
+          && ack.position() <= range.getValue()
+          && !(ack.write() instanceof Write.Withdraw)) {
+        var expected = new Stored(ack.position(), ack.id(), ack.write().listed());
         Stored found = listed.getOrDefault(ack.position(), new Stored(0, "nothing", ack.write()));
         verdict.expect(expected.equals(found), "not in the feed (sent, found)", expected, found);
       }
@@ -40,7 +42,7 @@ final class WritePromises {
 
   static void storedOnce(Truth truth, Verdict verdict) {
     for (Ack ack : truth.history.acks) {
-      Ack first = truth.firstAcks.getOrDefault(ack.write(), ack);
+      Ack first = truth.firstAcks.getOrDefault(ack.write().listed(), ack);
       if (!first.equals(ack) && !(ack.write() instanceof Write.Unsubscribe)) {
         verdict.expect(
             ack.duplicate() && ack.position() == first.position() && ack.id().equals(first.id()),

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that one run sent and received. Any thread may add to it. */
 public final class History {
@@ -88,6 +89,13 @@ public final class History {
   /** A feed line. {@code id} is the post's or the subscription's. */
   public record Stored(long position, String id, Write write) {}
 
+  /** A feed line that removes the post at position {@code post}. */
+  public record Removal(long position, String id, long post, String reason) {}
+
+  /** A read of the live post with an id, which found one at a position, or none at 0. */
+  public record Lookup(
+      String id, long sentNanos, long atNanos, long position, Write.@Nullable Post post) {}
+
   private final Instant began = Instant.now();
   private final long beganNanos = System.nanoTime();
 
@@ -99,6 +107,11 @@ public final class History {
   public final Collection<Silence> silences = new ConcurrentLinkedQueue<>();
   public final Collection<Healthy> healthy = new ConcurrentLinkedQueue<>();
   public final Collection<FeedPage> feed = new ConcurrentLinkedQueue<>();
+  public final Collection<Removal> removals = new ConcurrentLinkedQueue<>();
+  public final Collection<Lookup> lookups = new ConcurrentLinkedQueue<>();
+
+  /** The puts and withdrawals of which an answer said that they had removed a post. */
+  public final Set<Write> removers = ConcurrentHashMap.newKeySet();
 
   /** Writes that were sent and are not yet acknowledged. They may or may not be stored. */
   public final Set<Write> pending = ConcurrentHashMap.newKeySet();

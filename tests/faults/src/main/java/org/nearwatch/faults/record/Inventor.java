@@ -1,10 +1,12 @@
 package org.nearwatch.faults.record;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.faults.history.Location;
 import org.nearwatch.faults.history.Write;
 
@@ -13,6 +15,14 @@ import org.nearwatch.faults.history.Write;
  */
 final class Inventor {
   static final int POSTS_PER_WITNESS = 16;
+
+  /** So few that most edits find a live post, and some race. */
+  private static final int LISTINGS = 300;
+
+  /** More than a result and its spares hold. */
+  private static final int STOCK = 60;
+
+  private static final int LONGEST_LIFE_MILLIS = 5000;
   private static final List<String> SEPARATORS = List.of(" ", " ", "-", ", ", " #");
   private static final List<Location> TOWNS =
       List.of(
@@ -41,9 +51,43 @@ final class Inventor {
   }
 
   synchronized Write.Subscribe subscribe() {
+    return subscribe(/* existing= */ false);
+  }
+
+  synchronized Write.Subscribe subscribe(boolean existing) {
     List<String> keywords =
         Stream.generate(wording::keyword).limit(random.nextInt(1, 6)).distinct().toList();
-    return new Write.Subscribe(name(), location(), keywords, random.nextInt(1, 21));
+    return new Write.Subscribe(name(), location(), keywords, random.nextInt(1, 21), existing);
+  }
+
+  synchronized String listing() {
+    return tag + "l" + random.nextInt(LISTINGS);
+  }
+
+  /** A put or a withdrawal of some listing. One put in three expires soon. */
+  synchronized Write edit() {
+    if (random.nextInt(4) == 0) {
+      return withdrawal(listing());
+    }
+    Instant soon = Instant.now().plusMillis(random.nextInt(LONGEST_LIFE_MILLIS));
+    return put(listing(), location(), List.of(), random.nextInt(3) == 0 ? soon : null);
+  }
+
+  synchronized Write withdrawal(String id) {
+    return new Write.Withdraw(name(), id);
+  }
+
+  /** A dealer's posts, on the crowds' words and nearer to them than nearly all others. */
+  synchronized List<Write.Put> stock() {
+    Location town = TOWNS.get(random.nextInt(3));
+    List<String> words = List.of(tag + "w1", tag + "w2", tag + "w3");
+    return Stream.generate(() -> put(name(), near(town, 0.001), words, null)).limit(STOCK).toList();
+  }
+
+  private Write.Put put(String id, Location at, List<String> keywords, @Nullable Instant expiry) {
+    Write.Post like = post(keywords);
+    return new Write.Put(
+        name(), new Write.Post(id, at, like.text(), like.keywords(), like.data()), expiry);
   }
 
   /**

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.nearwatch.faults.history.Event;
 import org.nearwatch.faults.history.Location;
@@ -42,10 +43,18 @@ public final class Json {
               .put("id", post.id())
               .put("text", post.text())
               .put("data", post.data());
-      case Write.Subscribe subscribe ->
-          located(subscribe.location(), subscribe.keywords())
-              .put("key", subscribe.key())
-              .put("k", subscribe.k());
+      case Write.Put put ->
+          body(put.post())
+              .put("key", put.key())
+              .put("expires_at", Objects.toString(put.expiresAt(), null));
+      case Write.Withdraw(String key, String id) -> object().put("id", id).put("key", key);
+      case Write.Subscribe subscribe -> {
+        ObjectNode node =
+            located(subscribe.location(), subscribe.keywords())
+                .put("key", subscribe.key())
+                .put("k", subscribe.k());
+        yield subscribe.existing() ? node.put("existing", true) : node;
+      }
       case Write.Unsubscribe unsubscribe -> object().put("id", unsubscribe.id());
     };
   }
@@ -54,6 +63,8 @@ public final class Json {
     String op =
         switch (write) {
           case Write.Post _ -> "post";
+          case Write.Put _ -> "put";
+          case Write.Withdraw _ -> "withdraw";
           case Write.Subscribe _ -> "subscribe";
           case Write.Unsubscribe _ -> "unsubscribe";
         };
@@ -83,7 +94,12 @@ public final class Json {
   }
 
   static Write.Subscribe subscribe(String key, JsonNode node) {
-    return new Write.Subscribe(key, location(node), keywords(node), node.required("k").intValue());
+    return new Write.Subscribe(
+        key,
+        location(node),
+        keywords(node),
+        node.required("k").intValue(),
+        node.path("existing").asBoolean());
   }
 
   Event.Result result(JsonNode node, long atNanos) {
@@ -123,7 +139,7 @@ public final class Json {
     return new Event.Match(post(post), position(post), meters);
   }
 
-  private Write.Post post(JsonNode node) {
+  Write.Post post(JsonNode node) {
     var post =
         new Write.Post(
             id(node),

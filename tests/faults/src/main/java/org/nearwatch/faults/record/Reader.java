@@ -8,6 +8,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.faults.history.History;
 
 /** Reads results, and pages of the feed. */
@@ -43,6 +44,66 @@ record Reader(Gateways gateways, History history, Json json) {
     }
   }
 
+  /** Reads the live post with an id. Gives null if there was no answer. */
+  History.@Nullable Lookup lookUp(String id) throws InterruptedException {
+    long sentNanos = System.nanoTime();
+    JsonNode post;
+    try {
+      HttpResponse<String> answer = gateways.call("GET", "/v1/posts/" + id, "");
+      post = answer.statusCode() == 404 ? null : Json.parse(bodyOf(answer));
+    } catch (IOException e) {
+      history.failedReads.add(e.toString());
+      return null;
+    }
+    var lookup =
+        post == null
+            ? new History.Lookup(id, sentNanos, System.nanoTime(), 0, null)
+            : new History.Lookup(
+                id, sentNanos, System.nanoTime(), Json.position(post), json.post(post));
+    history.lookups.add(lookup);
+    return lookup;
+  }
+
+  /** Reads the whole feed for the removals of these ids. Nothing else says where an expiry is. */
+  void readRemovals(Set<String> ids) throws InterruptedException {
+    for (long after = 0; ; ) {
+      try {
+        List<JsonNode> lines = bodyOf(page(after)).lines().map(Json::parse).toList();
+        if (lines.isEmpty()) {
+          return;
+        }
+        for (JsonNode line : lines) {
+          after = Json.position(line);
+          if (isRemoval(line) && ids.contains(Json.id(line))) {
+            long post = line.required("post").longValue();
+            history.removals.add(
+                new History.Removal(after, Json.id(line), post, line.required("reason").asText()));
+          }
+        }
+      } catch (IOException _) {
+        Thread.sleep(200);
+      }
+    }
+  }
+
+  private HttpResponse<String> page(long after) throws IOException, InterruptedException {
+    return gateways.call("GET", "/v1/feed?limit=" + PAGE_LINES + "&after=" + after, "");
+  }
+
+  private static boolean isRemoval(JsonNode line) {
+    return line.path("op").asText().equals("remove");
+  }
+
+  /** A refusal is thrown as no answer is. */
+  private static String bodyOf(HttpResponse<String> answer) throws IOException {
+    if (Writer.isRefusal(answer)) {
+      throw new IOException(answer.body());
+    } else if (answer.statusCode() != 200) {
+      throw new IllegalStateException(answer.uri().getPath() + " answered " + answer.body());
+    }
+    return answer.body();
+  }
+
   /** Reads what is retained of the feed at and after each acknowledged write. */
   void auditFeed() throws InterruptedException {
     Set<String> ids = history.acks.stream().map(History.Ack::id).collect(Collectors.toSet());
@@ -52,16 +113,12 @@ record Reader(Gateways gateways, History history, Json json) {
     while (!wanted.isEmpty() && pages < MOST_PAGES) {
       long after = wanted.first() - 1;
       try {
-        var answer = gateways.call("GET", "/v1/feed?limit=" + PAGE_LINES + "&after=" + after, "");
+        var answer = page(after);
         if (answer.statusCode() == 410) {
           wanted.headSet(after + Math.max(1, (wanted.last() - after) / 16), true).clear();
-        } else if (answer.statusCode() == 200) {
-          wanted.headSet(notePage(after, answer.body(), ids), true).clear();
-          pages++;
-        } else if (Writer.isRefusal(answer)) {
-          throw new IOException(answer.body());
         } else {
-          throw new IllegalStateException("the feed answered " + answer.body());
+          wanted.headSet(notePage(after, bodyOf(answer), ids), true).clear();
+          pages++;
         }
       } catch (IOException _) {
         Thread.sleep(200);
@@ -74,7 +131,7 @@ record Reader(Gateways gateways, History history, Json json) {
     long through = lines.isEmpty() ? Long.MAX_VALUE : Json.position(lines.getLast());
     List<History.Stored> ours =
         lines.stream()
-            .filter(line -> ids.contains(line.path("id").asText()))
+            .filter(line -> !isRemoval(line) && ids.contains(line.path("id").asText()))
             .map(
                 line -> new History.Stored(Json.position(line), Json.id(line), json.feedLine(line)))
             .toList();

@@ -65,6 +65,7 @@ public final class Recorder implements AutoCloseable {
   private final Inventor inventor;
   private final Writer writer;
   private final Reader reader;
+  private final Trader trader;
   private final Watcher watcher;
   private final List<String> subscriptions = Collections.synchronizedList(new ArrayList<>());
   private final ScheduledExecutorService pace = Executors.newSingleThreadScheduledExecutor();
@@ -76,6 +77,7 @@ public final class Recorder implements AutoCloseable {
     inventor = new Inventor(tag, seed);
     writer = new Writer(gateways, history);
     reader = new Reader(gateways, history, json);
+    trader = new Trader(inventor, writer, reader);
     watcher = new Watcher(gateways, history, json, Watcher.SILENCE, pace::isShutdown);
   }
 
@@ -116,6 +118,26 @@ public final class Recorder implements AutoCloseable {
     every(0.5, 3, () -> watchAndResume(Kind.COMPACT, recent(WATCHED_TOGETHER)));
     every(0.2, 2, () -> watchAndResume(Kind.LASTING, recent(WATCHED_TOGETHER)));
     every(0.05, 2, () -> surge(surge));
+  }
+
+  /**
+   * Adds clients that edit, withdraw and read posts, and that subscribe to existing ones. The
+   * cluster needs a store, and must keep its whole feed until {@link #finish} has returned.
+   */
+  public void trade(int editsPerSecond) {
+    every(editsPerSecond / 10.0, 32, () -> trader.edit(9));
+    every(editsPerSecond / 10.0, 32, () -> trader.edit(1));
+    every(editsPerSecond / 5.0, 64, () -> reader.lookUp(inventor.listing()));
+    every(0.5, 4, trader::deal);
+    every(
+        editsPerSecond / 20.0,
+        32,
+        () -> {
+          String id =
+              writer.write(List.of(inventor.subscribe(/* existing= */ true))).getFirst().id();
+          subscriptions.add(id);
+          reader.read(id, DEFAULT_FLOOR);
+        });
   }
 
   /** Follows all changes after a position. Returns what gives the progress of all the parts. */
@@ -277,6 +299,7 @@ public final class Recorder implements AutoCloseable {
   }
 
   private void readBack() throws InterruptedException {
+    trader.readBack();
     Set<String> ids =
         history.acks.stream()
             .filter(ack -> ack.write() instanceof Write.Subscribe)
@@ -310,11 +333,11 @@ public final class Recorder implements AutoCloseable {
   }
 
   /** Leaves room for a fault between a write and its repeat. */
-  private static void dawdle() throws InterruptedException {
+  static void dawdle() throws InterruptedException {
     Thread.sleep(ThreadLocalRandom.current().nextInt(3000));
   }
 
-  private static boolean oneIn(int odds) {
+  static boolean oneIn(int odds) {
     return ThreadLocalRandom.current().nextInt(odds) == 0;
   }
 }

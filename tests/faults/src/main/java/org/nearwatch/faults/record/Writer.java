@@ -106,6 +106,9 @@ final class Writer {
         var ack =
             new Ack(
                 write, sentNanos, atNanos, request, Json.id(line), Json.position(line), duplicate);
+        if (line.has("replaced") || line.path("removed").asBoolean()) {
+          history.removers.add(write);
+        }
         acks.add(ack);
         history.acks.add(ack);
         history.pending.remove(write);
@@ -136,6 +139,10 @@ final class Writer {
     }
     return switch (writes.getFirst()) {
       case Write.Post post -> gateways.call("POST", "/v1/posts", Json.body(post).toString());
+      case Write.Put put ->
+          gateways.call("PUT", "/v1/posts/" + put.post().id(), Json.body(put).toString());
+      case Write.Withdraw(String key, String id) ->
+          gateways.call("DELETE", "/v1/posts/" + id + "?key=" + key, "");
       case Write.Subscribe subscribe ->
           gateways.call("POST", "/v1/subscriptions", Json.body(subscribe).toString());
       case Write.Unsubscribe(String id) -> gateways.call("DELETE", "/v1/subscriptions/" + id, "");

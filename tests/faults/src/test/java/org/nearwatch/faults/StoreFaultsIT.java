@@ -1,0 +1,68 @@
+package org.nearwatch.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nearwatch.faults.Programs.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.faults.history.History;
+import org.nearwatch.faults.history.Write;
+
+/** Store nodes die and lose their disks while posts are put, withdrawn and expire. */
+class StoreFaultsIT {
+  private static final String LAYOUT =
+      "--stores 2 --matchers 2 --routers 1 --gateways 2 --set store_shards=4"
+          + " --set checkpoint_millis=2000";
+  private static final int EDITS_PER_SECOND = 100;
+
+  @Test
+  void noPostIsLostOrComesBackAndResultsStayExact() throws Exception {
+    try (var cluster = Cluster.start("store-faults", LAYOUT);
+        var load = new Load(cluster)) {
+      List<NodeProcess> stores = cluster.withRole("store");
+      NodeProcess first = stores.getFirst();
+      NodeProcess second = stores.getLast();
+      load.recorder.trade(EDITS_PER_SECOND);
+      awaitTrade(load);
+      cluster.awaitNode(first, "to checkpoint", node -> node.path("checkpoints_total").asInt() > 8);
+      first.backUp();
+
+      second.kill();
+      awaitTrade(load);
+      second.wipe();
+      second.start();
+      JsonNode refilled = Cluster.entry(cluster.awaitHealthy(), second);
+
+      // All now rests on the copies that were fetched.
+      first.kill();
+      awaitTrade(load);
+      second.kill();
+      first.restoreBackup();
+      first.start();
+      awaitTrade(load);
+      second.start();
+      JsonNode status = cluster.awaitHealthy();
+      load.assertPromisesKept();
+
+      assertThat(refilled.path("copies_fetched_total").asInt()).as("fetched").isPositive();
+      assertThat(status.findValues("fills_total")).as("fills").anyMatch(it -> it.asInt() > 0);
+      assertThat(load.history.removals)
+          .extracting(History.Removal::reason)
+          .contains("withdrawn", "replaced", "expired");
+    }
+  }
+
+  /** Waits until edits and reads that began from now on have been served. */
+  private static void awaitTrade(Load load) throws Exception {
+    long now = System.nanoTime();
+    load.awaitService();
+    await(
+        "posts to be put",
+        () ->
+            load.history.acks.stream()
+                    .filter(ack -> ack.sentNanos() > now && ack.write() instanceof Write.Put)
+                    .count()
+                >= 4 * EDITS_PER_SECOND);
+  }
+}

@@ -1,0 +1,131 @@
+package org.nearwatch.faults.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nearwatch.faults.check.Promises.ACKNOWLEDGED_WRITES_SURVIVE;
+import static org.nearwatch.faults.check.Promises.ALL_CHANGES_MISS_NOTHING;
+import static org.nearwatch.faults.check.Promises.RESULTS_ARE_EXACT;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.faults.history.Event;
+import org.nearwatch.faults.history.Event.Match;
+import org.nearwatch.faults.history.History;
+import org.nearwatch.faults.history.History.Removal;
+import org.nearwatch.faults.history.Location;
+import org.nearwatch.faults.history.Write;
+
+/** A history of posts that leave, with planted violations. Position n is written at 10n ns. */
+class RemovalPromisesTest {
+  private static final String ID = "s";
+  private static final Write.Subscribe SUBSCRIBE =
+      new Write.Subscribe("", Location.ofDegrees(0, 0), List.of("bike"), 1, true);
+  private static final Match FAR = match("far", 1, 2, 222_390.2);
+  private static final Match NEAR = match("near", 3, 1, 111_195.1);
+  private static final Match EDITED = match("near", 6, 0, 0);
+  private static final Removal REPLACED = new Removal(5, "near", 3, "replaced");
+  private static final Removal WITHDRAWN = new Removal(8, "near", 6, "withdrawn");
+  private static final Removal EXPIRED = new Removal(10, "far", 1, "expired");
+
+  @Test
+  void aResultHasTheNearestLivePostWhateverItsAge() {
+    assertThat(mayShow(2, FAR)).isTrue();
+    assertThat(mayShow(7, EDITED)).isTrue();
+    assertThat(mayShow(9, FAR)).isTrue();
+    assertThat(mayShow(11)).isTrue();
+    assertThat(mayShow(2)).as("an existing post is missed").isFalse();
+    assertThat(mayShow(5, FAR)).as("half an edit").isFalse();
+    assertThat(mayShow(9, EDITED)).as("a withdrawn post").isFalse();
+    assertThat(mayShow(9)).as("a partial result").isFalse();
+    assertThat(mayShow(11, FAR)).as("an expired post").isFalse();
+  }
+
+  @Test
+  void aReadOfAPostIsLinearizable() {
+    assertThat(mayFind(45, NEAR)).isTrue();
+    assertThat(mayFind(95, null)).isTrue();
+    assertThat(mayFind(45, null)).as("a post is lost").isFalse();
+    assertThat(mayFind(75, NEAR)).as("an old version").isFalse();
+    assertThat(mayFind(95, EDITED)).as("a withdrawal comes back").isFalse();
+  }
+
+  @Test
+  void eachRemovalHasItsCauseAndEachCauseItsRemoval() {
+    assertThat(mayRemove(Instant.EPOCH, REPLACED, WITHDRAWN, EXPIRED)).isTrue();
+    assertThat(mayRemove(Instant.MAX, REPLACED, WITHDRAWN, EXPIRED)).as("early").isFalse();
+    assertThat(mayRemove(null, REPLACED, WITHDRAWN, EXPIRED)).as("unasked").isFalse();
+    assertThat(mayRemove(Instant.EPOCH, REPLACED, WITHDRAWN)).as("never expired").isFalse();
+    assertThat(mayRemove(Instant.EPOCH, REPLACED, EXPIRED)).as("never withdrawn").isFalse();
+    assertThat(mayRemove(Instant.EPOCH, REPLACED, WITHDRAWN, EXPIRED, EXPIRED)).isFalse();
+  }
+
+  @Test
+  void allChangesOweAnOldPostThatMovesUp() {
+    var movedUp = new Event.Delta(0, 9, ID, List.of(FAR.position()), List.of(FAR));
+    var atNine = new Event.Progress(0, 9);
+    var atEnd = new Event.Progress(0, 11);
+
+    assertThat(mayNotify(movedUp, atNine, atEnd)).isTrue();
+    assertThat(mayNotify(new Event.Delta(0, 9, ID, movedUp.order(), List.of()), atNine, atEnd))
+        .isFalse();
+  }
+
+  private static boolean mayShow(long position, Match... matches) {
+    return keeps(shown(position, matches), RESULTS_ARE_EXACT);
+  }
+
+  private static boolean mayFind(long nanos, Match found) {
+    History history = history(Instant.EPOCH, REPLACED, WITHDRAWN, EXPIRED);
+    history.lookups.add(
+        found == null
+            ? new History.Lookup("near", nanos, nanos, 0, null)
+            : new History.Lookup("near", nanos, nanos, found.position(), found.post()));
+    return keeps(history, RESULTS_ARE_EXACT);
+  }
+
+  private static boolean mayRemove(Instant expiry, Removal... removals) {
+    return keeps(history(expiry, removals), ACKNOWLEDGED_WRITES_SURVIVE);
+  }
+
+  private static boolean mayNotify(Event... events) {
+    History history = shown(2, FAR);
+    history.changes.add(new History.Changes(0, 7, List.of(events)));
+    return keeps(history, ALL_CHANGES_MISS_NOTHING);
+  }
+
+  private static boolean keeps(History history, Promises promise) {
+    return !Promises.judge(history, List.of(promise)).getFirst().broken();
+  }
+
+  private static History shown(long position, Match... matches) {
+    History history = history(Instant.EPOCH, REPLACED, WITHDRAWN, EXPIRED);
+    var result = new Event.Result(200, position, ID, List.of(matches));
+    history.reads.add(new History.Read(ID, 200, 1, 2, SUBSCRIBE, result));
+    return history;
+  }
+
+  private static History history(Instant expiry, Removal... removals) {
+    History history = new History();
+    Write edit = new Write.Put("c", EDITED.post(), null);
+    Write withdrawal = new Write.Withdraw("d", "near");
+    acknowledge(history, 1, "far", new Write.Put("a", FAR.post(), expiry));
+    acknowledge(history, 2, ID, SUBSCRIBE);
+    acknowledge(history, 3, "near", new Write.Put("b", NEAR.post(), null));
+    acknowledge(history, 6, "near", edit);
+    acknowledge(history, 9, "near", withdrawal);
+    acknowledge(history, 11, "far", new Write.Withdraw("e", "far"));
+    Stream.of(edit, withdrawal).forEach(history.removers::add);
+    history.removals.addAll(List.of(removals));
+    return history;
+  }
+
+  private static void acknowledge(History history, long n, String id, Write write) {
+    history.acks.add(new History.Ack(write, 10 * n, 10 * n + 1, n, id, n, false));
+  }
+
+  private static Match match(String id, long position, double lon, double meters) {
+    var post = new Write.Post(id, Location.ofDegrees(0, lon), "bike", List.of(), position);
+    return new Match(post, position, meters);
+  }
+}
