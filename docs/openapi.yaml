@@ -701,6 +701,7 @@ components:
         detail: { type: string }
         position: { $ref: "#/components/schemas/Position", description: "With 412: the next try's Nearwatch-Seen." }
         singly: { type: boolean, description: "In a line of a batch: the cause of this 429 or 503 does not hold up other writes." }
+        full: { type: boolean, description: "In a line of a batch: the log's disks are full, and still take unsubscribes that come by themselves." }
     Matches:
       type: array
       maxItems: 20

@@ -27,7 +27,8 @@ While that holder is down, `problems` says so from twice the reserve, which is b
 Three tests in `SalvageTest` asserted that a tight log trims past a dead, cut-off or unwritable holder, and now assert the reverse. The expected failure that writes go on beside a log
 with no room is gone, since it asked for this loss.
 
-**Cost.** With no spare matcher, a long outage now stops posts until someone acts. A batch that mixes posts and unsubscribes is refused whole, and a client that has posts waiting keeps its unsubscribes behind them.
+**Cost.** With no spare matcher, a long outage now stops posts until someone acts. A batch that mixes posts and unsubscribes is refused whole, so its lines say `"full": true`, and the clients then send their unsubscribes ahead as after a 429.
+Doing that on every 503 would reorder writes at each election, and a 429 in its place would change a documented status.
 
 ## Two leads, tried afterwards
 

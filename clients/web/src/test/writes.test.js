@@ -123,6 +123,23 @@ for (const count of [1, 100_000]) {
   });
 }
 
+for (const full of [true, false]) {
+  test(
+    `an unsubscribe ${full ? "passes a post that a full log refuses" : "waits behind any other 503"}`,
+    LIMIT,
+    async (t) => {
+      const stored = [];
+      const log = (response, body) => {
+        const refuses = requests.length < 4 && body.includes('"post"');
+        return byLine((id) => (refuses ? { status: 503, full } : stored.push(id) && 200))(response, body);
+      };
+      const { client, requests } = await scripted(t, [log], { patienceMs: 50_000 });
+      await Promise.all([client.post({ ...POST, id: "p" }), client.unsubscribe("s")]);
+      assert.deepEqual(stored, full ? ["s", "p"] : ["p", "s"]);
+    },
+  );
+}
+
 test("one busy gateway lets no unsubscribe overtake", LIMIT, async (t) => {
   const stored = [];
   const { client } = await scripted(t, [answer(429), byLine((id) => stored.push(id) && 200)]);

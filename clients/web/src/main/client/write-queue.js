@@ -38,15 +38,16 @@ const NOT_ASCII = /[^ -~]/g;
 
 /**
  * Sends whatever has gathered as one batch, one batch at a time, so that writes keep their order. Only
- * unsubscribes go ahead of writes that keep getting 429, since they make the room for those.
+ * unsubscribes go ahead of writes that keep being refused for want of room, since they make the room for those.
  */
 export class WriteQueue {
   /** @type {Line[]} */
   #queue = [];
   /** How many are in the queue. They have room of their own, which refused posts cannot fill. */
   #unsubscribes = 0;
-  /** How many tries in a row have got 429. */
+  /** How many tries in a row have got 429, or met a full log. */
   #refusals = 0;
+  #metFullLog = false;
   /** How many unsubscribes have been moved to the head, and are still to be sent by themselves. */
   #ahead = 0;
   #isOvertaking = false;
@@ -110,6 +111,7 @@ export class WriteQueue {
     const gateway = this.#gateways.current;
     let open = lines;
     let failure;
+    this.#metFullLog = false;
     try {
       const askedAt = performance.now();
       ({ open, failure } = this.#settle(lines, await this.#ask(gateway, lines)));
@@ -164,6 +166,7 @@ export class WriteQueue {
       }
       const refused = refusal(error.status, error);
       line.inDoubt ||= isInDoubt(refused);
+      if (error.full) this.#metFullLog = true;
       if (!refused.passing && refused.status !== 403) {
         // The fault is in the write itself, so no earlier try stored it either.
         line.reject(refused);
@@ -204,7 +207,7 @@ export class WriteQueue {
       else this.#queue.push(line);
     }
     this.#unsubscribes = this.#queue.filter((line) => line.isUnsubscribe).length;
-    this.#refusals = failure.status === 429 ? this.#refusals + 1 : 0;
+    this.#refusals = failure.status === 429 || this.#metFullLog ? this.#refusals + 1 : 0;
     this.#ahead = 0;
   }
 

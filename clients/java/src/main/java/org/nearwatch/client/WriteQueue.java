@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends what has gathered as one batch, one batch at a time, so that writes keep their order. Only
- * unsubscribes go ahead of writes that keep getting 429, since they make the room for those.
+ * unsubscribes go ahead of writes that keep being refused for want of room, since they make the
+ * room for those.
  */
 final class WriteQueue {
   /** Four batches: the sender always has a full one, and a fast caller cannot fill the heap. */
@@ -43,8 +44,10 @@ final class WriteQueue {
   /** How many are in the queue. They have room of their own, which refused posts cannot fill. */
   private int unsubscribes;
 
-  /** How many tries in a row have got 429. */
+  /** How many tries in a row have got 429, or met a full log. */
   private int refusals;
+
+  private boolean metFullLog;
 
   /** How many unsubscribes have been moved to the head, and are still to be sent by themselves. */
   private int ahead;
@@ -140,6 +143,7 @@ final class WriteQueue {
   private void send(List<PendingWrite> batch) throws InterruptedException {
     int gateway = gateways.current();
     NearwatchException failure;
+    metFullLog = false;
     try {
       failure = settle(batch, ask(gateway, batch));
     } catch (NearwatchException whole) {
@@ -207,6 +211,7 @@ final class WriteQueue {
       JsonNode error = answers.get(i).path("error");
       NearwatchException refusal = NearwatchException.of(error.path("status").asInt(), error);
       write.inDoubt |= refusal.isInDoubt();
+      metFullLog |= error.path("full").asBoolean();
       if (!refusal.isPassing() && refusal.status() != 403) {
         // The fault is in the write itself, so no earlier try stored it either.
         write.outcome.completeExceptionally(refusal);
@@ -263,7 +268,7 @@ final class WriteQueue {
     }
     queue.removeIf(write -> write.outcome.isDone());
     unsubscribes = (int) queue.stream().filter(write -> write.isUnsubscribe).count();
-    refusals = failure.status() == 429 ? refusals + 1 : 0;
+    refusals = failure.status() == 429 || metFullLog ? refusals + 1 : 0;
     ahead = 0;
     notifyAll();
     return !queue.isEmpty();

@@ -193,6 +193,26 @@ class WritesTest {
     assertThat(stored).isEqualTo(expected);
   }
 
+  /** A 503 without the mark may be an election's, which is no reason to give up the order. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theyPassPostsThatAFullLogRefusesAndNoOthers(boolean full) throws InterruptedException {
+    var queued = new CompletableFuture<Integer>();
+    batchStatus = request -> request == 1 ? queued.join() : 200;
+    inProblem = full ? ",\"full\":true" : "";
+    lineStatus =
+        (path, id) ->
+            paths.size() < 4 && (id.equals("p") || batchLines.get(batchLines.size() - 1) > 1)
+                ? 503
+                : 200;
+    try (Nearwatch client = connect()) {
+      client.post(post("p"));
+      client.unsubscribe("s");
+      queued.complete(200);
+    }
+    assertThat(stored).isEqualTo(full ? List.of("s", "p") : List.of("p", "s"));
+  }
+
   @Test
   void aRefusedPutIsNotOvertakenByItsWithdrawal() throws InterruptedException {
     var queued = new CompletableFuture<Integer>();

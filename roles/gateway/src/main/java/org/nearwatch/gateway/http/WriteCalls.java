@@ -187,7 +187,7 @@ final class WriteCalls {
         if (line instanceof Line.Good good) {
           render(good, each.next());
         } else if (line instanceof Line.Bad(Problem problem)) {
-          error(out, problem, false);
+          error(out, problem, null);
         }
       }
       if (waiting.isEmpty() || outcomes.getLast().stopsLaterWrites()) {
@@ -202,20 +202,20 @@ final class WriteCalls {
       if (problem == null) {
         Answers.receipt(out, line.op(), Answers.id(line, outcome, seal), outcome);
       } else {
-        error(out, problem, Answers.isRefusedSingly(outcome));
+        error(out, problem, Answers.mark(outcome));
       }
     }
 
     /** Answers, refusing whatever has not been sent to the log. */
     private void answer(List<Line> unsent, Problem why) {
       Stream.concat(unsent.stream(), waiting.stream())
-          .forEach(line -> error(out, line instanceof Line.Bad(Problem own) ? own : why, false));
+          .forEach(line -> error(out, line instanceof Line.Bad(Problem own) ? own : why, null));
       exchange.answer(200, Exchange.NDJSON, out.toBytes());
     }
   }
 
-  private void error(JsonOut out, Problem problem, boolean singly) {
+  private void error(JsonOut out, Problem problem, @Nullable String mark) {
     shared.metrics().lineRefused(problem.status());
-    Answers.failedLine(out, problem, singly);
+    Answers.failedLine(out, problem, mark);
   }
 }

@@ -72,15 +72,19 @@ public final class Answers {
     return out.raw(duplicate ? ",\"duplicate\":true}\n" : "}\n");
   }
 
-  /** Whether the write was refused for a reason that does not hold for the writes around it. */
-  public static boolean isRefusedSingly(Outcome outcome) {
-    return outcome.status() == Outcome.Status.REFUSED
-        || outcome.status() == Outcome.Status.UNSERVED;
+  /** The field that tells a client which other writes may pass one that was refused, if any may. */
+  public static @Nullable String mark(Outcome outcome) {
+    return switch (outcome.status()) {
+      case REFUSED, UNSERVED -> "singly";
+      case DISK_FULL -> "full";
+      default -> null;
+    };
   }
 
   /** A batch's answer to a line that failed. */
-  public static JsonOut failedLine(JsonOut out, Problem problem, boolean singly) {
-    return members(out.raw("{\"error\":"), problem).raw(singly ? ",\"singly\":true}}\n" : "}}\n");
+  public static JsonOut failedLine(JsonOut out, Problem problem, @Nullable String mark) {
+    members(out.raw("{\"error\":"), problem);
+    return mark == null ? out.raw("}}\n") : out.raw(",\"").raw(mark).raw("\":true}}\n");
   }
 
   /** An RFC 9457 document. Its type is the default, so its title is the status's own phrase. */

@@ -158,6 +158,7 @@ class OverloadTest {
         .hasSize(60)
         .containsOnly(503);
     assertThat(answers.getFirst().at("/error/detail").asText()).contains("nearly full");
+    assertThat(answers.getFirst().at("/error/full").asBoolean()).isTrue();
     assertThat(answers.getLast().at("/error/detail").asText()).contains("an earlier line");
   }
 
