@@ -30,6 +30,7 @@ paths:
         "401": { $ref: "#/components/responses/NoCredential" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "408": { $ref: "#/components/responses/Stalled" }
+        "415": { $ref: "#/components/responses/UnknownCoding" }
         "409": { $ref: "#/components/responses/Conflict" }
         "412": { $ref: "#/components/responses/Late" }
         "428": { $ref: "#/components/responses/Undated" }
@@ -57,6 +58,7 @@ paths:
         "401": { $ref: "#/components/responses/NoCredential" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "408": { $ref: "#/components/responses/Stalled" }
+        "415": { $ref: "#/components/responses/UnknownCoding" }
         "409": { $ref: "#/components/responses/Conflict" }
         "412": { $ref: "#/components/responses/Late" }
         "428": { $ref: "#/components/responses/Undated" }
@@ -140,6 +142,7 @@ paths:
         "401": { $ref: "#/components/responses/NoCredential" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "408": { $ref: "#/components/responses/Stalled" }
+        "415": { $ref: "#/components/responses/UnknownCoding" }
         "409": { $ref: "#/components/responses/Conflict" }
         "412": { $ref: "#/components/responses/Late" }
         "428": { $ref: "#/components/responses/Undated" }
@@ -238,6 +241,7 @@ paths:
         "401": { $ref: "#/components/responses/NoCredential" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "408": { $ref: "#/components/responses/Stalled" }
+        "415": { $ref: "#/components/responses/UnknownCoding" }
         "412": { $ref: "#/components/responses/Late" }
         "428": { $ref: "#/components/responses/Undated" }
         "413": { $ref: "#/components/responses/TooLarge" }
@@ -273,6 +277,7 @@ paths:
         "401": { $ref: "#/components/responses/NoCredential" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "408": { $ref: "#/components/responses/Stalled" }
+        "415": { $ref: "#/components/responses/UnknownCoding" }
         "429": { $ref: "#/components/responses/Busy" }
         "503": { $ref: "#/components/responses/Unavailable" }
   /v1/changes:
@@ -593,6 +598,9 @@ components:
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     TooLarge:
       description: More than 10,000 lines or 16 MiB. Nothing was stored.
+      content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+    UnknownCoding:
+      description: Content-Encoding is neither gzip nor left out. Nothing was stored.
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Busy:
       description: Full. Nothing was stored. See Retry-After.

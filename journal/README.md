@@ -98,6 +98,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 
 - [gateway-floor](gateway-floor.md): A gateway's cost against its roofline, and native transports.
 - [gateway-parsing-and-rendering](gateway-parsing-and-rendering.md): What a line and an event cost.
+- [gateway-http](gateway-http.md): Chunked streams, gzip bodies, and the rest of RFC 9110 and 9112.
 - [gateway-surge-bytes](gateway-surge-bytes.md): The compact form against compression.
 - [gateway-bounded-memory](gateway-bounded-memory.md): Bounding the memory of requests and slow readers.
 - [gateway-back-pressure](gateway-back-pressure.md): Refusing writes that the matchers cannot take.

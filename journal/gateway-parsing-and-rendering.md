@@ -15,7 +15,7 @@ not hold up streams. Every figure here is from a shared 32-core EPYC at a load a
 - **Render a post once.** All of a match but its distance is kept with the post, which is why `distance_m` comes last.
 - **Streams end with their connection** and are not chunked. An event is then one buffer, and HTTP/1.0, which nginx speaks by
   default, needs no second path. Through nginx 1.22 with a bare `proxy_pass`, two streams outlived 130 idle seconds, and a post
-  then showed on both within 0.15 s.
+  then showed on both within 0.15 s. **Superseded** by [gateway-http](gateway-http.md).
 
 ## One core, no sockets (`bin/nearwatch bench gateway`, medians of two runs)
 

@@ -19,7 +19,7 @@ test("the demo", async (t) => {
         assert.equal((await fetch(`${url}/demo/${button}`, { method: "POST", headers: { origin } })).status, 403);
       }
     }
-    assert.equal((await fetch(`${url}/demo/kill`)).status, 404);
+    assert.equal((await fetch(`${url}/demo/kill`)).status, 405);
     assert.deepEqual(await get("/demo"), before);
   });
 

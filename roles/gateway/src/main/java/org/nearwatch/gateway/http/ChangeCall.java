@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import java.util.ArrayDeque;
@@ -91,7 +90,11 @@ final class ChangeCall implements ChangeSink {
                 asked -> {
                   boolean lost = after != GatewayNode.NEWEST && call.history.isLost(resume, asked);
                   exchange.setAfresh(lost);
-                  thread.streamer().changes(lost ? 0 : after, part, everyMillis, call);
+                  if (exchange.isHead()) {
+                    exchange.answerWithHeadOfStream();
+                  } else {
+                    thread.streamer().changes(lost ? 0 : after, part, everyMillis, call);
+                  }
                 }));
   }
 
@@ -137,7 +140,7 @@ final class ChangeCall implements ChangeSink {
     if (stream == null) {
       exchange.fail(Problem.unavailable(reason));
     } else {
-      channel.close();
+      exchange.onEventLoop(exchange.outlet()::endEventsNow);
     }
   }
 
@@ -177,7 +180,7 @@ final class ChangeCall implements ChangeSink {
     unsent.take(length);
     exchange
         .outlet()
-        .write(channel.alloc().ioBuffer(length).writeBytes(out.array(), 0, length), length, hasRoom)
+        .writeEvents(out.array(), length, hasRoom)
         .addListener(_ -> unsent.give(length))
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
         // As a timer, so that the loop first serves its sockets.
@@ -206,7 +209,7 @@ final class ChangeCall implements ChangeSink {
   private void sweep() {
     boolean waits = unwritten.isEmpty() || !history.knowsThrough(unwritten.getFirst().position());
     if (waits && channel.isWritable()) {
-      channel.writeAndFlush(Unpooled.wrappedBuffer(COMMENT));
+      exchange.outlet().writeEvents(COMMENT, COMMENT.length, /* hasRoom= */ true);
     }
   }
 }

@@ -148,7 +148,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Closes as soon as no answer is owed. */
   void retire() {
     retiring = true;
-    if (exchange == null || stream != null) {
+    if (stream != null) {
+      outlet.endEventsNow();
+    } else if (exchange == null) {
       channel.close();
     }
   }
@@ -163,7 +165,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Closes a stream whose token has expired, or has been removed. */
   void checkToken() {
     if (stream != null && !shared.tokens().stillHas(stream.caller(), stream.right())) {
-      channel.close();
+      outlet.endEventsNow();
     }
   }
 
@@ -177,7 +179,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     // A client that is refused instead of told to continue may or may not send its body.
     keepAlive &= !retiring && !awaitsContinue;
     requestRead |= awaitsContinue;
-    response.headers().set("connection", keepAlive ? "keep-alive" : "close");
+    response
+        .headers()
+        .set("connection", keepAlive ? "keep-alive" : "close")
+        .set("date", HttpDate.now());
     return outlet
         .write(response, response.content().readableBytes(), hasRoom)
         .addListener(
@@ -189,11 +194,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
             });
   }
 
-  /** A stream ends when its connection does, so it needs no chunks and suits HTTP/1.0 proxies. */
-  void stream(HttpResponse head, Streaming events) {
+  /**
+   * A stream is its connection's last answer.
+   *
+   * @param chunked false for HTTP/1.0, which has no chunks. With them a client's library hands on
+   *     each event as it comes, and can tell the end from a cut.
+   */
+  void stream(HttpResponse head, boolean chunked, Streaming events) {
     stream = events;
     exchange = null;
-    head.headers().set("connection", "close");
+    head.headers().set("connection", "close").set("date", HttpDate.now());
+    if (chunked) {
+      HttpUtil.setTransferEncodingChunked(head, true);
+      outlet.beginChunks();
+    }
     channel.writeAndFlush(head);
     channel.pipeline().remove(HttpResponseEncoder.class);
     channel.pipeline().remove(RequestDecoder.class);
@@ -224,7 +238,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     exchange = begun;
     ageSeconds = 0;
     droppedBytes = 0;
-    keepAlive = admitted && HttpUtil.isKeepAlive(request);
+    keepAlive =
+        admitted && request.protocolVersion().majorVersion() == 1 && HttpUtil.isKeepAlive(request);
     awaitsContinue = HttpUtil.is100ContinueExpected(request);
     if (request.decoderResult().isFailure()) {
       abort(begun, malformed(request.decoderResult().cause()));

@@ -2,8 +2,6 @@ package org.nearwatch.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOption;
@@ -49,7 +47,7 @@ final class EventStream implements EventSink {
   /** With the time between sweeps, this stays under the 8 s of silence that the clients allow. */
   private static final long QUIET_NANOS = 2_000_000_000;
 
-  private static final byte[] COMMENT = ":\n\n".getBytes(UTF_8);
+  private static final String COMMENT = ":\n\n";
 
   /** An EventSource returns after any close, so tell it that there is no hurry. */
   private static final String ENDED = "retry: 86400000\n\n";
@@ -103,7 +101,7 @@ final class EventStream implements EventSink {
       unanswered = null;
     }
     if (forEventSource) {
-      write(Unpooled.copiedBuffer(Exchange.jitteredRetry(), UTF_8));
+      write(Exchange.jitteredRetry());
     }
   }
 
@@ -141,14 +139,15 @@ final class EventStream implements EventSink {
   public void flush() {
     events().flush(unflushed);
     int length = unflushed.size();
-    ByteBuf bytes = channel.alloc().ioBuffer(length).writeBytes(unflushed.array(), 0, length);
+    byte[] bytes = unflushed.array();
+    // Now, since the end of the write may render more. The outlet has its copy by then.
     unflushed.clear();
     shared.metrics().sent(length);
     if (newestChange > firstPosition) {
       shared.metrics().shown(newestChange, shared.node().loop());
     }
     newestChange = 0;
-    write(bytes);
+    write(bytes, length);
   }
 
   @Override
@@ -165,7 +164,7 @@ final class EventStream implements EventSink {
   @Override
   public void finished() {
     if (forEventSource) {
-      write(Unpooled.copiedBuffer(ENDED, UTF_8));
+      write(ENDED);
     }
     closeWhenSent();
   }
@@ -182,7 +181,7 @@ final class EventStream implements EventSink {
   /** Every few seconds: keeps proxies from timing out a stream that waits. */
   void sweep() {
     if (System.nanoTime() - movedAtNanos > QUIET_NANOS && unsentBytes == 0) {
-      write(Unpooled.wrappedBuffer(COMMENT));
+      write(COMMENT);
     }
   }
 
@@ -207,8 +206,12 @@ final class EventStream implements EventSink {
     }
   }
 
-  private void write(ByteBuf bytes) {
-    int length = bytes.readableBytes();
+  private void write(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    write(bytes, bytes.length);
+  }
+
+  private void write(byte[] bytes, int length) {
     if (unsentBytes == 0) {
       movedAtNanos = System.nanoTime();
     }
@@ -216,7 +219,7 @@ final class EventStream implements EventSink {
     unsent.enqueue(length);
     boolean hasRoom = !shared.unsentBytes().isOverdrawn();
     shared.unsentBytes().take(length);
-    outlet.write(bytes, length, hasRoom).addListener(onSent);
+    outlet.writeEvents(bytes, length, hasRoom).addListener(onSent);
   }
 
   private void sent() {
@@ -241,6 +244,6 @@ final class EventStream implements EventSink {
   private void closeWhenSent() {
     events = null;
     watch = null;
-    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    outlet.endEvents().addListener(ChannelFutureListener.CLOSE);
   }
 }

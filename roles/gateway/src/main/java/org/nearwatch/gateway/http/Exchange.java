@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -92,27 +93,26 @@ final class Exchange {
     endpoint = to;
   }
 
+  boolean isHead() {
+    return request.method().equals(HttpMethod.HEAD);
+  }
+
   boolean isAnswered() {
     return answered;
   }
 
   /**
-   * Asks for the request's body. One whose length is declared is refused, if need be, unread.
+   * Asks for the request's body. One whose length is declared is refused, if need be, unread. The
+   * limit holds both as it is sent and once it is inflated.
    *
    * @param tooLong the problem with a longer one, given how long it is
    */
   void readBody(int limit, Function<String, Problem> tooLong, Body body) {
-    String encoding = request.headers().get("content-encoding", "identity");
-    if (!encoding.isBlank() && !encoding.equalsIgnoreCase("identity")) {
-      throw Problem.invalid(
-          "Content-Encoding",
-          "left out, since bodies are read as they are",
-          Problem.quote(encoding));
-    }
+    Body decoding = GzipBody.before(body, this);
     this.tooLong = tooLong;
     bodyLimit = limit;
     reserve(HttpUtil.getContentLength(request, 0L), " bytes");
-    this.body = body;
+    this.body = decoding;
     if (HttpUtil.is100ContinueExpected(request)) {
       connection.sendContinue();
     }
@@ -279,20 +279,12 @@ final class Exchange {
           if (status == 429 || status == 503) {
             headers.set(RETRY_AFTER, "1");
           } else if (status == 401) {
-            headers.set(WWW_AUTHENTICATE, "Bearer");
+            headers.set(WWW_AUTHENTICATE, "Bearer realm=\"nearwatch\"");
           } else if (status < 300) {
             nameRun();
           }
-          var response =
-              new DefaultFullHttpResponse(
-                  HttpVersion.HTTP_1_1,
-                  HttpResponseStatus.valueOf(status),
-                  request.method().equals(HttpMethod.HEAD)
-                      ? Unpooled.EMPTY_BUFFER
-                      : Unpooled.wrappedBuffer(content),
-                  headers,
-                  EmptyHttpHeaders.INSTANCE);
-          connection.send(response, hasRoom).addListener(_ -> unsent.give(length));
+          ByteBuf sent = isHead() ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(content);
+          connection.send(response(status, sent), hasRoom).addListener(_ -> unsent.give(length));
         });
   }
 
@@ -301,18 +293,42 @@ final class Exchange {
     inOrder(
         () -> {
           if (finish()) {
-            shared.metrics().answered(200);
-            nameRun();
-            headers.set(CONTENT_TYPE, EVENT_STREAM).set("x-accel-buffering", "no");
+            describeStream();
             var head =
                 new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers);
             // No budget counts them from here on.
             request.headers().clear();
-            connection.stream(head, stream);
+            connection.stream(head, !RequestHead.isHttp10(request), stream);
           } else {
             stream.closed().run();
           }
         });
+  }
+
+  /** Answers a {@code HEAD} for a stream, which is not started and has no length. */
+  void answerWithHeadOfStream() {
+    inOrder(
+        () -> {
+          if (finish()) {
+            describeStream();
+            connection.send(response(200, Unpooled.EMPTY_BUFFER), /* hasRoom= */ true);
+          }
+        });
+  }
+
+  private void describeStream() {
+    shared.metrics().answered(200);
+    nameRun();
+    headers.set(CONTENT_TYPE, EVENT_STREAM).set("x-accel-buffering", "no");
+  }
+
+  private FullHttpResponse response(int status, ByteBuf content) {
+    return new DefaultFullHttpResponse(
+        HttpVersion.HTTP_1_1,
+        HttpResponseStatus.valueOf(status),
+        content,
+        headers,
+        EmptyHttpHeaders.INSTANCE);
   }
 
   /** Lets go of what the request holds, and tells whether it was still unanswered. */
@@ -325,7 +341,8 @@ final class Exchange {
     return first;
   }
 
-  private void reserve(long bytes, String unit) {
+  /** Refuses a body that has reached this size, or counts the most that it has reached. */
+  void reserve(long bytes, String unit) {
     if (bytes > bodyLimit) {
       throw tooLong.apply(bytes + unit);
     }

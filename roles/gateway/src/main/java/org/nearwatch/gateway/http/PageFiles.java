@@ -9,8 +9,10 @@ import java.io.UncheckedIOException;
 import java.net.URL;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.gateway.Problem;
 
 /** Serves the live page: the files under {@code web/} on the class path. */
@@ -40,15 +42,16 @@ final class PageFiles {
   /** Apart from the API's, since anyone may ask for the page and then not read it. */
   private final Budget unsent = new Budget(16 << 20);
 
-  /** Answers with the file at a path, or returns false if there is none. */
-  boolean serve(Exchange exchange, String requested) {
+  /** What answers with the file at a path, or null if there is none. */
+  @Nullable Consumer<Exchange> find(String requested) {
     String path = requested.equals("/") ? "/index.html" : requested;
     Matcher name = PATH.matcher(path);
     String type = name.matches() ? TYPES.get(name.group(1)) : null;
     URL file = type == null ? null : PageFiles.class.getResource("/web" + path);
-    if (type == null || file == null) {
-      return false;
-    }
+    return type == null || file == null ? null : exchange -> serve(exchange, path, type, file);
+  }
+
+  private void serve(Exchange exchange, String path, String type, URL file) {
     exchange.headers.set(CONTENT_SECURITY_POLICY, POLICY).set(CACHE_CONTROL, "no-cache");
     exchange.headers.set("referrer-policy", "no-referrer");
     exchange.onWorker(
@@ -58,7 +61,6 @@ final class PageFiles {
           }
           exchange.answer(200, type, loaded.computeIfAbsent(path, _ -> read(file)), unsent);
         });
-    return true;
   }
 
   private static byte[] read(URL file) {

@@ -16,14 +16,18 @@ import org.nearwatch.gateway.Problem;
 record Query(Map<String, List<String>> values) {
   private static final Pattern DIGITS = Pattern.compile("[0-9]{1,18}");
 
+  /** Takes a URL apart, and leaves each of its bytes a character, percent-encoded or not. */
+  static QueryStringDecoder split(String url) {
+    return QueryStringDecoder.builder().charset(ISO_8859_1).semicolonIsNormalChar(true).build(url);
+  }
+
   /**
    * Throws {@link IllegalArgumentException} for a bad percent sign. Bytes that are not UTF-8 are
    * refused, or two keys that differ in them would be one.
    */
-  static Query of(String uri) {
+  static Query of(QueryStringDecoder url) {
     Map<String, List<String>> values = new LinkedHashMap<>();
-    new QueryStringDecoder(uri, ISO_8859_1)
-        .parameters()
+    url.parameters()
         .forEach(
             (bytes, given) -> {
               String name = decode("a query parameter's name", bytes);
@@ -60,7 +64,7 @@ record Query(Map<String, List<String>> values) {
 
   /** A segment of a path, whose percent signs are known to be sound. A plus sign is itself. */
   static String decodeSegment(String raw) {
-    return decode("the id or name in the path", new QueryStringDecoder(raw, ISO_8859_1).path());
+    return decode("the id or name in the path", split(raw).path());
   }
 
   /** The error does not repeat the value, which may be a token. */

@@ -218,6 +218,10 @@ final class ReadCalls {
       throw Problem.busy("this gateway watches as many subscriptions as it can");
     }
     exchange.setAfresh(start.afresh());
+    if (exchange.isHead()) {
+      exchange.answerWithHeadOfStream();
+      return;
+    }
     var stream = new EventStream(shared, exchange, caller, events, thread);
     var request =
         new Watching(

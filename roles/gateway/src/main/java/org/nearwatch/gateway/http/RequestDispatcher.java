@@ -1,20 +1,24 @@
 package org.nearwatch.gateway.http;
 
+import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_ALLOW_CREDENTIALS;
 import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS;
 import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS;
 import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN;
 import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS;
 import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_MAX_AGE;
+import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_REQUEST_HEADERS;
 import static io.netty.handler.codec.http.HttpHeaderNames.ALLOW;
 import static io.netty.handler.codec.http.HttpHeaderNames.AUTHORIZATION;
-import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
 import static io.netty.handler.codec.http.HttpHeaderNames.ORIGIN;
 import static io.netty.handler.codec.http.HttpHeaderNames.VARY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.access.Caller;
@@ -41,60 +45,70 @@ final class RequestDispatcher {
   }
 
   void dispatch(Exchange exchange) {
-    admitOrigin(exchange);
+    RequestHead head = RequestHead.of(exchange.request);
+    admitOrigin(exchange, head.host());
     String path;
-    String rawPath;
+    QueryStringDecoder target = Query.split(head.target());
     Query query;
     try {
-      var target = new QueryStringDecoder(exchange.request.uri());
       path = target.path();
-      rawPath = target.rawPath();
-      query = Query.of(exchange.request.uri());
+      query = Query.of(target);
     } catch (IllegalArgumentException e) {
       throw Problem.invalid("each % in the URL must be followed by two hexadecimal digits");
     }
+    Map<String, Consumer<Exchange>> methods = methodsAt(path, target.rawPath(), query);
     String method = exchange.request.method().name();
-    if (demo != null && path.equals("/demo") && method.equals("GET")) {
-      exchange.onWorker(() -> describe(exchange, demo));
-      return;
+    Consumer<Exchange> served = methods.get(exchange.isHead() ? "GET" : method);
+    if (served != null) {
+      served.accept(exchange);
+    } else if (methods.isEmpty() && !head.target().equals(RequestHead.WHOLE_SERVER)) {
+      throw new Problem(404, "there is nothing at " + Problem.quote(target.rawPath()));
+    } else {
+      otherMethod(exchange, method, methods.keySet());
     }
-    if (demo != null && path.startsWith("/demo/") && method.equals("POST")) {
-      exchange.onWorker(
-          () -> {
-            demo.press(path.substring("/demo/".length()));
-            describe(exchange, demo);
-          });
-      return;
-    }
-    List<String> methods = new ArrayList<>();
+  }
+
+  /** What each method does at a path. */
+  private Map<String, Consumer<Exchange>> methodsAt(String path, String rawPath, Query query) {
+    Map<String, Consumer<Exchange>> methods = new HashMap<>();
     for (Endpoint endpoint : Endpoint.ALL) {
       // Still encoded, since a post's id may have a slash.
       String variable = endpoint.match(rawPath);
-      if (variable == null) {
-        continue;
+      if (variable != null) {
+        methods.put(
+            endpoint.method,
+            exchange -> call(exchange, endpoint, Query.decodeSegment(variable), query));
       }
-      if (endpoint.method.equals(method)
-          || (method.equals("HEAD") && endpoint.rights.length == 0)) {
-        call(exchange, endpoint, Query.decodeSegment(variable), query);
-        return;
-      }
-      methods.add(endpoint.method);
     }
     if (!methods.isEmpty()) {
-      otherMethod(exchange, method, String.join(", ", methods));
-    } else if (!((method.equals("GET") || method.equals("HEAD")) && page.serve(exchange, path))) {
-      throw new Problem(404, "there is nothing at " + Problem.quote(path));
+      return methods;
     }
+    if (demo != null && path.equals("/demo")) {
+      return Map.of("GET", exchange -> exchange.onWorker(() -> describe(exchange, demo)));
+    }
+    if (demo != null && path.startsWith("/demo/")) {
+      String button = path.substring("/demo/".length());
+      return Map.of("POST", exchange -> exchange.onWorker(() -> press(exchange, demo, button)));
+    }
+    Consumer<Exchange> file = page.find(path);
+    return file == null ? Map.of() : Map.of("GET", file);
+  }
+
+  private static void press(Exchange exchange, DemoControls demo, String button) {
+    demo.press(button);
+    describe(exchange, demo);
   }
 
   private static void describe(Exchange exchange, DemoControls demo) {
     exchange.answer(200, Exchange.JSON, demo.describe().getBytes(UTF_8));
   }
 
-  private void admitOrigin(Exchange exchange) {
+  private void admitOrigin(Exchange exchange, @Nullable String host) {
     String origin = exchange.request.headers().get(ORIGIN);
-    if (origins.admit(exchange.request.headers().get(HOST), origin)) {
+    if (origins.admit(host, origin)) {
       exchange.headers.set(ACCESS_CONTROL_ALLOW_ORIGIN, origin).set(VARY, "Origin");
+      // The gateway reads no cookies, but a proxy in front of it may.
+      exchange.headers.set(ACCESS_CONTROL_ALLOW_CREDENTIALS, "true");
       exchange.headers.set(
           ACCESS_CONTROL_EXPOSE_HEADERS,
           String.join(
@@ -106,14 +120,22 @@ final class RequestDispatcher {
     }
   }
 
-  private static void otherMethod(Exchange exchange, String method, String allowed) {
+  private static void otherMethod(Exchange exchange, String method, Set<String> served) {
+    var all = new TreeSet<>(served);
+    all.add("OPTIONS");
+    if (served.contains("GET")) {
+      all.add("HEAD");
+    }
+    String allowed = String.join(", ", all);
     exchange.headers.set(ALLOW, allowed);
     if (!method.equals("OPTIONS")) {
       throw new Problem(405, "the method must be " + allowed + ", got " + Problem.quote(method));
     }
     exchange.headers.set(ACCESS_CONTROL_ALLOW_METHODS, allowed).set(ACCESS_CONTROL_MAX_AGE, "600");
+    // The origin is trusted by now, and libraries add headers of their own, for tracing or caching.
     exchange.headers.set(
-        ACCESS_CONTROL_ALLOW_HEADERS, "Authorization, Content-Type, Last-Event-ID, Nearwatch-Seen");
+        ACCESS_CONTROL_ALLOW_HEADERS,
+        exchange.request.headers().getAll(ACCESS_CONTROL_REQUEST_HEADERS));
     exchange.answer(204, "text/plain", new byte[0]);
   }
 

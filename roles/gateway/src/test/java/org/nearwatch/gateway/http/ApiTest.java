@@ -70,12 +70,6 @@ class ApiTest {
   }
 
   @Test
-  void aCompressedBodyIsRefusedByItsHeader() {
-    Client.Answer answer = client.post("/v1/batch", "x", "Content-Encoding", "gzip").expect(400);
-    assertThat(answer.body()).contains("Content-Encoding", "gzip");
-  }
-
-  @Test
   void aRetryGetsTheFirstAnswerAndOtherContentAConflict() {
     String body = "{\"key\":\"once\",\"lat\":1,\"lon\":2,\"keywords\":[\"lamp\"],\"k\":%d}";
     JsonNode first = client.post("/v1/subscriptions", body.formatted(1)).expect(201).json();
@@ -206,7 +200,8 @@ class ApiTest {
     assertThat(client.get(path + "?minposition=1").expect(400).body()).contains("minposition");
     assertThat(client.get(path + "/events", "Last-Event-ID", "x").expect(400).body())
         .contains("Last-Event-ID");
-    assertThat(client.call("PUT", path, "").expect(405).header("allow")).isEqualTo("DELETE, GET");
+    assertThat(client.call("PUT", path, "").expect(405).header("allow"))
+        .isEqualTo("DELETE, GET, HEAD, OPTIONS");
   }
 
   @Test
@@ -246,7 +241,16 @@ class ApiTest {
         .startsWith("HTTP/1.1 403");
 
     Client.Answer preflight =
-        client.call("OPTIONS", "/v1/watch", "", "Origin", TestCluster.ALLOWED_ORIGIN).expect(204);
+        client
+            .call(
+                "OPTIONS",
+                "/v1/watch",
+                "",
+                "Origin",
+                TestCluster.ALLOWED_ORIGIN,
+                "Access-Control-Request-Headers",
+                "Authorization")
+            .expect(204);
     assertThat(preflight.header("access-control-allow-origin"))
         .isEqualTo(TestCluster.ALLOWED_ORIGIN);
     assertThat(preflight.header("access-control-allow-headers")).contains("Authorization");
@@ -266,9 +270,10 @@ class ApiTest {
     String post = "{\"lat\":0,\"lon\":0,\"text\":\"x\"}";
     String answers =
         client.rawAnswer(
-            "POST /v1/posts HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s".formatted(post.length(), post)
-                + "POST /nowhere HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}"
-                + "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n");
+            "POST /v1/posts HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s"
+                    .formatted(post.length(), post)
+                + "POST /nowhere HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n{}"
+                + "GET /healthz HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n");
     assertThat(answers).containsSubsequence("HTTP/1.1 201", "HTTP/1.1 404", "HTTP/1.1 200");
   }
 
@@ -278,8 +283,8 @@ class ApiTest {
     assertThat(client.rawAnswer("GET /%zz HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 400");
     assertThat(client.rawAnswer("DELETE /v1/posts/a?key=%e9 HTTP/1.0\r\n\r\n"))
         .contains("key must be percent-encoded UTF-8");
-    assertThat(
-            client.rawAnswer("POST /v1/batch HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"))
+    String head = "POST /v1/batch HTTP/1.1\r\nHost: localhost\r\n";
+    assertThat(client.rawAnswer(head + "Transfer-Encoding: chunked\r\n\r\nzz\r\n"))
         .startsWith("HTTP/1.1 400");
   }
 }

@@ -1,7 +1,9 @@
 package org.nearwatch.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -56,6 +58,27 @@ class OutletTest {
     }
     review(2000 / Outlet.REVIEW_MILLIS);
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void eachWriteOfEventsIsOneChunkAndOnlyTheEndIsAnEmptyOne() {
+    var reader = new EmbeddedChannel();
+    var chunks = new Outlet(reader, waiting);
+    chunks.beginChunks();
+    byte[] events = "x".repeat(70_000).getBytes(UTF_8);
+    var expected = new StringBuilder();
+    for (int length : new int[] {1, 15, 16, 0, 255, 256, 4096, 65_535, 65_536}) {
+      var _ = chunks.writeEvents(events, length, true);
+      expected.append(length == 0 ? "" : "%x\r\n%s\r\n".formatted(length, "x".repeat(length)));
+    }
+    var _ = chunks.endEvents();
+    assertThat(chunks.writeEvents(events, 1, true).isSuccess()).isFalse();
+    chunks.endEventsNow();
+
+    var sent = new StringBuilder();
+    reader.outboundMessages().forEach(each -> sent.append(((ByteBuf) each).toString(UTF_8)));
+    reader.finishAndReleaseAll();
+    assertThat(sent).hasToString(expected + "0\r\n\r\n");
   }
 
   private void write(int length, boolean hasRoom) {

@@ -28,14 +28,15 @@ class OverloadTest {
   @Test
   void aBodyPastItsLimitIsRefusedBeforeItIsSent() throws IOException {
     start(TestCluster.ROOMY);
-    String head = "POST %s HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n";
+    String head =
+        "POST %s HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n";
     assertThat(client.rawAnswer(head.formatted("/v1/batch", (16 << 20) + 1)))
         .startsWith("HTTP/1.1 413");
     assertThat(client.rawAnswer(head.formatted("/v1/posts", (16 << 10) + 1)))
         .startsWith("HTTP/1.1 400");
     assertThat(client.rawAnswer(head.formatted("/v1/watch", 1L << 40))).startsWith("HTTP/1.1 400");
-    String chunked =
-        "POST /v1/posts HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n";
+    String closing = "POST /v1/posts HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n";
+    String chunked = closing + "Transfer-Encoding: chunked\r\n\r\n";
     assertThat(client.rawAnswer(chunked + "5000\r\n" + " ".repeat(0x5000) + "\r\n0\r\n\r\n"))
         .contains("at most 16 KiB");
   }
@@ -54,7 +55,9 @@ class OverloadTest {
   @Test
   void bodiesShareOneBudgetWhichAVanishedSenderGivesBack() throws Exception {
     start(new Capacity(100, 100_000, 1 << 20));
-    try (Socket _ = client.raw("POST /v1/batch HTTP/1.1\r\nContent-Length: 100000\r\n\r\n")) {
+    try (Socket _ =
+        client.raw(
+            "POST /v1/batch HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100000\r\n\r\n")) {
       await("the budget to be taken", () -> client.figure("http_request_bytes") == 100_000);
       assertThat(client.post("/v1/posts", POST).expect(429).header("retry-after")).isEqualTo("1");
     }
@@ -64,7 +67,7 @@ class OverloadTest {
   @Test
   void headsOfManyLinesShareOneBudgetAndOrdinaryOnesNeedNone() throws Exception {
     start(new Capacity(100, 500_000, 1 << 20));
-    String head = "GET /healthz HTTP/1.1\r\n" + "a:b\r\n".repeat(2000);
+    String head = "GET /healthz HTTP/1.1\r\nHost: localhost\r\n" + "a:b\r\n".repeat(2000);
     try (Socket _ = client.raw(head)) {
       await("the head to be counted", () -> client.figure("http_head_bytes") > 300_000);
       try (Socket refused = client.raw(head)) {
@@ -79,7 +82,8 @@ class OverloadTest {
   @Test
   void trailersAreCountedLikeHeads() throws Exception {
     start(TestCluster.ROOMY);
-    String chunked = "POST /v1/batch HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n";
+    String chunked =
+        "POST /v1/batch HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n";
     try (Socket _ = client.raw(chunked + "a:b\r\n".repeat(2000))) {
       await("the trailers to be counted", () -> client.figure("http_head_bytes") > 300_000);
     }
@@ -88,9 +92,15 @@ class OverloadTest {
   @Test
   void pipelinedRequestsAreAllAnsweredAndHeadGetsNoBody() throws Exception {
     start(TestCluster.ROOMY);
-    String post = "POST /v1/posts HTTP/1.1\r\nContent-Length: " + POST.length() + "\r\n\r\n" + POST;
+    String post =
+        "POST /v1/posts HTTP/1.1\r\nHost: localhost\r\nContent-Length: "
+            + POST.length()
+            + "\r\n\r\n"
+            + POST;
     String answers =
-        client.rawAnswer(post.repeat(200) + "HEAD /healthz HTTP/1.1\r\nConnection: close\r\n\r\n");
+        client.rawAnswer(
+            post.repeat(200)
+                + "HEAD /healthz HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n");
     assertThat(answers.split("HTTP/1.1 201", -1)).hasSize(201);
     assertThat(answers).contains("HTTP/1.1 200").endsWith("\r\n\r\n");
   }
@@ -166,11 +176,15 @@ class OverloadTest {
   void aConnectionPastTheLimitIsToldSoAndAnEventSourceToReturn() throws Exception {
     start(new Capacity(1, 1 << 20, 1 << 20));
     String id = client.subscribe("bike", 1);
-    assertThat(client.rawAnswer("GET /v1/cluster HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 429");
-    assertThat(client.rawAnswer("GET /v1/subscriptions/" + id + "/events HTTP/1.1\r\n\r\n"))
+    assertThat(client.rawAnswer("GET /v1/cluster HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+        .startsWith("HTTP/1.1 429");
+    assertThat(
+            client.rawAnswer(
+                "GET /v1/subscriptions/" + id + "/events HTTP/1.1\r\nHost: localhost\r\n\r\n"))
         .startsWith("HTTP/1.1 200")
         .containsPattern("retry: \\d+\n\n$");
-    assertThat(client.rawAnswer("GET /healthz HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 200");
+    assertThat(client.rawAnswer("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+        .startsWith("HTTP/1.1 200");
   }
 
   @Test
@@ -183,8 +197,9 @@ class OverloadTest {
       while (silent.size() < 100) {
         silent.add(client.raw(""));
       }
-      assertThat(client.rawAnswer("GET /healthz HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 200");
-      assertThat(client.rawAnswer("GET /v1/cluster HTTP/1.1\r\n\r\n"))
+      assertThat(client.rawAnswer("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+          .startsWith("HTTP/1.1 200");
+      assertThat(client.rawAnswer("GET /v1/cluster HTTP/1.1\r\nHost: localhost\r\n\r\n"))
           .startsWith("HTTP/1.1 429")
           .contains("limit of 16 connections");
       assertThat(silent.get(16).getInputStream().read()).isEqualTo(-1);
@@ -227,7 +242,10 @@ class OverloadTest {
     client.post("/v1/batch", (head + "x".repeat(15_000) + "\"}\n").repeat(20)).expect(200);
     String small = client.subscribe("small", 1);
     String body = "{\"subscriptions\":" + ids + "}";
-    String watch = "POST /v1/watch HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n";
+    String watch =
+        "POST /v1/watch HTTP/1.1\r\nHost: localhost\r\nContent-Length: "
+            + body.length()
+            + "\r\n\r\n";
 
     try (Client.Stream other = client.stream("GET", "/v1/subscriptions/" + small + "/events", "");
         Socket stuck = client.raw(watch + body)) {

@@ -21,7 +21,7 @@ class PauseTest {
   void aConnectionThatWasIdleThroughALongPauseIsClosedAndANewOneIsServed() throws Exception {
     try (var cluster = new TestCluster(null, TestCluster.ROOMY);
         var client = new Client(cluster, null);
-        Socket idle = client.raw("GET /healthz HTTP/1.1\r\n\r\n")) {
+        Socket idle = client.raw("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")) {
       assertThat(new String(idle.getInputStream().readNBytes(12), UTF_8)).endsWith("200");
       idle.setSoTimeout(60_000);
 
@@ -39,7 +39,8 @@ class PauseTest {
   @Timeout(90)
   void aRequestThatBeganBeforeALongPauseIsRefusedAfterTheWaking() throws Exception {
     String body = "{\"lat\":0,\"lon\":0,\"text\":\"bike\"}";
-    String head = "POST /v1/posts HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: ";
+    String head =
+        "POST /v1/posts HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: ";
     try (var cluster = new TestCluster(null, TestCluster.ROOMY);
         var client = new Client(cluster, null);
         Socket begun = client.raw(head + body.length() + "\r\n\r\n")) {

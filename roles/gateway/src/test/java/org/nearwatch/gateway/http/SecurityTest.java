@@ -74,7 +74,7 @@ class SecurityTest {
             .replace("{name}", "matcher-1")
             .replace("{groups}", "1");
     assertThat(client.call(endpoint.method, path, "").expect(401).header("www-authenticate"))
-        .isEqualTo("Bearer");
+        .isEqualTo("Bearer realm=\"nearwatch\"");
     client.call(endpoint.method, path, "", bearer("wrong")).expect(401);
     client.call(endpoint.method, path, "", bearer(readToken)).expect(401);
     if (endpoint != Endpoint.RESULT && endpoint != Endpoint.EVENTS) {

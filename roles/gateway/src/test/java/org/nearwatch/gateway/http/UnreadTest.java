@@ -49,7 +49,7 @@ class UnreadTest {
     postLargeResult();
     try (Client.Stream other = client.stream("GET", small + "/events", "")) {
       other.next("result");
-      crowd("GET " + path + " HTTP/1.1\r\n\r\n");
+      crowd("GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n");
       for (Socket socket : sockets) {
         // The headers and the start of the result, or as much as came before the close.
         socket.getInputStream().readNBytes(1000);
@@ -69,7 +69,7 @@ class UnreadTest {
   void readsThatWaitedAreRefusedIfTheirAnswersFindNoRoom() throws Exception {
     String path = "/v1/subscriptions/" + client.subscribe("big", 20);
     postLargeResult();
-    String read = "GET " + path + "?min_position=%d HTTP/1.1\r\n\r\n";
+    String read = "GET " + path + "?min_position=%d HTTP/1.1\r\nHost: localhost\r\n\r\n";
     crowd(read.formatted(client.postAt(1, "other") + 1));
     client.postAt(1, "other");
     for (Socket socket : sockets) {
@@ -84,7 +84,11 @@ class UnreadTest {
     String id = "\"%03d" + "\\u0001".repeat(125) + "\"";
     String body =
         "{\"subscriptions\":" + IntStream.range(0, 150).mapToObj(id::formatted).toList() + "}";
-    crowd("POST /v1/watch HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n" + body);
+    crowd(
+        "POST /v1/watch HTTP/1.1\r\nHost: localhost\r\nContent-Length: "
+            + body.length()
+            + "\r\n\r\n"
+            + body);
     for (Socket socket : sockets) {
       socket.getInputStream().readNBytes(1000);
     }
