@@ -35,7 +35,9 @@ paths:
         "412": { $ref: "#/components/responses/Late" }
         "428": { $ref: "#/components/responses/Undated" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/posts/{id}:
     put:
       operationId: put
@@ -63,7 +65,9 @@ paths:
         "412": { $ref: "#/components/responses/Late" }
         "428": { $ref: "#/components/responses/Undated" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
     delete:
       operationId: withdraw
       summary: Withdraw the post with an id
@@ -83,7 +87,9 @@ paths:
         "412": { $ref: "#/components/responses/Late" }
         "428": { $ref: "#/components/responses/Undated" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
     get:
       operationId: livePost
       summary: Read the live post with an id
@@ -100,7 +106,9 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         "409": { $ref: "#/components/responses/Conflict" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/subscriptions:
     get:
       operationId: listSubscriptions
@@ -120,7 +128,9 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "409": { $ref: "#/components/responses/Conflict" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
     post:
       operationId: subscribe
       summary: Subscribe
@@ -147,7 +157,9 @@ paths:
         "412": { $ref: "#/components/responses/Late" }
         "428": { $ref: "#/components/responses/Undated" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/subscriptions/{id}:
     get:
       operationId: read
@@ -167,7 +179,9 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         "410": { $ref: "#/components/responses/Gone" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
     delete:
       operationId: unsubscribe
       summary: Unsubscribe
@@ -183,7 +197,9 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NotFound" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/subscriptions/{id}/events:
     get:
       operationId: events
@@ -204,6 +220,8 @@ paths:
         "401": { $ref: "#/components/responses/NoCredential" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NotFound" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/subscriptions/{id}/token:
     post:
       operationId: readToken
@@ -221,7 +239,9 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NotFound" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/batch:
     post:
       operationId: batch
@@ -246,7 +266,9 @@ paths:
         "428": { $ref: "#/components/responses/Undated" }
         "413": { $ref: "#/components/responses/TooLarge" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/watch:
     post:
       operationId: watch
@@ -279,7 +301,9 @@ paths:
         "408": { $ref: "#/components/responses/Stalled" }
         "415": { $ref: "#/components/responses/UnknownCoding" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/changes:
     get:
       operationId: changes
@@ -300,7 +324,9 @@ paths:
         "401": { $ref: "#/components/responses/NoCredential" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/feed:
     get:
       operationId: feed
@@ -319,7 +345,9 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "410": { $ref: "#/components/responses/Gone" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/cluster:
     get:
       operationId: cluster
@@ -333,6 +361,8 @@ paths:
         "401": { $ref: "#/components/responses/NoCredential" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/plan:
     get:
       operationId: plan
@@ -346,6 +376,8 @@ paths:
         "401": { $ref: "#/components/responses/NoCredential" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/planner/pause:
     post:
       operationId: pausePlanner
@@ -359,7 +391,9 @@ paths:
         "401": { $ref: "#/components/responses/NoCredential" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/planner/resume:
     post:
       operationId: resumePlanner
@@ -373,7 +407,9 @@ paths:
         "401": { $ref: "#/components/responses/NoCredential" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/nodes/{name}/drain:
     post:
       operationId: drain
@@ -390,7 +426,9 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NotFound" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/nodes/{name}/undrain:
     post:
       operationId: undrain
@@ -407,7 +445,9 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NotFound" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/nodes/{name}/release:
     post:
       operationId: release
@@ -426,7 +466,9 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         "409": { $ref: "#/components/responses/Conflict" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/nodes/{name}:
     delete:
       operationId: forget
@@ -444,7 +486,9 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         "409": { $ref: "#/components/responses/Conflict" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
   /v1/groups/{groups}/give-up:
     post:
       operationId: giveUp
@@ -475,7 +519,9 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         "409": { $ref: "#/components/responses/Conflict" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
   /metrics:
     get:
       operationId: metrics
@@ -489,6 +535,8 @@ paths:
         "401": { $ref: "#/components/responses/NoCredential" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "429": { $ref: "#/components/responses/Busy" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
+        default: { $ref: "#/components/responses/Other" }
   /healthz:
     get:
       operationId: health
@@ -499,6 +547,8 @@ paths:
           description: Alive. The Nearwatch-Time header has the gateway's clock in epoch milliseconds.
           content: { text/plain: { schema: { type: string } } }
         "403": { $ref: "#/components/responses/Forbidden" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
+        default: { $ref: "#/components/responses/Other" }
   /readyz:
     get:
       operationId: ready
@@ -509,7 +559,9 @@ paths:
           description: Ready.
           content: { text/plain: { schema: { type: string } } }
         "403": { $ref: "#/components/responses/Forbidden" }
+        "431": { $ref: "#/components/responses/LongHeaders" }
         "503": { $ref: "#/components/responses/Unavailable" }
+        default: { $ref: "#/components/responses/Other" }
 
 components:
   securitySchemes:
@@ -602,6 +654,12 @@ components:
     UnknownCoding:
       description: Content-Encoding is neither gzip nor left out. Nothing was stored.
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+    LongHeaders:
+      description: The headers are over 32 KiB.
+      content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+    Other:
+      description: Another refusal, such as 414 for a URL over 4 KiB, or 417, 501 or 505 for HTTP that the gateway does not speak.
+      content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
     Busy:
       description: Full. Nothing was stored. See Retry-After.
       content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
@@ -619,6 +677,11 @@ components:
     Expiry: { type: string, format: date-time, description: When the post leaves. It needs a store. }
     Value: { type: [number, boolean, string], description: A string has at most 128 bytes. }
     Attributes: { type: object, maxProperties: 32, additionalProperties: { $ref: "#/components/schemas/Value" } }
+    Range:
+      type: object
+      minProperties: 1
+      additionalProperties: false
+      properties: { min: { type: [number, "null"] }, max: { type: [number, "null"] } }
     Where:
       type: object
       maxProperties: 8
@@ -626,34 +689,91 @@ components:
         oneOf:
           - { $ref: "#/components/schemas/Value" }
           - { type: array, minItems: 1, maxItems: 20, items: { $ref: "#/components/schemas/Value" } }
-          - { type: object, additionalProperties: false, properties: { min: { type: number }, max: { type: number } } }
+          - { $ref: "#/components/schemas/Range" }
     Keywords: { type: array, maxItems: 5, items: { $ref: "#/components/schemas/Name" } }
-    Post:
+    OptionalName: { type: [string, "null"], minLength: 1, maxLength: 128, description: At most 128 bytes of UTF-8. }
+
+    # What is written. A null is the same as a field that is left out, except in data.
+    PostFields:
+      description: At most 16 KiB and 32 levels deep. It needs some text or a keyword.
+      allOf:
+        - type: object
+          required: [lat, lon]
+          properties:
+            id: { $ref: "#/components/schemas/OptionalName" }
+            lat: { $ref: "#/components/schemas/Lat" }
+            lon: { $ref: "#/components/schemas/Lon" }
+            text: { type: [string, "null"] }
+            keywords: { oneOf: [{ $ref: "#/components/schemas/Strings" }, { type: "null" }] }
+            data: { description: Any JSON. It is returned but never searched. }
+            attributes: { oneOf: [{ $ref: "#/components/schemas/Attributes" }, { type: "null" }] }
+            expires_at: { oneOf: [{ $ref: "#/components/schemas/Expiry" }, { type: "null" }] }
+        - anyOf:
+            - { type: object, required: [text], properties: { text: { type: string, minLength: 1 } } }
+            - { type: object, required: [keywords], properties: { keywords: { type: array, minItems: 1, items: { type: string } } } }
+    SubscriptionFields:
       type: object
-      description: At most 16 KiB and 32 levels deep.
-      required: [lat, lon]
-      anyOf: [{ required: [text] }, { required: [keywords] }]
+      required: [lat, lon, keywords, k]
       properties:
-        id: { $ref: "#/components/schemas/Name" }
+        key: { $ref: "#/components/schemas/OptionalName" }
+        lat: { $ref: "#/components/schemas/Lat" }
+        lon: { $ref: "#/components/schemas/Lon" }
+        keywords: { type: array, minItems: 1, maxItems: 5, items: { $ref: "#/components/schemas/Name" } }
+        k: { $ref: "#/components/schemas/K" }
+        within_m: { type: [number, "null"], exclusiveMinimum: 0 }
+        where: { oneOf: [{ $ref: "#/components/schemas/Where" }, { type: "null" }] }
+        all: { oneOf: [{ $ref: "#/components/schemas/Keywords" }, { type: "null" }] }
+        none: { oneOf: [{ $ref: "#/components/schemas/Keywords" }, { type: "null" }] }
+        existing: { type: [boolean, "null"] }
+        owner: { $ref: "#/components/schemas/OptionalName" }
+    Post:
+      unevaluatedProperties: false
+      allOf: [{ $ref: "#/components/schemas/PostFields" }]
+    Put:
+      unevaluatedProperties: false
+      allOf:
+        - { $ref: "#/components/schemas/PostFields" }
+        - { type: object, properties: { key: { $ref: "#/components/schemas/OptionalName" } } }
+    Subscription:
+      unevaluatedProperties: false
+      allOf: [{ $ref: "#/components/schemas/SubscriptionFields" }]
+    BatchLine:
+      unevaluatedProperties: false
+      oneOf:
+        - allOf:
+            - { type: object, required: [op], properties: { op: { const: post } } }
+            - { $ref: "#/components/schemas/PostFields" }
+        - allOf:
+            - { type: object, required: [op, id], properties: { op: { const: put }, id: { $ref: "#/components/schemas/Name" }, key: { $ref: "#/components/schemas/OptionalName" } } }
+            - { $ref: "#/components/schemas/PostFields" }
+        - { type: object, required: [op, id], properties: { op: { const: withdraw }, id: { $ref: "#/components/schemas/Name" }, key: { $ref: "#/components/schemas/OptionalName" } } }
+        - allOf:
+            - { type: object, required: [op], properties: { op: { const: subscribe } } }
+            - { $ref: "#/components/schemas/SubscriptionFields" }
+        - { type: object, required: [op, id], properties: { op: { const: unsubscribe }, id: { $ref: "#/components/schemas/Name" } } }
+
+    # What is read.
+    StoredPostFields:
+      type: object
+      required: [id, position, lat, lon, text, keywords]
+      properties:
+        id: { type: string }
+        position: { $ref: "#/components/schemas/Position" }
         lat: { $ref: "#/components/schemas/Lat" }
         lon: { $ref: "#/components/schemas/Lon" }
         text: { type: string }
         keywords: { $ref: "#/components/schemas/Strings" }
-        data: { description: Any JSON. It is returned but never searched. }
+        data: { description: Absent if the post had none. }
         attributes: { $ref: "#/components/schemas/Attributes" }
         expires_at: { $ref: "#/components/schemas/Expiry" }
-    Put:
-      allOf:
-        - { $ref: "#/components/schemas/Post" }
-        - { type: object, properties: { key: { $ref: "#/components/schemas/Name" } } }
-    Subscription:
+    StoredSubscriptionFields:
       type: object
-      required: [lat, lon, keywords, k]
+      required: [id, lat, lon, keywords, k]
       properties:
-        key: { $ref: "#/components/schemas/Name" }
+        id: { type: string }
         lat: { $ref: "#/components/schemas/Lat" }
         lon: { $ref: "#/components/schemas/Lon" }
-        keywords: { type: array, minItems: 1, maxItems: 5, items: { $ref: "#/components/schemas/Name" } }
+        keywords: { $ref: "#/components/schemas/Strings" }
         k: { $ref: "#/components/schemas/K" }
         within_m: { type: number, exclusiveMinimum: 0 }
         where: { $ref: "#/components/schemas/Where" }
@@ -661,27 +781,24 @@ components:
         none: { $ref: "#/components/schemas/Keywords" }
         existing: { type: boolean }
         owner: { $ref: "#/components/schemas/Name" }
-    BatchLine:
-      type: object
-      required: [op]
-      oneOf:
-        - allOf: [{ properties: { op: { const: post } } }, { $ref: "#/components/schemas/Post" }]
-        - allOf: [{ required: [id], properties: { op: { const: put } } }, { $ref: "#/components/schemas/Put" }]
-        - { required: [id], properties: { op: { const: withdraw }, id: { $ref: "#/components/schemas/Name" }, key: { $ref: "#/components/schemas/Name" } } }
-        - allOf: [{ properties: { op: { const: subscribe } } }, { $ref: "#/components/schemas/Subscription" }]
-        - { required: [id], properties: { op: { const: unsubscribe }, id: { type: string } } }
     FeedLine:
-      allOf:
-        - oneOf: [{ $ref: "#/components/schemas/BatchLine" }, { $ref: "#/components/schemas/Removal" }]
-        - required: [id, position]
-          properties:
-            id: { type: string }
-            position: { $ref: "#/components/schemas/Position" }
+      unevaluatedProperties: false
+      oneOf:
+        - allOf:
+            - { type: object, required: [op], properties: { op: { const: post } } }
+            - { $ref: "#/components/schemas/StoredPostFields" }
+        - allOf:
+            - { type: object, required: [op, position], properties: { op: { const: subscribe }, position: { $ref: "#/components/schemas/Position" }, key: { $ref: "#/components/schemas/Name" } } }
+            - { $ref: "#/components/schemas/StoredSubscriptionFields" }
+        - { type: object, required: [op, id, position], properties: { op: { const: unsubscribe }, id: { type: string }, position: { $ref: "#/components/schemas/Position" } } }
+        - { $ref: "#/components/schemas/Removal" }
     Removal:
       type: object
-      required: [op, post, reason]
+      required: [op, id, position, post, reason]
       properties:
         op: { const: remove }
+        id: { type: string }
+        position: { $ref: "#/components/schemas/Position" }
         post: { $ref: "#/components/schemas/Position" }
         reason: { enum: [withdrawn, replaced, expired] }
     Receipt:
@@ -710,73 +827,46 @@ components:
         position: { $ref: "#/components/schemas/Position", description: "With 412: the next try's Nearwatch-Seen." }
         singly: { type: boolean, description: "In a line of a batch: the cause of this 429 or 503 does not hold up other writes." }
         full: { type: boolean, description: "In a line of a batch: the log's disks are full, and still take unsubscribes that come by themselves." }
-    Matches:
-      type: array
-      maxItems: 20
-      items:
-        type: object
-        required: [id, position, lat, lon, distance_m, text, keywords]
-        additionalProperties: false
-        properties:
-          id: { type: string }
-          position: { $ref: "#/components/schemas/Position" }
-          lat: { $ref: "#/components/schemas/Lat" }
-          lon: { $ref: "#/components/schemas/Lon" }
-          distance_m: { type: number, minimum: 0 }
-          text: { type: string }
-          keywords: { $ref: "#/components/schemas/Strings" }
-          data: { description: Absent if the post had none. }
-          attributes: { $ref: "#/components/schemas/Attributes" }
-          expires_at: { $ref: "#/components/schemas/Expiry" }
-          cause: { type: string, enum: [new, edited, moved_up], description: "Only in /v1/changes: why it entered the result." }
     LivePost:
+      unevaluatedProperties: false
+      allOf: [{ $ref: "#/components/schemas/StoredPostFields" }]
+    Match:
+      unevaluatedProperties: false
       allOf:
-        - { $ref: "#/components/schemas/Post" }
-        - { type: object, required: [id, position, text, keywords], properties: { position: { $ref: "#/components/schemas/Position" } } }
+        - { $ref: "#/components/schemas/StoredPostFields" }
+        - { type: object, required: [distance_m], properties: { distance_m: { type: number, minimum: 0 } } }
+    Matches: { type: array, maxItems: 20, items: { $ref: "#/components/schemas/Match" } }
+    AddedMatch:
+      unevaluatedProperties: false
+      allOf:
+        - { $ref: "#/components/schemas/StoredPostFields" }
+        - type: object
+          required: [distance_m, cause]
+          properties:
+            distance_m: { type: number, minimum: 0 }
+            cause: { type: string, enum: [new, edited, moved_up], description: Why it entered the result. }
+    ListedSubscription:
+      unevaluatedProperties: false
+      allOf:
+        - { $ref: "#/components/schemas/StoredSubscriptionFields" }
+        - { type: object, required: [since], properties: { since: { $ref: "#/components/schemas/Position" } } }
     Listing:
       type: object
       required: [subscriptions]
       additionalProperties: false
       properties:
         cursor: { type: string }
-        subscriptions:
-          type: array
-          items:
-            type: object
-            required: [id, since, lat, lon, keywords, k]
-            additionalProperties: false
-            properties:
-              id: { type: string }
-              since: { $ref: "#/components/schemas/Position" }
-              lat: { $ref: "#/components/schemas/Lat" }
-              lon: { $ref: "#/components/schemas/Lon" }
-              keywords: { $ref: "#/components/schemas/Strings" }
-              k: { $ref: "#/components/schemas/K" }
-              within_m: { type: number, exclusiveMinimum: 0 }
-              where: { $ref: "#/components/schemas/Where" }
-              all: { $ref: "#/components/schemas/Keywords" }
-              none: { $ref: "#/components/schemas/Keywords" }
-              existing: { type: boolean }
-              owner: { $ref: "#/components/schemas/Name" }
+        subscriptions: { type: array, items: { $ref: "#/components/schemas/ListedSubscription" } }
     Result:
-      type: object
-      required: [id, position, since, lat, lon, keywords, k, matches]
-      additionalProperties: false
-      properties:
-        id: { type: string }
-        position: { $ref: "#/components/schemas/Position" }
-        since: { $ref: "#/components/schemas/Position" }
-        lat: { $ref: "#/components/schemas/Lat" }
-        lon: { $ref: "#/components/schemas/Lon" }
-        keywords: { $ref: "#/components/schemas/Strings" }
-        k: { $ref: "#/components/schemas/K" }
-        within_m: { type: number, exclusiveMinimum: 0 }
-        where: { $ref: "#/components/schemas/Where" }
-        all: { $ref: "#/components/schemas/Keywords" }
-        none: { $ref: "#/components/schemas/Keywords" }
-        existing: { type: boolean }
-        owner: { $ref: "#/components/schemas/Name" }
-        matches: { $ref: "#/components/schemas/Matches" }
+      unevaluatedProperties: false
+      allOf:
+        - { $ref: "#/components/schemas/StoredSubscriptionFields" }
+        - type: object
+          required: [position, since, matches]
+          properties:
+            position: { $ref: "#/components/schemas/Position" }
+            since: { $ref: "#/components/schemas/Position" }
+            matches: { $ref: "#/components/schemas/Matches" }
     Run:
       type: string
       pattern: "^r[A-Za-z0-9_-]{43}$"
@@ -789,24 +879,30 @@ components:
       additionalProperties: false
       properties:
         subscriptions: { type: array, minItems: 1, maxItems: 100000, items: { $ref: "#/components/schemas/Name" } }
-        min_position: { $ref: "#/components/schemas/Position" }
-        run: { $ref: "#/components/schemas/Run" }
-        delta: { type: boolean, default: false }
-        compact: { type: boolean, default: false, description: Send results events in place of result events. }
+        min_position: { oneOf: [{ $ref: "#/components/schemas/Position" }, { type: "null" }] }
+        run: { oneOf: [{ $ref: "#/components/schemas/Run" }, { type: "null" }] }
+        delta: { type: [boolean, "null"], description: "Send order and added in place of matches. It is off unless given." }
+        compact: { type: [boolean, "null"], description: "Send results events in place of result events. It is off unless given." }
         known_at:
-          $ref: "#/components/schemas/Position"
+          oneOf: [{ $ref: "#/components/schemas/Position" }, { type: "null" }]
           description: The client holds each result as of this position or later, and is sent only what has changed since.
     ResultEvent:
-      type: object
-      required: [id, position]
-      oneOf: [{ required: [matches] }, { required: [order, added] }]
-      additionalProperties: false
-      properties:
-        id: { type: string }
-        position: { $ref: "#/components/schemas/Position" }
-        matches: { $ref: "#/components/schemas/Matches" }
-        order: { type: array, items: { $ref: "#/components/schemas/Position" } }
-        added: { $ref: "#/components/schemas/Matches" }
+      oneOf:
+        - type: object
+          required: [id, position, matches]
+          additionalProperties: false
+          properties:
+            id: { type: string }
+            position: { $ref: "#/components/schemas/Position" }
+            matches: { $ref: "#/components/schemas/Matches" }
+        - type: object
+          required: [id, position, order, added]
+          additionalProperties: false
+          properties:
+            id: { type: string }
+            position: { $ref: "#/components/schemas/Position" }
+            order: { type: array, items: { $ref: "#/components/schemas/Position" } }
+            added: { $ref: "#/components/schemas/Matches" }
     ChangeEvent:
       type: object
       required: [id, position, order, added]
@@ -815,7 +911,7 @@ components:
         id: { type: string }
         position: { $ref: "#/components/schemas/Position" }
         order: { type: array, items: { $ref: "#/components/schemas/Position" } }
-        added: { allOf: [{ $ref: "#/components/schemas/Matches" }, { type: array, items: { type: object, required: [cause] } }] }
+        added: { type: array, maxItems: 20, items: { $ref: "#/components/schemas/AddedMatch" } }
         owner: { $ref: "#/components/schemas/Name" }
         run: { $ref: "#/components/schemas/Run" }
     ResultsEvent:
@@ -832,12 +928,7 @@ components:
             minItems: 2
             maxItems: 62
             items: { type: number, minimum: 0 }
-        posts:
-          type: array
-          items:
-            description: A match without its distance.
-            type: object
-            required: [id, position, lat, lon, text, keywords]
+        posts: { type: array, items: { $ref: "#/components/schemas/LivePost" } }
     ProgressEvent:
       type: object
       required: [position]

@@ -11,6 +11,7 @@ import com.networknt.schema.SpecificationVersion;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Locale;
 
 /** The published description of the API, against which every answer in these tests is held. */
@@ -61,10 +62,19 @@ final class OpenApi {
     }
   }
 
+  static boolean allows(String name, String json) {
+    var schema = JSON.createObjectNode().put("$ref", "#/components/schemas/" + name);
+    return faults(schema, json).isEmpty();
+  }
+
   private static void validate(JsonNode schema, String json) {
+    assertThat(faults(schema, json)).as(json).isEmpty();
+  }
+
+  private static List<?> faults(JsonNode schema, String json) {
     ObjectNode whole = schema.deepCopy();
     whole.set("components", DOCUMENT.get("components"));
-    assertThat(SCHEMAS.getSchema(whole).validate(parse(json))).as(json).isEmpty();
+    return SCHEMAS.getSchema(whole).validate(parse(json));
   }
 
   private static JsonNode load() {
