@@ -32,7 +32,8 @@ class LostHistoryTest {
         var before = new Client(lost, null)) {
       shared = before.subscribe("bike", 2);
       before.postAt(1, "bike of both");
-      lost.restartLog(1);
+      // Far more draws than real time can put between the two clusters.
+      lost.restartLog(5_000_000);
       lostId = before.subscribe("bike", 1);
       lostAt = before.postAt(2, "lost bike");
       try (var stream = watch(before, shared, "")) {
