@@ -27,6 +27,12 @@ in order to test one keyword. The matcher gave up after 2 s and asked again, beh
 
 These are single runs on five cores of a machine with a load average of 60 to 300, so they show a direction and no more.
 
+## The same with short posts
+
+When 200,000 posts expired at once under 2,000 subscriptions, both store nodes were again reported down. The asks for fills were answered one after another as they were read,
+with no heartbeat or tick in between. Searching now gives way after 20 ms of processor time, and an ask that has queued for a second is refused. The posts then left in 3 s instead of 15,
+and no store node was reported down. Other work on those cores differed between the two runs.
+
 ## What is left
 
-A question is still answered in one piece on the loop, and an abandoned one is still answered. Removes of long posts are not paced for the routers, as the posts themselves are.
+An ask, of up to 32 questions, is still answered in one piece on the loop. Removes of long posts are not paced for the routers, as the posts themselves are.

@@ -1,6 +1,7 @@
 package org.nearwatch.store;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,12 @@ final class StoreServer implements LinkHandler {
   /** The asks beyond so many that wait are refused. */
   private static final int MOST_WAITING = 10_000;
 
+  /** After so much searching, the feed, heartbeats and all other asks get a turn. */
+  private static final long SLICE_NANOS = 20_000_000;
+
+  /** A search that has queued for longer is refused, since its asker is about to give it up. */
+  private static final long QUEUE_MILLIS = 1000;
+
   /** A shard's page of subscribes ends once it has so much. */
   private static final int PAGE_BYTES = 256 << 10;
 
@@ -36,13 +43,21 @@ final class StoreServer implements LinkHandler {
     void write(Contents contents, WireWriter out) throws IOException;
   }
 
+  /** The one kind of answer whose cost has no small bound. */
+  private interface Searching extends Answer {}
+
   private record Ask(
-      Link link, long number, int shard, long leastPosition, Answer answer, long untilMillis) {}
+      Link link, long number, int shard, long leastPosition, Answer answer, long cameAtMillis) {}
 
   private final Loop loop;
   private final Map<Integer, ShardCopy> copies;
   private final long run;
   private List<Ask> waiting = new ArrayList<>();
+
+  /** The searches that wait for the next slice, oldest first. */
+  private final ArrayDeque<Ask> queued = new ArrayDeque<>();
+
+  private long searchedNanos;
   private long answered;
   private long refused;
 
@@ -60,14 +75,7 @@ final class StoreServer implements LinkHandler {
 
   @Override
   public void onMessage(Link link, WireReader in) {
-    serve(
-        new Ask(
-            link,
-            in.varlong(),
-            in.varint(),
-            in.varlong(),
-            readCall(in),
-            loop.nowMillis() + WAIT_MILLIS));
+    serve(new Ask(link, in.varlong(), in.varint(), in.varlong(), readCall(in), loop.nowMillis()));
   }
 
   /** Answers the asks whose positions have come, and refuses those that have waited too long. */
@@ -83,12 +91,37 @@ final class StoreServer implements LinkHandler {
     ShardCopy copy = copies.get(ask.shard());
     if (copy == null || !copy.isLive() || !ask.link().isWritable()) {
       refuse(ask);
+    } else if (copy.position() >= ask.leastPosition() && ask.answer() instanceof Searching) {
+      search(ask, copy);
     } else if (copy.position() >= ask.leastPosition()) {
       answer(ask, copy);
-    } else if (loop.nowMillis() < ask.untilMillis() && waiting.size() < MOST_WAITING) {
+    } else if (loop.nowMillis() < ask.cameAtMillis() + WAIT_MILLIS
+        && waiting.size() < MOST_WAITING) {
       waiting.add(ask);
     } else {
       refuse(ask);
+    }
+  }
+
+  private void search(Ask ask, ShardCopy copy) {
+    if (loop.nowMillis() > ask.cameAtMillis() + QUEUE_MILLIS || queued.size() >= MOST_WAITING) {
+      refuse(ask);
+    } else if (searchedNanos >= SLICE_NANOS) {
+      queued.addLast(ask);
+    } else {
+      long began = loop.cpuNanos();
+      answer(ask, copy);
+      searchedNanos += loop.cpuNanos() - began;
+      if (searchedNanos >= SLICE_NANOS) {
+        loop.schedule(1, this::beginSlice);
+      }
+    }
+  }
+
+  private void beginSlice() {
+    searchedNanos = 0;
+    while (searchedNanos < SLICE_NANOS && !queued.isEmpty()) {
+      serve(queued.removeFirst());
     }
   }
 
@@ -120,7 +153,7 @@ final class StoreServer implements LinkHandler {
     };
   }
 
-  private static Answer nearest(List<Question> questions) {
+  private static Searching nearest(List<Question> questions) {
     requireFew(questions.size());
     return (contents, out) -> {
       for (Question question : questions) {

@@ -15,6 +15,7 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.feed.Write;
 import org.nearwatch.storage.Listing;
+import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Sharding;
 import org.nearwatch.storage.Stored;
 
@@ -36,6 +37,27 @@ class AnswersTest {
 
     rig.checkAlone("s0");
     rig.checkAlone("s1");
+  }
+
+  @Test
+  void aLookUpPassesCostlyQuestionsWhichAreAnsweredToo() {
+    Rig rig = Rig.trimmed("a");
+    assertThat(rig.answers()).isTrue();
+    rig.cpuNanosPerReading = 50_000_000;
+    Truth.Asked asked = rig.truth.question();
+    List<Rig.Heard<List<List<Match>>>> searches = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      searches.add(new Rig.Heard<>());
+      rig.client.nearest(List.of(asked.question()), rig.end, searches.getLast());
+    }
+
+    Rig.Heard<List<Stored>> lookUp =
+        rig.call(reply -> rig.client.lookUp(new byte[] {'x'}, rig.end, reply));
+
+    assertThat(lookUp.position).isPositive();
+    assertThat(searches.getLast().position).as("the last question still waits").isNegative();
+    rig.await("all answers", () -> searches.stream().allMatch(each -> each.position > 0));
+    assertThat(searches.getLast().answer).containsExactly(rig.truth.nearest(asked, Rig.SHARDS));
   }
 
   @Test
