@@ -211,6 +211,16 @@ class SpellingsTest {
     assertThat(missedInAListOfTyres(4_000)).isEmpty();
   }
 
+  @Test
+  void aKeywordMayLeaveOutSomeHyphensBesideASizeAtTheStartOfAPostThatIsFullOfBoth() {
+    var text = new StringBuilder("205/55R16 Run-Flat-Reifen");
+    for (int n = 0; text.length() < 15_000; n++) {
+      text.append(" ab-cd-a%db%d".formatted(n % 9, n));
+    }
+    byte[] stored = new Spellings().ofPost(Stored.words(text.toString()), 448 << 10);
+    assertThat(Stored.mentions(new String(stored, UTF_8), Stored.keywords("r16 runflat"))).isTrue();
+  }
+
   private static String tyres(int length) {
     var text = new StringBuilder();
     for (int n = 100; text.length() < length; n++) {

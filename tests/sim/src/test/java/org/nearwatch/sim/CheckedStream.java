@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.delivery.EventSink;
 import org.nearwatch.delivery.Post;
@@ -120,6 +121,11 @@ final class CheckedStream implements EventSink {
     boolean resumes = carried.get(index);
     carried.clear(index);
     if (resumes && subscription.hasSpares()) {
+      long[] known = subscription.resultAt(resumedAt);
+      RESULTS_ARE_EXACT.require(
+          LongStream.rangeClosed(resumedAt + 1, at)
+              .anyMatch(p -> !Arrays.equals(subscription.resultAt(p), known)),
+          () -> subscription + " came again, though it has not changed since " + resumedAt);
       // The cluster may date a match later than it entered, and so send one that the client has.
       had =
           Arrays.stream(had)

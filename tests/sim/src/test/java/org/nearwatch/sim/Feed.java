@@ -181,7 +181,7 @@ final class Feed {
               .mapToObj(index -> postsByPosition.get(fill.posts().get(index).position()))
               .filter(Objects::nonNull)
               .toList();
-      subscriptions.get(entry.subscription()).filled(position, named);
+      subscriptions.get(entry.subscription()).filled(position, named, entry.posts().length == 0);
     }
   }
 

@@ -217,6 +217,15 @@ final class Notifier {
                     || has(subscription, toldAfter, post)
                 : post <= after || sent.contains(match),
             () -> "%s has %d at %d, and it was not sent".formatted(subscription, post, position));
+        promise.require(
+            !subscription.hasSpares()
+                || closed
+                || after == GatewayNode.NEWEST
+                || sent.contains(match)
+                || has(subscription, after, post),
+            () ->
+                "%s gained %d after %d, and this connection did not send it"
+                    .formatted(subscription, post, after));
       }
     }
 

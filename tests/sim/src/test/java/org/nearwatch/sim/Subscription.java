@@ -34,6 +34,7 @@ final class Subscription {
   private int scanned;
   private long firstFillAt = Long.MAX_VALUE;
   private List<Listing> firstFill = List.of();
+  private boolean firstFillFoundNone;
   private long endedAt = Long.MAX_VALUE;
   private long lostAt = Long.MAX_VALUE;
   private long doubtedAt = Long.MAX_VALUE;
@@ -62,10 +63,11 @@ final class Subscription {
     return facts.spares() > 0;
   }
 
-  void filled(long position, List<Listing> named) {
+  void filled(long position, List<Listing> named, boolean foundNone) {
     if (position < firstFillAt) {
       firstFillAt = position;
       firstFill = named;
+      firstFillFoundNone = foundNone;
     }
   }
 
@@ -73,7 +75,8 @@ final class Subscription {
   boolean mayAwaitExistingAt(long position) {
     return facts.existing()
         && (position < firstFillAt
-            || firstFill.stream().noneMatch(post -> post.isLiveAt(position)));
+            || (!firstFillFoundNone
+                && firstFill.stream().noneMatch(post -> post.isLiveAt(position))));
   }
 
   void end(long position) {
