@@ -160,6 +160,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 ## Measuring
 
 - [bench-method](bench-method.md): Why the load generator's figures can be believed.
+- [cost-of-the-store-formats](cost-of-the-store-formats.md): No cost shows without a store; a new cluster with one is late at first.
 - [listings-shape](listings-shape.md): A workload that looks like real listings.
 - [baseline](baseline.md): The first complete version, and comparisons with it.
 - [one-machine-against-release](one-machine-against-release.md): Every run on one idle machine against the release and the baseline, and of the engine on one core.

@@ -43,6 +43,9 @@ One 32-core virtual machine, on which other builds ran throughout, with load ave
 Each module that both runs finished had the same number of tests, but for those added in between. The run used 152 minutes of processor time, so 32 cores cannot do it in under 4.8.
 Its longest jobs were `StoredClusterIT` (385 s), `CrashIT` (286), `RollingRestartIT` (280) and `BackupIT` (277).
 
+With each job on cores of its own, 5c4f8490 passed in **8:48** on a machine that ran nothing else, in 146 minutes of processor time. An earlier commit took 15:12 beside other work at a load of up to 275. There `RollingRestartIT` and `StoredClusterIT` failed on writes
+that the log did not answer in 4 s, while its nodes logged stalls. A job that is held to three cores cannot escape other programs on them, so the run needs a quiet machine.
+
 ## What went wrong
 
 - **Common cores were unfair.** I expected three cores a job to be enough on average, and they are. But the scheduler shares by thread, and a starting cluster has dozens of compiler threads.
