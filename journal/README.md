@@ -161,6 +161,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 
 - [bench-method](bench-method.md): Why the load generator's figures can be believed.
 - [cost-of-the-store-formats](cost-of-the-store-formats.md): No cost shows without a store; a new cluster with one is late at first.
+- [progress-after-a-post-came-and-went](progress-after-a-post-came-and-went.md): A checker still assumed that a result never returns.
 - [listings-shape](listings-shape.md): A workload that looks like real listings.
 - [baseline](baseline.md): The first complete version, and comparisons with it.
 - [one-machine-against-release](one-machine-against-release.md): Every run on one idle machine against the release and the baseline, and of the engine on one core.

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.nearwatch.faults.check.BruteForce.Known;
 import org.nearwatch.faults.history.Event;
 import org.nearwatch.faults.history.Event.Match;
@@ -139,27 +140,43 @@ final class ResultPromises {
         shown);
   }
 
+  /** Each result that the client holds is the one as of the {@code progress}. */
   static void progressIsTrue(Truth truth, Verdict verdict) {
     for (History.Stream stream : truth.history.streams) {
+      Map<String, Long> heldAsOf = new HashMap<>();
       Map<String, Long> staleFrom = new HashMap<>();
+      BiConsumer<String, Long> hold =
+          (id, at) -> {
+            heldAsOf.put(id, at);
+            staleFrom.put(id, truth.nextChange(id, at));
+          };
       for (String id : stream.ids()) {
-        staleFrom.put(
-            id,
-            isHeld(truth, stream, id) ? truth.nextChange(id, stream.knownAt()) : Long.MIN_VALUE);
+        staleFrom.put(id, Long.MIN_VALUE);
+        if (isHeld(truth, stream, id)) {
+          hold.accept(id, stream.knownAt());
+        }
       }
       for (Event event : stream.events()) {
         switch (event) {
-          case Event.Result(_, long at, String id, _) ->
-              staleFrom.put(id, truth.nextChange(id, at));
-          case Event.Delta(_, long at, String id, _, _) ->
-              staleFrom.put(id, truth.nextChange(id, at));
+          case Event.Result(_, long at, String id, _) -> hold.accept(id, at);
+          case Event.Delta(_, long at, String id, _, _) -> hold.accept(id, at);
           case Event.End end -> staleFrom.put(end.id(), Long.MAX_VALUE);
-          case Event.Progress progress -> {
+          case Event.Progress(_, long at) -> {
+            // A post may have come and gone, which leaves the result as it was.
+            for (String id : stream.ids()) {
+              Long held = heldAsOf.get(id);
+              if (held != null
+                  && staleFrom.getOrDefault(id, Long.MAX_VALUE) <= at
+                  && at < truth.endedBy(id)
+                  && truth.result(id, held).equals(truth.result(id, at))) {
+                hold.accept(id, at);
+              }
+            }
             var first = Collections.min(staleFrom.entrySet(), Map.Entry.comparingByValue());
             verdict.expect(
-                progress.position() < first.getValue() || !truth.knows(first.getKey()),
+                at < first.getValue() || !truth.knows(first.getKey()),
                 "progress passed a change that was not sent",
-                progress,
+                event,
                 first);
           }
         }

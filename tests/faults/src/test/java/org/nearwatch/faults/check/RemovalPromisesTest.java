@@ -5,8 +5,11 @@ import static org.nearwatch.faults.check.Promises.ACKNOWLEDGED_WRITES_SURVIVE;
 import static org.nearwatch.faults.check.Promises.ALL_CHANGES_MISS_NOTHING;
 import static org.nearwatch.faults.check.Promises.RESULTS_ARE_EXACT;
 
+import java.net.URI;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.faults.history.Event;
@@ -69,6 +72,25 @@ class RemovalPromisesTest {
     assertThat(mayNotify(movedUp, atNine, atEnd)).isTrue();
     assertThat(mayNotify(new Event.Delta(0, 9, ID, movedUp.order(), List.of()), atNine, atEnd))
         .isFalse();
+  }
+
+  @Test
+  void progressNeedsTheResultThatIsHeldToBeExactThereAndNoMore() {
+    assertThat(mayProgress(9)).as("a post has come and gone").isTrue();
+    assertThat(mayProgress(4)).as("a post has come").isFalse();
+    assertThat(mayProgress(7)).as("and been edited").isFalse();
+    assertThat(mayProgress(9, 11)).as("the old one has then expired").isFalse();
+  }
+
+  /** For a client that has been sent only the first result. */
+  private static boolean mayProgress(long... positions) {
+    History history = history(Instant.EPOCH, REPLACED, WITHDRAWN, EXPIRED);
+    List<Event> events = new ArrayList<>(List.of(new Event.Result(200, 2, ID, List.of(FAR))));
+    LongStream.of(positions).forEach(at -> events.add(new Event.Progress(200, at)));
+    history.streams.add(
+        new History.Stream(
+            URI.create("http://gateway"), List.of(ID), 200, 300, 1, 0, events, false));
+    return keeps(history, Promises.PROGRESS_HIDES_NO_CHANGE);
   }
 
   private static boolean mayShow(long position, Match... matches) {
