@@ -154,6 +154,11 @@ final class ResultPromises {
         staleFrom.put(id, Long.MIN_VALUE);
         if (isHeld(truth, stream, id)) {
           hold.accept(id, stream.knownAt());
+          // The client may hold any result up to the floor, so a change by then is owed.
+          if (truth.nextChange(id, stream.knownAt())
+              <= floor(truth, stream.floor(), stream.sentNanos())) {
+            heldAsOf.remove(id);
+          }
         }
       }
       for (Event event : stream.events()) {

@@ -82,6 +82,17 @@ class RemovalPromisesTest {
     assertThat(mayProgress(9, 11)).as("the old one has then expired").isFalse();
   }
 
+  @Test
+  void aResumeOwesAResultThatHasComeBackSinceItsClientMayHoldTheOneInBetween() {
+    History history = history(Instant.EPOCH, REPLACED, WITHDRAWN, EXPIRED);
+    List<Event> events = List.of(new Event.Progress(200, 9));
+    history.streams.add(
+        new History.Stream(
+            URI.create("http://gateway"), List.of(ID), 200, 300, 4, 2, events, false));
+
+    assertThat(keeps(history, Promises.PROGRESS_HIDES_NO_CHANGE)).isFalse();
+  }
+
   /** For a client that has been sent only the first result. */
   private static boolean mayProgress(long... positions) {
     History history = history(Instant.EPOCH, REPLACED, WITHDRAWN, EXPIRED);
