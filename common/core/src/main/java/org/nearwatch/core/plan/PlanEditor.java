@@ -140,8 +140,9 @@ final class PlanEditor {
         require(
             holders.remove(shard(number).holder(store)), store + " does not hold shard " + number);
         require(!holders.isEmpty(), "shard " + number + " would have no copy");
-        shards.set(number, new Shard(number, List.copyOf(holders)));
+        shards.set(number, shard(number).withHolders(holders));
       }
+      case Step.ChooseShard choice -> choose(choice);
       case Step.Leapt(long from) -> losses = losses.with(new Losses.Gap(from, position));
       case Step.LeaptEarlier(long from, long to) -> losses = losses.with(new Losses.Gap(from, to));
       case Step.CloseLanes(long before) -> closing = new Split.Since(before);
@@ -168,7 +169,19 @@ final class PlanEditor {
     require(shard(number).holder(store) == null, store + " already holds shard " + number);
     List<Shard.Holder> holders = new ArrayList<>(shard(number).holders());
     holders.add(new Shard.Holder(store, position));
-    shards.set(number, new Shard(number, List.copyOf(holders)));
+    shards.set(number, shard(number).withHolders(holders));
+  }
+
+  private void choose(Step.ChooseShard step) throws RejectedException {
+    Shard shard = shard(step.shard());
+    require(!shard.isSettled(losses), "shard " + shard.number() + " is settled");
+    var choice = new Shard.Choice(position, step.trail(), step.settled(), step.lostWrites());
+    shards.set(shard.number(), new Shard(shard.number(), shard.holders(), choice));
+    if (step.settled()) {
+      note(
+          "settle shard " + shard.number(),
+          "its furthest copy has seen " + step.lostWrites() + " records that the log has lost");
+    }
   }
 
   private Shard shard(int number) throws RejectedException {

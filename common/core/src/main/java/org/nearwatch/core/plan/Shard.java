@@ -11,9 +11,35 @@ import org.nearwatch.core.wire.WireWriter;
  *
  * @param number from 0
  */
-public record Shard(int number, List<Holder> holders) {
+public record Shard(int number, List<Holder> holders, Choice choice) {
   /** A store node that is to have a copy, and the position of the plan record that said so. */
   public record Holder(String store, long since) {}
+
+  /**
+   * Which copies count after a leap, when they may have seen more or fewer of the lost writes.
+   *
+   * @param at the position of the plan record that said so
+   * @param trail as in the claims of those copies
+   * @param settled the other holders have fetched it, so that it stands until the next leap
+   * @param lostWrites how many lost records they have seen; with none, the feed can make another
+   */
+  public record Choice(long at, long trail, boolean settled, long lostWrites) {
+    /** Of a feed that has never leapt. */
+    public static final Choice FIRST = new Choice(0, 0, true, 0);
+  }
+
+  public Shard(int number, List<Holder> holders) {
+    this(number, holders, Choice.FIRST);
+  }
+
+  /** Whether its copies may answer. After a leap they wait for the planner's choice. */
+  public boolean isSettled(Losses losses) {
+    return choice.settled() && choice.at() >= losses.leaptTo();
+  }
+
+  Shard withHolders(List<Holder> changed) {
+    return new Shard(number, List.copyOf(changed), choice);
+  }
 
   /** The shard, of so many, for a hash whose bits are well scattered. It is part of the formats. */
   public static int of(long hash, int shards) {
@@ -30,9 +56,13 @@ public record Shard(int number, List<Holder> holders) {
 
   void write(WireWriter out) {
     out.list(holders, (holder, _) -> out.string(holder.store()).varint(holder.since()));
+    out.varint(choice.at()).i64(choice.trail()).bool(choice.settled()).varint(choice.lostWrites());
   }
 
   static Shard read(int number, WireReader in) {
-    return new Shard(number, in.list(_ -> new Holder(in.string(), in.varlong())));
+    return new Shard(
+        number,
+        in.list(_ -> new Holder(in.string(), in.varlong())),
+        new Choice(in.varlong(), in.i64(), in.bool(), in.varlong()));
   }
 }

@@ -40,6 +40,22 @@ public record ShardCopies(Plan plan, Roster roster) {
         .toList();
   }
 
+  /**
+   * What a store node has of a shard that is not settled, whether it is a holder or not. Null if it
+   * is down, or has not said so since the last leap and the last choice.
+   */
+  public ShardState.@Nullable Claim claim(Shard shard, String store) {
+    Roster.Sighting sighting = roster.get(store);
+    long since = Math.max(plan.losses().leaptTo(), shard.choice().at());
+    return sighting == null || !sighting.up()
+        ? null
+        : sighting.status().shards().stream()
+            .filter(state -> state.shard() == shard.number() && state.claim().asOf() >= since)
+            .map(ShardState::claim)
+            .findAny()
+            .orElse(null);
+  }
+
   /** Whether copies on these nodes are as many, and as far apart, as they should be. */
   public boolean areEnough(List<String> stores) {
     return stores.size() >= wanted() && Hosts.count(plan, stores) >= hostsWanted();

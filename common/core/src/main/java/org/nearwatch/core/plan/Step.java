@@ -57,6 +57,9 @@ public sealed interface Step {
   /** Drops a copy of a shard, but never the last. */
   record DropShardCopy(int shard, String store) implements Step {}
 
+  /** Makes a shard's {@link Shard.Choice}. */
+  record ChooseShard(int shard, long trail, boolean settled, long lostWrites) implements Step {}
+
   /** While paused the planner repairs, but does not tune. */
   record SetPaused(boolean paused) implements Step {}
 
@@ -105,6 +108,8 @@ public sealed interface Step {
       case AddShardCopy(int shard, String store, String reason) ->
           out.u8(21).varint(shard).string(store).string(reason);
       case DropShardCopy(int shard, String store) -> out.u8(22).varint(shard).string(store);
+      case ChooseShard(int shard, long trail, boolean settled, long lostWrites) ->
+          out.u8(23).varint(shard).i64(trail).bool(settled).varint(lostWrites);
     }
   }
 
@@ -132,6 +137,7 @@ public sealed interface Step {
       case 20 -> new FoundStore(in.list(_ -> in.list(WireReader::string)));
       case 21 -> new AddShardCopy(in.varint(), in.string(), in.string());
       case 22 -> new DropShardCopy(in.varint(), in.string());
+      case 23 -> new ChooseShard(in.varint(), in.i64(), in.bool(), in.varlong());
       default -> throw new MalformedException("unknown kind of plan step");
     };
   }
