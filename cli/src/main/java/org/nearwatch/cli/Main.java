@@ -22,6 +22,7 @@ import org.nearwatch.cli.cluster.UpCommand;
 import org.nearwatch.cli.user.GiveUpCommand;
 import org.nearwatch.cli.user.OperatorCommand;
 import org.nearwatch.cli.user.StatusCommand;
+import org.nearwatch.cli.user.SubscriptionsCommand;
 import org.nearwatch.cli.user.Typed;
 import org.nearwatch.cli.user.UnsubscribeCommand;
 import org.nearwatch.cli.user.WatchCommand;
@@ -57,6 +58,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       WriteCommand.PostCommand.class,
       WatchCommand.class,
       WithdrawCommand.class,
+      SubscriptionsCommand.class,
       UnsubscribeCommand.class,
       StatusCommand.class,
       OperatorCommand.Drain.class,

@@ -53,6 +53,20 @@ record Cell(String text, Type type) {
     };
   }
 
+  /** The object that a field takes, which a table or a string holds as JSON. */
+  Cell object(String name) {
+    String mistake = name + " must be a JSON object, got " + text;
+    try {
+      Cell value = type == Type.NESTED ? this : Json.parse(text, Cell::of);
+      if (value.type != Type.NESTED || !value.text.startsWith("{")) {
+        throw new IllegalArgumentException(mistake);
+      }
+      return value;
+    } catch (IOException e) {
+      throw new IllegalArgumentException(mistake, e);
+    }
+  }
+
   /** The text of a field that takes one plain value. */
   String single(String name) {
     if (type == Type.NESTED) {

@@ -44,6 +44,8 @@ final class Columns {
   private static final int MOST_NOTES = 20;
 
   final WriteKind kind;
+  final Notation notation;
+  final AttributeColumns attributes;
   private final PrintWriter notes;
   private final Set<String> noted = new HashSet<>();
 
@@ -53,9 +55,11 @@ final class Columns {
   private final List<String> paths;
 
   /** Takes the values of {@code --column}, each {@code FIELD=NAME,NAME}. */
-  Columns(WriteKind kind, List<String> choices, PrintWriter notes) {
+  Columns(WriteKind kind, List<String> choices, Notation notation, PrintWriter notes) {
     this.kind = kind;
+    this.notation = notation;
     this.notes = notes;
+    attributes = new AttributeColumns(notation, this::note);
     for (String choice : choices) {
       String[] sides = choice.split("=", 2);
       if (sides.length < 2 || !kind.fields().contains(sides[0])) {
@@ -65,6 +69,7 @@ final class Columns {
       }
       List<String> names = chosen.computeIfAbsent(sides[0], _ -> new ArrayList<>());
       Arrays.stream(sides[1].split(","))
+          .map(name -> sides[0].equals("attributes") ? attributes.choose(Typed.trim(name)) : name)
           .map(Columns::plain)
           .filter(name -> !name.isEmpty())
           .forEach(names::add);
@@ -191,7 +196,7 @@ final class Columns {
 
   /** Posts are public and stay for good, and a saved search tells where somebody lives. */
   private void refuseSavedSearches(long line, List<String> names) throws IOException {
-    if (kind == WriteKind.POST
+    if (kind.isPost()
         && !chosen.containsKey("keywords")
         && !sources("keywords", names).isEmpty()
         && !called("k", names).isEmpty()) {
@@ -219,7 +224,7 @@ final class Columns {
   }
 
   private boolean isMadeText(String field, List<String> names) {
-    return kind == WriteKind.POST
+    return kind.isPost()
         && field.equals("text")
         && !chosen.containsKey(field)
         && called(field, names).isEmpty();
@@ -247,13 +252,12 @@ final class Columns {
     if (others.isEmpty()) {
       return;
     }
-    boolean isPost = kind == WriteKind.POST;
     note(
         "the columns "
             + others
-            + (isPost
+            + (kind.isPost()
                 ? " go into data, where keywords find nothing; --column text=NAME,NAME chooses the"
-                    + " text"
+                    + " text, and --column attributes=NAME,NAME what filters can test"
                 : " are printed with each id, and not stored"));
   }
 
@@ -265,10 +269,10 @@ final class Columns {
   }
 
   private static boolean joinsColumns(String field) {
-    return field.equals("text") || field.equals("keywords");
+    return field.equals("text") || field.equals("keywords") || field.equals("attributes");
   }
 
-  private static String plain(String name) {
+  static String plain(String name) {
     return Typed.trim(name).toLowerCase(Locale.ROOT);
   }
 }

@@ -165,6 +165,8 @@ final class CsvRows {
       throws IOException, InterruptedException {
     try {
       to.accept(layout.read(line, cells));
+    } catch (Rows.BadPost e) {
+      to.reject(line, e);
     } catch (IllegalArgumentException e) {
       to.reject(line, String.valueOf(e.getMessage()));
     }

@@ -20,11 +20,22 @@ import org.nearwatch.gateway.json.WriteParser;
 sealed interface Destination {
   CompletableFuture<Receipt> send(WriteKind kind, ObjectNode fields) throws InterruptedException;
 
+  CompletableFuture<Receipt> withdraw(String id) throws InterruptedException;
+
   record Cluster(Nearwatch client) implements Destination {
     @Override
     public CompletableFuture<Receipt> send(WriteKind kind, ObjectNode fields)
         throws InterruptedException {
-      return kind == WriteKind.POST ? client.post(fields) : client.subscribe(fields);
+      return switch (kind) {
+        case POST -> client.post(fields);
+        case PUT -> client.put(fields);
+        case SUBSCRIBE -> client.subscribe(fields);
+      };
+    }
+
+    @Override
+    public CompletableFuture<Receipt> withdraw(String id) throws InterruptedException {
+      return client.withdraw(id);
     }
   }
 
@@ -42,6 +53,11 @@ sealed interface Destination {
     @Override
     public CompletableFuture<Receipt> send(WriteKind kind, ObjectNode fields) {
       return send(kind, fields, false);
+    }
+
+    @Override
+    public CompletableFuture<Receipt> withdraw(String id) {
+      return CompletableFuture.completedFuture(new Receipt(id, 0, false, 0, true));
     }
 
     /** With {@code mayRepeat}, it is answered as the log answers a name that it has had before. */

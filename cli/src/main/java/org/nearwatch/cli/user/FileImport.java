@@ -1,44 +1,32 @@
 package org.nearwatch.cli.user;
 
-import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.zip.ZipException;
-import org.nearwatch.client.Json;
 import org.nearwatch.client.Receipt;
 
 /**
- * Sends a file's rows, once {@link Rows} has checked it. A bad row then fails alone.
+ * Sends a file's rows as new posts or subscriptions.
  *
  * <p>A row without an id or key gets one from {@link RowNames}. So a run that stopped, for whatever
  * cause, can be repeated under its name: the log stores what is missing, and answers the rest with
  * their first ids.
  */
-final class FileImport implements Rows.Sink {
+final class FileImport extends Import {
   /** It bounds memory. */
   private static final int MOST_HELD = 100_000;
 
   /** A new row that stands above some of those that the run has sent before. */
   private record Held(long number, Rows.Row row) {}
 
-  private final Rows reader;
-  private final Path records;
   private final UUID run;
   private final RowNames names;
-  private final Outcomes outcomes;
-  private final PrintWriter err;
   private final Queue<Held> held = new ArrayDeque<>();
-  private long rows;
-  private long lastLine;
 
   /**
    * @param records the folder with the records of runs, and for a pipe's content
@@ -53,59 +41,24 @@ final class FileImport implements Rows.Sink {
       PrintWriter out,
       PrintWriter err)
       throws IOException {
-    this.reader = reader;
-    this.records = records;
+    super(destination, reader, records, out, err);
     this.run = run;
-    this.err = err;
     boolean isDry = destination instanceof Destination.DryRun;
     names =
         new RowNames(
             destination, reader.columns().kind, records, run, resumes && !isDry, this::tellName);
-    outcomes = new Outcomes(isDry, out, err);
   }
 
-  /** Imports a file, or standard input for {@code -}, and returns the exit status. */
-  int run(Path file) throws IOException, InterruptedException {
-    if (Files.isDirectory(file)) {
-      throw new IOException(file + " is a folder, not a file");
+  @Override
+  void finish() throws IOException, InterruptedException {
+    try (names) {
+      super.finish();
     }
-    boolean isStandard = file.toString().equals("-");
-    boolean isPipe = !Files.isRegularFile(isStandard ? Path.of("/dev/stdin") : file);
-    try {
-      if (isStandard || isPipe) {
-        try (InputStream bytes = isStandard ? System.in : Files.newInputStream(file)) {
-          reader.read(bytes, isPipe, records, this);
-        }
-      } else {
-        reader.read(file, this);
-      }
-      refuseHeld();
-    } catch (Refusal e) {
-      outcomes.await();
-      err.println(e.getMessage());
-      err.println(
-          rows == 0 ? "the file is refused, and nothing was sent" : "the rest was not read");
-      return 1;
-    } catch (CharacterCodingException e) {
-      throw new IOException("the input" + where() + " " + Rows.NOT_UTF_8, e);
-    } catch (ZipException | EOFException e) {
-      throw new IOException(file + " is a gzip file that is cut short or damaged" + where(), e);
-    } finally {
-      try (names) {
-        outcomes.finish();
-      }
-    }
-    if (rows == 0) {
-      err.println("the file has no rows");
-    }
-    return outcomes.rejected() == 0 ? 0 : 1;
   }
 
-  /** For a run that did not end well. Any thread may call. */
-  void explainResuming() {
-    if (outcomes.mayHaveStored()) {
-      err.println(names.howToRepeat());
-    }
+  @Override
+  String howToRepeat() {
+    return names.howToRepeat();
   }
 
   private void tellName() {
@@ -114,8 +67,7 @@ final class FileImport implements Rows.Sink {
   }
 
   @Override
-  public void accept(Rows.Row row) throws IOException, InterruptedException {
-    count(row.line());
+  void send(Rows.Row row) throws IOException, InterruptedException {
     Optional<CompletableFuture<Receipt>> sent = names.send(row);
     if (sent.isPresent()) {
       outcomes.add(rows, row, sent.get());
@@ -130,7 +82,8 @@ final class FileImport implements Rows.Sink {
     }
   }
 
-  private void refuseHeld() throws IOException, InterruptedException {
+  @Override
+  void end() throws IOException, InterruptedException {
     if (held.isEmpty()) {
       return;
     }
@@ -146,26 +99,5 @@ final class FileImport implements Rows.Sink {
         names.describeMissing()
             + "; undo that and resume, or put the new rows in a file of their own and send it"
             + " without --resume");
-  }
-
-  private void refuse(long number, Rows.Row row, String cause)
-      throws IOException, InterruptedException {
-    outcomes.add(number, row, CompletableFuture.failedFuture(new IllegalArgumentException(cause)));
-  }
-
-  @Override
-  public void reject(long line, String cause) throws IOException, InterruptedException {
-    count(line);
-    var row = new Rows.Row(line, Json.MAPPER.createObjectNode(), Json.MAPPER.createObjectNode());
-    refuse(rows, row, cause);
-  }
-
-  private void count(long line) {
-    rows++;
-    lastLine = line;
-  }
-
-  private String where() {
-    return lastLine == 0 ? "" : " somewhere after line " + lastLine;
   }
 }

@@ -69,9 +69,13 @@ final class GeoJson {
 
   /** Gives a row the location of its feature's point, which has the longitude first. */
   static void locate(Members feature, Rows.Row row) {
-    List<Cell> point = point(JsonSyntax.members(feature.get("geometry")));
-    row.fields().put("lat", Typed.degrees("lat", point.get(1).text()));
-    row.fields().put("lon", Typed.degrees("lon", point.get(0).text()));
+    try {
+      List<Cell> point = point(JsonSyntax.members(feature.get("geometry")));
+      row.fields().put("lat", Typed.degrees("lat", point.get(1).text()));
+      row.fields().put("lon", Typed.degrees("lon", point.get(0).text()));
+    } catch (IllegalArgumentException e) {
+      throw Rows.BadPost.of(row.fields(), e);
+    }
   }
 
   /** The longitude and the latitude, and perhaps a height. */

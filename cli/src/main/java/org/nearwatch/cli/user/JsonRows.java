@@ -1,5 +1,7 @@
 package org.nearwatch.cli.user;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -207,6 +209,8 @@ final class JsonRows {
         }
         sink.accept(row);
       }
+    } catch (Rows.BadPost e) {
+      requireNonNull(sink).reject(line, e);
     } catch (IllegalArgumentException e) {
       reject(line, String.valueOf(e.getMessage()));
     }

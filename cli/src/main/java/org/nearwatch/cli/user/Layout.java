@@ -3,6 +3,7 @@ package org.nearwatch.cli.user;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,14 @@ record Layout(
    */
   Rows.Row read(long line, List<Cell> cells) {
     ObjectNode fields = Json.MAPPER.createObjectNode();
+    try {
+      return read(line, cells, fields);
+    } catch (IllegalArgumentException e) {
+      throw Rows.BadPost.of(fields, e);
+    }
+  }
+
+  private Rows.Row read(long line, List<Cell> cells, ObjectNode fields) {
     for (String field : columns.kind.fields()) {
       for (int column : sources.getOrDefault(field, List.of())) {
         put(fields, field, names.get(column), cells.get(column));
@@ -84,7 +93,12 @@ record Layout(
         rest.set(names.get(column), cells.get(column).json());
       }
     }
-    if (columns.kind == WriteKind.POST && !rest.isEmpty()) {
+    if (fields.has("owner")) {
+      // It is printed too, to tell whose id it is.
+      int column = sources.getOrDefault("owner", List.of()).getFirst();
+      rest.set(names.get(column), cells.get(column).json());
+    }
+    if (columns.kind.isPost() && !rest.isEmpty()) {
       fields.set("data", fields.hasNonNull("data") ? merged(fields.get("data"), rest) : rest);
       return new Rows.Row(line, fields, Json.MAPPER.createObjectNode());
     }
@@ -109,7 +123,16 @@ record Layout(
           fields.set(
               field,
               isNumber ? cell.json() : fields.numberNode(Typed.whole(field, cell.single(name))));
-      case "keywords" -> keywords(name, cell).forEach(fields.withArrayProperty(field)::add);
+      case "attributes" -> columns.attributes.add(fields.withObjectProperty(field), name, cell);
+      case "expires_at" -> fields.put(field, columns.notation.timeOf(name, cell.single(name)));
+      case "within_m" -> {
+        BigDecimal metres = isNumber ? null : columns.notation.amountOf(name, cell.single(name));
+        fields.set(field, metres == null ? cell.json() : fields.numberNode(metres));
+      }
+      case "where" -> fields.set(field, cell.object(name).json());
+      case "existing" -> fields.put(field, Typed.truth(name, cell.single(name)));
+      case "keywords", "all", "none" ->
+          keywords(name, cell).forEach(fields.withArrayProperty(field)::add);
       case "data" ->
           fields.set(field, cell.type() == Cell.Type.TABLE ? jsonOrText(cell) : cell.json());
       case "text" ->

@@ -30,8 +30,17 @@ final class Outcomes {
   private static final Set<Integer> NO_ACCESS = Set.of(401, 403, 495);
 
   /** It keeps only what is printed of a row, since many are under way. */
-  private record Pending(long line, ObjectNode label, CompletableFuture<Receipt> receipt) {}
+  private record Pending(long line, ObjectNode label, CompletableFuture<Receipt> receipt) {
+    boolean isWithdrawal() {
+      return label.has("op");
+    }
 
+    String place() {
+      return "line " + line + (isWithdrawal() ? " of the previous export" : "");
+    }
+  }
+
+  private final WriteKind kind;
   private final boolean isDry;
   private final PrintWriter out;
   private final PrintWriter err;
@@ -42,6 +51,8 @@ final class Outcomes {
   private volatile @Nullable Exception failure;
   private boolean unflushed;
   private long stored;
+  private long replaced;
+  private long withdrawn;
   private long repeated;
   private long rejected;
   private boolean inDoubt;
@@ -49,7 +60,8 @@ final class Outcomes {
   private volatile boolean mayHaveStored;
 
   /** A dry run prints each good row's write, in place of its id. */
-  Outcomes(boolean isDry, PrintWriter out, PrintWriter err) {
+  Outcomes(WriteKind kind, boolean isDry, PrintWriter out, PrintWriter err) {
+    this.kind = kind;
     this.isDry = isDry;
     this.out = out;
     this.err = err;
@@ -71,7 +83,18 @@ final class Outcomes {
     if (!row.others().isEmpty()) {
       label.set("columns", row.others());
     }
-    var pending = new Pending(row.line(), label, receipt);
+    add(new Pending(row.line(), label, receipt));
+  }
+
+  /** The same, for an id that only the previous export has, on this line. */
+  void addWithdrawal(long line, String id, CompletableFuture<Receipt> receipt)
+      throws IOException, InterruptedException {
+    add(
+        new Pending(
+            line, Json.MAPPER.createObjectNode().put("op", "withdraw").put("id", id), receipt));
+  }
+
+  private void add(Pending pending) throws IOException, InterruptedException {
     mayHaveStored = !isDry;
     room.acquire();
     unreported.incrementAndGet();
@@ -93,7 +116,7 @@ final class Outcomes {
     } finally {
       reporter.shutdown();
       mayHaveStored = !isDry && (stored + repeated > 0 || inDoubt);
-      if (stored + repeated + rejected > 0) {
+      if (stored + repeated + withdrawn + rejected > 0) {
         err.println(tally());
       }
     }
@@ -136,11 +159,11 @@ final class Outcomes {
     try {
       count(row, row.receipt().join());
     } catch (CompletionException e) {
-      countFailure(row.line(), e.getCause() == null ? e : e.getCause());
+      countFailure(row.place(), e.getCause() == null ? e : e.getCause());
     }
     if (System.nanoTime() - reportedAtNanos > PROGRESS_NANOS) {
       reportedAtNanos = System.nanoTime();
-      err.println("at line " + row.line() + ": " + tally());
+      err.println("at " + row.place() + ": " + tally());
     }
     if (unreported.decrementAndGet() == 0) {
       flush();
@@ -155,10 +178,13 @@ final class Outcomes {
   }
 
   private void count(Pending row, Receipt receipt) {
-    if (receipt.duplicate()) {
+    if (row.isWithdrawal()) {
+      withdrawn += receipt.removed() ? 1 : 0;
+    } else if (receipt.duplicate()) {
       repeated++;
     } else {
       stored++;
+      replaced += receipt.replaced() == 0 ? 0 : 1;
     }
     unflushed = true;
     ObjectNode printed = Json.MAPPER.createObjectNode();
@@ -168,23 +194,30 @@ final class Outcomes {
     out.print(Json.escape(printed.setAll(row.label()).toString(), Typed.UNPRINTABLE) + "\n");
   }
 
-  private void countFailure(long line, Throwable cause) throws IOException {
+  private void countFailure(String place, Throwable cause) throws IOException {
     if (cause instanceof IOException unrecorded) {
       throw unrecorded;
     }
     if (cause instanceof NearwatchException refusal
         && (refusal.isPassing() || NO_ACCESS.contains(refusal.status()))) {
       inDoubt = refusal.isPassing();
-      err.println("stopped at line " + line + "; it and later lines may not be stored");
+      err.println("stopped at " + place + "; it and later lines may not be stored");
       throw refusal;
     }
     rejected++;
-    err.println(Typed.printable("line " + line + ": " + cause.getMessage()));
+    err.println(Typed.printable(place + ": " + cause.getMessage()));
   }
 
   private String tally() {
     if (isDry) {
-      return "%,d good, %,d rejected; nothing was sent".formatted(stored + repeated, rejected);
+      return "%,d good, %s%,d rejected; nothing was sent"
+          .formatted(
+              stored + repeated,
+              withdrawn == 0 ? "" : "%,d to withdraw, ".formatted(withdrawn),
+              rejected);
+    } else if (kind == WriteKind.PUT) {
+      return "%,d new, %,d changed, %,d unchanged, %,d withdrawn, %,d rejected"
+          .formatted(stored - replaced, replaced, repeated, withdrawn, rejected);
     }
     return "%,d stored, %,d there already, %,d rejected".formatted(stored, repeated, rejected);
   }

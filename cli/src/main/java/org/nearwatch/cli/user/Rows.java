@@ -24,11 +24,32 @@ record Rows(Columns columns, Marks marks) {
    */
   record Row(long line, ObjectNode fields, ObjectNode others) {}
 
+  /** A post has a value that its field does not take, but its id could be read. */
+  static final class BadPost extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    final String id;
+
+    private BadPost(String id, IllegalArgumentException cause) {
+      super(cause.getMessage(), cause);
+      this.id = id;
+    }
+
+    /** The cause itself, unless the fields that have been read have an id. */
+    static IllegalArgumentException of(ObjectNode fields, IllegalArgumentException cause) {
+      return fields.has("id") ? new BadPost(fields.get("id").asText(), cause) : cause;
+    }
+  }
+
   interface Sink {
     void accept(Row row) throws IOException, InterruptedException;
 
     /** The row is bad, but it casts no doubt on any other. */
     void reject(long line, String cause) throws IOException, InterruptedException;
+
+    default void reject(long line, BadPost row) throws IOException, InterruptedException {
+      reject(line, String.valueOf(row.getMessage()));
+    }
   }
 
   void read(Path file, Sink sink) throws IOException, InterruptedException {

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -112,6 +113,17 @@ public final class Typed {
     return Integer.parseInt(parts.group(1));
   }
 
+  /** A truth value, as programs and databases write it. */
+  static boolean truth(String field, String text) {
+    return switch (plain(text).toLowerCase(Locale.ROOT)) {
+      case "true", "t", "yes", "y", "1" -> true;
+      case "false", "f", "no", "n", "0" -> false;
+      default ->
+          throw new IllegalArgumentException(
+              "%s must be true or false, got \"%s\"".formatted(field, text));
+    };
+  }
+
   /** A comma between digits separates keywords only where it would separate a post's words. */
   static List<String> keywords(String text) {
     return Arrays.stream(BETWEEN_KEYWORDS.split(text))
@@ -136,7 +148,7 @@ public final class Typed {
   }
 
   /** Without wide digits, a spreadsheet's apostrophe for text, or a typesetter's minus. */
-  private static String plain(String text) {
+  static String plain(String text) {
     String plain = Normalizer.normalize(trim(text), Normalizer.Form.NFKC);
     return plain.substring(plain.startsWith("'") ? 1 : 0).replace('−', '-').replace('–', '-');
   }

@@ -1,24 +1,50 @@
 package org.nearwatch.cli.user;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Nearwatch;
+import org.nearwatch.client.Receipt;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code nearwatch unsubscribe}. */
-@Command(name = "unsubscribe", description = "End a subscription.")
+@Command(name = "unsubscribe", description = "End subscriptions.")
 public final class UnsubscribeCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
   @Mixin Connection connection;
 
   @Parameters(paramLabel = "ID")
-  String id;
+  List<String> ids = new ArrayList<>();
+
+  @Option(names = "--owner", description = "End all of this owner's. The cluster needs a store.")
+  @Nullable String owner;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (ids.isEmpty() == (owner == null)) {
+      throw new ParameterException(spec.commandLine(), "Give either an ID, or --owner.");
+    }
     try (Nearwatch client = connection.open()) {
-      System.out.println("unsubscribed, at position " + client.unsubscribe(id).join().position());
+      if (owner != null) {
+        SubscriptionsCommand.forEach(client, owner, (id, _) -> ids.add(id));
+        spec.commandLine().getErr().println("subscriptions of this owner: " + ids.size());
+      }
+      List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
+      for (String id : ids) {
+        receipts.add(client.unsubscribe(id));
+      }
+      for (CompletableFuture<Receipt> each : receipts) {
+        spec.commandLine().getOut().println("unsubscribed, at position " + each.join().position());
+      }
     }
     return 0;
   }

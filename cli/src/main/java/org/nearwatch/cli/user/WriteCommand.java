@@ -3,6 +3,7 @@ package org.nearwatch.cli.user;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -11,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Json;
 import org.nearwatch.client.Nearwatch;
@@ -66,6 +66,7 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
   List<String> columns = new ArrayList<>();
 
   @Mixin Marks marks;
+  @Mixin Notation notation;
 
   @Option(
       names = "--dry-run",
@@ -77,9 +78,13 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
   /** Adds the fields that only this kind of write has. */
   abstract void addOwnFields(ObjectNode fields) throws IOException;
 
-  CompletableFuture<Receipt> sendOne(Nearwatch client, ObjectNode fields)
-      throws InterruptedException {
-    return new Destination.Cluster(client).send(kind(), fields);
+  Import job(Destination destination, PrintWriter out, PrintWriter err) throws IOException {
+    UUID run = resume == null ? RowNames.newRun() : resume;
+    return new FileImport(destination, reader(err), runs, run, resume != null, out, err);
+  }
+
+  Rows reader(PrintWriter notes) {
+    return new Rows(new Columns(kind(), columns, notation, notes), marks);
   }
 
   static void putJson(ObjectNode fields, String name, @Nullable String json) {
@@ -87,6 +92,12 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
       fields.set(name, json == null ? null : Json.verbatim(json));
     } catch (IOException e) {
       throw new IllegalArgumentException("--" + name + " must be JSON, got '" + json + "'", e);
+    }
+  }
+
+  void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new ParameterException(spec.commandLine(), otherwise);
     }
   }
 
@@ -101,24 +112,21 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     PrintWriter err = spec.commandLine().getErr();
     ObjectNode fields = givenFields();
-    if (fields.isEmpty() == (file == null)) {
-      throw new ParameterException(
-          spec.commandLine(), "Give either a FILE, or --lat, --lon and the other fields.");
-    }
+    require(
+        fields.isEmpty() != (file == null),
+        "Give either a FILE, or --lat, --lon and the other fields.");
     if (file != null) {
       return importFile(file, out, err);
     }
-    if (resume != null || !columns.isEmpty()) {
-      throw new ParameterException(
-          spec.commandLine(), (resume != null ? "--resume" : "--column") + " needs a FILE.");
-    }
+    require(resume == null, "--resume needs a FILE.");
+    require(columns.isEmpty(), "--column needs a FILE.");
     if (dryRun) {
       new Destination.DryRun().send(kind(), fields).join();
       out.println(Json.escape(fields.toString(), Typed.UNPRINTABLE));
       return 0;
     }
     try (Nearwatch client = connection.open()) {
-      Receipt receipt = sendOne(client, fields).join();
+      Receipt receipt = new Destination.Cluster(client).send(kind(), fields).join();
       out.println(Typed.printable(receipt.id()));
       err.println(
           (receipt.duplicate() ? "there already" : "stored")
@@ -131,16 +139,11 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
   /** If it fails, the client is not closed, which would wait out every batch still queued. */
   private int importFile(Path source, PrintWriter out, PrintWriter err)
       throws IOException, InterruptedException {
-    var reader = new Rows(new Columns(kind(), columns, err), marks);
-    UUID run = resume == null ? RowNames.newRun() : resume;
     if (dryRun) {
-      return new FileImport(new Destination.DryRun(), reader, runs, run, resume != null, out, err)
-          .run(source);
+      return job(new Destination.DryRun(), out, err).run(source);
     }
     Nearwatch client = connection.open();
-    var job =
-        new FileImport(
-            new Destination.Cluster(client), reader, runs, run, resume != null, out, err);
+    Import job = job(new Destination.Cluster(client), out, err);
     var lastWord = new Thread(job::explainResuming);
     Runtime.getRuntime().addShutdownHook(lastWord);
     int status = job.run(source);
@@ -191,18 +194,32 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
     @Option(
         names = "--replace",
         description =
-            "Replace the live post with this --id, if there is one. The cluster needs a store.")
+            "Replace the live post with the same id, if it differs. The cluster needs a store.")
     boolean replace;
 
+    @Option(
+        names = "--previous",
+        paramLabel = "FILE",
+        description = "With --replace, withdraw the ids that this export has and FILE lacks.")
+    @Nullable Path previous;
+
     @Override
-    CompletableFuture<Receipt> sendOne(Nearwatch client, ObjectNode fields)
-        throws InterruptedException {
-      return replace ? client.put(fields) : super.sendOne(client, fields);
+    Import job(Destination destination, PrintWriter out, PrintWriter err) throws IOException {
+      if (!replace) {
+        return super.job(destination, out, err);
+      }
+      // The notes on the columns would only be said again.
+      ReplacingImport.Previous last =
+          previous == null
+              ? null
+              : new ReplacingImport.Previous(
+                  previous, reader(new PrintWriter(Writer.nullWriter())));
+      return new ReplacingImport(destination, reader(err), runs, last, out, err);
     }
 
     @Override
     WriteKind kind() {
-      return WriteKind.POST;
+      return replace ? WriteKind.PUT : WriteKind.POST;
     }
 
     @Override
@@ -210,12 +227,16 @@ public abstract sealed class WriteCommand implements Callable<Integer> {
       fields.put("text", text).put("id", id);
       putJson(fields, "data", data);
       putJson(fields, "attributes", attributes);
-      if (replace && id == null) {
-        throw new ParameterException(spec.commandLine(), "--replace needs an --id, and no FILE.");
-      } else if (lifetimeSeconds != null && lifetimeSeconds <= 0) {
-        throw new ParameterException(
-            spec.commandLine(), "--lifetime must be above 0, got " + lifetimeSeconds + ".");
-      } else if (lifetimeSeconds != null) {
+      require(!replace || id != null || file != null, "--replace needs an --id, or a FILE.");
+      require(
+          previous == null || (replace && file != null), "--previous needs --replace and a FILE.");
+      require(!replace || resume == null, "With --replace, just run it again, without --resume.");
+      if (lifetimeSeconds != null) {
+        require(lifetimeSeconds > 0, "--lifetime must be above 0, got " + lifetimeSeconds + ".");
+        require(
+            file == null,
+            "--lifetime would make a FILE's rows differ at each load; give it a column expires_at,"
+                + " or set the cluster's post_lifetime_seconds.");
         Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         fields.put("expires_at", now.plusSeconds(lifetimeSeconds).toString());
       }

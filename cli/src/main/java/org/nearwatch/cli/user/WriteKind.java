@@ -1,30 +1,53 @@
 package org.nearwatch.cli.user;
 
 import java.util.List;
+import java.util.Locale;
 
 /** What a file's rows are. */
 enum WriteKind {
   POST,
+  PUT,
   SUBSCRIBE;
 
+  private static final List<String> OF_A_POST =
+      List.of("id", "lat", "lon", "text", "keywords", "attributes", "expires_at", "data");
+
+  private static final List<String> OF_A_SUBSCRIPTION =
+      List.of(
+          "key",
+          "lat",
+          "lon",
+          "keywords",
+          "k",
+          "within_m",
+          "where",
+          "all",
+          "none",
+          "existing",
+          "owner");
+
+  private final String op = name().toLowerCase(Locale.ROOT);
+
   String op() {
-    return this == POST ? "post" : "subscribe";
+    return op;
+  }
+
+  boolean isPost() {
+    return this != SUBSCRIBE;
   }
 
   List<String> fields() {
-    return this == POST
-        ? List.of("id", "lat", "lon", "text", "keywords", "data")
-        : List.of("key", "lat", "lon", "keywords", "k");
+    return isPost() ? OF_A_POST : OF_A_SUBSCRIPTION;
   }
 
-  /** The field by which the log knows a repeat. */
+  /** The field by which a repeat is known. */
   String retryField() {
-    return this == POST ? "id" : "key";
+    return isPost() ? "id" : "key";
   }
 
   /** Besides the location, a table needs one column from each of these lists. */
   List<List<String>> neededColumns() {
-    return this == POST
+    return isPost()
         ? List.of(List.of("text", "keywords"))
         : List.of(List.of("keywords"), List.of("k"));
   }

@@ -377,7 +377,8 @@ class FileImportTest {
   }
 
   private Rows reader(WriteKind kind) {
-    return new Rows(new Columns(kind, List.of(), new PrintWriter(err)), new Marks());
+    return new Rows(
+        new Columns(kind, List.of(), new Notation(), new PrintWriter(err)), new Marks());
   }
 
   private int run(Destination to, WriteKind kind, byte[] content)

@@ -519,14 +519,17 @@ class RowsTest {
     return String.valueOf(refusal.getMessage());
   }
 
-  /** Each option is one of {@link Marks}, or a value of {@code --column}. */
+  /** Each option is one of {@link Marks} or {@link Notation}, or a value of {@code --column}. */
   private static Rows reader(WriteKind kind, String... options) {
     var marks = new Marks();
+    var notation = new Notation();
     new CommandLine(marks)
+        .addMixin("notation", notation)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .parseArgs(Stream.of(options).filter(each -> each.startsWith("--")).toArray(String[]::new));
     List<String> choices = Stream.of(options).filter(each -> !each.startsWith("--")).toList();
-    return new Rows(new Columns(kind, choices, new PrintWriter(Writer.nullWriter())), marks);
+    return new Rows(
+        new Columns(kind, choices, notation, new PrintWriter(Writer.nullWriter())), marks);
   }
 
   static List<String> read(WriteKind kind, String file, String... choices)

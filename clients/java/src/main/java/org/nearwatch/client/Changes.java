@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
 public final class Changes implements AutoCloseable {
   /** The data of either event. */
   private record Event(
-      String id, long position, List<Long> order, List<Match> added, @Nullable String run) {}
+      String id,
+      long position,
+      List<Long> order,
+      List<Match> added,
+      @Nullable String owner,
+      @Nullable String run) {}
 
   private final ChangeListener listener;
   private final EventReader reader;
@@ -50,7 +55,8 @@ public final class Changes implements AutoCloseable {
     public void take(String event, String id, String json) {
       if (event.equals("change")) {
         Event data = Json.answer(json, Event.class);
-        var change = new Change(data.id(), data.position(), data.order(), data.added());
+        var change =
+            new Change(data.id(), data.position(), data.order(), data.added(), data.owner());
         reader.tell(() -> listener.onChange(change));
         if (id.matches("\\d{1,18}")) {
           resumeFrom(Long.parseLong(id), data.run());

@@ -89,7 +89,7 @@ public final class Nearwatch implements AutoCloseable {
 
   /** The live post with an id, as a match at no distance. */
   public Optional<Match> livePost(String id) throws InterruptedException {
-    String path = "/v1/posts/" + URLEncoder.encode(id, UTF_8).replace("+", "%20");
+    String path = "/v1/posts/" + encoded(id);
     try {
       return Optional.of(Json.answer(gateways.call("GET", path), Match.class));
     } catch (NearwatchException e) {
@@ -125,8 +125,26 @@ public final class Nearwatch implements AutoCloseable {
 
   /** The result as of a position at or past all that was acknowledged or shown before. */
   public Result read(String id) throws InterruptedException {
-    String path = "/v1/subscriptions/" + URLEncoder.encode(id, UTF_8);
+    String path = "/v1/subscriptions/" + encoded(id);
     return Json.answer(gateways.call("GET", path), Result.class);
+  }
+
+  /**
+   * Up to 1,000 subscriptions. The cluster needs a store.
+   *
+   * @param owner null for those of all owners and of none, which needs the operator's token
+   * @param cursor null for the first page
+   */
+  public SubscriptionPage subscriptions(@Nullable String owner, @Nullable String cursor)
+      throws InterruptedException {
+    String path = "/v1/subscriptions?limit=1000";
+    path += owner == null ? "" : "&owner=" + encoded(owner);
+    path += cursor == null ? "" : "&cursor=" + encoded(cursor);
+    return SubscriptionPage.of(gateways.call("GET", path));
+  }
+
+  private static String encoded(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 
   /** Follows up to 100,000 subscriptions until the watch is closed. */

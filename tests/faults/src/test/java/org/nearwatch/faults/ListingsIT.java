@@ -3,12 +3,18 @@ package org.nearwatch.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.faults.Programs.await;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nearwatch.client.Change;
+import org.nearwatch.client.ChangeQuery;
 import org.nearwatch.client.Match;
 import org.nearwatch.client.Nearwatch;
 import org.nearwatch.client.Post;
@@ -83,6 +89,66 @@ class ListingsIT {
     }
   }
 
+  @Test
+  void tonightsExportChangesOnlyWhatHasChangedAndAnAccountIsDeleted(@TempDir Path folder)
+      throws Exception {
+    String header = "id,lat,lon,title,price\n";
+    Path monday =
+        Files.writeString(
+            folder.resolve("monday.csv"),
+            header
+                + "a,52.001,13,Bike,80\n"
+                + "b,52.002,13,Bike,90\n"
+                + "c,52.003,13,Bike,70\n"
+                + "d,52.004,13,Bike,60\n");
+    Path tuesday =
+        Files.writeString(
+            folder.resolve("tuesday.csv"),
+            header
+                + "a,52.001,13,Bike,80\n"
+                + "b,52.002,13,Bike,190\n"
+                + "d,52.004,13,Bike,60\n"
+                + "e,52.005,13,Bike,5\n");
+    Path searches =
+        Files.writeString(
+            folder.resolve("searches.csv"),
+            "lat,lon,keywords,k,owner\n" + "52,13,sofa,1,ada & co\n".repeat(1500));
+    String load = "post --replace --column attributes=price ";
+    try (var cluster = Cluster.start("exports", Cluster.SMALLEST + " --stores 2");
+        Nearwatch client = Nearwatch.at(cluster.urls.getFirst().toString()).connect()) {
+      var cheap = Map.of("price", new Subscription.Range(null, 100));
+      String id =
+          client
+              .subscribe(Subscription.of(52, 13, 5, "bike").where(cheap).ownedBy("bo"))
+              .join()
+              .id();
+
+      assertThat(command(cluster, load + monday))
+          .contains("4 new, 0 changed, 0 unchanged, 0 withdrawn");
+      long unchanged = client.livePost("a").orElseThrow().position();
+      String tonight = load + tuesday + " --previous " + monday;
+      assertThat(command(cluster, tonight)).contains("1 new, 1 changed, 2 unchanged, 1 withdrawn");
+      assertThat(command(cluster, tonight)).contains("0 new, 0 changed, 4 unchanged, 0 withdrawn");
+      assertThat(ids(client.read(id))).containsExactly("a", "d", "e");
+      assertThat(client.livePost("a").orElseThrow().position()).isEqualTo(unchanged);
+      var change = new CompletableFuture<Change>();
+      try (var _ = client.changes(ChangeQuery.after(0), change::complete)) {
+        await("a change", change::isDone);
+        assertThat(change.join().owner()).isEqualTo("bo");
+      }
+
+      command(cluster, "subscribe " + searches + " --runs " + folder);
+      assertThat(client.subscriptions("ada & co", null).cursor()).isNotNull();
+      assertThat(command(cluster, "subscriptions").lines()).hasSize(1501).doesNotHaveDuplicates();
+      assertThat(command(cluster, "unsubscribe --owner", "ada & co")).contains("this owner: 1500");
+      assertThat(client.subscriptions(null, null).subscriptions())
+          .containsOnlyKeys(id)
+          .extractingByKey(id)
+          .extracting(Subscription::where)
+          .isEqualTo(Map.of("price", Map.of("max", 100)));
+    }
+  }
+
   private static Post bike(String id, int steps, int price) {
     return Post.of(52 + 0.001 * steps, 13, "Red bike")
         .withId(id)
@@ -93,9 +159,10 @@ class ListingsIT {
     return result.matches().stream().map(Match::id).toList();
   }
 
-  /** What a command prints. Its arguments have no spaces. */
-  private static String command(Cluster cluster, String line) throws Exception {
+  /** What a command prints. Spaces part the arguments of its line. */
+  private static String command(Cluster cluster, String line, String... more) throws Exception {
     List<String> arguments = new ArrayList<>(List.of(line.split(" ", -1)));
+    arguments.addAll(List.of(more));
     arguments.addAll(List.of("--url", cluster.urls.getFirst().toString()));
     return Programs.run(Programs.nearwatch(arguments));
   }

@@ -1,0 +1,88 @@
+package org.nearwatch.cli.user;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** What a load by id withdraws, as its dry run shows. An apostrophe stands for a double quote. */
+class ReplacingImportTest {
+  private static final String HEADER = "id,lat,lon,text,expires_at\n";
+  private static final String PREVIOUS = HEADER + "a,1,2,bike,\nb,1,2,sofa,\nc,1,2,desk,\n";
+
+  private final StringWriter out = new StringWriter();
+  private final StringWriter err = new StringWriter();
+
+  @TempDir Path folder;
+
+  @Test
+  void onlyTheIdsThatAreGoneAreWithdrawnAndEachOnce() throws IOException {
+    assertThat(load(PREVIOUS + "c,1,2,desk,\nd,1,2,lamp,soon\n", HEADER + "b,1,2,couch,\n"))
+        .isZero();
+    assertThat(withdrawn()).containsExactly("a", "c", "d");
+    assertThat(err.toString()).contains("1 good, 3 to withdraw, 0 rejected");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        HEADER + "a,,,bike,\nb,1,2,sofa,\n",
+        HEADER + "a,1,2,bike,soon\nb,1,2,sofa,\n",
+        "{'lat':'north','id':'a'}\n{'id':'b','lat':1,'lon':2,'text':'sofa'}",
+        "{'type':'Feature','id':'a','geometry':null}\n{'id':'b','lat':1,'lon':2,'text':'sofa'}",
+      })
+  void aRejectedRowKeepsItsPost(String tonight) throws IOException {
+    assertThat(load(PREVIOUS, tonight)).isOne();
+    assertThat(withdrawn()).containsExactly("c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        HEADER,
+        HEADER + ",1,2,bike,\nb,1,2,sofa,\n",
+        HEADER + "a,1,2,bike,\nb,1",
+        "{'id':'b','lat':1,'lon':2,'text':'sofa'}\n{'id':'a','la",
+      })
+  void anExportThatMayLackLivePostsWithdrawsNone(String tonight) throws IOException {
+    assertThat(load(PREVIOUS, tonight)).isOne();
+    assertThat(withdrawn()).isEmpty();
+    assertThat(err.toString()).containsPattern("nothing was (withdrawn, since|sent\n$)");
+  }
+
+  @Test
+  void ofTwoDifferentRowsWithOneIdOnlyTheFirstIsPut() throws IOException {
+    assertThat(load(PREVIOUS, PREVIOUS + "a,1,2,bike,\na,1,2,car,\n")).isOne();
+    assertThat(err.toString())
+        .contains("line 6: an earlier row has the id \"a\"", "4 good, 1 rejected");
+    assertThat(out.toString()).doesNotContain("car");
+  }
+
+  private int load(String previous, String tonight) throws IOException {
+    return new CommandLine(new WriteCommand.PostCommand())
+        .setOut(new PrintWriter(out))
+        .setErr(new PrintWriter(err))
+        .execute(
+            Files.writeString(folder.resolve("tonight"), tonight.replace('\'', '"')).toString(),
+            "--previous=" + Files.writeString(folder.resolve("previous"), previous),
+            "--replace",
+            "--dry-run");
+  }
+
+  private List<String> withdrawn() {
+    return out.toString()
+        .lines()
+        .filter(line -> line.contains("withdraw"))
+        .map(line -> line.replaceAll(".*\"id\":\"(.*)\"}", "$1"))
+        .toList();
+  }
+}
