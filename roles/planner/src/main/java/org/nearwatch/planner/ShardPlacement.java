@@ -58,8 +58,14 @@ final class ShardPlacement {
   }
 
   List<Step> steps() {
-    plan.shards().forEach(this::repair);
-    if (steps.isEmpty() && !plan.paused() && plan.shards().stream().allMatch(this::isSettled)) {
+    for (Shard shard : plan.shards()) {
+      if (shard.isSettled(plan.losses())) {
+        repair(shard);
+      } else {
+        ShardChoice.next(shard, copies, liveness, this::canKeep).ifPresent(steps::add);
+      }
+    }
+    if (steps.isEmpty() && !plan.paused() && plan.shards().stream().allMatch(this::isAtRest)) {
       balance();
     }
     return steps;
@@ -173,7 +179,7 @@ final class ShardPlacement {
     return !member(store).draining() && !liveness.isDead(store) && !liveness.isDiskFailing(store);
   }
 
-  private boolean isSettled(Shard shard) {
+  private boolean isAtRest(Shard shard) {
     return shard.holders().size() == copies.wanted()
         && shard.stores().stream().allMatch(each -> canKeep(each) && isSafe(shard, each));
   }

@@ -17,15 +17,21 @@ import org.nearwatch.store.index.Image;
  *
  * @param checksum the feed's, at that position, which tells the history that it is of
  */
-record Checkpoint(int shard, long position, int checksum, Image image) {
+record Checkpoint(int shard, long position, int checksum, Trail trail, Image image) {
   private static final Format FORMAT = new Format("nearwatch-shard", 1);
+
+  /** Of a copy that has crossed no leap. */
+  Checkpoint(int shard, long position, int checksum, Image image) {
+    this(shard, position, checksum, Trail.NONE, image);
+  }
 
   static Checkpoint atStart(int shard) {
     return new Checkpoint(shard, 0, 0, Image.EMPTY);
   }
 
   WireWriter write(WireWriter out) {
-    image.write(out.varint(shard).varint(position).i32(checksum));
+    trail.write(out.varint(shard).varint(position).i32(checksum));
+    image.write(out);
     return out;
   }
 
@@ -33,7 +39,7 @@ record Checkpoint(int shard, long position, int checksum, Image image) {
     if (in.varint() != shard) {
       throw new MalformedException("a checkpoint is of another shard than " + shard);
     }
-    return new Checkpoint(shard, in.varlong(), in.i32(), Image.read(in));
+    return new Checkpoint(shard, in.varlong(), in.i32(), Trail.read(in), Image.read(in));
   }
 
   /** Replaces the file, after making the names of its segments durable. It blocks. */

@@ -60,7 +60,7 @@ final class Followers {
       copies.put(first.shard, first);
       List<Address> sources = new ArrayList<>(logs);
       Collections.rotate(sources, env.loop().random().nextInt(sources.size()));
-      reader = new FeedReader(env, sources, first.position(), this);
+      reader = new FeedReader(env, sources, first.readsAfter(), this);
     }
 
     void close() {
@@ -131,7 +131,7 @@ final class Followers {
     @Override
     public void onTrimmed(long oldestPosition) {
       for (ShardCopy copy : List.copyOf(copies.values())) {
-        copy.strand("the log no longer has the feed that follows its checkpoint", oldestPosition);
+        copy.onTrimmed(oldestPosition);
       }
     }
 

@@ -4,6 +4,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.ShardState;
+import org.nearwatch.core.plan.Losses;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.SegmentFile;
@@ -20,6 +24,10 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * <p>A damaged copy goes on, since no read of it can be wrong, until a fetched one takes its place.
+ *
+ * <p>It crosses a leap by itself, with all that it has seen, and follows the feed on. But it is
+ * live again only once the plan has settled on its {@link Trail}. If another is chosen, it is
+ * fetched.
  */
 final class ShardCopy {
   private static final Logger LOG = LoggerFactory.getLogger(ShardCopy.class);
@@ -42,6 +50,12 @@ final class ShardCopy {
   private @Nullable Open open;
   private long position;
   private int checksum;
+  private Trail trail = Trail.NONE;
+  private Plan plan;
+
+  /** The end of the gap that it stands in, until a tick has taken it across; otherwise 0. */
+  private long landing;
+
   private long feedMillis;
   private boolean vouched;
   private boolean live;
@@ -61,8 +75,9 @@ final class ShardCopy {
   /** Why it has no contents, for operators. */
   private String lack = "it is not on this disk";
 
-  ShardCopy(int shard, Workshop shop, Shelf shelf, Followers followers) {
+  ShardCopy(int shard, Plan plan, Workshop shop, Shelf shelf, Followers followers) {
     this.shard = shard;
+    this.plan = plan;
     this.shop = shop;
     this.shelf = shelf;
     this.followers = followers;
@@ -70,6 +85,11 @@ final class ShardCopy {
 
   long position() {
     return position;
+  }
+
+  /** Where its reading of the feed begins. */
+  long readsAfter() {
+    return Math.max(position, landing);
   }
 
   /** The time of day of the last tick or heartbeat, by the log's clock. */
@@ -91,21 +111,66 @@ final class ShardCopy {
 
   /** Whether it should be fetched. */
   boolean needsReplacing() {
-    return open == null
-        ? !loading || hasFailed
-        : (open.upkeep().isDamaged() || leastPosition > position);
+    return open == null ? !loading || hasFailed : (isUnsound(open) || isPassedOver());
+  }
+
+  private boolean isUnsound(Open contents) {
+    return contents.upkeep().isDamaged() || leastPosition > position;
+  }
+
+  /** Whether it has crossed a leap otherwise than the chosen copy did. */
+  private boolean isPassedOver() {
+    return position >= plan.losses().leaptToBy(choice().at()) && !trail.follows(choice());
+  }
+
+  private Shard.Choice choice() {
+    return plan.shards().get(shard).choice();
+  }
+
+  boolean isSettled() {
+    return plan.shards().get(shard).isSettled(plan.losses());
+  }
+
+  /** Whether another node's checkpoint may replace it. */
+  boolean wouldTake(Checkpoint theirs) {
+    return theirs.trail().follows(choice()) && !theirs.trail().missesRecordsOf(plan);
+  }
+
+  /** Whether one that is made from a whole feed may, which would have none of the lost writes. */
+  boolean wouldTakeTheFeed() {
+    return isSettled() ? choice().lostWrites() == 0 : !isPassedOver();
+  }
+
+  /** What it has for the planner to choose from. */
+  ShardState.Claim claim() {
+    if (isSettled() || (loading && !hasFailed) || (open == null && !shelf.isIdle())) {
+      return ShardState.Claim.UNKNOWN;
+    } else if (open == null) {
+      return ShardState.Claim.none(plan.position());
+    } else if (position < plan.losses().leaptTo() || !open.upkeep().hasCheckpoint(trail)) {
+      return isUnsound(open) ? ShardState.Claim.none(plan.position()) : ShardState.Claim.UNKNOWN;
+    }
+    return new ShardState.Claim(
+        plan.position(),
+        trail.nameBy(plan.position()),
+        !isUnsound(open),
+        trail.follows(choice()),
+        trail.lostWrites(plan.losses()));
   }
 
   /** Why it should. */
   String lack() {
-    return open == null
-        ? lack
+    if (open == null) {
+      return lack;
+    }
+    return isPassedOver()
+        ? "another copy was chosen after a forced recovery; a second recovery would choose anew"
         : open.upkeep().isDamaged() ? "it is damaged" : "the feed has a hole";
   }
 
   /** Its checkpoint, if that is known to be sound and of the log's history. */
   @Nullable Checkpoint soundCheckpoint() {
-    return open != null && open.upkeep().hasCheckpoint() && vouched && !needsReplacing()
+    return open != null && open.upkeep().hasCheckpoint(trail) && vouched && !needsReplacing()
         ? shelf.durable()
         : null;
   }
@@ -122,14 +187,48 @@ final class ShardCopy {
    * @param oldEnd where it ended a few seconds ago
    */
   void review(long end, long oldEnd) {
+    meetLeaps();
     if (open != null && vouched) {
-      live = position >= (live ? oldEnd : end);
-      open.upkeep().run(position, checksum);
+      live = position >= (live ? oldEnd : end) && mayAnswer();
+      open.upkeep().run(position, checksum, trail);
     }
     loadIfDue();
   }
 
-  void loadIfDue() {
+  void onPlan(Plan latest) {
+    if (latest.losses().leaptTo() != plan.losses().leaptTo()) {
+      reloadSoon();
+    }
+    plan = latest;
+    live &= mayAnswer();
+    meetLeaps();
+    // A checkpoint is loaded before anything is fetched in its place.
+    loadIfDue();
+  }
+
+  private boolean mayAnswer() {
+    return isSettled() && trail.nameBy(Long.MAX_VALUE) == choice().trail();
+  }
+
+  private void meetLeaps() {
+    if (open == null) {
+      return;
+    } else if (trail.missesRecordsOf(plan)) {
+      strand(
+          "it lacks writes of this log, since it went on from a recovery that was taken back", 0);
+      return;
+    }
+    open.contents().hideLostSubscribes(plan.losses());
+    for (Losses.Gap gap : plan.losses().gaps()) {
+      if (gap.covers(position) && landing != gap.before() - 1) {
+        landing = gap.before() - 1;
+        followers.remove(this);
+        followers.add(this);
+      }
+    }
+  }
+
+  private void loadIfDue() {
     if (open == null
         && !loading
         && shelf.hasCheckpoint()
@@ -182,7 +281,9 @@ final class ShardCopy {
     position = from.position();
     leastPosition = 0;
     checksum = from.checksum();
+    trail = from.trail();
     followers.add(this);
+    meetLeaps();
   }
 
   /** Gives up its contents. The files stay, and are not loaded again unless that is asked for. */
@@ -196,6 +297,8 @@ final class ShardCopy {
     vouched = false;
     live = false;
     position = 0;
+    landing = 0;
+    trail = Trail.NONE;
     reloadAtMillis = Long.MAX_VALUE;
   }
 
@@ -204,11 +307,22 @@ final class ShardCopy {
     reloadAtMillis = Long.MIN_VALUE;
   }
 
-  /** The feed does not lead on from its position. It may from its checkpoint, as before a leap. */
-  void strand(String why, long oldestPosition) {
+  /** Its reader has ended. If a leap has passed over it, the plan will say where it goes on. */
+  void onTrimmed(long oldestPosition) {
+    if (oldestPosition > readsAfter()) {
+      strand("the log no longer has the feed that follows its checkpoint", oldestPosition);
+    } else {
+      followers.remove(this);
+      vouched = false;
+      live = false;
+    }
+  }
+
+  /** The feed does not lead on from its position. It may from its checkpoint. */
+  private void strand(String why, long oldestPosition) {
     LOG.warn("shard {} cannot go on from position {}: {}", shard, position, why);
     Checkpoint durable = shelf.durable();
-    boolean mayGoBack = durable != null && durable.position() != position;
+    boolean mayGoBack = vouched && durable != null && durable.position() != position;
     close();
     lack = why;
     leastPosition = oldestPosition;
@@ -219,15 +333,22 @@ final class ShardCopy {
 
   /** It waits for the hole to be mended, and meanwhile for a copy that is past it. */
   void onHole() {
-    leastPosition = position + 1;
+    leastPosition = readsAfter() + 1;
   }
 
   /** Whether the tick, which its follower has read, continues this copy's history. */
   boolean accepts(Tick tick) {
-    if (tick.startPosition() < position || (position > 0 && tick.checksumBefore() != checksum)) {
+    boolean comparable = position > 0 && landing == 0;
+    if (tick.startPosition() < position || (comparable && tick.checksumBefore() != checksum)) {
       strand("its folder has seen another feed than the log's", 0);
       return false;
     }
+    if (tick.startPosition() > position) {
+      trail =
+          trail.with(new Trail.Skip(checksum, new Losses.Gap(position, tick.startPosition() + 1)));
+      live = false;
+    }
+    landing = 0;
     vouched = true;
     hasFailed = false;
     leastPosition = 0;
@@ -248,7 +369,7 @@ final class ShardCopy {
       position = tick.endPosition();
       checksum = tick.checksumAfter();
       feedMillis = tick.wallMillis();
-      open.upkeep().run(position, checksum);
+      open.upkeep().run(position, checksum, trail);
     }
   }
 

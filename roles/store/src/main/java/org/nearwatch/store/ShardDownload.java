@@ -91,8 +91,14 @@ final class ShardDownload extends Download {
 
   private void onCheckpoint(Checkpoint theirs) {
     require(theirs.position() >= leastPosition, "a checkpoint is too old");
+    if (!copy.wouldTake(theirs)) {
+      // One of the two nodes has yet to hear of a leap, or of a choice.
+      fail(Failure.LATER);
+      return;
+    }
     Image image = theirs.image().renamed(copy.shelf::newName);
-    checkpoint = new Checkpoint(copy.shard, theirs.position(), theirs.checksum(), image);
+    checkpoint =
+        new Checkpoint(copy.shard, theirs.position(), theirs.checksum(), theirs.trail(), image);
     files = image.files();
     if (!shop.hasRoomFor(files.stream().mapToLong(SegmentFile::diskBytes).sum())) {
       onFailure(new IOException("it would not fit"));

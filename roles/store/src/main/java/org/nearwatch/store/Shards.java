@@ -82,14 +82,18 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
               shard.number(),
               number ->
                   new ShardCopy(
-                      number, shop, new Shelf(env, shop.work, number, filesAtStart), followers));
-      if (plan.losses().isLost(copy.position())) {
-        copy.strand("the log has lost writes that it has seen", 0);
-      }
-      // A checkpoint is loaded before anything is fetched in its place.
-      copy.loadIfDue();
+                      number,
+                      plan,
+                      shop,
+                      new Shelf(env, shop.work, number, filesAtStart),
+                      followers));
+      copy.onPlan(plan);
     }
     seekCopies();
+  }
+
+  Plan plan() {
+    return plan;
   }
 
   /** Call it several times a second. See {@link ShardCopy#review}. */
@@ -130,7 +134,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
 
   @Override
   public void onSafeElsewhere(int shard, long planVersion) {
-    if (planVersion == plan.version()) {
+    if (planVersion == plan.version() && copy(shard).isSettled()) {
       LOG.info("shard {} is safe on {}, and is deleted here", shard, holders(shard));
       copy(shard).close();
       copy(shard).shelf.clear();
@@ -166,7 +170,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     if (oldest.isEmpty() || !copy(shard).needsReplacing()) {
       return;
     }
-    if (oldest.getAsLong() > 0) {
+    if (oldest.getAsLong() > 0 || !copy(shard).wouldTakeTheFeed()) {
       sourceless.add(shard);
     } else {
       copy(shard).begin(Checkpoint.atStart(shard), Contents.empty(shard));
@@ -207,7 +211,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     long[] held = new long[3];
     for (ShardCopy copy : copies.values()) {
       Shard.Holder holder = plan.shards().get(copy.shard).holder(self);
-      if (holder != null || isSpare(copy)) {
+      if (holder != null || isSpare(copy) || !copy.isSettled()) {
         Checkpoint sound = copy.soundCheckpoint();
         long since = holder == null ? 0 : holder.since();
         states.add(
@@ -216,7 +220,8 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
                 since,
                 copy.isLive(),
                 copy.position(),
-                sound == null ? 0 : sound.position()));
+                sound == null ? 0 : sound.position(),
+                copy.claim()));
         copy.read(
             contents -> {
               held[0] += contents.posts();

@@ -71,13 +71,17 @@ public final class StoreNode implements Node {
               env.disk().syncNames();
               return new Found(new ClusterMark(env), env.disk().list());
             },
-            found ->
-                plans = new PlanFollower(env, cluster.logAddresses(), plan -> onPlan(plan, found)),
+            this::followPlan,
             cause -> {
               LoggerFactory.getLogger(StoreNode.class)
                   .error("cannot read the disk: {}", cause.getMessage());
               env.loop().schedule(SECOND_MILLIS, this::readDisk);
             });
+  }
+
+  /** The node outlives a plan that is lost, since its heap may have writes that no disk has. */
+  private void followPlan(Found found) {
+    plans = new PlanFollower(env, cluster.logAddresses(), plan -> onPlan(plan, found), () -> {});
   }
 
   private void onPlan(Plan plan, Found found) {
@@ -131,7 +135,7 @@ public final class StoreNode implements Node {
     private void review() {
       shards.review(Math.max(firstEnd, follower.completeThrough()), ends.getFirst());
       server.review();
-      sweeper.review(follower.plan(), copies.values());
+      sweeper.review(shards.plan(), copies.values());
     }
 
     private void eachSecond() {

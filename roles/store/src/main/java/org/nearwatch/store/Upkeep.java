@@ -35,6 +35,7 @@ final class Upkeep {
   private final Contents contents;
   private final int shard;
   private long savedPosition;
+  private Trail savedTrail;
   private long saveAtMillis;
   private long retryAtMillis;
   private long ageAtMillis;
@@ -60,6 +61,7 @@ final class Upkeep {
     loop = shop.env.loop();
     shard = from.shard();
     savedPosition = from.position();
+    savedTrail = from.trail();
     saveAtMillis = loop.nowMillis();
     retryAtMillis = saveAtMillis;
     scrubAtMillis = saveAtMillis;
@@ -74,8 +76,8 @@ final class Upkeep {
   }
 
   /** Whether the checkpoint on the disk is of these contents, and not of some that they replace. */
-  boolean hasCheckpoint() {
-    return savedPosition > 0;
+  boolean hasCheckpoint(Trail trail) {
+    return savedPosition > 0 && savedTrail.equals(trail);
   }
 
   /** Whether a read has failed, and no later pass has found all the files sound. */
@@ -94,7 +96,7 @@ final class Upkeep {
   }
 
   /** Starts what is due. Call it between ticks, once the log has vouched for the position. */
-  void run(long position, int checksum) {
+  void run(long position, int checksum, Trail trail) {
     long now = loop.nowMillis();
     if (now >= ageAtMillis) {
       contents.age();
@@ -103,10 +105,11 @@ final class Upkeep {
     }
     boolean due =
         unsavedMerge
+            || !trail.equals(savedTrail)
             || (position > savedPosition && now >= saveAtMillis)
             || contents.unwrittenBytes() >= shop.sizes.tailBytes();
     if (due && !saving && now >= retryAtMillis) {
-      save(position, checksum);
+      save(position, checksum, trail);
     }
     if (mergeMayBeDue && !shop.merging && !damaged && now >= retryAtMillis) {
       merge();
@@ -116,7 +119,7 @@ final class Upkeep {
     }
   }
 
-  private void save(long position, int checksum) {
+  private void save(long position, int checksum, Trail trail) {
     Contents.Snapshot snapshot = contents.snapshot();
     List<SegmentFile> named = contents.files();
     String name = shelf.newName();
@@ -133,10 +136,11 @@ final class Upkeep {
     shelf.save(
         () -> {
           snapshot.rewrite().write(shop.env.disk(), name, salt, loop.wallMillis(), shop.cache);
-          return new Checkpoint(shard, position, checksum, snapshot.image());
+          return new Checkpoint(shard, position, checksum, trail, snapshot.image());
         },
         _ -> {
           savedPosition = position;
+          savedTrail = trail;
           saveAtMillis = loop.nowMillis() + shop.checkpointMillis;
           shop.checkpoints++;
           shop.noteWrite(true);

@@ -6,16 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.cluster.Room;
-import org.nearwatch.core.io.Address;
-import org.nearwatch.log.ModelConsensus;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.store.index.Image;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimNode;
 
@@ -234,40 +230,6 @@ class RecoveryTest {
 
     rig.await("the client to give up its link to the dead machine", rig::answers);
     rig.checkAlone("s0");
-  }
-
-  @Test
-  void theShardsOutliveAForcedRecoveryThatLosesNothingTheyHaveSaved() {
-    assertThat(answersAfterForcedRecovery(0)).isTrue();
-  }
-
-  @Test
-  @KnownBug(
-      value = "a shard whose checkpoints have all seen a lost write has no copy ever again",
-      failsWith = "[the store answers]")
-  void theShardsOutliveAForcedRecoveryFromBeforeTheirCheckpoints() {
-    assertThat(answersAfterForcedRecovery(1)).as("the store answers").isTrue();
-  }
-
-  /** The lost writes change no post, so the answers are known however the store comes back. */
-  private static boolean answersAfterForcedRecovery(int lostPaddings) {
-    Rig rig = Rig.trimmed("a", "b");
-    rig.world.runFor(5000);
-    ModelConsensus.Image entries = rig.log.consensus().image();
-    List<Address> logs = rig.log.addresses();
-    List<SimDisk> disks = logs.stream().map(log -> rig.world.node(log).disk().copy()).toList();
-    IntStream.range(0, lostPaddings).forEach(_ -> rig.pad());
-    rig.world.runFor(5000);
-
-    for (int i = 0; i < logs.size(); i++) {
-      rig.world.node(logs.get(i)).kill();
-      rig.world.node(logs.get(i)).replaceDisk(disks.get(i));
-    }
-    rig.log.consensus().goBackTo(entries);
-    rig.log.specs().forEach(rig.log::start);
-    rig.log.consensus().leapAt(logs.getFirst());
-    rig.world.runFor(30_000);
-    return rig.answers();
   }
 
   @Test

@@ -48,6 +48,7 @@ import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.feed.Write;
 import org.nearwatch.feed.WriteProtocol;
+import org.nearwatch.log.ModelConsensus;
 import org.nearwatch.log.SimLog;
 import org.nearwatch.planner.PlannerNode;
 import org.nearwatch.storage.Match;
@@ -137,16 +138,9 @@ final class Rig {
     log.witness((tick, _) -> tick.forEach(this::witness));
     user = world.node(new Address("user", 1)).boot();
     client = new StoreClient(user, 2000);
-    plans = new PlanFollower(user, spec.logAddresses(), client::onPlan);
+    plans = new PlanFollower(user, spec.logAddresses(), client::onPlan, () -> {});
     rosters = new RosterClient(user, spec);
-    for (NodeSpec other : others) {
-      Env env = world.node(other.address()).boot();
-      PresenceReporter.start(
-          env,
-          spec,
-          other,
-          other.role() == Role.PLANNER ? new PlannerNode(env, spec, other) : this::sayWell);
-    }
+    others.forEach(this::startOther);
     stores.keySet().forEach(this::start);
     log.awaitReady();
   }
@@ -158,6 +152,46 @@ final class Rig {
     rig.churn(300);
     rig.trimPast(rig.end);
     return rig;
+  }
+
+  private void startOther(NodeSpec other) {
+    Env env = world.node(other.address()).boot();
+    PresenceReporter.start(
+        env,
+        spec,
+        other,
+        other.role() == Role.PLANNER ? new PlannerNode(env, spec, other) : this::sayWell);
+  }
+
+  /** The log's disks at one moment. */
+  record LogImage(ModelConsensus.Image entries, List<SimDisk> disks) {}
+
+  LogImage imageOfLog() {
+    return new LogImage(
+        log.consensus().image(),
+        log.addresses().stream().map(each -> world.node(each).disk().copy()).toList());
+  }
+
+  /** Puts old disks into the log nodes, and restarts the planner, whose plan may be lost. */
+  void rollBackTo(LogImage image) {
+    NodeSpec planner = spec.withRole(Role.PLANNER).getFirst();
+    world.node(planner.address()).kill();
+    for (int i = 0; i < image.disks().size(); i++) {
+      world.node(log.addresses().get(i)).kill();
+      world.node(log.addresses().get(i)).replaceDisk(image.disks().get(i).copy());
+    }
+    log.consensus().goBackTo(image.entries());
+    log.specs().forEach(log::start);
+    log.restartWriter();
+    startOther(planner);
+  }
+
+  void forceRecoveryFrom(LogImage image) {
+    long before = plan().losses().leaptTo();
+    rollBackTo(image);
+    log.consensus().leapAt(log.addresses().getFirst());
+    await("the leap", () -> plan().losses().leaptTo() > before);
+    end = plan().losses().leaptTo();
   }
 
   private void witness(long position, byte[] data, int at, int length) {

@@ -235,18 +235,40 @@ public final class Health {
     }
   }
 
+  private String awaited(ShardCopies copies, List<Shard> unsettled) {
+    List<String> silent =
+        plan.withRole(Role.STORE).stream()
+            .map(Member::name)
+            .filter(roster::isUp)
+            .filter(store -> unsettled.stream().anyMatch(each -> copies.claim(each, store) == null))
+            .toList();
+    return silent.isEmpty()
+        ? "a planner must choose the furthest, and the other store nodes fetch it"
+        : "the planner waits to hear from %s; if that lasts, stop them to go on without them"
+            .formatted(listed(silent));
+  }
+
   private void shards(ShardCopies copies) {
     List<String> unserved = new ArrayList<>();
+    List<Shard> unsettled = new ArrayList<>();
     int lacking = 0;
     for (Shard shard : plan.shards()) {
       List<String> live = copies.liveHolders(shard);
-      if (live.isEmpty()) {
+      if (!shard.isSettled(plan.losses())) {
+        unsettled.add(shard);
+      } else if (live.isEmpty()) {
         unserved.add("shard " + shard.number());
       } else if (!copies.areEnough(live)) {
         lacking++;
       }
     }
     String share = " of " + plan.shards().size() + " shards of the store";
+    if (!unsettled.isEmpty() && !feedStopped) {
+      add(
+          Harm.NO_READS,
+          "%d%s answer nothing until their copies agree, after a forced recovery or a restore: %s"
+              .formatted(unsettled.size(), share, awaited(copies, unsettled)));
+    }
     if (!unserved.isEmpty() && !feedStopped) {
       add(
           Harm.NO_READS,

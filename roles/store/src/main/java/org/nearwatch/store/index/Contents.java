@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
@@ -40,6 +41,7 @@ public final class Contents {
   private Tail tail = new Tail();
   private long posts;
   private long subscribes;
+  private Losses losses = Losses.NONE;
 
   private Contents(int shard, Image image) {
     this.shard = shard;
@@ -72,6 +74,14 @@ public final class Contents {
 
   public void close() {
     segments(runs).forEach(Segment::close);
+  }
+
+  /**
+   * A subscribe that the feed has lost is given to nobody. It is kept all the same, since the
+   * recovery that lost it may be taken back.
+   */
+  public void hideLostSubscribes(Losses latest) {
+    losses = latest;
   }
 
   /** Adds a post or a subscribe, which is later than all so far. The array is kept. */
@@ -169,14 +179,16 @@ public final class Contents {
   public boolean visitSubscribes(
       byte @Nullable [] owner, long after, long through, Predicate<Stored> visitor)
       throws IOException {
+    Predicate<Stored> isLost = each -> losses.isLost(each.position());
     if (owner == null) {
-      return visit(Key.SUBSCRIBE, after, after, through, visitor);
+      return visit(Key.SUBSCRIBE, after, after, through, isLost.or(visitor));
     }
     Predicate<Stored> isOther =
         each ->
             each.position() > through
                 || !Arrays.equals(SubscribeFacts.of(each.record(), 0).owner(), owner);
-    return visit(Key.OWNER, Key.hash(owner), after, Key.hash(owner), isOther.or(visitor));
+    return visit(
+        Key.OWNER, Key.hash(owner), after, Key.hash(owner), isLost.or(isOther).or(visitor));
   }
 
   private boolean visit(Key key, long least, long after, long most, Predicate<Stored> visitor)

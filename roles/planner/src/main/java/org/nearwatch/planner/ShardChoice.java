@@ -1,0 +1,52 @@
+package org.nearwatch.planner;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.ShardState.Claim;
+import org.nearwatch.core.plan.Member;
+import org.nearwatch.core.plan.Shard;
+import org.nearwatch.core.plan.ShardCopies;
+import org.nearwatch.core.plan.Step;
+
+/**
+ * Settles a shard after a leap, in two plan records. The first names the furthest copy, which the
+ * other holders then fetch. The second says that they have it, and only then does any copy answer.
+ * So nothing rests on a choice that one disk can take with it, and until the second record another
+ * copy can be chosen at no cost. See journal/store-after-a-leap.md.
+ */
+final class ShardChoice {
+  private ShardChoice() {}
+
+  /** The next of those records, if it is due. {@code canKeep} says which holders can fetch. */
+  static Optional<Step> next(
+      Shard shard, ShardCopies copies, Liveness liveness, Predicate<String> canKeep) {
+    // The lost history may have moved the shard, so any store node may have the furthest copy.
+    Map<String, Claim> claims = new TreeMap<>();
+    for (Member store : copies.plan().withRole(Role.STORE)) {
+      Claim claim = copies.claim(shard, store.name());
+      if (claim != null) {
+        claims.put(store.name(), claim);
+      } else if (!liveness.isDead(store.name()) && !liveness.isDiskFailing(store.name())) {
+        return Optional.empty();
+      }
+    }
+    Claim best =
+        claims.values().stream().filter(each -> each.trail() != 0).max(Claim.ORDER).orElse(null);
+    if (best == null) {
+      return Optional.empty();
+    }
+    boolean chosen = best.trail() == shard.choice().trail();
+    boolean beingFetched =
+        best.sound()
+            && shard.stores().stream()
+                .filter(canKeep)
+                .anyMatch(store -> claims.getOrDefault(store, best).trail() != best.trail());
+    return chosen && beingFetched
+        ? Optional.empty()
+        : Optional.of(
+            new Step.ChooseShard(shard.number(), best.trail(), chosen, best.lostWrites()));
+  }
+}
