@@ -37,6 +37,11 @@ import org.nearwatch.feed.WriteProtocol.Verdict;
 final class FeedState {
   private static final Entry.Item[] ITEMS = Entry.Item.values();
 
+  /** An edit's row has room for these. Beyond them, its answer names the leap for the old post. */
+  private static final int LEAP_BITS = 8;
+
+  private static final int LOST_BITS = 38;
+
   /** Hears what an entry gives. */
   interface Effects {
     /** Where to write the verdicts of the entry's next request, if anyone here waits for them. */
@@ -309,7 +314,7 @@ final class FeedState {
         if (Records.kind(data, at) == Records.SUBSCRIBE && verdict.isInFeed()) {
           verdicts.i32(keys.anchor(found)).u16(keys.lane(found));
         } else if (Records.kind(data, at) == Records.EDIT && verdict.isInFeed()) {
-          verdicts.bool(recent.changed(found)).varint(positionOf(recent.old(found)));
+          verdicts.bool(recent.changed(found)).varint(positionOfPost(recent.old(found)));
         }
       }
     }
@@ -396,7 +401,7 @@ final class FeedState {
     if (id != null && post != null) {
       storePost(RecentWrites.keyOfPut(id), id.check(), 0, post, 0, post.length);
     }
-    long answer = RecentWrites.answer(ordinal + 1, ordinal > before, ordinalOf(edit.old()));
+    long answer = RecentWrites.answer(ordinal + 1, ordinal > before, numberOfPost(edit.old()));
     append(key, check, digest, (int) (answer >>> Short.SIZE), (char) answer, Records.note(), 0, 1);
     return Verdict.STORED;
   }
@@ -427,6 +432,27 @@ final class FeedState {
   private long ordinalOfRead(long readAt) {
     boolean known = readAt <= position && (leaps.isEmpty() || readAt > leaps.getLast().to());
     return known ? ordinalOf(readAt) : -1;
+  }
+
+  /**
+   * The ordinal of a live post. One that a leap has lost and the store has kept has none, and gets
+   * a negative number: which leap, and how far into its gap.
+   */
+  private long numberOfPost(long at) {
+    for (int i = 0; i < leaps.size(); i++) {
+      long into = at - leaps.get(i).from();
+      if (into > 0 && at <= leaps.get(i).to()) {
+        boolean fits = i < 1 << LEAP_BITS && into < 1L << LOST_BITS;
+        return fits ? -(into << LEAP_BITS | i) : ordinalOf(leaps.get(i).to() + 1);
+      }
+    }
+    return ordinalOf(at);
+  }
+
+  private long positionOfPost(long number) {
+    return number >= 0
+        ? positionOf(number)
+        : leaps.get((int) (-number % (1 << LEAP_BITS))).from() + (-number >> LEAP_BITS);
   }
 
   private long ordinalOf(long at) {

@@ -136,6 +136,19 @@ class EditsTest {
   }
 
   @Test
+  void anEditAndItsRetryNameAPostThatALeapLostAndTheStoreKept() {
+    foundStore();
+    for (String id : List.of("a", "b")) {
+      long lost = end + 70_000;
+      log.consensus().leap();
+      world.await("the leap", 30_000, () -> end > lost);
+
+      assertThat(append(put(id, id, end, lost)).effect()).isEqualTo(new Edit.Effect(true, lost));
+      assertThat(append(put(id, id, end)).effect()).isEqualTo(new Edit.Effect(true, lost));
+    }
+  }
+
+  @Test
   void nothingOvertakesAStaleEditThatLeadsThoughItsBatchTakesSeveralRequests() {
     foundStore();
     long read = end;
