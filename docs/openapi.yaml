@@ -451,8 +451,8 @@ paths:
   /v1/nodes/{name}/release:
     post:
       operationId: release
-      summary: Go on without a stopped matcher's copies, so that the log can trim its feed
-      description: It answers 409 if the matcher is up, or one of its groups has no live copy.
+      summary: Go on without the copies of a stopped matcher or store node, so that the log can trim its feed
+      description: It answers 409 if the node is up, or one of its groups or shards has no live copy.
       security: [{ operate: [] }]
       parameters:
         - { $ref: "#/components/parameters/Name" }

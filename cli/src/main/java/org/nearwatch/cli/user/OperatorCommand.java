@@ -107,16 +107,16 @@ public abstract class OperatorCommand implements Callable<Integer> {
   /** {@code nearwatch release}. */
   @Command(
       name = "release",
-      description = "Go on without a stopped matcher's copies, so that the log can trim its feed.")
+      description = "Go on without a stopped node's copies, so that the log can trim its feed.")
   public static final class Release extends OperatorCommand {
-    @Parameters(paramLabel = "MATCHER")
+    @Parameters(paramLabel = "NODE", description = "A matcher or a store node.")
     String name;
 
     @Override
     String carryOut(Nearwatch client) throws InterruptedException {
       client.call("POST", path(name) + "/release");
       return name
-          + " is released. Its groups have one copy fewer until it returns or a matcher is added";
+          + " is released. What it held has one copy fewer until it returns or another joins";
     }
   }
 

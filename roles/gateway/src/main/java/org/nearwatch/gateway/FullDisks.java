@@ -13,11 +13,13 @@ import org.nearwatch.core.plan.Plan;
 /**
  * Refuses posts while some group has no holder with the disk for them. The matchers would go on,
  * but the log must keep all that they cannot store, and a full log would take no unsubscribe. For a
- * shard of the store, one full holder is enough, since each must have every post.
+ * shard of the store, one full holder is enough, since each must have every post, and it stops
+ * subscribes too.
  */
 final class FullDisks {
   private @Nullable String cause;
   private String remedy = "";
+  private List<String> fullStores = List.of();
 
   void review(Plan plan, Roster roster) {
     List<String> full =
@@ -30,7 +32,7 @@ final class FullDisks {
             && plan.groups().values().stream()
                 .map(group -> group.matchers().stream().filter(roster::isUp).toList())
                 .anyMatch(up -> !up.isEmpty() && full.containsAll(up));
-    List<String> fullStores =
+    fullStores =
         plan.shards().stream()
             .flatMap(shard -> shard.stores().stream())
             .distinct()
@@ -40,7 +42,10 @@ final class FullDisks {
     List<String> named = stuck ? full : fullStores;
     cause =
         named.isEmpty() ? null : "there is no disk for more posts on " + String.join(", ", named);
-    remedy = stuck ? "end subscriptions, add matchers" : "withdraw posts, add store nodes";
+    remedy =
+        stuck
+            ? "Posts are refused: end subscriptions, add matchers"
+            : "Posts and subscribes are refused: withdraw posts, add store nodes";
   }
 
   private static boolean isFull(Roster.@Nullable Sighting sighting) {
@@ -54,11 +59,18 @@ final class FullDisks {
     return cause == null ? null : Problem.busy(cause + "; nothing was stored");
   }
 
+  RoomGate.@Nullable Refusal refusalOfSubscribes() {
+    return fullStores.isEmpty()
+        ? null
+        : new RoomGate.Refusal(
+            "there is no disk for more subscriptions on %s; nothing was stored"
+                .formatted(String.join(", ", fullStores)),
+            null);
+  }
+
   void report(NodeStatus.Builder status) {
     if (cause != null) {
-      status.trouble(
-          Trouble.Harm.NO_WRITES,
-          cause + ". Posts are refused: " + remedy + ", or give them more disk");
+      status.trouble(Trouble.Harm.NO_WRITES, cause + ". " + remedy + ", or give them more disk");
     }
   }
 }

@@ -245,7 +245,8 @@ public final class GatewayNode implements Node {
     }
     int subscribes = count(writes, Records.SUBSCRIBE);
     RoomGate.Price price = RoomGate.Price.of(writes);
-    RoomGate.Refusal noRoom = room.refusal(price);
+    RoomGate.Refusal ofStore = subscribes == 0 ? null : fullDisks.refusalOfSubscribes();
+    RoomGate.Refusal noRoom = ofStore == null ? room.refusal(price) : ofStore;
     boolean admits = noRoom == null || noRoom.groups() != null;
     boolean allNew = subscribes == writes.size() && writes.stream().noneMatch(Write::isKeyed);
     // A subscribe that is refused singly loses its place in the order, which a start must not cost.

@@ -115,8 +115,9 @@ final class Trimming {
     boolean down = board.current(store) == null;
     String cause =
         down
-            ? "the log keeps the feed for %s, which is down: start it, on an empty folder if need"
-                + " be, or add a store node to take its copies"
+            ? "the log keeps the feed for %1$s, which is down: start it, on an empty folder if need"
+                + " be, add a store node to take its copies, or go on with fewer copies by"
+                + " `nearwatch release %1$s`"
             : "the log keeps the feed for the oldest checkpoint of %s: if that lasts, free its"
                 + " disk, or add a store node and drain it";
     return new Hold(position, cause.formatted(store), down);

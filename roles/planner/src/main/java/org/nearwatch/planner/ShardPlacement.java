@@ -10,7 +10,6 @@ import java.util.Optional;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Roster;
-import org.nearwatch.core.cluster.ShardState;
 import org.nearwatch.core.plan.Hosts;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
@@ -184,10 +183,8 @@ final class ShardPlacement {
         && shard.stores().stream().allMatch(each -> canKeep(each) && isSafe(shard, each));
   }
 
-  /** Whether the node's copy is live, and has a checkpoint from which the feed can lead on. */
   private boolean isSafe(Shard shard, String store) {
-    ShardState state = copies.state(shard, Objects.requireNonNull(shard.holder(store)));
-    return state != null && state.live() && state.durablePosition() > 0;
+    return copies.isSafe(shard, Objects.requireNonNull(shard.holder(store)));
   }
 
   private boolean addsHost(String store, List<String> others) {

@@ -9,7 +9,9 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Room;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.store.index.Image;
 import org.nearwatch.testkit.SimDisk;
@@ -252,6 +254,39 @@ class RecoveryTest {
     rig.trimPast(rig.end);
 
     rig.checkAlone("s0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void answersStayRightThroughOneWayCuts(int seed) {
+    Rig rig = new Rig(seed, "a", "b", "c", "a");
+    rig.awaitWhole();
+    SplittableRandom dice = new SplittableRandom(seed);
+    List<Address> stores = rig.stores.values().stream().map(NodeSpec::address).toList();
+    List<List<Address>> sides = List.of(rig.log.addresses(), stores, List.of(Rig.USER));
+    int answered = 0;
+    for (int round = 0; round < 24; round++) {
+      if (round % 4 == 0) {
+        rig.world.network().heal();
+        rig.restartOn("s1", new SimDisk());
+      }
+      Address store = stores.get(dice.nextInt(stores.size()));
+      boolean deaf = dice.nextBoolean();
+      for (Address other : sides.get(dice.nextInt(sides.size()))) {
+        rig.world.network().cutOneWay(deaf ? other : store, deaf ? store : other);
+      }
+      rig.churn(dice.nextInt(1, 100));
+      rig.pad();
+      rig.world.runFor(dice.nextInt(8000));
+      answered += rig.answers() ? 1 : 0;
+    }
+    rig.world.network().heal();
+    rig.awaitWhole();
+    rig.trimPast(rig.end);
+
+    assertThat(answered).isGreaterThan(12);
+    rig.checkAlone("s1");
+    rig.checkAlone("s2");
   }
 
   @ParameterizedTest

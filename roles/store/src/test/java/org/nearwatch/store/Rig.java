@@ -63,6 +63,7 @@ import org.nearwatch.testkit.SimWorld;
  */
 final class Rig {
   static final int SHARDS = 4;
+  static final Address USER = new Address("user", 1);
   static final long LIMIT_MILLIS = 90_000;
   static final StoreSizes SMALL = new StoreSizes(16 << 10, 1 << 20, 256 << 10, 600_000);
 
@@ -136,7 +137,7 @@ final class Rig {
                 .with(Setting.DISK_RESERVE_BYTES, 1 << 20));
     log = new SimLog(world, spec);
     log.witness((tick, _) -> tick.forEach(this::witness));
-    user = world.node(new Address("user", 1)).boot();
+    user = world.node(USER).boot();
     client = new StoreClient(user, 2000);
     plans = new PlanFollower(user, spec.logAddresses(), client::onPlan, () -> {});
     rosters = new RosterClient(user, spec);

@@ -31,6 +31,12 @@ public record ShardCopies(Plan plan, Roster roster) {
         : sighting.status().shard(shard.number(), holder.since());
   }
 
+  /** Whether a holder's copy is live, and has a checkpoint from which the feed can lead on. */
+  public boolean isSafe(Shard shard, Shard.Holder holder) {
+    ShardState state = state(shard, holder);
+    return state != null && state.live() && state.durablePosition() > 0;
+  }
+
   public List<String> liveHolders(Shard shard) {
     return shard.holders().stream()
         .filter(
