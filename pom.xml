@@ -35,6 +35,7 @@
     <module>roles/store</module>
     <module>roles/gateway</module>
     <module>clients/java</module>
+    <module>clients/kafka</module>
     <module>clients/web</module>
     <module>cli</module>
     <module>benchmarks/workload</module>
@@ -50,6 +51,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <ratis.version>3.3.0</ratis.version>
+    <kafka.version>4.4.0</kafka.version>
     <vector.module>--add-modules=jdk.incubator.vector</vector.module>
     <test.heap>2g</test.heap>
     <test.log>error</test.log>

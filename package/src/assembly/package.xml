@@ -48,5 +48,15 @@
         <include>com.fasterxml.jackson.core:*</include>
       </includes>
     </dependencySet>
+    <dependencySet>
+      <outputDirectory>lib/kafka-connect/nearwatch</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <useStrictFiltering>true</useStrictFiltering>
+      <includes>
+        <include>org.nearwatch:nearwatch-kafka</include>
+        <include>org.nearwatch:nearwatch-client</include>
+        <include>com.fasterxml.jackson.core:*</include>
+      </includes>
+    </dependencySet>
   </dependencySets>
 </assembly>

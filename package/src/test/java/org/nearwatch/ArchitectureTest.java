@@ -27,6 +27,7 @@ class ArchitectureTest {
     "words, ''",
     "workload, ''",
     "client, ''",
+    "kafka, client",
     "runtime, core",
     "feed, core",
     "engine, core",

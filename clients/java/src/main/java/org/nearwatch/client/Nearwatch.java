@@ -84,7 +84,14 @@ public final class Nearwatch implements AutoCloseable {
   }
 
   public CompletableFuture<Receipt> withdraw(String postId) throws InterruptedException {
-    return write("withdraw", "key", Json.MAPPER.createObjectNode().put("id", postId));
+    return withdraw(postId, null);
+  }
+
+  /** Withdraws under a key of your own, which makes a repeat harmless. */
+  public CompletableFuture<Receipt> withdraw(String postId, @Nullable String key)
+      throws InterruptedException {
+    return write(
+        "withdraw", "key", Json.MAPPER.createObjectNode().put("id", postId).put("key", key));
   }
 
   /** The live post with an id, as a match at no distance. */

@@ -7,6 +7,7 @@ public final class NearwatchException extends RuntimeException {
   private final int status;
   private final boolean passing;
   private final boolean inDoubt;
+  private boolean ofOneWrite;
 
   NearwatchException(int status, String message) {
     this(
@@ -48,6 +49,19 @@ public final class NearwatchException extends RuntimeException {
   NearwatchException afterDoubt() {
     String message = getMessage() + "; an earlier try may have stored the write";
     return inDoubt ? this : new NearwatchException(status, message, true, true);
+  }
+
+  /** Notes that this was said of one write, and not of its whole batch. */
+  NearwatchException ofOneWrite() {
+    ofOneWrite = true;
+    return this;
+  }
+
+  /**
+   * Whether the write itself breaks a rule. A proxy's refusal of its whole batch does not count.
+   */
+  public boolean isBadWrite() {
+    return ofOneWrite && (status == 400 || status == 413);
   }
 
   /** The HTTP status, or 0 if no gateway answered. */

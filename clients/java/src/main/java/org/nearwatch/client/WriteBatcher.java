@@ -40,7 +40,8 @@ final class WriteBatcher {
   CompletableFuture<Receipt> add(byte[] json, String op) throws InterruptedException {
     if (json.length > LINE_BYTES) {
       return CompletableFuture.failedFuture(
-          new NearwatchException(413, "a write is at most 16 KiB, got " + json.length + " bytes"));
+          new NearwatchException(413, "a write is at most 16 KiB, got " + json.length + " bytes")
+              .ofOneWrite());
     }
     var write = new PendingWrite(json, op);
     var receipt = new CompletableFuture<Receipt>();

@@ -214,7 +214,7 @@ final class WriteQueue {
       metFullLog |= error.path("full").asBoolean();
       if (!refusal.isPassing() && refusal.status() != 403) {
         // The fault is in the write itself, so no earlier try stored it either.
-        write.outcome.completeExceptionally(refusal);
+        write.outcome.completeExceptionally(refusal.ofOneWrite());
       } else if (!refusal.isPassing() || gateways.isOutOfPatience(write.sinceNanos)) {
         write.giveUp(refusal);
         failure = refusal.isInDoubt() ? refusal : failure;

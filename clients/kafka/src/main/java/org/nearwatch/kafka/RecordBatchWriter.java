@@ -1,0 +1,110 @@
+package org.nearwatch.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BiConsumer;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.errors.DataException;
+import org.apache.kafka.connect.errors.RetriableException;
+import org.apache.kafka.connect.sink.SinkRecord;
+import org.nearwatch.client.Nearwatch;
+import org.nearwatch.client.NearwatchException;
+import org.nearwatch.client.Receipt;
+
+/**
+ * Writes the last good record of each id in a batch, so a batch that is repeated changes nothing.
+ */
+record RecordBatchWriter(
+    Nearwatch client,
+    PostFields fields,
+    UUID name,
+    BiConsumer<SinkRecord, RuntimeException> onBad) {
+  /** The certificate is not trusted, which the client tries again at other gateways. */
+  private static final int UNTRUSTED = 495;
+
+  /** The last of these records of one id is under way. */
+  private record Sent(String id, Deque<SinkRecord> records, CompletableFuture<Receipt> receipt) {}
+
+  void write(Collection<SinkRecord> records) throws InterruptedException {
+    Queue<Sent> sent = new ArrayDeque<>();
+    try {
+      for (Map.Entry<String, Deque<SinkRecord>> each : byId(records).entrySet()) {
+        sent.add(sendLast(each.getKey(), each.getValue()));
+      }
+      for (Sent next = sent.poll(); next != null; next = sent.poll()) {
+        try {
+          next.receipt().get();
+        } catch (ExecutionException e) {
+          onBad.accept(next.records().removeLast(), faultOfTheRecord(e));
+          if (!next.records().isEmpty()) {
+            sent.add(sendLast(next.id(), next.records()));
+          }
+        }
+      }
+    } finally {
+      // The partitions may go to another task next, which no write of this one may follow.
+      sent.forEach(each -> each.receipt().handle((receipt, failure) -> true).join());
+    }
+  }
+
+  private Map<String, Deque<SinkRecord>> byId(Collection<SinkRecord> records) {
+    Map<String, Deque<SinkRecord>> byId = new LinkedHashMap<>();
+    for (SinkRecord record : records) {
+      try {
+        byId.computeIfAbsent(PostFields.idOf(record.key()), id -> new ArrayDeque<>(1)).add(record);
+      } catch (DataException e) {
+        onBad.accept(record, e);
+      }
+    }
+    return byId;
+  }
+
+  private Sent sendLast(String id, Deque<SinkRecord> records) throws InterruptedException {
+    SinkRecord record = records.getLast();
+    String place =
+        name
+            + " "
+            + record.originalTopic()
+            + " "
+            + record.originalKafkaPartition()
+            + " "
+            + record.originalKafkaOffset();
+    String key = UUID.nameUUIDFromBytes(place.getBytes(UTF_8)).toString();
+    try {
+      return new Sent(
+          id,
+          records,
+          record.value() == null
+              ? client.withdraw(id, key)
+              : client.put(fields.postOf(record.value()).put("id", id).put("key", key)));
+    } catch (DataException e) {
+      return new Sent(id, records, CompletableFuture.failedFuture(e));
+    }
+  }
+
+  /**
+   * Throws if the fault is the cluster's or the settings', since no record may be skipped for that.
+   */
+  private static RuntimeException faultOfTheRecord(ExecutionException failure) {
+    if (failure.getCause() instanceof DataException bad) {
+      return bad;
+    } else if (!(failure.getCause() instanceof NearwatchException refusal)) {
+      throw new ConnectException(failure);
+    } else if (refusal.isBadWrite()) {
+      return refusal;
+    } else if (refusal.isPassing() && refusal.status() != UNTRUSTED) {
+      throw new RetriableException(refusal.getMessage(), refusal);
+    } else {
+      throw new ConnectException(refusal.getMessage(), refusal);
+    }
+  }
+}
