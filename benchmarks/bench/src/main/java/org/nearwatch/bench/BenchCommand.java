@@ -16,6 +16,7 @@ import org.nearwatch.bench.report.Report;
 import org.nearwatch.bench.report.ReportFiles;
 import org.nearwatch.bench.report.RunOptions;
 import org.nearwatch.cli.user.Credentials;
+import org.nearwatch.workload.MarketOptions;
 import org.nearwatch.workload.Tidewell;
 import org.nearwatch.workload.WorkloadOptions;
 import picocli.CommandLine.Command;
@@ -30,9 +31,10 @@ import picocli.CommandLine.Spec;
     mixinStandardHelpOptions = true,
     sortOptions = false,
     abbreviateSynopsis = true,
+    defaultValueProvider = ShapeDefaults.class,
     subcommands = MergeCommand.class,
     description = {
-      "Drive the tidewell workload through the API, check the answers against brute force, and"
+      "Drive a seeded workload through the API, check the answers against brute force, and"
           + " print freshness, balance and CPU time.",
       "Without --url it starts a cluster of its own, and stops it afterwards. No one else"
           + " may post its words, or write without an id or key.",
@@ -67,13 +69,17 @@ public final class BenchCommand implements Callable<Integer> {
   @Mixin LocalCluster.Options local;
   @Mixin RunOptions run;
   @Mixin WorkloadOptions workload;
+  @Mixin ShapeDefaults.Scales scales;
+  @Mixin MarketOptions market;
   @Spec CommandSpec spec;
 
   @Override
   public Integer call() throws InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
     try {
+      scales.validate(workload.wording.shape);
       run.validate();
+      workload.market = market;
       var tidewell = new Tidewell(workload);
       Share part = Share.parse(share);
       if (part.count() > 1) {

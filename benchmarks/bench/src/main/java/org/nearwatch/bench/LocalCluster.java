@@ -31,6 +31,11 @@ final class LocalCluster implements AutoCloseable {
     @Option(names = "--gateways", description = "Its gateways (as for up).")
     @Nullable Integer gateways;
 
+    @Option(
+        names = "--stores",
+        description = "Its store nodes (3 for market and catalogue, or else as for up).")
+    @Nullable Integer stores;
+
     @Option(names = "--port", description = "Its first port (as for up).")
     @Nullable Integer port;
 
@@ -59,6 +64,7 @@ final class LocalCluster implements AutoCloseable {
             List.of(launcher, "up", "--dir=" + directory, "--matchers=" + options.matchers));
     addIfGiven(command, "--routers", options.routers);
     addIfGiven(command, "--gateways", options.gateways);
+    addIfGiven(command, "--stores", options.stores);
     addIfGiven(command, "--port", options.port);
     process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     Runtime.getRuntime().addShutdownHook(stopOnExit);

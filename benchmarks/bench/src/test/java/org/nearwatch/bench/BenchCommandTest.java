@@ -29,9 +29,9 @@ class BenchCommandTest {
   private static final String SURGE =
       " --surge=40 --surge-at=0 --surge-seconds=0.1 --surge-stays=0.3";
 
-  private record Outcome(int exitCode, String text) {}
+  record Outcome(int exitCode, String text) {}
 
-  private static Outcome bench(String options, String... more) {
+  static Outcome bench(String options, String... more) {
     var text = new StringWriter();
     var out = new PrintWriter(text);
     String[] arguments =
@@ -41,7 +41,7 @@ class BenchCommandTest {
         text.toString());
   }
 
-  private static JsonNode figures(Path directory) throws IOException {
+  static JsonNode figures(Path directory) throws IOException {
     return new ObjectMapper().readTree(directory.resolve("figures.json").toFile());
   }
 
@@ -143,7 +143,7 @@ class BenchCommandTest {
     try (var zip = new GZIPOutputStream(Files.newOutputStream(file))) {
       zip.write("nearwatch bench report, version 9\n{}".getBytes(UTF_8));
     }
-    assertThat(bench("merge", file.toString()).text()).contains("version 9", "version 1");
+    assertThat(bench("merge", file.toString()).text()).contains("version 9", "version 2");
   }
 
   @Test

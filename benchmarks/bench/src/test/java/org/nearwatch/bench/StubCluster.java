@@ -11,6 +11,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,6 +20,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
@@ -42,7 +45,19 @@ final class StubCluster implements AutoCloseable {
     STORES_TWICE,
     LOSES_A_WRITE,
     NEVER_ENDS,
-    REFUSES
+    REFUSES,
+    /** A result that loses a post does not take the next nearest. */
+    NEVER_REFILLS,
+    KEEPS_WITHDRAWN_POSTS,
+    KEEPS_REPLACED_POSTS,
+    SHOWS_OLD_ATTRIBUTES,
+    EXPIRES_EARLY,
+    NEVER_EXPIRES,
+    /** An expired post leaves half of the results only. */
+    EXPIRES_IN_PART,
+    IGNORES_WHERE,
+    IGNORES_WITHIN,
+    IGNORES_EXISTING
   }
 
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -50,15 +65,25 @@ final class StubCluster implements AutoCloseable {
   /** A page of the feed may be shorter than was asked for. */
   private static final int PAGE_RECORDS = 300;
 
+  private static final int CLOCK_AHEAD_MILLIS = 700;
+
+  private record Expiry(Instant due, String id) {}
+
   private static final class Standing {
     final JsonNode write;
     final List<List<String>> keywords;
+    final List<ObjectNode> live = new ArrayList<>();
     List<ObjectNode> matches = List.of();
     boolean dropped;
 
     Standing(JsonNode write) {
       this.write = write;
       keywords = write.get("keywords").valueStream().map(StubCluster::words).toList();
+    }
+
+    void rank() {
+      live.sort(Comparator.comparingDouble(m -> m.get("distance_m").asDouble()));
+      matches = live.stream().limit(write.get("k").asInt()).toList();
     }
   }
 
@@ -69,6 +94,9 @@ final class StubCluster implements AutoCloseable {
   private final Map<String, ObjectNode> answered = new HashMap<>();
   private final Map<String, Standing> byId = new HashMap<>();
   private final Map<String, List<Standing>> byWord = new HashMap<>();
+  private final Map<String, ObjectNode> posts = new LinkedHashMap<>();
+  private final Queue<Expiry> expiries = new PriorityQueue<>(Comparator.comparing(Expiry::due));
+  private volatile boolean feedShowsExpiries = true;
   private int batchesWhileWatched;
   private volatile boolean watched;
   private volatile int deadPort;
@@ -83,6 +111,11 @@ final class StubCluster implements AutoCloseable {
       server.start();
       gateways.add(server);
     }
+  }
+
+  /** As in a large run, of whose feed little is read back. */
+  void hideExpiriesInFeed() {
+    feedShowsExpiries = false;
   }
 
   String urls() {
@@ -109,7 +142,7 @@ final class StubCluster implements AutoCloseable {
         byte[] bytes = answer.body().getBytes(UTF_8);
         exchange
             .getResponseHeaders()
-            .add("Nearwatch-Time", String.valueOf(System.currentTimeMillis() + 700));
+            .add("Nearwatch-Time", String.valueOf(System.currentTimeMillis() + CLOCK_AHEAD_MILLIS));
         exchange.sendResponseHeaders(answer.status(), bytes.length == 0 ? -1 : bytes.length);
         exchange.getResponseBody().write(bytes);
       }
@@ -122,6 +155,7 @@ final class StubCluster implements AutoCloseable {
 
   private synchronized Answer answer(String path, String query, String body, int port)
       throws IOException {
+    sweep();
     return switch (path) {
       case "/healthz", "/readyz" -> new Answer(200, "");
       case "/v1/cluster" -> new Answer(200, "{\"healthy\":true,\"moves\":0,\"nodes\":[]}");
@@ -135,6 +169,9 @@ final class StubCluster implements AutoCloseable {
             200,
             feed.stream()
                 .skip(Long.parseLong(parts[1]))
+                .filter(line -> !line.get("op").asText().equals("withdraw"))
+                .filter(
+                    line -> feedShowsExpiries || !line.path("reason").asText().equals("expired"))
                 .limit(Math.min(PAGE_RECORDS, Long.parseLong(parts[3])))
                 .filter(line -> bug != Bug.LOSES_A_WRITE || line.get("position").asInt() != 7)
                 .map(line -> line + "\n")
@@ -175,11 +212,18 @@ final class StubCluster implements AutoCloseable {
 
   private ObjectNode write(ObjectNode line) {
     String op = line.get("op").asText();
-    String retryKey = op + line.path(op.equals("subscribe") ? "key" : "id").asText();
+    String retryKey = op + line.path(line.has("key") ? "key" : "id").asText();
     if (answered.containsKey(retryKey)) {
       return answered.get(retryKey).deepCopy().put("duplicate", true);
     }
-    feed.add(line.put("position", feed.size() + 1));
+    ObjectNode old = posts.get(line.path("id").asText());
+    if (op.equals("put") && old != null && old.get("data").equals(line.get("data"))) {
+      return old.deepCopy().retain("id", "position").put("duplicate", true);
+    }
+    if (old != null && !op.equals("post")) {
+      remove(old, op.equals("put") ? "replaced" : "withdrawn");
+    }
+    feed.add(line.put("position", feed.size() + 1).put("op", op.equals("put") ? "post" : op));
     switch (op) {
       case "subscribe" -> {
         var standing = new Standing(line.put("id", "sub" + feed.size()));
@@ -187,19 +231,81 @@ final class StubCluster implements AutoCloseable {
         for (List<String> keyword : standing.keywords) {
           byWord.computeIfAbsent(keyword.getLast(), _ -> new ArrayList<>()).add(standing);
         }
+        if (line.has("existing") && bug != Bug.IGNORES_EXISTING) {
+          posts.values().stream()
+              .filter(post -> wants(standing, wordsOf(post)))
+              .forEach(post -> offer(standing, post));
+        }
       }
       case "unsubscribe" -> byId.get(line.get("id").asText()).dropped = true;
+      case "withdraw" -> {}
       default -> {
-        List<String> words = words(line.has("text") ? line.get("text") : line.at("/keywords/0"));
-        words.stream()
-            .flatMap(word -> byWord.getOrDefault(word, List.of()).stream())
-            .distinct()
-            .filter(s -> s.keywords.stream().anyMatch(keyword -> mentions(words, keyword)))
-            .forEach(s -> offer(s, line));
+        String id = line.get("id").asText();
+        if (old != null && op.equals("post")) {
+          remove(old, "replaced");
+        }
+        posts.put(id, line);
+        if (line.has("expires_at")) {
+          expiries.add(new Expiry(Instant.parse(line.get("expires_at").asText()), id));
+        }
+        if (old != null && bug == Bug.SHOWS_OLD_ATTRIBUTES) {
+          line.set("attributes", old.get("attributes"));
+        }
+        wanting(line).forEach(s -> offer(s, line));
       }
     }
     answered.put(retryKey, line.deepCopy().retain("id", "position"));
     return answered.get(retryKey);
+  }
+
+  private void sweep() {
+    Instant now =
+        Instant.now().plusMillis(CLOCK_AHEAD_MILLIS + (bug == Bug.EXPIRES_EARLY ? 60_000 : 0));
+    while (bug != Bug.NEVER_EXPIRES && !expiries.isEmpty() && expiries.peek().due().isBefore(now)) {
+      ObjectNode post = posts.get(expiries.remove().id());
+      if (post != null) {
+        remove(post, "expired");
+      }
+    }
+  }
+
+  private void remove(ObjectNode post, String reason) {
+    posts.remove(post.get("id").asText());
+    ObjectNode line = post.deepCopy().retain("id").put("op", "remove").put("reason", reason);
+    feed.add(line.put("position", feed.size() + 1).set("post", post.get("position")));
+    for (Standing standing : wanting(post)) {
+      boolean stays =
+          switch (bug) {
+            case KEEPS_WITHDRAWN_POSTS -> reason.equals("withdrawn");
+            case KEEPS_REPLACED_POSTS -> reason.equals("replaced");
+            case EXPIRES_IN_PART ->
+                reason.equals("expired") && standing.write.get("position").asInt() / 2 % 2 == 0;
+            default -> false;
+          };
+      if (bug == Bug.NEVER_REFILLS) {
+        standing.live.retainAll(standing.matches);
+      }
+      standing.live.removeIf(match -> !stays && match.get("position").equals(post.get("position")));
+      standing.rank();
+    }
+  }
+
+  private List<Standing> wanting(JsonNode post) {
+    List<String> words = wordsOf(post);
+    return words.stream()
+        .flatMap(word -> byWord.getOrDefault(word, List.of()).stream())
+        .distinct()
+        .filter(standing -> wants(standing, words))
+        .toList();
+  }
+
+  private boolean wants(Standing standing, List<String> words) {
+    return !standing.dropped
+        && standing.keywords.stream().anyMatch(keyword -> mentions(words, keyword));
+  }
+
+  private static List<String> wordsOf(JsonNode post) {
+    return words(post.has("text") ? post.get("text") : post.at("/keywords/0"));
   }
 
   private static List<String> words(JsonNode text) {
@@ -218,18 +324,31 @@ final class StubCluster implements AutoCloseable {
   }
 
   private void offer(Standing standing, ObjectNode post) {
-    if (standing.dropped || (bug == Bug.MISSES_POSTS && feed.size() % 50 == 0)) {
+    if (bug == Bug.MISSES_POSTS && feed.size() % 50 == 0) {
       return;
     }
     ObjectNode match = post.deepCopy().put("distance_m", haversineMeters(standing.write, post));
     if (bug == Bug.WRONG_TEXT) {
       match.put("text", "other");
     }
-    standing.matches =
-        Stream.concat(standing.matches.stream(), Stream.of(match))
-            .sorted(Comparator.comparingDouble(m -> m.get("distance_m").asDouble()))
-            .limit(standing.write.get("k").asInt())
-            .toList();
+    double within = standing.write.path("within_m").asDouble(Double.POSITIVE_INFINITY);
+    boolean passes =
+        standing
+            .write
+            .path("where")
+            .propertyStream()
+            .allMatch(rule -> holds(rule.getValue(), post.get("attributes").get(rule.getKey())));
+    if ((passes || bug == Bug.IGNORES_WHERE)
+        && (match.get("distance_m").asDouble() <= within || bug == Bug.IGNORES_WITHIN)) {
+      standing.live.add(match);
+      standing.rank();
+    }
+  }
+
+  private static boolean holds(JsonNode rule, JsonNode value) {
+    return rule.isObject()
+        ? value.asInt() <= rule.get("max").asInt()
+        : rule.equals(value) || rule.valueStream().anyMatch(value::equals);
   }
 
   private static double haversineMeters(JsonNode a, JsonNode b) {
@@ -266,6 +385,11 @@ final class StubCluster implements AutoCloseable {
             .toList();
   }
 
+  /** From the first match that has gone, all are sent again. */
+  private static List<ObjectNode> spared(List<ObjectNode> before, List<ObjectNode> now) {
+    return before.stream().takeWhile(now::contains).toList();
+  }
+
   private static ObjectNode compact(ObjectNode delta, int index) {
     ObjectNode run = JSON.createObjectNode().set("position", delta.get("position"));
     List<JsonNode> order = delta.get("order").valueStream().toList();
@@ -295,11 +419,9 @@ final class StubCluster implements AutoCloseable {
           && (bug != Bug.HOLDS_BACK_RESULTS || round % 2 == 0)) {
         ArrayNode order = data.putArray("order");
         standing.matches.forEach(match -> order.add(match.get("position")));
+        List<ObjectNode> spared = spared(before == null ? List.of() : before, standing.matches);
         data.putArray("added")
-            .addAll(
-                standing.matches.stream()
-                    .filter(m -> before == null || !before.contains(m))
-                    .toList());
+            .addAll(standing.matches.stream().filter(m -> !spared.contains(m)).toList());
         text.append(
             compactIds == null
                 ? event("result", data)

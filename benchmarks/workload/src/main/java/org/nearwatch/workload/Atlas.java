@@ -35,10 +35,12 @@ public final class Atlas {
 
   /** Returns the city that has the hotspot at a time. Larger cities have it more often. */
   public int hotspotCity(double seconds) {
-    long jump = options.hotspotSeconds == 0 ? 0 : (long) (seconds / options.hotspotSeconds);
-    var dice = new Dice(options.seed, Dice.Purpose.HOTSPOT, options.hotspotFlips ? jump % 2 : jump);
+    long jump =
+        options.hotspotSeconds == 0 ? 0 : (long) Math.floor(seconds / options.hotspotSeconds);
+    int parity = Math.floorMod(jump, 2);
+    var dice = new Dice(options.seed, Dice.Purpose.HOTSPOT, options.hotspotFlips ? parity : jump);
     // Even jumps land on even cities and odd on odd, so each moves without knowing the one before.
-    return drawCongruent(dice, (int) (jump % 2), 2);
+    return drawCongruent(dice, parity, 2);
   }
 
   /** Tells whether a point is within two standard deviations of a hotspot on {@code city}. */

@@ -1,14 +1,16 @@
 package org.nearwatch.workload;
 
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Arrays;
 
 /**
  * A growing buffer of NDJSON lines as {@code POST /v1/batch} takes them.
  *
  * <p>Post {@code n} has the id {@code <prefix>p<n>}, and subscription {@code n} the key {@code
- * <prefix>s<n>}, so that a retry is safe. Only the newlines of a text need escaping, which is why
- * no JSON library stands in this hot path.
+ * <prefix>s<n>}, so that a retry is safe. An edit or a withdrawal has its listing's id, and a key
+ * of its own. Only the newlines of a text need escaping, which is why no JSON library stands in
+ * this hot path.
  */
 public final class BatchLines {
   /** The longest line, but for a post's text. */
@@ -17,6 +19,11 @@ public final class BatchLines {
   private final String prefix;
   private byte[] bytes;
   private int size;
+
+  /** The last expiry's whole second, and its spelling, which most posts of a batch share. */
+  private long spelledSecond = -1;
+
+  private String secondSpelling = "";
 
   /**
    * Makes an empty buffer for about {@code lines} lines, whose ids and keys start with a prefix.
@@ -32,9 +39,38 @@ public final class BatchLines {
 
   /** Adds a post, with its words as {@code text} and some {@code data}. */
   public BatchLines post(Post post) {
-    begin("post").ascii(",\"id\":\"").ascii(prefix).ascii("p").digits(post.number(), 1).ascii("\"");
-    location(post.latE7(), post.lonE7()).text(post);
-    return ascii(",\"data\":").data(post.number()).ascii("}\n");
+    return begin("post").content(post, post.number()).ascii("}\n");
+  }
+
+  /**
+   * Adds a post or an edit with all that the workload gives it.
+   *
+   * @param expiresAt in milliseconds since 1970, or {@link Lives#NEVER}
+   */
+  public BatchLines post(Tidewell tidewell, long number, long expiresAt) {
+    Post post = tidewell.post(number);
+    if (tidewell.lives().isEdit(number)) {
+      begin("put").name("key", "e", number);
+    } else {
+      begin("post");
+    }
+    content(post, tidewell.lives().versionOf(number));
+    Attributes attributes = tidewell.attributes(number);
+    if (attributes != null) {
+      ascii(",\"attributes\":").attributes(attributes);
+    }
+    return (expiresAt == Lives.NEVER ? this : expiry(expiresAt)).ascii("}\n");
+  }
+
+  private BatchLines content(Post post, long version) {
+    name("id", "p", post.number()).location(post.latE7(), post.lonE7()).text(post);
+    return ascii(",\"data\":").data(version);
+  }
+
+  /** Adds a withdrawal. */
+  public BatchLines withdraw(Lives lives, long number) {
+    begin("withdraw").name("id", "p", lives.withdrawnBy(number));
+    return name("key", "w", number).ascii("}\n");
   }
 
   /** Adds a subscribe. */
@@ -49,7 +85,46 @@ public final class BatchLines {
     for (int i = 0; i < phrases.length; i++) {
       ascii(i == 0 ? "\"" : ",\"").words(phrases[i], " ").ascii("\"");
     }
-    return ascii("],\"k\":").digits(subscription.k(), 1).ascii("}\n");
+    return ascii("],\"k\":").digits(subscription.k(), 1).filter(subscription.filter()).ascii("}\n");
+  }
+
+  private BatchLines filter(Filter filter) {
+    if (filter.hasWhere()) {
+      ascii(",\"where\":{");
+      if (filter.maxPrice() != Filter.ANY) {
+        ascii("\"price\":{\"max\":").digits(filter.maxPrice(), 1).ascii("},");
+      }
+      if (filter.worstCondition() != Filter.ANY) {
+        ascii("\"condition\":[\"");
+        ascii(String.join("\",\"", Attributes.CONDITIONS.subList(0, filter.worstCondition() + 1)));
+        ascii("\"],");
+      }
+      if (filter.brand() != Filter.ANY) {
+        ascii("\"brand\":\"b").digits(filter.brand(), 1).ascii("\",");
+      }
+      bytes[size - 1] = '}'; // In place of the last comma.
+    }
+    if (filter.withinMeters() != Filter.ANY) {
+      ascii(",\"within_m\":").digits(filter.withinMeters(), 1);
+    }
+    return ascii(filter.existing() ? ",\"existing\":true" : "");
+  }
+
+  private BatchLines attributes(Attributes attributes) {
+    ascii("{\"price\":").digits(attributes.price(), 1);
+    ascii(",\"condition\":\"").ascii(Attributes.CONDITIONS.get(attributes.condition()));
+    return ascii("\",\"brand\":\"b").digits(attributes.brand(), 1).ascii("\"}");
+  }
+
+  private BatchLines expiry(long epochMillis) {
+    if (epochMillis / 1000 != spelledSecond) {
+      spelledSecond = epochMillis / 1000;
+      secondSpelling = Instant.ofEpochSecond(spelledSecond).toString().replace('Z', '.');
+    }
+    return ascii(",\"expires_at\":\"")
+        .ascii(secondSpelling)
+        .digits(epochMillis % 1000, 3)
+        .ascii("Z\"");
   }
 
   /** Adds an unsubscribe of an id that the server issued. */
@@ -78,6 +153,11 @@ public final class BatchLines {
   /** Returns the {@code data} of a post, as JSON. */
   public static String dataOf(long number) {
     return new BatchLines("", 0).data(number).toString();
+  }
+
+  /** Returns attributes as JSON. */
+  public static String jsonOf(Attributes attributes) {
+    return new BatchLines("", 0).attributes(attributes).toString();
   }
 
   /** Returns the buffer itself, of which the first {@link #size} bytes are filled. */
@@ -130,7 +210,7 @@ public final class BatchLines {
 
   private BatchLines data(long number) {
     var dice = new Dice(0, Dice.Purpose.DATA, number);
-    ascii("{\"price\":").digits(dice.between(1, 9_999), 1);
+    ascii("{\"price\":").digits(dice.between(1, Attributes.MAX_PRICE), 1);
     ascii(",\"seller\":\"u").digits(dice.below(40_000_000), 8);
     return ascii("\",\"photo\":\"/i/").digits(dice.bits() >>> 12, 16).ascii(".jpg\"}");
   }

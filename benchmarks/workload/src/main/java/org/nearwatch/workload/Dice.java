@@ -15,7 +15,9 @@ final class Dice {
     DIALECT(6),
     DATA(7),
     PHRASE(8),
-    DEALER(9);
+    DEALER(9),
+    ATTRIBUTES(10),
+    FILTER(11);
 
     private final int salt;
 

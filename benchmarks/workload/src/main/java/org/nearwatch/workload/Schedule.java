@@ -6,6 +6,7 @@ package org.nearwatch.workload;
  * <pre>
  * posts          0, 1, ...                           after loading
  *                FIRST_LOAD_POST, +1, ...            while loading
+ *                higher ones                         the stock and the heaps of {@link Lives}
  * subscriptions  0 to subscriptions - 1              loaded
  *                subscriptions, +1, ...              newcomers
  *                FIRST_SURGE_SUBSCRIPTION, +1, ...   the surge, its crowds taking turns
@@ -28,9 +29,24 @@ public final class Schedule {
   private final WorkloadOptions options;
   private final double burstSeconds;
 
-  Schedule(WorkloadOptions options) {
+  private final Lives lives;
+
+  /** The subscriptions that, at the rate of churn, are older than every live post. */
+  private final double elders;
+
+  private final double stockBeginsAt;
+  private final double stockSeconds;
+
+  Schedule(WorkloadOptions options, Lives lives) {
     this.options = options;
+    this.lives = lives;
     burstSeconds = options.burstRate > 0 ? options.burstSeconds : 0;
+    elders = Math.max(0, options.subscriptions - options.churn * lives.termSeconds());
+    stockBeginsAt = elders / options.loadRate + options.loadRamp / 2.0;
+    stockSeconds =
+        Math.max(
+            (double) options.market.stock / options.market.stockRate,
+            (options.subscriptions - elders) / options.loadRate);
   }
 
   /** Counts the posts due from the end of loading until a time. */
@@ -39,8 +55,11 @@ public final class Schedule {
     return count((seconds - bursting) * options.postRate + bursting * options.burstRate);
   }
 
-  /** Returns when a post is due; 0 for those sent while loading. */
+  /** Returns when a post is due; 0 for those sent while loading, and less for the stock. */
   public double secondsOfPost(long number) {
+    if (Lives.inStock(number)) {
+      return (double) Lives.signed(number) / options.postRate;
+    }
     if (number >= FIRST_LOAD_POST) {
       return 0;
     }
@@ -95,10 +114,42 @@ public final class Schedule {
   public long loadedBefore(double seconds) {
     double ramp = options.loadRamp;
     double atFullRate = seconds >= ramp ? seconds - ramp / 2 : seconds * seconds / (2 * ramp);
-    return Math.min(options.subscriptions, count(atFullRate * options.loadRate));
+    double inTurn =
+        options.subscriptions - (options.subscriptions - elders) * (1 - stockShareBefore(seconds));
+    return Math.min(count(inTurn), count(atFullRate * options.loadRate));
   }
 
-  private static long count(double items) {
+  /** Counts the pieces of the stock offered in the first {@code seconds} of loading. */
+  public long stockPiecesBefore(double seconds) {
+    return count(lives.stockPieces() * stockShareBefore(seconds));
+  }
+
+  /** Subscriptions and stock are loaded in the order in which they would have come. */
+  private double stockShareBefore(double seconds) {
+    return lives.postsLeave() ? Math.clamp((seconds - stockBeginsAt) / stockSeconds, 0, 1) : 1;
+  }
+
+  /** Returns how long the loading of a workload with a stock takes if the cluster keeps up. */
+  public double plannedLoadSeconds() {
+    return stockBeginsAt + stockSeconds;
+  }
+
+  /**
+   * Returns when a listing expires, in milliseconds since loading began, or {@link Lives#NEVER}.
+   * The stock is sent before anyone knows when the run will begin, so it goes by the plan.
+   *
+   * @param runMillis when the run began
+   */
+  public long expiryMillis(long listing, int runMillis) {
+    double seconds =
+        lives.postsLeave() && Lives.hasRound(listing)
+            ? secondsOfPost(listing) + lives.termSeconds()
+            : lives.heapExpiresAt(listing);
+    double origin = Lives.inStock(listing) ? 1e3 * plannedLoadSeconds() : runMillis;
+    return Double.isInfinite(seconds) ? Lives.NEVER : Math.round(origin + 1e3 * seconds);
+  }
+
+  static long count(double items) {
     return Math.max(0, (long) Math.ceil(items - ROUNDING_SLACK));
   }
 }

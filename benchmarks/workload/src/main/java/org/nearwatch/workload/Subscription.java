@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param phrases the word numbers of each keyword, one to four of them; no two keywords are alike
  */
-public record Subscription(long number, int latE7, int lonE7, int[][] phrases, int k) {
+public record Subscription(
+    long number, int latE7, int lonE7, int[][] phrases, int k, Filter filter) {
   /** Returns the keywords, spelled. */
   public List<String> keywords() {
     return Arrays.stream(phrases).map(phrase -> String.join(" ", Spelling.of(phrase))).toList();

@@ -11,6 +11,7 @@ public final class Tidewell {
   private final Atlas atlas;
   private final Vocabulary vocabulary;
   private final Schedule schedule;
+  private final Lives lives;
 
   /** Null where posts are plain and keywords are single words. */
   private final @Nullable Composer composer;
@@ -21,7 +22,8 @@ public final class Tidewell {
     this.options = options;
     atlas = new Atlas(options);
     vocabulary = new Vocabulary(options);
-    schedule = new Schedule(options);
+    lives = new Lives(options);
+    schedule = new Schedule(options, lives);
     WordingOptions.Traits traits = options.wording.traits(options.words);
     composer = traits.arePlain() ? null : new Composer(options, traits, vocabulary);
   }
@@ -41,22 +43,52 @@ public final class Tidewell {
     return schedule;
   }
 
+  /** Returns the fates of the posts. */
+  public Lives lives() {
+    return lives;
+  }
+
+  /** Returns a post's attributes, or null if posts have none, since no subscription asks. */
+  public @Nullable Attributes attributes(long number) {
+    return options.market.whereShare == 0
+        ? null
+        : Attributes.of(lives.listingOf(number), lives.versionOf(number));
+  }
+
   /** Tells whether every post {@linkplain Post#isPlain is plain}. */
   public boolean hasPlainPosts() {
     return composer == null;
   }
 
-  /** Returns a post as it is at its scheduled time. */
+  /** Returns a post as it is at its scheduled time. For an edit, that is its listing. */
   public Post post(long number) {
-    return post(number, schedule.secondsOfPost(number));
+    if (lives.inHeap(number)) {
+      return inHeap(number);
+    }
+    long listing = lives.listingOf(number);
+    return post(listing, schedule.secondsOfPost(listing));
   }
 
-  /** Returns a post as it would be at a time of the caller's choosing, which is at least 0. */
+  /** Returns a post as it would be at a time. Before 0, nothing changes but the hotspot. */
   public Post post(long number, double seconds) {
     var dice = diceOf(Dice.Purpose.POST, number);
     boolean hot = dice.chance(options.hotspotShare);
-    int city = hot ? atlas.hotspotCity(seconds) : atlas.drawCity(dice, seconds);
+    int city = hot ? atlas.hotspotCity(seconds) : atlas.drawCity(dice, Math.max(0, seconds));
     Location location = hot ? atlas.roundHotspot(city, dice) : atlas.inCity(city, dice);
+    return worded(number, location, city, Math.max(0, seconds), dice);
+  }
+
+  private Post inHeap(long number) {
+    var dice = diceOf(Dice.Purpose.POST, number);
+    if (!lives.isAmongCrowd(number)) {
+      return worded(number, atlas.inCity(0, dice), 0, 0, dice);
+    }
+    Location location = atlas.inCrowd(atlas.crowdCity(0), dice);
+    return new Post(
+        number, location.latE7(), location.lonE7(), vocabulary.drawForCrowd(dice), Post.NO_MARKS);
+  }
+
+  private Post worded(long number, Location location, int city, double seconds, Dice dice) {
     if (composer != null) {
       return composer.post(number, location, imposedWord(seconds, dice), city, seconds, dice);
     }
@@ -90,7 +122,8 @@ public final class Tidewell {
     int count = dice.between(1, options.maxKeywords);
     int[] words = vocabulary.draw(count, vocabulary.maybeDormant(dice), city, seconds, dice);
     int[][] keywords = composer == null ? singly(words) : composer.keywords(words, dice);
-    return new Subscription(number, location.latE7(), location.lonE7(), keywords, k);
+    return new Subscription(
+        number, location.latE7(), location.lonE7(), keywords, k, filter(number));
   }
 
   /** Returns the surge's {@code index}-th subscription, from 0. */
@@ -104,7 +137,13 @@ public final class Tidewell {
     boolean pinned = options.surgeShape == WorkloadOptions.SurgeShape.PIN;
     Location location = pinned ? atlas.center(city) : atlas.inCrowd(city, dice);
     int[] words = pinned ? new int[] {Vocabulary.BUSIEST_WORD} : vocabulary.drawForCrowd(dice);
-    return new Subscription(number, location.latE7(), location.lonE7(), singly(words), k);
+    return new Subscription(
+        number, location.latE7(), location.lonE7(), singly(words), k, filter(number));
+  }
+
+  /** Returns a subscription's filter. */
+  public Filter filter(long number) {
+    return Filter.draw(options.market, diceOf(Dice.Purpose.FILTER, number));
   }
 
   private static int[][] singly(int[] words) {

@@ -18,7 +18,11 @@ public final class WordingOptions {
     /** A few distinct words in a post, and one in a keyword. */
     TIDEWELL,
     /** Posts of ordinary length, and phrases among the keywords. */
-    LISTINGS
+    LISTINGS,
+    /** The wording of {@link #TIDEWELL}, with a stock of posts that leave. */
+    MARKET,
+    /** The wording of {@link #LISTINGS}, with a stock of posts that leave. */
+    CATALOGUE
   }
 
   @Option(
@@ -26,7 +30,9 @@ public final class WordingOptions {
       converter = ShapeConverter.class,
       description =
           "tidewell, or listings for long posts and phrases (tidewell). Where an option below"
-              + " has two defaults, the second is that of listings.")
+              + " has two defaults, the second is that of listings. For bench, market and"
+              + " catalogue are those two with filters and with posts that leave, and have sizes"
+              + " and shares of their own.")
   public Shape shape = Shape.TIDEWELL;
 
   @Option(
@@ -97,7 +103,7 @@ public final class WordingOptions {
 
   /** Settles every trait, or throws an {@link IllegalArgumentException} naming a bad option. */
   Traits traits(int words) {
-    boolean listings = shape == Shape.LISTINGS;
+    boolean listings = shape == Shape.LISTINGS || shape == Shape.CATALOGUE;
     var traits =
         new Traits(
             requireNonNullElse(maxPostChars, listings ? 2_000 : 0),
@@ -150,7 +156,11 @@ public final class WordingOptions {
       return switch (value) {
         case "tidewell" -> Shape.TIDEWELL;
         case "listings" -> Shape.LISTINGS;
-        default -> throw new TypeConversionException("must be tidewell or listings, got " + value);
+        case "market" -> Shape.MARKET;
+        case "catalogue" -> Shape.CATALOGUE;
+        default ->
+            throw new TypeConversionException(
+                "must be tidewell, listings, market or catalogue, got " + value);
       };
     }
   }

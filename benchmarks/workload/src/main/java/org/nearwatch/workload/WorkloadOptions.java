@@ -117,6 +117,9 @@ public final class WorkloadOptions {
   /** The shape, and each of its traits. */
   @Mixin public WordingOptions wording = new WordingOptions();
 
+  /** Not a mixin here, so that only a command that can play these options offers them. */
+  public MarketOptions market = new MarketOptions();
+
   @Option(names = "--subscriptions", description = "Subscriptions loaded first (${DEFAULT-VALUE}).")
   public long subscriptions = 1_000_000;
 
@@ -253,6 +256,13 @@ public final class WorkloadOptions {
     require("--min-post-words", minPostWords, 1, 20);
     require("--max-post-words", maxPostWords, minPostWords, 20);
     wording.traits(words);
+    market.validate();
+    if (market.stock == 0
+        && (wording.shape == WordingOptions.Shape.MARKET
+            || wording.shape == WordingOptions.Shape.CATALOGUE)) {
+      throw new IllegalArgumentException(
+          "--shape market and catalogue need a --stock, which only `nearwatch bench` itself loads");
+    }
     require("--subscriptions", (double) subscriptions, 0, 1e10);
     require("--max-keywords", maxKeywords, 1, 5);
     require("--max-k", maxK, 1, 20);

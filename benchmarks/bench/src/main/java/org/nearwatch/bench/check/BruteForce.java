@@ -3,11 +3,15 @@ package org.nearwatch.bench.check;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.bench.report.Report.Op;
 import org.nearwatch.bench.report.Report.Stored;
+import org.nearwatch.workload.Attributes;
 import org.nearwatch.workload.Post;
 import org.nearwatch.workload.Tidewell;
 
@@ -17,6 +21,7 @@ import org.nearwatch.workload.Tidewell;
  *
  * <p>Posts are made again from their numbers, several chunks at a time and on all cores, and listed
  * under the keywords that they mention. Then each subscription goes through the lists of its own.
+ * The chunks come shuffled: in order, the posts that leave first would give no bound for the rest.
  */
 final class BruteForce {
   /** The locations of a chunk fit in a core's second cache. */
@@ -28,7 +33,7 @@ final class BruteForce {
   private BruteForce() {}
 
   /** Fills in the histories. */
-  static void replay(Tidewell tidewell, Ledger ledger, List<Truth> truths) {
+  static void replay(Tidewell tidewell, Ledger ledger, Departures departures, List<Truth> truths) {
     var keywords = new Keywords();
     int[][] wanted =
         truths.stream()
@@ -41,9 +46,10 @@ final class BruteForce {
       for (Chunk chunk : made) {
         IntStream.range(0, truths.size())
             .parallel()
-            .forEach(i -> chunk.offerTo(truths.get(i), wanted[i]));
+            .forEach(i -> chunk.offerTo(truths.get(i), wanted[i], departures));
       }
     }
+    truths.parallelStream().forEach(Truth::replay);
   }
 
   private static List<List<Stored>> chunks(Ledger ledger) {
@@ -59,13 +65,15 @@ final class BruteForce {
         size += run.count();
       }
     }
+    Collections.shuffle(chunks, new SplittableRandom(0));
     return chunks;
   }
 
   /** Posts in order of position, and for each keyword the indexes of those that mention it. */
   private static final class Chunk {
     private final long[] positions;
-    private final int[] dueMillis;
+    private final long[] numbers;
+    private final @Nullable Attributes[] attributes;
     private final double[] locations;
 
     /** The posts of keyword {@code i} are in {@code mentions} from {@code starts[i]}. */
@@ -76,7 +84,8 @@ final class BruteForce {
     Chunk(Tidewell tidewell, List<Stored> runs, Keywords keywords) {
       int count = runs.stream().mapToInt(Stored::count).sum();
       positions = new long[count];
-      dueMillis = new int[count];
+      numbers = new long[count];
+      attributes = new Attributes[count];
       locations = new double[3 * count];
       starts = new int[keywords.bound() + 1];
       var lastPost = new int[keywords.bound()];
@@ -88,8 +97,9 @@ final class BruteForce {
           int index = next++;
           Post post = tidewell.post(run.number() + i);
           Point point = Point.at(post.latE7(), post.lonE7());
-          positions[index] = run.position() + i;
-          dueMillis[index] = run.dueMillis();
+          positions[index] = run.positionOf(run.number() + i);
+          numbers[index] = run.number() + i;
+          attributes[index] = tidewell.attributes(numbers[index]);
           locations[3 * index] = point.x();
           locations[3 * index + 1] = point.y();
           locations[3 * index + 2] = point.z();
@@ -114,24 +124,38 @@ final class BruteForce {
       }
     }
 
-    /** A result only gets nearer, so a post that is too far before the chunk is so all through. */
-    void offerTo(Truth truth, int[] keywords) {
-      if (positions[positions.length - 1] <= truth.checked.position()
+    void offerTo(Truth truth, int[] keywords, Departures departures) {
+      if (positions[positions.length - 1] <= truth.since()
           || positions[0] > truth.checked.droppedAt()) {
         return;
       }
       var near = new IntArrayList();
-      double bound = truth.bound();
+      double bound = truth.bound(positions[0]);
       for (int keyword : keywords) {
         for (int i = starts[keyword]; i < starts[keyword + 1]; i++) {
-          if (squaredChord(truth, mentions[i]) < bound) {
+          if (squaredChord(truth, mentions[i]) <= bound && passes(truth, mentions[i])) {
             near.add(mentions[i]);
           }
         }
       }
       near.unstableSort(null);
-      near.forEach(
-          post -> truth.offer(positions[post], squaredChord(truth, post), dueMillis[post]));
+      for (int i = 0; i < near.size(); i++) {
+        int post = near.getInt(i);
+        double squaredChord = squaredChord(truth, post);
+        if ((i == 0 || post != near.getInt(i - 1))
+            && squaredChord <= truth.bound(positions[post])) {
+          truth.offer(
+              new Truth.Match(
+                  squaredChord,
+                  departures.arrivalOf(numbers[post]),
+                  departures.of(numbers[post], positions[post])));
+        }
+      }
+    }
+
+    private boolean passes(Truth truth, int post) {
+      Attributes own = attributes[post];
+      return own == null || truth.subscription.filter().passes(own);
     }
 
     private double squaredChord(Truth truth, int post) {

@@ -32,19 +32,33 @@ public final class ChangeCheck {
       Latencies.Summary waits,
       int catchUpMillis) {}
 
+  private final boolean postsExpire;
+  private final Map<Long, List<Watch>> watches;
   private final ResultCheck results;
   private final Violations violations;
   private final Latencies waits = new Latencies();
   private final LongAdder checked = new LongAdder();
 
-  private ChangeCheck(ResultCheck results, Violations violations) {
+  private ChangeCheck(
+      boolean postsExpire,
+      Map<Long, List<Watch>> watches,
+      ResultCheck results,
+      Violations violations) {
+    this.postsExpire = postsExpire;
+    this.watches = watches;
     this.results = results;
     this.violations = violations;
   }
 
   static Summary judge(
-      List<Report> reports, List<Truth> truths, ResultCheck results, Violations violations) {
-    var check = new ChangeCheck(results, violations);
+      List<Report> reports,
+      List<Truth> truths,
+      Map<Long, List<Watch>> watches,
+      ResultCheck results,
+      Violations violations) {
+    var check =
+        new ChangeCheck(
+            reports.getFirst().workload().market.stock > 0, watches, results, violations);
     Map<Long, Truth> byNumber =
         truths.stream().collect(Collectors.toMap(truth -> truth.checked.number(), truth -> truth));
     for (Report report : reports) {
@@ -75,9 +89,11 @@ public final class ChangeCheck {
         firstAdded.putIfAbsent(change.bodies()[i], change);
       }
     }
-    for (Truth.Change match : truth.changes) {
+    for (Change match : truth.changes) {
       Shown first = firstAdded.get(match.position());
-      if (first != null && match.dueMillis() >= report.times().runMillis()) {
+      if (first != null
+          && match.cause() != Change.Cause.EXPIRY
+          && match.dueMillis() >= report.times().runMillis()) {
         int second = (match.dueMillis() - report.times().runMillis()) / 1000;
         waits.add(second, first.millis() - match.dueMillis(), 1);
       }
@@ -97,12 +113,19 @@ public final class ChangeCheck {
     }
   }
 
+  /** Between the results that a watcher held, {@link Departures} may put an expiry too early. */
+  private boolean isKnownAt(Truth truth, long position) {
+    return !postsExpire
+        || watches.getOrDefault(truth.checked.number(), List.of()).stream()
+            .anyMatch(watch -> watch.vouchesFor(position));
+  }
+
   private void requireAdded(
       Truth truth, long after, long at, int progressBefore, Map<Long, Shown> firstAdded) {
-    if (at >= truth.checked.droppedAt()) {
+    if (at >= truth.checked.droppedAt() || !isKnownAt(truth, at)) {
       return;
     }
-    for (Truth.Change match : truth.resultAt(at)) {
+    for (Truth.Match match : truth.resultAt(at)) {
       Shown first = firstAdded.get(match.position());
       if (match.position() > after && (first == null || first.progressBefore() > progressBefore)) {
         violations.add(

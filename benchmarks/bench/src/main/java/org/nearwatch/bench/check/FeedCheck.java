@@ -13,11 +13,13 @@ import org.nearwatch.workload.Tidewell;
 final class FeedCheck {
   private final Tidewell tidewell;
   private final Ledger ledger;
+  private final Departures departures;
   private final Violations violations;
 
-  FeedCheck(Tidewell tidewell, Ledger ledger, Violations violations) {
+  FeedCheck(Tidewell tidewell, Ledger ledger, Departures departures, Violations violations) {
     this.tidewell = tidewell;
     this.ledger = ledger;
+    this.departures = departures;
     this.violations = violations;
   }
 
@@ -39,14 +41,23 @@ final class FeedCheck {
   void check(FeedPiece piece) {
     var present = new HashSet<Long>();
     for (FeedRecord record : piece.records()) {
-      if (!present.add(record.position()) || !wasAcknowledged(record)) {
+      if (record.op() == Op.REMOVE) {
+        if (!departures.mayRemove(record.value(), record.position())) {
+          violations.add(
+              Promise.STORED_ONCE,
+              "at %d the feed removes the post at %d, which was not due to leave there"
+                  .formatted(record.position(), record.value()));
+        }
+      } else if (!present.add(record.position()) || !wasAcknowledged(record)) {
         violations.add(
             Promise.STORED_ONCE,
             "the feed holds %s, which was not acknowledged there".formatted(record));
       }
     }
     for (long position = piece.after() + 1; position <= piece.through(); position++) {
-      if (ledger.at(position) != null && !present.contains(position)) {
+      Stored run = ledger.at(position);
+      // The feed does not show the record whose position a withdrawal is answered with.
+      if (run != null && run.op() != Op.REMOVE && !present.contains(position)) {
         violations.add(
             Promise.STORED_ONCE, "the feed lacks the write acknowledged at position " + position);
       }
@@ -58,12 +69,12 @@ final class FeedCheck {
     if (run == null) {
       return record.op() == Op.UNSUBSCRIBE; // A repeated one may take a position of its own.
     }
-    long number = run.number() + record.position() - run.position();
+    long number = run.numberAt(record.position());
     return run.op() == record.op()
         && switch (run.op()) {
-          case POST -> number == record.value();
+          case POST -> tidewell.lives().listingOf(number) == record.value();
           case SUBSCRIBE -> tidewell.subscription(number).latE7() == record.value();
-          case UNSUBSCRIBE -> true;
+          case UNSUBSCRIBE, REMOVE -> true;
         };
   }
 }

@@ -6,20 +6,21 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.nearwatch.bench.check.Truth.Change;
 import org.nearwatch.bench.report.Latencies;
 import org.nearwatch.bench.report.Report;
 import org.nearwatch.bench.report.Report.ClusterSample;
 import org.nearwatch.bench.report.Violations;
 import org.nearwatch.bench.report.Violations.Promise;
 import org.nearwatch.workload.Atlas;
+import org.nearwatch.workload.Lives;
 import org.nearwatch.workload.Schedule;
 import org.nearwatch.workload.Subscription;
+import org.nearwatch.workload.Tidewell;
 
 /**
- * The wait for each post that changed a checked subscription's true result: from the post's
- * scheduled send to the first result, end or progress at or past its position. A result that the
- * cluster skipped therefore still counts.
+ * The wait for each change of a checked subscription's true result: from the write's scheduled
+ * send, or the time of the expiry, to the first result, end or progress at or past its position. A
+ * result that the cluster skipped therefore still counts.
  */
 public final class Freshness {
   /** The classes that are reported. A wait counts in every class that describes it. */
@@ -48,7 +49,19 @@ public final class Freshness {
     /** The stream kept its connection, so its gateway lived. */
     KEPT_CONNECTION,
     /** The stream was read slowly on purpose. Such a wait is in no other class. */
-    SLOW_READERS
+    SLOW_READERS,
+    /** A new post. This and the next three are left empty where posts never leave. */
+    POST,
+    /** An edit took a post out of the result, put one in, or both. */
+    EDIT,
+    /** A withdrawal. */
+    WITHDRAWAL,
+    /** An expiry, from when it was due. */
+    EXPIRY,
+    /** The leaving of one of the dealer's posts, or of those among the crowd. */
+    HEAP,
+    /** Due within two seconds after a heap left, for a subscription that loses nothing by any. */
+    BYSTANDERS
   }
 
   /** The promised freshness: a move that is this near in time may have caused the wait. */
@@ -57,12 +70,16 @@ public final class Freshness {
   private final Map<Kind, Latencies> waits = new EnumMap<>(Kind.class);
   private final BitSet disturbed = new BitSet();
   private final Atlas atlas;
+  private final Lives lives;
+  private final int runSeconds;
   private final int runMillis;
   private final int endMillis;
   private final Violations violations;
 
-  Freshness(Report first, Atlas atlas, Violations violations) {
-    this.atlas = atlas;
+  Freshness(Report first, Tidewell tidewell, Violations violations) {
+    atlas = tidewell.atlas();
+    lives = tidewell.lives();
+    runSeconds = first.run().seconds();
     this.violations = violations;
     runMillis = first.times().runMillis();
     endMillis = first.times().endMillis();
@@ -91,8 +108,9 @@ public final class Freshness {
     }
     int joinedMillis =
         watches.stream().mapToInt(watch -> watch.reachedMillis(0)).min().orElseThrow();
+    boolean bystander = truth.changes.stream().noneMatch(Change::leavesInHeap);
     for (Change change : truth.changes) {
-      if (change.dueMillis() < runMillis) {
+      if (change.dueMillis() < runMillis || change.dueMillis() >= runMillis + 1000 * runSeconds) {
         continue;
       }
       Watch quickest =
@@ -113,7 +131,8 @@ public final class Freshness {
             : describes(
                 kind,
                 truth.subscription,
-                change.dueMillis(),
+                change,
+                bystander,
                 joinedMillis,
                 lostConnection(quickest, watches, change.dueMillis(), reachedMillis))) {
           of(kind).add(second, reachedMillis - change.dueMillis(), 1);
@@ -134,7 +153,13 @@ public final class Freshness {
   }
 
   private boolean describes(
-      Kind kind, Subscription subscription, int dueMillis, int joinedMillis, boolean broke) {
+      Kind kind,
+      Subscription subscription,
+      Change change,
+      boolean bystander,
+      int joinedMillis,
+      boolean broke) {
+    int dueMillis = change.dueMillis();
     boolean surge = subscription.number() >= Schedule.FIRST_SURGE_SUBSCRIPTION;
     double seconds = (dueMillis - runMillis) / 1e3;
     return switch (kind) {
@@ -148,7 +173,21 @@ public final class Freshness {
       case RECONNECTED -> broke;
       case KEPT_CONNECTION -> !broke;
       case SLOW_READERS -> false;
+      case POST -> change.cause() == Change.Cause.POST && lives.postsLeave();
+      case EDIT -> change.cause() == Change.Cause.EDIT;
+      case WITHDRAWAL -> change.cause() == Change.Cause.WITHDRAWAL;
+      case EXPIRY -> change.cause() == Change.Cause.EXPIRY;
+      case HEAP -> change.leavesInHeap();
+      case BYSTANDERS -> bystander && followsHeap(seconds);
     };
+  }
+
+  private boolean followsHeap(double seconds) {
+    return lives.heaps().stream()
+        .anyMatch(
+            heap ->
+                heap.departuresBefore(seconds)
+                    > heap.departuresBefore(seconds - DISTURBED_SECONDS));
   }
 
   private boolean inHotspot(Subscription subscription, double seconds) {

@@ -44,9 +44,16 @@ public final class Gate {
   /** Checks the reports of all shares of a run, share 0 first, on all cores. */
   public static Verdict judge(List<Report> reports) {
     var tidewell = new Tidewell(reports.getFirst().workload());
-    var ledger = new Ledger(reports.stream().flatMap(r -> r.stored().stream()).toList());
+    var ledger =
+        new Ledger(reports.stream().flatMap(r -> r.stored().stream()).toList(), tidewell.lives());
+    List<Watch> allWatches =
+        reports.stream()
+            .flatMap(r -> r.streams().stream())
+            .flatMap(stream -> Watch.allOf(stream).stream())
+            .toList();
+    var departures = new Departures(tidewell, ledger, reports, allWatches);
     var violations = new Violations();
-    var feedCheck = new FeedCheck(tidewell, ledger, violations);
+    var feedCheck = new FeedCheck(tidewell, ledger, departures, violations);
     long unclaimed = feedCheck.checkPositions();
     for (Report report : reports) {
       violations.addAll(report.violations());
@@ -54,19 +61,17 @@ public final class Gate {
       checkRefusals(report, violations);
     }
 
+    long loadedAt = reports.stream().mapToLong(Gate::loadedAt).min().orElseThrow();
     List<Truth> truths =
         reports.stream()
             .flatMap(r -> r.checked().stream())
-            .map(c -> new Truth(c, tidewell.subscription(c.number())))
+            .map(c -> new Truth(c, tidewell.subscription(c.number()), loadedAt))
             .toList();
-    BruteForce.replay(tidewell, ledger, truths);
+    BruteForce.replay(tidewell, ledger, departures, truths);
     Map<Long, List<Watch>> watches =
-        reports.stream()
-            .flatMap(r -> r.streams().stream())
-            .flatMap(stream -> Watch.allOf(stream).stream())
-            .collect(groupingBy(watch -> watch.view().number()));
-    var resultCheck = new ResultCheck(tidewell, ledger, violations);
-    var freshness = new Freshness(reports.getFirst(), tidewell.atlas(), violations);
+        allWatches.stream().collect(groupingBy(watch -> watch.view().number()));
+    var resultCheck = new ResultCheck(tidewell, ledger, departures, violations);
+    var freshness = new Freshness(reports.getFirst(), tidewell, violations);
     truths.parallelStream()
         .forEach(
             truth -> {
@@ -75,11 +80,7 @@ public final class Gate {
               freshness.measure(truth, own);
             });
 
-    List<Shown> events =
-        watches.values().stream()
-            .flatMap(List::stream)
-            .flatMap(w -> w.view().events().stream())
-            .toList();
+    List<Shown> events = allWatches.stream().flatMap(w -> w.view().events().stream()).toList();
     var coverage =
         new Coverage(
             watches.size(),
@@ -94,8 +95,18 @@ public final class Gate {
                 .count(),
             unclaimed);
     checkCoverage(reports, coverage, events, violations);
-    ChangeCheck.Summary changes = ChangeCheck.judge(reports, truths, resultCheck, violations);
+    ChangeCheck.Summary changes =
+        ChangeCheck.judge(reports, truths, watches, resultCheck, violations);
     return new Verdict(violations, coverage, freshness, changes);
+  }
+
+  /** Returns the last position that a share had been told before it began to watch and read. */
+  private static long loadedAt(Report report) {
+    return report.stored().stream()
+        .filter(run -> run.ackMillis() < report.times().loadedMillis())
+        .mapToLong(run -> run.end() - 1)
+        .max()
+        .orElse(0);
   }
 
   private static void checkCoverage(

@@ -22,6 +22,10 @@ public record Point(double x, double y, double z) {
     return (x - otherX) * (x - otherX) + (y - otherY) * (y - otherY) + (z - otherZ) * (z - otherZ);
   }
 
+  static double squaredChord(double meters) {
+    return Math.pow(2 * Math.sin(meters / (2 * EARTH_RADIUS_METERS)), 2);
+  }
+
   static double meters(double squaredChord) {
     return 2 * EARTH_RADIUS_METERS * Math.asin(Math.min(1, Math.sqrt(squaredChord) / 2));
   }

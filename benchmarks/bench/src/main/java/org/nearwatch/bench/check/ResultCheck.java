@@ -3,10 +3,11 @@ package org.nearwatch.bench.check;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import org.nearwatch.bench.check.Truth.Change;
+import org.nearwatch.bench.check.Truth.Match;
 import org.nearwatch.bench.report.Report.Shown;
 import org.nearwatch.bench.report.Violations;
 import org.nearwatch.bench.report.Violations.Promise;
+import org.nearwatch.workload.Attributes;
 import org.nearwatch.workload.Post;
 import org.nearwatch.workload.Spelling;
 import org.nearwatch.workload.Tidewell;
@@ -18,11 +19,13 @@ final class ResultCheck {
 
   private final Tidewell tidewell;
   private final Ledger ledger;
+  private final Departures departures;
   private final Violations violations;
 
-  ResultCheck(Tidewell tidewell, Ledger ledger, Violations violations) {
+  ResultCheck(Tidewell tidewell, Ledger ledger, Departures departures, Violations violations) {
     this.tidewell = tidewell;
     this.ledger = ledger;
+    this.departures = departures;
     this.violations = violations;
   }
 
@@ -34,7 +37,7 @@ final class ResultCheck {
       List<Shown> events = watch.view().events();
       for (int i = 0; i < events.size() && !watch.isEnd(i); i++) {
         if (checkShown(truth, events.get(i), "an event", truth.checked.droppedAt())) {
-          checkProgress(truth, events.get(i), watch.vouchedThrough(i));
+          checkProgress(truth, watch, i);
         }
       }
     }
@@ -42,7 +45,8 @@ final class ResultCheck {
 
   boolean checkShown(Truth truth, Shown shown, String source, long lastPosition) {
     for (int i = 0; i < shown.bodies().length; i += 2) {
-      if (ledger.postAt(shown.bodies()[i]) != shown.bodies()[i + 1]) {
+      long post = ledger.postAt(shown.bodies()[i]);
+      if (post == Ledger.NO_POST || tidewell.lives().versionOf(post) != shown.bodies()[i + 1]) {
         violations.add(
             Promise.STORED_ONCE,
             "%s shows post %d at position %d, where it was not acknowledged"
@@ -62,25 +66,36 @@ final class ResultCheck {
     return true;
   }
 
-  /** A post that left a result never returns, so what holds at both ends holds in between. */
-  private void checkProgress(Truth truth, Shown shown, long vouched) {
+  /** A post may come and go between two progress events, so each that follows a change is tried. */
+  private void checkProgress(Truth truth, Watch watch, int event) {
+    Shown shown = watch.view().events().get(event);
+    long vouched = watch.vouchedThrough(event);
     if (vouched > truth.checked.droppedAt()) {
       violations.add(
           Promise.ENDS, "%s had no end before the progress at %d".formatted(name(truth), vouched));
-    } else if (vouched != shown.position() && !agrees(truth, shown.order(), vouched)) {
-      violations.add(Promise.PROGRESS, difference(truth, "a progress", shown.order(), vouched));
+      return;
     }
+    truth.changes.stream()
+        .mapToLong(Change::position)
+        .filter(position -> position > shown.position() && position <= vouched)
+        .map(position -> watch.progressPositions()[watch.firstProgressFrom(position)])
+        .filter(progress -> !agrees(truth, shown.order(), progress))
+        .findFirst()
+        .ifPresent(
+            at ->
+                violations.add(
+                    Promise.PROGRESS, difference(truth, "a progress", shown.order(), at)));
   }
 
   private boolean agrees(Truth truth, long[] order, long position) {
-    List<Change> expected = truth.resultAt(position);
+    List<Match> expected = truth.resultAt(position);
     if (expected.size() != order.length) {
       return false;
     }
     for (int i = 0; i < order.length; i++) {
       if (order[i] != expected.get(i).position()
           && !(order[i] <= position
-              && tiesWith(truth, order[i], expected.get(i))
+              && tiesWith(truth, order[i], expected.get(i), position)
               && Arrays.stream(order).distinct().count() == order.length)) {
         return false;
       }
@@ -88,9 +103,11 @@ final class ResultCheck {
     return true;
   }
 
-  private boolean tiesWith(Truth truth, long shownPosition, Change expected) {
+  private boolean tiesWith(Truth truth, long shownPosition, Match expected, long position) {
     long number = ledger.postAt(shownPosition);
-    if (number == Ledger.NO_POST || shownPosition <= truth.checked.position()) {
+    if (number == Ledger.NO_POST
+        || shownPosition <= truth.since()
+        || departures.of(number, shownPosition).position() <= position) {
       return false;
     }
     Post shown = tidewell.post(number);
@@ -101,7 +118,9 @@ final class ResultCheck {
             .anyMatch(phrase -> Collections.indexOfSubList(words, Spelling.of(phrase)) >= 0);
     boolean samePlace = shown.latE7() == right.latE7() && shown.lonE7() == right.lonE7();
     double meters = truth.location.metersTo(Point.at(shown.latE7(), shown.lonE7()));
+    Attributes attributes = tidewell.attributes(number);
     return mentions
+        && (attributes == null || truth.subscription.filter().passes(attributes))
         && !samePlace
         && Math.abs(meters - Point.meters(expected.squaredChord())) <= TIE_METERS;
   }
@@ -113,7 +132,7 @@ final class ResultCheck {
             source,
             position,
             Arrays.toString(order),
-            truth.resultAt(position).stream().map(Change::position).toList());
+            truth.resultAt(position).stream().map(Match::position).toList());
   }
 
   static String name(Truth truth) {

@@ -2,6 +2,7 @@ package org.nearwatch.bench.check;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.nearwatch.bench.report.Report.Shown;
 import org.nearwatch.bench.report.Report.StreamTrace;
 import org.nearwatch.bench.report.Report.View;
@@ -45,12 +46,25 @@ record Watch(StreamTrace stream, long[] progressPositions, int[] progressMillis,
         millis = view.events().get(i).millis();
       }
     }
+    int first = firstProgressFrom(position);
+    return first < progressMillis.length ? Math.min(millis, progressMillis[first]) : millis;
+  }
+
+  /** Returns the index of the first progress at or past a position, or else their count. */
+  int firstProgressFrom(long position) {
     int found = Arrays.binarySearch(progressPositions, position);
     int first = found >= 0 ? found : -found - 1;
     while (first > 0 && progressPositions[first - 1] >= position) {
       first--;
     }
-    return first < progressMillis.length ? Math.min(millis, progressMillis[first]) : millis;
+    return first;
+  }
+
+  /** Tells whether a position lies between an event and the last progress that vouched for it. */
+  boolean vouchesFor(long position) {
+    return IntStream.range(0, view.events().size())
+        .anyMatch(
+            i -> view.events().get(i).position() <= position && position <= vouchedThrough(i));
   }
 
   /** Tells whether one break lasted for the whole of an interval. */

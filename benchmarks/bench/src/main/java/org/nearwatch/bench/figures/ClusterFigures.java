@@ -22,6 +22,7 @@ import org.nearwatch.workload.WorkloadOptions;
  * @param fanOut the mean of the windows that no surge or burst touches, or 0 if there are none
  * @param modelError nine matchers in ten had a share of the expected load this close to their share
  *     of the CPU time, relative to the latter
+ * @param fillsPerSecond how many subscriptions got an answer of the store
  * @param windows all windows of 10 s since loading, one every 5 s
  */
 public record ClusterFigures(
@@ -37,6 +38,7 @@ public record ClusterFigures(
     Machines machines,
     double fanOut,
     double modelError,
+    double fillsPerSecond,
     List<Window> windows) {
   /** Nodes report twice a second, which moves a window of this length by at most 5%. */
   private static final int WINDOW_SECONDS = 10;
@@ -95,7 +97,7 @@ public record ClusterFigures(
         samples.stream().mapToLong(ClusterSample::moves).max().orElse(0)
             - (samples.isEmpty() ? 0 : samples.getFirst().moves()),
         (int) samples.stream().filter(s -> !s.healthy()).count(),
-        cpuByRole(samples),
+        byRole(samples, NodeSample::cpuSeconds),
         mean(measured, Window::matcherCpuUse),
         quantile(measured, Window::balanceByCpu, 1),
         quantile(measured, Window::balanceByWork, 1),
@@ -110,6 +112,7 @@ public record ClusterFigures(
             mean(measured, Window::machineCpuUse)),
         mean(measured.stream().filter(w -> isCalm(w, report.workload())).toList(), Window::fanOut),
         quantile(measured, Window::modelError, 0.5),
+        byRole(samples, NodeSample::fills).getOrDefault("matcher", 0.0) / report.run().measure,
         windows);
   }
 
@@ -123,14 +126,17 @@ public record ClusterFigures(
         && window.second() - WINDOW_SECONDS < start + seconds + AFTERMATH_SECONDS;
   }
 
-  private static Map<String, Double> cpuByRole(List<ClusterSample> samples) {
+  private static Map<String, Double> byRole(
+      List<ClusterSample> samples, ToDoubleFunction<NodeSample> figure) {
     var byRole = new TreeMap<String, Double>();
     var last = new HashMap<String, NodeSample>();
     for (ClusterSample sample : samples) {
       for (NodeSample node : sample.nodes()) {
         NodeSample before = last.put(node.name(), node);
         byRole.merge(
-            node.role(), before == null ? 0 : growth(before, node).cpuSeconds(), Double::sum);
+            node.role(),
+            before == null ? 0 : figure.applyAsDouble(growth(before, node)),
+            Double::sum);
       }
     }
     return byRole;
@@ -148,6 +154,7 @@ public record ClusterFigures(
         after.cpuSeconds() - before.cpuSeconds(),
         after.work() - before.work(),
         after.postsReceived() - before.postsReceived(),
+        after.fills() - before.fills(),
         (before.expectedLoad() + after.expectedLoad()) / 2);
   }
 

@@ -22,11 +22,13 @@ import org.nearwatch.bench.report.Report.Stored;
 import org.nearwatch.bench.report.RunOptions;
 import org.nearwatch.bench.report.Violations.Broken;
 import org.nearwatch.bench.report.Violations.Promise;
+import org.nearwatch.workload.Tidewell;
 import org.nearwatch.workload.WorkloadOptions;
 
 /**
  * All figures of a run. Waits and rates are of the measured time; counts are of the whole run.
  *
+ * @param livePosts the stock, less what was due to expire before the run began
  * @param postsPerSecond posts acknowledged within the measured time, over its length
  * @param longestWritePauseMillis the longest time in which no write was acknowledged to any share
  * @param refusals by call and reason
@@ -42,11 +44,13 @@ public record Figures(
     ChangeCheck.Summary changes,
     double loadSeconds,
     double caughtUpSeconds,
+    long livePosts,
     long postsPerSecond,
     Map<Kind, Summary> freshness,
     Summary acknowledgement,
     int longestWritePauseMillis,
     Summary firstResult,
+    Summary firstResultWithExisting,
     Summary read,
     Map<String, Long> refusals,
     Map<Counter, Long> counts,
@@ -99,17 +103,19 @@ public record Figures(
     }
     int fromMillis = runMillis + 1000 * from;
     int toMillis = runMillis + 1000 * to;
+    var tidewell = new Tidewell(first.workload());
     return new Figures(
         first.workload(),
         first.run(),
         reports.size(),
         // A post is timed on the clocks of two shares.
-        2 * greatest(reports, r -> r.times().clockErrorMillis()),
+        reports.size() == 1 ? 0 : 2 * greatest(reports, r -> r.times().clockErrorMillis()),
         verdict.violations().byPromise(),
         verdict.coverage(),
         verdict.changes(),
         greatest(reports, r -> r.times().loadedMillis()) / 1e3,
         greatest(reports, r -> r.times().caughtUpMillis()) / 1e3,
+        tidewell.lives().stockLeft(runMillis / 1e3 - tidewell.schedule().plannedLoadSeconds()),
         posts.stream()
                 .filter(r -> r.ackMillis() >= fromMillis && r.ackMillis() < toMillis)
                 .mapToLong(Stored::count)
@@ -119,6 +125,7 @@ public record Figures(
         acks.summary(from, to),
         longestPause(stored, fromMillis, toMillis),
         joined(reports, Report::firstResults).summary(from, to),
+        joined(reports, Report::firstResultsWithExisting).summary(from, to),
         joined(reports, Report::reads).summary(from, to),
         refusals,
         counts,

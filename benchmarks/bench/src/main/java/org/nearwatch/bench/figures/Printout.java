@@ -15,6 +15,9 @@ import org.nearwatch.bench.report.Violations.Promise;
 
 /** The figures as text. Scripts read the last line, so its form and its keys only ever grow. */
 public final class Printout {
+  /** With less than this share of its stock, a run is not of the size that was asked for. */
+  private static final double ENOUGH_STOCK = 0.9;
+
   private final PrintWriter out;
 
   /** Makes a printout to a writer. */
@@ -66,6 +69,17 @@ public final class Printout {
         format(
             "loaded in %.1f s beside %,d posts/s; watchers had their results at %.1f s",
             figures.loadSeconds(), figures.workload().loadPostRate, figures.caughtUpSeconds()));
+    long stock = figures.workload().market.stock;
+    if (stock > 0) {
+      line(
+          format(
+              "%,d posts of a stock of %,d were live when traffic began%s",
+              figures.livePosts(),
+              stock,
+              figures.livePosts() < ENOUGH_STOCK * stock
+                  ? "; LOADING WAS LATE, so lower --stock-rate"
+                  : ""));
+    }
     line(
         figures.shares() == 1
             ? "all times are from one clock"
@@ -82,6 +96,7 @@ public final class Printout {
     figures.freshness().forEach((kind, summary) -> row("freshness, " + label(kind), summary));
     row("acknowledgement", figures.acknowledgement());
     row("subscribe to first result", figures.firstResult());
+    row("the same, with existing", figures.firstResultWithExisting());
     row("default read", figures.read());
     row("load generator's own lateness", figures.generator().loopLag());
     line("");
@@ -145,6 +160,9 @@ public final class Printout {
             cluster.moves(),
             cluster.unhealthySeconds(),
             100 * cluster.modelError()));
+    if (cluster.fillsPerSecond() > 0) {
+      line(format("%,.0f fills a second", cluster.fillsPerSecond()));
+    }
     line(
         format(
             "CPU seconds: %.1f (%s)",
@@ -229,6 +247,15 @@ public final class Printout {
         .put("moves", cluster.moves())
         .put("cpu_seconds", rounded(cluster.totalCpuSeconds()))
         .put("generator_at_limit", !figures.warnings().isEmpty())
+        .put("post_p99_ms", figures.freshnessOf(Kind.POST).p99())
+        .put("edit_p99_ms", figures.freshnessOf(Kind.EDIT).p99())
+        .put("withdrawal_p99_ms", figures.freshnessOf(Kind.WITHDRAWAL).p99())
+        .put("expiry_p99_ms", figures.freshnessOf(Kind.EXPIRY).p99())
+        .put("first_result_with_existing_p99_ms", figures.firstResultWithExisting().p99())
+        .put("heap_max_ms", figures.freshnessOf(Kind.HEAP).max())
+        .put("bystanders_p99_ms", figures.freshnessOf(Kind.BYSTANDERS).p99())
+        .put("fills_per_second", Math.round(cluster.fillsPerSecond()))
+        .put("live_posts", figures.livePosts())
         .toString();
   }
 

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +15,9 @@ import org.nearwatch.bench.check.Point;
 import org.nearwatch.bench.report.Report.Shown;
 import org.nearwatch.bench.report.Violations;
 import org.nearwatch.bench.report.Violations.Promise;
+import org.nearwatch.workload.Attributes;
 import org.nearwatch.workload.BatchLines;
+import org.nearwatch.workload.Lives;
 import org.nearwatch.workload.Post;
 import org.nearwatch.workload.Subscription;
 
@@ -25,15 +29,22 @@ final class Answers {
   /** Allows for a distance that is rounded to a tenth of a metre. */
   private static final double DISTANCE_SLACK_METERS = 0.051;
 
-  /** One line of a batch's answer: stored if {@code status} is 200, and otherwise a problem. */
-  record Ack(int status, String id, long position, boolean duplicate, String problem) {}
+  /**
+   * One line of a batch's answer: stored if {@code status} is 200, and otherwise a problem.
+   *
+   * @param removed whether it took a live post away
+   */
+  record Ack(
+      int status, String id, long position, boolean duplicate, boolean removed, String problem) {}
 
   private final Context context;
+  private final Observations seen;
   private final Violations violations;
 
-  Answers(Context context, Violations violations) {
+  Answers(Context context, Observations seen) {
     this.context = context;
-    this.violations = violations;
+    this.seen = seen;
+    violations = seen.violations;
   }
 
   static List<Ack> acks(byte[] body, int expected) throws IOException {
@@ -55,6 +66,7 @@ final class Answers {
     String id = "";
     long position = 0;
     boolean duplicate = false;
+    boolean removed = false;
     String problem = "";
     for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
       parser.nextToken();
@@ -62,6 +74,8 @@ final class Answers {
         case "id" -> id = parser.getText();
         case "position" -> position = parser.getLongValue();
         case "duplicate" -> duplicate = parser.getBooleanValue();
+        case "removed" -> removed = parser.getBooleanValue();
+        case "replaced" -> removed = true;
         case "error" -> {
           JsonNode error = parser.readValueAsTree();
           status = error.path("status").asInt();
@@ -73,7 +87,7 @@ final class Answers {
     if (status == 200 && (position <= 0 || id.isEmpty())) {
       throw new IOException("an acknowledgement lacks its id or position");
     }
-    return new Ack(status, id, position, duplicate, problem);
+    return new Ack(status, id, position, duplicate, removed, problem);
   }
 
   /** Returns one top-level field of an object as text, reading no further than that field. */
@@ -115,17 +129,20 @@ final class Answers {
     for (int i = 0; i < sent.length; i++) {
       sent[i] = matches.get(i).path("position").asLong();
       bodies[2 * i] = sent[i];
-      bodies[2 * i + 1] = postNumber(matches.get(i), location);
+      bodies[2 * i + 1] = version(matches.get(i), location);
     }
     long[] order =
         delta ? result.get("order").valueStream().mapToLong(JsonNode::asLong).toArray() : sent;
     if (delta) {
-      long[] lacked =
-          Arrays.stream(order)
-              .filter(p -> Arrays.stream(previous).noneMatch(q -> q == p))
+      long[] lacked = Arrays.stream(order).filter(p -> !has(previous, p)).sorted().toArray();
+      // After a removal or a resume, matches that the client holds may come again.
+      boolean mayRepeat = context.tidewell().lives().postsLeave();
+      long[] added =
+          Arrays.stream(sent)
+              .filter(p -> !mayRepeat || !has(previous, p) || !has(order, p))
               .sorted()
               .toArray();
-      if (!Arrays.equals(lacked, Arrays.stream(sent).sorted().toArray())) {
+      if (!Arrays.equals(lacked, added)) {
         violations.add(
             Promise.CONTENT,
             "a delta should add %s: %s".formatted(Arrays.toString(lacked), result));
@@ -135,19 +152,35 @@ final class Answers {
         result.get("position").asLong(), context.clock().millis(), progressBefore, order, bodies);
   }
 
-  private long postNumber(JsonNode match, Point location) {
+  private static boolean has(long[] positions, long position) {
+    return Arrays.stream(positions).anyMatch(each -> each == position);
+  }
+
+  /** Returns the number of the post or edit that a match shows, which its data tells. */
+  private long version(JsonNode match, Point location) throws IOException {
     long number = context.postNumber(match.path("id").asText());
     if (number < 0) {
       violations.add(
           Promise.CONTENT, "this run must be the only writer, and did not send " + match);
       return number;
     }
+    String data = match.path("data").toString();
+    long version =
+        context
+            .tidewell()
+            .lives()
+            .editsOf(number)
+            .filter(edit -> data.equals(BatchLines.dataOf(edit)))
+            .findFirst()
+            .orElse(number);
     Post post = context.tidewell().post(number);
     double meters = location.metersTo(Point.at(post.latE7(), post.lonE7()));
     if (e7(match.path("lat")) != post.latE7()
         || e7(match.path("lon")) != post.lonE7()
         || !match.path("text").asText().equals(post.text())
-        || !match.path("data").toString().equals(BatchLines.dataOf(number))
+        || !data.equals(BatchLines.dataOf(version))
+        || !hasAttributes(match.path("attributes"), version)
+        || expiresAt(match.path("expires_at")) != context.expiresAt(number, seen.runMillis())
         || !(Math.abs(match.path("distance_m").asDouble(Double.NaN) - meters)
             <= DISTANCE_SLACK_METERS)) {
       violations.add(
@@ -155,7 +188,22 @@ final class Answers {
           "%s is not \"%s\" at %d, %d, %.3f m away"
               .formatted(match, post.text(), post.latE7(), post.lonE7(), meters));
     }
-    return number;
+    return version;
+  }
+
+  private boolean hasAttributes(JsonNode shown, long version) throws IOException {
+    Attributes sent = context.tidewell().attributes(version);
+    return sent == null
+        ? shown.isMissingNode()
+        : shown.equals(JSON.readTree(BatchLines.jsonOf(sent)));
+  }
+
+  private static long expiresAt(JsonNode shown) throws IOException {
+    try {
+      return shown.isMissingNode() ? Lives.NEVER : Instant.parse(shown.asText()).toEpochMilli();
+    } catch (DateTimeParseException e) {
+      throw new IOException("a match expires at " + shown, e);
+    }
   }
 
   static long e7(JsonNode degrees) {

@@ -77,8 +77,21 @@ final class ClusterWatch {
                     node.path("cpu_seconds").asDouble(),
                     node.path("work_seconds_total").asDouble(),
                     node.path("posts_received").asDouble(),
+                    node.path("fills_total").asDouble(),
                     node.path("expected_load").asDouble()))
         .toList();
+  }
+
+  /** Asks the cluster now. */
+  boolean isHealthy() {
+    try {
+      return status(client, Duration.ZERO).path("healthy").asBoolean();
+    } catch (IOException _) {
+      return false;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
   }
 
   private ClusterSample latest() {

@@ -2,6 +2,7 @@ package org.nearwatch.bench.load;
 
 import org.nearwatch.bench.http.Gateways;
 import org.nearwatch.bench.report.RunOptions;
+import org.nearwatch.workload.Lives;
 import org.nearwatch.workload.Tidewell;
 
 /**
@@ -17,6 +18,12 @@ record Context(
     Gateways gateways,
     RunClock clock) {
   private static final long NOT_OURS = -1;
+
+  /** Returns when a post expires, in milliseconds since 1970, or {@link Lives#NEVER}. */
+  long expiresAt(long number, int runMillis) {
+    long millis = tidewell.schedule().expiryMillis(tidewell.lives().listingOf(number), runMillis);
+    return millis == Lives.NEVER ? millis : clock.epochMillis() + millis;
+  }
 
   /** Returns the number of the post that has this id, or a negative one if this run has none. */
   long postNumber(String id) {

@@ -21,7 +21,8 @@ import org.nearwatch.bench.report.Report.Stored;
  * <p>The whole feed would take longer to read than the run took. So it reads evenly spaced pieces,
  * which cover a small run entirely, and the likely places of a doubled write. That must stand at a
  * position that no acknowledgement named, and a share that is alone knows all of those. One of many
- * does not, and looks instead just before its slowest acknowledgements, where it retried.
+ * does not, and looks instead just before its slowest acknowledgements, where it retried. So does a
+ * run whose posts leave, as the cluster's own records then make gaps everywhere.
  */
 final class FeedAudit {
   /** One page of the feed, at its default length. */
@@ -62,7 +63,7 @@ final class FeedAudit {
         lengths.put(first + turn * stride, (long) PIECE_RECORDS);
       }
     }
-    if (context.share().count() == 1) {
+    if (context.share().count() == 1 && !context.tidewell().lives().postsLeave()) {
       for (int i = runs.size() - 1; i > 0 && lengths.size() < SPACED_PIECES + MAX_GAPS; i--) {
         long gap = runs.get(i).position() - runs.get(i - 1).end();
         if (gap > 0) {
@@ -115,6 +116,7 @@ final class FeedAudit {
             switch (line.path("op").asText()) {
               case "post" ->
                   new FeedRecord(position, Op.POST, context.postNumber(line.path("id").asText()));
+              case "remove" -> new FeedRecord(position, Op.REMOVE, line.path("post").asLong());
               case "subscribe" ->
                   new FeedRecord(position, Op.SUBSCRIBE, Answers.e7(line.path("lat")));
               case "unsubscribe" -> new FeedRecord(position, Op.UNSUBSCRIBE, 0);
@@ -133,7 +135,7 @@ final class FeedAudit {
   private boolean isAnotherWriters(JsonNode line) {
     String name =
         switch (line.path("op").asText()) {
-          case "post" -> line.path("id").asText("");
+          case "post", "remove" -> line.path("id").asText("");
           case "subscribe" -> line.path("key").asText("");
           default -> "";
         };

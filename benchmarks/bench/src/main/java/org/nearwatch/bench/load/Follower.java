@@ -72,7 +72,7 @@ final class Follower {
     this.part = part;
     this.index = index;
     this.kept = kept;
-    answers = new Answers(context, seen.violations);
+    answers = new Answers(context, seen);
   }
 
   void beginRunAt(int runMillis) {

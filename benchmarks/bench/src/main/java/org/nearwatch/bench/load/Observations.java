@@ -20,6 +20,7 @@ final class Observations {
 
   final Violations violations = new Violations();
   final Latencies firstResults = new Latencies();
+  final Latencies firstResultsWithExisting = new Latencies();
   final Latencies reads = new Latencies();
   final Latencies loopLag = new Latencies();
 
@@ -42,6 +43,10 @@ final class Observations {
 
   void beginRunAt(int millis) {
     runMillis = millis;
+  }
+
+  int runMillis() {
+    return runMillis;
   }
 
   /** Records a wait that ends now, unless it began while loading. */

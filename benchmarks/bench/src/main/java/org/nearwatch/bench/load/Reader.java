@@ -30,7 +30,7 @@ final class Reader {
 
   Reader(Context context, Observations seen, EventLoop loop) {
     this.seen = seen;
-    answers = new Answers(context, seen.violations);
+    answers = new Answers(context, seen);
     pool =
         new RequestPool(
             loop, context.gateways(), context.gateways()::pick, MAX_CONNECTIONS, TIMEOUT_MILLIS);

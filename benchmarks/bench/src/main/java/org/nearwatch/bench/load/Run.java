@@ -51,6 +51,9 @@ public final class Run {
   /** Time for every share to learn the agreed beginning before it comes. */
   private static final int AGREEMENT_MILLIS = 4_000;
 
+  /** The 2 s that an expiry may take, and the time that a node takes to say that it is late. */
+  private static final int EXPIRY_MILLIS = 3_000;
+
   /**
    * What to run.
    *
@@ -113,7 +116,10 @@ public final class Run {
     try (var client = new BlockingClient(request.gateways())) {
       awaitHealthy(client, request.options());
       boolean alone = request.share().count() == 1;
-      RunClock clock = alone ? RunClock.startingNow() : commonClock(request, client);
+      RunClock clock =
+          alone
+              ? gatewayClock(Instant.now().getEpochSecond(), request, client).restarted()
+              : gatewayClock(request.startAt(), request, client);
       String runId =
           Long.toString(
                   alone ? Instant.now().getEpochSecond() : request.startAt(), Character.MAX_RADIX)
@@ -141,9 +147,9 @@ public final class Run {
         threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
   }
 
-  private static RunClock commonClock(Request request, BlockingClient client)
+  private static RunClock gatewayClock(long startAt, Request request, BlockingClient client)
       throws IOException, InterruptedException {
-    return RunClock.startingAt(request.startAt(), client, request.gateways().all().getFirst());
+    return RunClock.startingAt(startAt, client, request.gateways().all().getFirst());
   }
 
   private static void awaitHealthy(BlockingClient client, RunOptions options)
@@ -193,7 +199,7 @@ public final class Run {
     try {
       new FeedAudit(context, client).read(stored, feed);
       if (context.share().count() > 1) {
-        clockErrorMillis = clock.errorMillisUntil(commonClock(request, client));
+        clockErrorMillis = clock.errorMillisUntil(gatewayClock(request.startAt(), request, client));
       }
     } catch (IOException e) {
       out.println("could not finish reading back the feed and the clock: " + e.getMessage());
@@ -214,6 +220,7 @@ public final class Run {
         seen.refusals(),
         seen.violations,
         seen.firstResults,
+        seen.firstResultsWithExisting,
         seen.reads,
         gauges.effort());
   }
@@ -253,6 +260,9 @@ public final class Run {
           Promise.COMPLETES,
           "%,d writes were never acknowledged".formatted(onDriver(writer::unacknowledged)));
     }
+    if (context.tidewell().lives().postsLeave()) {
+      awaitLastExpiries();
+    }
     try {
       long last = meet(Stage.WRITTEN, seen.highestPosition(), DRAIN_PATIENCE.multipliedBy(2));
       watchers.open().forEach(WatchStream::hurry);
@@ -269,6 +279,12 @@ public final class Run {
     }
     watchers.open().forEach(WatchStream::close);
     await("closing", DRAIN_PATIENCE, () -> watchers.open().isEmpty());
+  }
+
+  /** A cluster is not healthy while its expiries or its results are later than it promises. */
+  private void awaitLastExpiries() throws InterruptedException {
+    int dueMillis = clock.millis() + EXPIRY_MILLIS;
+    await("draining", DRAIN_PATIENCE, () -> clock.millis() >= dueMillis && cluster.isHealthy());
   }
 
   private long meet(Stage stage, long value, Duration patience)

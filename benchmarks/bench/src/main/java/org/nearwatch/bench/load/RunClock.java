@@ -14,22 +14,24 @@ import org.nearwatch.bench.http.Gateways.Gateway;
  * clock halfway through. That is wrong by at most half the trip.
  *
  * @param errorMillis a bound on the distance from the gateway's clock when this one was set
+ * @param epochMillis what the gateway's clock read at the start
  */
-record RunClock(long originNanos, double errorMillis) {
+record RunClock(long originNanos, double errorMillis, long epochMillis) {
   private static final String TIME_HEADER = "Nearwatch-Time";
 
   /** The shortest bounds the clock's error, and of so many, one is likely to meet no delay. */
   private static final int ROUND_TRIPS = 100;
 
-  /** Starts now, for a run that has no other machine to agree with. */
-  static RunClock startingNow() {
-    return new RunClock(System.nanoTime(), 0);
+  /** Returns a clock that starts now, for a run that has no other machine to agree with. */
+  RunClock restarted() {
+    int nowMillis = millis();
+    return new RunClock(originNanos + nowMillis * 1_000_000L, errorMillis, epochMillis + nowMillis);
   }
 
   /** Starts when the gateway's wall clock reads a given time. */
   static RunClock startingAt(long epochSeconds, BlockingClient client, Gateway gateway)
       throws IOException, InterruptedException {
-    var best = new RunClock(0, Double.POSITIVE_INFINITY);
+    var best = new RunClock(0, Double.POSITIVE_INFINITY, 0);
     for (int i = 0; i < ROUND_TRIPS; i++) {
       long sentNanos = System.nanoTime();
       HttpResponse<String> answer = client.ask(gateway, "/healthz", "");
@@ -48,7 +50,9 @@ record RunClock(long originNanos, double errorMillis) {
           TimeUnit.MILLISECONDS.toNanos(wallMillis - epochSeconds * 1000) + 500_000;
       double errorMillis = tripNanos / 2e6 + 0.5;
       if (errorMillis < best.errorMillis) {
-        best = new RunClock(sentNanos + tripNanos / 2 - sinceStartNanos, errorMillis);
+        best =
+            new RunClock(
+                sentNanos + tripNanos / 2 - sinceStartNanos, errorMillis, epochSeconds * 1000);
       }
     }
     return best;

@@ -17,6 +17,7 @@ import org.nearwatch.bench.report.Report.StreamTrace;
 import org.nearwatch.bench.report.Report.View;
 import org.nearwatch.bench.report.RunOptions;
 import org.nearwatch.bench.report.Violations.Promise;
+import org.nearwatch.workload.Tidewell;
 
 /**
  * What one stream has said, over all its connections. Every event is held to the order of
@@ -45,6 +46,7 @@ final class StreamRecord implements EventSplitter.Listener {
 
   private final Observations seen;
   private final RunClock clock;
+  private final Tidewell tidewell;
   private final Answers answers;
   private final RunOptions options;
   private final boolean slow;
@@ -67,7 +69,8 @@ final class StreamRecord implements EventSplitter.Listener {
     this.slow = slow;
     clock = context.clock();
     options = context.options();
-    answers = new Answers(context, seen.violations);
+    answers = new Answers(context, seen);
+    tidewell = context.tidewell();
     for (Issued issued : members) {
       var member = new Member(issued);
       live.put(issued.id, member);
@@ -184,7 +187,9 @@ final class StreamRecord implements EventSplitter.Listener {
     if (!member.issued.hadFirstResult) {
       member.issued.hadFirstResult = true;
       if (!slow) {
-        seen.waited(seen.firstResults, member.issued.dueMillis);
+        boolean existing = tidewell.filter(member.issued.number).existing();
+        seen.waited(
+            existing ? seen.firstResultsWithExisting : seen.firstResults, member.issued.dueMillis);
       }
     }
   }

@@ -6,6 +6,9 @@ import static org.nearwatch.workload.Schedule.FIRST_SURGE_SUBSCRIPTION;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.nearwatch.workload.Heap;
+import org.nearwatch.workload.Lives;
 import org.nearwatch.workload.Schedule;
 
 /**
@@ -13,7 +16,8 @@ import org.nearwatch.workload.Schedule;
  *
  * <p>Time is cut into slots of one batch each, dealt to the shares in turn. A slot's writes are due
  * at its start and never wait for an earlier answer; if the driver wakes late, they are sent late
- * and still timed from when they were due. Only the loading of subscriptions is a closed loop.
+ * and still timed from when they were due. Only the loading of subscriptions and stock is a closed
+ * loop.
  */
 final class Traffic {
   /** Large enough that a request's own cost is small, and a 429 repeats little. */
@@ -21,6 +25,9 @@ final class Traffic {
 
   /** Enough under way to keep the log busy. Beyond it, loading waits for answers. */
   private static final int LOAD_WINDOW_LINES = 16 * LOAD_BATCH_LINES;
+
+  /** So many pieces of the stock are at most one batch of long posts. */
+  private static final int STOCK_BATCH_PIECES = 4;
 
   /** Churn is far rarer than posts, and would otherwise send batches of a few lines. */
   private static final int SLOTS_PER_CHURN_BATCH = 4;
@@ -36,6 +43,7 @@ final class Traffic {
   private final Writer writer;
   private final Reader reader;
   private final Schedule schedule;
+  private final Lives lives;
   private final Share share;
   private final int slotMillis;
 
@@ -44,6 +52,11 @@ final class Traffic {
   private int runSlot;
   private long loadBatch;
   private long loadSent;
+  private long stockBatch;
+
+  /** How far the plan of loading has been carried out. It keeps subscriptions and stock in step. */
+  private int offeredMillis;
+
   private long dropsOwed;
   private long crowdArrived;
   private long crowdLeft;
@@ -67,7 +80,9 @@ final class Traffic {
     schedule = context.tidewell().schedule();
     share = context.share();
     slotMillis = context.options().batchMillis;
+    lives = context.tidewell().lives();
     loadBatch = share.index();
+    stockBatch = share.index();
   }
 
   /** Begins loading, at the clock's 0. */
@@ -82,7 +97,9 @@ final class Traffic {
 
   boolean isLoaded() {
     return loadBatch * LOAD_BATCH_LINES >= context.tidewell().options().subscriptions
-        && population.loaded() == loadSent;
+        && population.loaded() == loadSent
+        && stockBatch * STOCK_BATCH_PIECES >= lives.stockPieces()
+        && writer.unacknowledgedStock() == 0;
   }
 
   boolean isOver() {
@@ -99,7 +116,9 @@ final class Traffic {
     for (; loadSlot * slotMillis <= nowMillis && loadSlot * slotMillis < runMillis; loadSlot++) {
       sendLoadPosts(loadSlot);
     }
-    offerSubscriptions(nowMillis);
+    while (offerSubscriptions(nowMillis) && offerStock(nowMillis) && offeredMillis < nowMillis) {
+      offeredMillis = Math.min(nowMillis, offeredMillis + slotMillis);
+    }
     for (; nowMillis - runMillis >= runSlot * slotMillis && !isOver(); runSlot++) {
       sendSlot(runSlot);
     }
@@ -115,15 +134,17 @@ final class Traffic {
   private void sendLoadPosts(int slot) {
     if (share.owns(slot)) {
       writer.post(
-          FIRST_LOAD_POST + schedule.loadPostsBefore(seconds(slot)),
-          FIRST_LOAD_POST + schedule.loadPostsBefore(seconds(slot + 1)),
+          LongStream.range(
+              FIRST_LOAD_POST + schedule.loadPostsBefore(seconds(slot)),
+              FIRST_LOAD_POST + schedule.loadPostsBefore(seconds(slot + 1))),
           slot * slotMillis,
           false);
     }
   }
 
-  private void offerSubscriptions(int nowMillis) {
-    long offered = schedule.loadedBefore(nowMillis / 1e3);
+  /** Sends what the plan has offered, as far as there is room, and tells whether that was all. */
+  private boolean offerSubscriptions(int nowMillis) {
+    long offered = schedule.loadedBefore(offeredMillis / 1e3);
     while (loadBatch * LOAD_BATCH_LINES < offered
         && loadSent - population.loaded() < LOAD_WINDOW_LINES) {
       long from = loadBatch * LOAD_BATCH_LINES;
@@ -132,6 +153,19 @@ final class Traffic {
       loadSent += to - from;
       loadBatch += share.count();
     }
+    return loadBatch * LOAD_BATCH_LINES >= offered;
+  }
+
+  private boolean offerStock(int nowMillis) {
+    long offered = schedule.stockPiecesBefore(offeredMillis / 1e3);
+    while (stockBatch * STOCK_BATCH_PIECES < offered
+        && writer.unacknowledgedStock() < LOAD_WINDOW_LINES) {
+      long from = stockBatch * STOCK_BATCH_PIECES;
+      long to = Math.min(from + STOCK_BATCH_PIECES, lives.stockPieces());
+      writer.post(LongStream.range(from, to).flatMap(lives::stockPiece), nowMillis, false);
+      stockBatch += share.count();
+    }
+    return stockBatch * STOCK_BATCH_PIECES >= offered;
   }
 
   private void sendSlot(int slot) {
@@ -141,11 +175,8 @@ final class Traffic {
     }
     if (share.owns(slot)) {
       sendSurge(seconds(slot), seconds(slot + 1), dueMillis);
-      writer.post(
-          schedule.postsBefore(seconds(slot)),
-          schedule.postsBefore(seconds(slot + 1)),
-          dueMillis,
-          schedule.inBurst(seconds(slot)));
+      sendPosts(seconds(slot), seconds(slot + 1), dueMillis);
+      lives.heaps().forEach(heap -> sendHeap(heap, seconds(slot), seconds(slot + 1), dueMillis));
     }
     for (;
         readsSent < share.partOf((long) (seconds(slot + 1) * context.options().reads));
@@ -155,6 +186,33 @@ final class Traffic {
     int gatherSlots = GATHER_MILLIS_PER_SHARE / slotMillis;
     if (slot % gatherSlots == 0 && share.owns(slot / gatherSlots)) {
       watchers.gatherNewcomers();
+    }
+  }
+
+  /** Each kind has its own batch, so that new posts do not wait for the others' lookups. */
+  private void sendPosts(double from, double to, int dueMillis) {
+    long first = schedule.postsBefore(from);
+    long end = schedule.postsBefore(to);
+    writer.post(
+        LongStream.range(first, end).filter(n -> !lives.isEdit(n)),
+        dueMillis,
+        schedule.inBurst(from));
+    if (lives.postsLeave()) {
+      writer.post(LongStream.range(first, end).filter(lives::isEdit), dueMillis, false);
+      writer.withdraw(LongStream.range(first, end).filter(lives::isWithdrawal), dueMillis);
+    }
+  }
+
+  private void sendHeap(Heap heap, double from, double to, int dueMillis) {
+    long first = heap.first();
+    writer.post(
+        LongStream.range(first + heap.arrivalsBefore(from), first + heap.arrivalsBefore(to)),
+        dueMillis,
+        false);
+    if (!heap.expires()) {
+      writer.withdraw(
+          LongStream.range(first + heap.departuresBefore(from), first + heap.departuresBefore(to)),
+          dueMillis);
     }
   }
 

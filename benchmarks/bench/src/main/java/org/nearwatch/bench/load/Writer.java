@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -19,6 +20,7 @@ import org.nearwatch.bench.report.Report.Op;
 import org.nearwatch.bench.report.Report.Stored;
 import org.nearwatch.bench.report.Violations.Promise;
 import org.nearwatch.workload.BatchLines;
+import org.nearwatch.workload.Lives;
 import org.nearwatch.workload.Tidewell;
 
 /**
@@ -44,6 +46,11 @@ final class Writer {
   /** A backlog past this ends the run: the cluster is minutes behind. */
   private static final long MAX_UNACKNOWLEDGED = 20_000_000;
 
+  /** What these writes take in the feed. If that changes, reports only grow. */
+  private static final int EDIT_POSITIONS = 3;
+
+  private static final int WITHDRAWAL_POSITIONS = 2;
+
   /** Learns the ids of new subscriptions. */
   interface Listener {
     /** Takes one acknowledged subscribe. */
@@ -60,6 +67,7 @@ final class Writer {
   private final RequestPool pool;
   private final List<Stored> stored = new ArrayList<>();
   private long unacknowledged;
+  private long unacknowledgedStock;
   private long unsubscribes;
 
   Writer(Context context, Observations seen, EventLoop loop, Listener listener) {
@@ -72,34 +80,41 @@ final class Writer {
             loop, context.gateways(), context.gateways()::pick, MAX_CONNECTIONS, TIMEOUT_MILLIS);
   }
 
-  /** Sends posts. Those that {@code mayShed} are given up if the first answer is a 429. */
-  void post(long from, long to, int dueMillis, boolean mayShed) {
-    send(Op.POST, from, to, List.of(), dueMillis, mayShed);
+  /** Sends posts or edits. Those that {@code mayShed} are given up if the first answer is a 429. */
+  void post(LongStream numbers, int dueMillis, boolean mayShed) {
+    send(Op.POST, numbers.toArray(), List.of(), dueMillis, mayShed);
+  }
+
+  void withdraw(LongStream numbers, int dueMillis) {
+    send(Op.REMOVE, numbers.toArray(), List.of(), dueMillis, false);
   }
 
   void subscribe(long from, long to, int dueMillis) {
-    send(Op.SUBSCRIBE, from, to, List.of(), dueMillis, false);
+    send(Op.SUBSCRIBE, LongStream.range(from, to).toArray(), List.of(), dueMillis, false);
   }
 
   void unsubscribe(List<Issued> victims, int dueMillis) {
     victims.forEach(victim -> victim.dropSent = true);
-    send(Op.UNSUBSCRIBE, unsubscribes, unsubscribes + victims.size(), victims, dueMillis, false);
+    long[] numbers = LongStream.range(unsubscribes, unsubscribes + victims.size()).toArray();
+    send(Op.UNSUBSCRIBE, numbers, victims, dueMillis, false);
     unsubscribes += victims.size();
   }
 
-  private void send(
-      Op op, long from, long to, List<Issued> victims, int dueMillis, boolean mayShed) {
-    unacknowledged += to - from;
+  private void send(Op op, long[] numbers, List<Issued> victims, int dueMillis, boolean mayShed) {
+    if (numbers.length == 0) {
+      return;
+    }
+    unacknowledged += numbers.length;
+    unacknowledgedStock += Lives.inStock(numbers[0]) ? numbers.length : 0;
     if (unacknowledged > MAX_UNACKNOWLEDGED) {
       throw new IllegalStateException(
           "the cluster is more than %,d writes behind".formatted(MAX_UNACKNOWLEDGED));
     }
-    var order = new Order(op, from, victims, dueMillis, seen.highestPosition());
+    var order = new Order(op, numbers[0], victims, dueMillis, seen.highestPosition());
     int lines = mayBeLong(op) ? MAX_LONG_POSTS : MAX_LINES;
-    for (long first = from; first < to; first += lines) {
-      pool.send(
-          new Batch(
-              order, LongStream.range(first, Math.min(to, first + lines)).toArray(), mayShed, 0));
+    for (int from = 0; from < numbers.length; from += lines) {
+      long[] part = Arrays.copyOfRange(numbers, from, Math.min(numbers.length, from + lines));
+      pool.send(new Batch(order, part, mayShed, 0));
     }
   }
 
@@ -109,6 +124,10 @@ final class Writer {
 
   long unacknowledged() {
     return unacknowledged;
+  }
+
+  long unacknowledgedStock() {
+    return unacknowledgedStock;
   }
 
   List<Stored> stored() {
@@ -146,7 +165,8 @@ final class Writer {
       var lines = new BatchLines(context.runId(), numbers.length);
       for (long number : numbers) {
         switch (order.op()) {
-          case POST -> lines.post(tidewell.post(number));
+          case POST -> lines.post(tidewell, number, context.expiresAt(number, seen.runMillis()));
+          case REMOVE -> lines.withdraw(tidewell.lives(), number);
           case SUBSCRIBE -> lines.subscribe(tidewell.subscription(number));
           case UNSUBSCRIBE -> lines.unsubscribe(order.victim(number).id);
         }
@@ -189,6 +209,7 @@ final class Writer {
       int nowMillis = context.clock().millis();
       long lastNew = 0;
       int runStart = 0;
+      int removed = 0;
       for (int i = 0; i < numbers.length; i++) {
         Ack ack = acks.get(i);
         if (ack.status() != 200) {
@@ -197,43 +218,75 @@ final class Writer {
         }
         // A repeated unsubscribe need not say that it is one, and may keep its first position.
         boolean isNew = !ack.duplicate() && order.op() != Op.UNSUBSCRIBE;
-        if (ack.position() <= order.floor() || (isNew && ack.position() <= lastNew)) {
+        boolean unchanged = ack.duplicate() && isEqualEdit(i);
+        if ((ack.position() <= order.floor() && !unchanged)
+            || (isNew && ack.position() <= lastNew)) {
           seen.violations.add(
               Promise.ORDER,
               "a write landed at %d, not after %d"
                   .formatted(ack.position(), Math.max(order.floor(), lastNew)));
         }
         lastNew = isNew ? ack.position() : lastNew;
-        if (i + 1 == numbers.length
-            || numbers[i + 1] != numbers[i] + 1
-            || acks.get(i + 1).position() != ack.position() + 1) {
+        removed += ack.removed() ? 1 : 0;
+        if (!runsOn(acks, runStart, i + 1)) {
           keep(
               new Stored(
                   order.op(),
                   numbers[runStart],
                   acks.get(runStart).position(),
                   i + 1 - runStart,
+                  i == runStart ? 1 : (int) stepTo(acks, i),
                   order.dueMillis(),
                   nowMillis));
           runStart = i + 1;
         }
         switch (order.op()) {
-          case POST -> {}
+          case POST, REMOVE -> {}
           case SUBSCRIBE ->
               listener.onSubscribed(numbers[i], ack.id(), ack.position(), order.dueMillis());
           case UNSUBSCRIBE -> order.victim(numbers[i]).droppedAt = ack.position();
         }
       }
+      seen.count(
+          order.op() == Op.POST ? Counter.EDITS_THAT_REPLACED : Counter.WITHDRAWALS_THAT_REMOVED,
+          removed);
       listener.onAnswerDone();
       retryRefusedLines(acks);
+    }
+
+    /**
+     * Tells whether a line continues a run. A step is just the positions that the write itself
+     * takes, so no other write lies within a run. An equal edit stands alone, as it may take none.
+     */
+    private boolean runsOn(List<Ack> acks, int runStart, int line) {
+      if (line == numbers.length
+          || numbers[line] != numbers[line - 1] + 1
+          || isEqualEdit(line)
+          || isEqualEdit(line - 1)) {
+        return false;
+      }
+      int own =
+          !acks.get(line).removed()
+              ? 1
+              : order.op() == Op.POST ? EDIT_POSITIONS : WITHDRAWAL_POSITIONS;
+      return stepTo(acks, line) == own && stepTo(acks, runStart + 1) == own;
+    }
+
+    private static long stepTo(List<Ack> acks, int line) {
+      return acks.get(line).position() - acks.get(line - 1).position();
+    }
+
+    private boolean isEqualEdit(int line) {
+      return order.op() == Op.POST && context.tidewell().lives().isEqualEdit(numbers[line]);
     }
 
     private void keep(Stored run) {
       stored.add(run);
       unacknowledged -= run.count();
+      unacknowledgedStock -= Lives.inStock(run.number()) ? run.count() : 0;
       seen.saw(run.end() - 1);
       seen.recentAcks.add(run.ackMillis() / 1000, run.ackMillis() - run.dueMillis(), run.count());
-      if (run.op() != Op.UNSUBSCRIBE) {
+      if (run.op() == Op.POST || run.op() == Op.SUBSCRIBE) {
         seen.count(
             run.op() == Op.POST ? Counter.ACKNOWLEDGED_POSTS : Counter.ACKNOWLEDGED_SUBSCRIBES,
             run.count());

@@ -33,12 +33,16 @@ public record Report(
     List<Refusal> refusals,
     Violations violations,
     Latencies firstResults,
+    Latencies firstResultsWithExisting,
     Latencies reads,
     Effort effort) {
 
   /** The kinds of write. */
   public enum Op {
+    /** A new post or an edit. */
     POST,
+    /** A withdrawal, or in the feed any removal. */
+    REMOVE,
     SUBSCRIBE,
     UNSUBSCRIBE
   }
@@ -58,12 +62,23 @@ public record Report(
       int endMillis,
       double clockErrorMillis) {}
 
-  /** Writes of one batch whose numbers and positions both run on without a gap. */
+  /** Writes of one batch whose numbers run on, and whose positions lie {@code stride} apart. */
   @JsonFormat(shape = Shape.ARRAY)
-  public record Stored(Op op, long number, long position, int count, int dueMillis, int ackMillis) {
+  public record Stored(
+      Op op, long number, long position, int count, int stride, int dueMillis, int ackMillis) {
     /** Returns the position after the last of them. */
     public long end() {
-      return position + count;
+      return positionOf(number + count - 1) + 1;
+    }
+
+    /** Returns the position of one of them. */
+    public long positionOf(long write) {
+      return position + (write - number) * stride;
+    }
+
+    /** Returns the number of the one at a position. */
+    public long numberAt(long at) {
+      return number + (at - position) / stride;
     }
   }
 
@@ -79,7 +94,7 @@ public record Report(
    *
    * @param progressBefore how many {@code progress} events its stream had carried by then
    * @param order the positions of the matches, nearest first
-   * @param bodies for each match sent in full, its position and then its post's number
+   * @param bodies for each match sent in full, its position and then its version's number
    */
   @JsonFormat(shape = Shape.ARRAY)
   public record Shown(long position, int millis, int progressBefore, long[] order, long[] bodies) {}
@@ -106,7 +121,8 @@ public record Report(
   /**
    * All that the feed held in {@code (after, through]}.
    *
-   * @param records a post is given by its number, a subscribe by its latitude times 10^7
+   * @param records a post is given by its listing, a removal by its post's position, and a
+   *     subscribe by its latitude times 10^7
    */
   public record FeedPiece(long after, long through, List<FeedRecord> records) {}
 
@@ -127,6 +143,7 @@ public record Report(
       double cpuSeconds,
       double work,
       double postsReceived,
+      double fills,
       double expectedLoad) {}
 
   /**
@@ -149,6 +166,8 @@ public record Report(
   /** The things that a share counts. */
   public enum Counter {
     ACKNOWLEDGED_POSTS,
+    EDITS_THAT_REPLACED,
+    WITHDRAWALS_THAT_REMOVED,
     ACKNOWLEDGED_SUBSCRIBES,
     RETRIED_WRITES,
     SHED_POSTS,

@@ -63,10 +63,10 @@ class FiguresTest {
     run.measure = 10;
     List<Stored> stored =
         List.of(
-            new Stored(Op.SUBSCRIBE, number, 1, 1, 0, 10),
-            new Stored(Op.POST, 0, 2, 1, 1100, 1110),
-            new Stored(Op.POST, 1, 3, 1, 1200, 1220),
-            new Stored(Op.POST, 2, 4, 1, 1300, 1330));
+            new Stored(Op.SUBSCRIBE, number, 1, 1, 1, 0, 10),
+            new Stored(Op.POST, 0, 2, 1, 1, 1100, 1110),
+            new Stored(Op.POST, 1, 3, 1, 1, 1200, 1220),
+            new Stored(Op.POST, 2, 4, 1, 1, 1300, 1330));
     List<StreamTrace> streams =
         seen.stream()
             .map(
@@ -95,6 +95,7 @@ class FiguresTest {
                 cluster,
                 List.of(),
                 new Violations(),
+                new Latencies(),
                 new Latencies(),
                 new Latencies(),
                 new Report.Effort(0, 0, new Latencies(), Map.of()))));
@@ -164,7 +165,7 @@ class FiguresTest {
             List.of(
                 matcher("a", 100, 50, 7),
                 matcher("b", 10, 0, 0),
-                new NodeSample("g", "gateway", "host-b", 40, 0, 0, 0)));
+                new NodeSample("g", "gateway", "host-b", 40, 0, 0, 0, 0)));
     var end =
         new ClusterSample(
             10,
@@ -174,7 +175,7 @@ class FiguresTest {
             List.of(
                 matcher("a", 109, 60, 10),
                 matcher("b", 13, 10, 3),
-                new NodeSample("g", "gateway", "host-b", 2, 0, 0, 0)));
+                new NodeSample("g", "gateway", "host-b", 2, 0, 0, 0, 0)));
     ClusterFigures cluster = figuresOf(List.of(), List.of(), List.of(start, end)).cluster();
     assertThat(cluster.balanceByCpu()).isEqualTo(1.5);
     assertThat(cluster.balanceByWork()).isEqualTo(1);
@@ -191,6 +192,6 @@ class FiguresTest {
 
   private static NodeSample matcher(
       String name, double cpuSeconds, double work, double postsReceived) {
-    return new NodeSample(name, "matcher", "host-" + name, cpuSeconds, work, postsReceived, 1);
+    return new NodeSample(name, "matcher", "host-" + name, cpuSeconds, work, postsReceived, 0, 1);
   }
 }

@@ -1,0 +1,163 @@
+package org.nearwatch.bench.check;
+
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import org.nearwatch.bench.check.Change.Cause;
+import org.nearwatch.bench.report.Report;
+import org.nearwatch.bench.report.Report.Op;
+import org.nearwatch.bench.report.Report.Shown;
+import org.nearwatch.bench.report.Report.Stored;
+import org.nearwatch.workload.Lives;
+import org.nearwatch.workload.Tidewell;
+
+/**
+ * Says at which position each post left.
+ *
+ * <p>An edit or a withdrawal has its acknowledgement. An expiry has none, and following the whole
+ * feed would be a load of its own. So unless the pieces that were read back have it, it is put at
+ * the earliest position that is possible: after all that anyone had seen when it was due, and after
+ * the last result that held the post. A right cluster agrees with that history, since each result
+ * then lacks only posts that it did not show. A result that drops a post early, or before another
+ * result does, disagrees with it, and one that keeps it too long shows in the waits.
+ */
+final class Departures {
+  /** For the distance between the clock of the gateway that was asked and those that expire. */
+  private static final int CLOCK_SLACK_MILLIS = 50;
+
+  /** An edit's or a withdrawal's removes, of two versions at most, stand just before it. */
+  private static final int MOST_REMOVES = 2;
+
+  private final Tidewell tidewell;
+  private final Lives lives;
+  private final Ledger ledger;
+  private final int runMillis;
+  private final int slackMillis;
+
+  /** For each millisecond, the highest position that had been seen by then. */
+  private final long[] seenBy;
+
+  private final Long2LongMap lastHeld = new Long2LongOpenHashMap();
+  private final Long2LongMap removesInFeed = new Long2LongOpenHashMap();
+
+  Departures(Tidewell tidewell, Ledger ledger, List<Report> reports, List<Watch> watches) {
+    this.tidewell = tidewell;
+    this.ledger = ledger;
+    lives = tidewell.lives();
+    runMillis = reports.getFirst().times().runMillis();
+    double clockError =
+        reports.stream().mapToDouble(r -> r.times().clockErrorMillis()).max().orElseThrow();
+    slackMillis = CLOCK_SLACK_MILLIS + (int) Math.ceil(clockError);
+    seenBy =
+        new long[reports.stream().mapToInt(r -> r.times().endMillis()).max().orElseThrow() + 1];
+    if (lives.postsLeave()) {
+      reports.forEach(this::learnFrom);
+      watches.forEach(this::learnFrom);
+      Arrays.parallelPrefix(seenBy, Math::max);
+    }
+  }
+
+  private void learnFrom(Report report) {
+    report.stored().forEach(run -> saw(run.end() - 1, run.ackMillis()));
+    report.checked().forEach(each -> each.reads().forEach(read -> held(read, read.position())));
+    report
+        .following()
+        .checked()
+        .forEach(each -> each.changes().forEach(c -> held(c, c.position())));
+    report.feed().stream()
+        .flatMap(piece -> piece.records().stream())
+        .filter(record -> record.op() == Op.REMOVE)
+        .forEach(record -> removesInFeed.put(record.value(), record.position()));
+  }
+
+  private void learnFrom(Watch watch) {
+    for (int i = 0; i < watch.view().events().size(); i++) {
+      held(watch.view().events().get(i), watch.vouchedThrough(i));
+    }
+  }
+
+  private void held(Shown shown, long through) {
+    saw(shown.position(), shown.millis());
+    for (long post : shown.order()) {
+      lastHeld.put(post, Math.max(through, lastHeld.get(post)));
+    }
+  }
+
+  private void saw(long position, int millis) {
+    int index = Math.clamp(millis, 0, seenBy.length - 1);
+    seenBy[index] = Math.max(seenBy[index], position);
+  }
+
+  /** Returns the coming of a post that was acknowledged, and otherwise {@link Change#NEVER}. */
+  Change arrivalOf(long number) {
+    return written(Op.POST, number, lives.isEdit(number) ? Cause.EDIT : Cause.POST, 0);
+  }
+
+  /** Returns the going of the post at a position, which has this number. */
+  Change of(long number, long position) {
+    if (!lives.postsLeave()) {
+      return Change.NEVER;
+    }
+    long listing = lives.listingOf(number);
+    Change sweep = earliestSweep(listing, position);
+    long known = removesInFeed.getOrDefault(position, lastHeld.get(position) + 1);
+    Change write = nextWrite(listing, position);
+    return removesInFeed.containsKey(position) && isPartOf(write, known)
+        ? write
+        : write.orEarlier(sweep.at(Math.max(sweep.position(), known)));
+  }
+
+  /** Tells whether the feed has a reason to remove a post at a position. */
+  boolean mayRemove(long post, long position) {
+    long number = ledger.postAt(post);
+    if (number == Ledger.NO_POST) {
+      return false;
+    }
+    long listing = lives.listingOf(number);
+    Change write = nextWrite(listing, post);
+    return isPartOf(write, position)
+        || (position < write.position() && position >= earliestSweep(listing, post).position());
+  }
+
+  private static boolean isPartOf(Change write, long remove) {
+    return remove <= write.position() && remove >= write.position() - MOST_REMOVES;
+  }
+
+  private Change nextWrite(long listing, long after) {
+    return lives
+        .editsOf(listing)
+        .mapToObj(edit -> written(Op.POST, edit, Cause.EDIT, after))
+        .reduce(
+            written(Op.REMOVE, lives.withdrawalOf(listing), Cause.WITHDRAWAL, after),
+            Change::orEarlier);
+  }
+
+  /** The cluster also sweeps away an edit that has overtaken its listing's first post. */
+  private Change earliestSweep(long listing, long position) {
+    Change overtaken = written(Op.POST, listing, Cause.EDIT, position);
+    long dueMillis = tidewell.schedule().expiryMillis(listing, runMillis);
+    if (dueMillis - slackMillis >= seenBy.length) {
+      return overtaken;
+    }
+    long seen = seenBy[(int) Math.max(0, dueMillis - slackMillis)];
+    int sentMillis = arrivalOf(ledger.postAt(position)).dueMillis();
+    return overtaken.orEarlier(
+        new Change(
+            Math.max(seen, position) + 1,
+            Cause.EXPIRY,
+            (int) Math.max(dueMillis, sentMillis),
+            lives.inHeap(listing)));
+  }
+
+  private Change written(Op op, long number, Cause cause, long after) {
+    Stored run = ledger.of(op, number);
+    return run == null || run.positionOf(number) <= after
+        ? Change.NEVER
+        : new Change(
+            run.positionOf(number),
+            cause,
+            run.dueMillis(),
+            op == Op.REMOVE && lives.inHeap(number));
+  }
+}

@@ -1,0 +1,97 @@
+package org.nearwatch.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nearwatch.bench.BenchCommandTest.bench;
+import static org.nearwatch.bench.BenchCommandTest.figures;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.bench.BenchCommandTest.Outcome;
+import org.nearwatch.bench.StubCluster.Bug;
+import picocli.CommandLine;
+
+/** The bench against a stub, with posts that leave and subscriptions that filter. */
+class MarketGateTest {
+  private static final String SMALL =
+      " --subscriptions=200 --stock=400 --words=300 --cities=4 --post-rate=480 --churn=50"
+          + " --watched=200 --connections=4 --slow-every=0 --reads=100 --settle=0 --measure=3"
+          + " --surge=20 --surge-at=0 --surge-seconds=0.1 --max-k=5";
+
+  @ParameterizedTest
+  @CsvSource({
+    "--shape=market --dealer-posts=20 --dealer-leaves-at=1 --dealer-expires, false",
+    "--shape=market --crowd-posts=5 --crowd-loses-every=1, true",
+    "--shape=catalogue --max-post-chars=300 --dealer-posts=5 --dealer-leaves-at=1, true"
+  })
+  void aRightClusterPassesWithWaitsOfEveryKind(String shape, boolean inFeed, @TempDir Path out)
+      throws IOException {
+    try (var cluster = new StubCluster(Bug.NONE)) {
+      if (!inFeed) {
+        cluster.hideExpiriesInFeed();
+      }
+      Outcome outcome =
+          bench(shape + SMALL + " --existing-share=0.3", "--url=" + cluster.urls(), "--out=" + out);
+      assertThat(outcome.exitCode()).as(outcome.text()).isZero();
+      JsonNode figures = figures(out);
+      for (String kind : List.of("POST", "EDIT", "WITHDRAWAL", "EXPIRY", "HEAP", "BYSTANDERS")) {
+        assertThat(figures.at("/freshness/" + kind + "/count").asInt()).as(kind).isPositive();
+      }
+      assertThat(figures.at("/first_result/count").asInt()).isPositive();
+      assertThat(figures.at("/first_result_with_existing/count").asInt()).isPositive();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NEVER_REFILLS, exact",
+    "KEEPS_WITHDRAWN_POSTS, exact",
+    "KEEPS_REPLACED_POSTS, exact",
+    "SHOWS_OLD_ATTRIBUTES, content",
+    "EXPIRES_EARLY, exact|progress",
+    "NEVER_EXPIRES, completes",
+    "EXPIRES_IN_PART, exact|progress",
+    "IGNORES_WHERE, exact",
+    "IGNORES_WITHIN, exact",
+    "IGNORES_EXISTING, exact"
+  })
+  void aPlantedBugFailsTheGateThoughNoExpiryIsReadBack(Bug bug, String promise) throws IOException {
+    try (var cluster = new StubCluster(bug)) {
+      cluster.hideExpiriesInFeed();
+      Outcome outcome = bench("--shape=market" + SMALL, "--url=" + cluster.urls());
+      assertThat(outcome.text())
+          .containsPattern("BROKEN (" + promise + ")")
+          .contains("gate FAILED");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--shape=market, 4000000, 10000000, 100000, 60000, 300000",
+    "--scale=1 --shape=market, 40000000, 100000000, 1000000, 60000, 300000",
+    "--stock=7 --shape=market --rate-scale=0.1 --surge=0, 4000000, 7, 100000, 6000, 0",
+    "--shape=catalogue, 2000000, 2500000, 50000, 10000, 0",
+    "--shape=listings, 1000000, 0, 25000, 20000, 0"
+  })
+  void aShapeSetsTheSizesThatAreNotGiven(
+      String options, long subscriptions, long stock, int watched, int postRate, int surge) {
+    var command = new BenchCommand();
+    new CommandLine(command).parseArgs(options.split(" "));
+    assertThat(command.workload.subscriptions).isEqualTo(subscriptions);
+    assertThat(command.market.stock).isEqualTo(stock);
+    assertThat(command.run.watched).isEqualTo(watched);
+    assertThat(command.workload.postRate).isEqualTo(postRate);
+    assertThat(command.workload.surge).isEqualTo(surge);
+  }
+
+  @Test
+  void anOptionThatNeedsAStockSaysSo() {
+    assertThat(bench("--scale=0.1").text()).contains("need --shape market or catalogue");
+    assertThat(bench("--dealer-posts=5").text()).contains("need a --stock");
+  }
+}
