@@ -1,6 +1,5 @@
 package org.nearwatch.faults.record;
 
-import static java.util.stream.Collectors.joining;
 import static org.nearwatch.faults.history.History.DEFAULT_FLOOR;
 import static org.nearwatch.faults.record.Writer.batches;
 
@@ -52,15 +51,8 @@ public final class Recorder implements AutoCloseable {
   }
 
   private final History history = new History();
-
-  /** Letters only: with digits it could read as models, and a phrase may have only a few. */
   private final String tag =
-      "q"
-          + ThreadLocalRandom.current()
-              .ints(9, 'a', 'z' + 1)
-              .mapToObj(Character::toString)
-              .collect(joining());
-
+      "q" + Long.toString(ThreadLocalRandom.current().nextLong(1L << 40), 36);
   private final List<Notifier> notifiers = new ArrayList<>();
   private final Inventor inventor;
   private final Writer writer;
