@@ -61,11 +61,19 @@ public final class ClusterMark {
 
   /** Marks the disk as this cluster's, or throws if it is another's. */
   public void require(ClusterKey cluster) {
+    check(cluster);
     Mark present = Mark.of(cluster, cluster.restoredAt());
-    if (mark == null || mark.equals(Mark.of(cluster, ANY_RESTORE))) {
+    if (!present.equals(mark)) {
       mark = present;
       file.write(present.fields());
-    } else if (!mark.equals(present)) {
+    }
+  }
+
+  /** Throws if the disk is another cluster's, and writes nothing. */
+  void check(ClusterKey cluster) {
+    if (mark != null
+        && !mark.equals(Mark.of(cluster, ANY_RESTORE))
+        && !mark.equals(Mark.of(cluster, cluster.restoredAt()))) {
       throw new IllegalStateException(
           "this node's folder holds the data of another cluster than the log nodes do, and a"
               + " restored cluster is another one; give it its own folder, or an empty one");

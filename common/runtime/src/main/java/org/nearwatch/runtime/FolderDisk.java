@@ -60,6 +60,11 @@ final class FolderDisk implements Disk, Closeable {
   }
 
   @Override
+  public void link(String existing, String added) throws IOException {
+    Files.createLink(folder.resolve(added), folder.resolve(existing));
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     Files.deleteIfExists(folder.resolve(name));
   }

@@ -26,6 +26,11 @@ record RefusingDisk(Disk disk, BooleanSupplier refuses, LongSupplier mostFreeByt
   }
 
   @Override
+  public void link(String existing, String added) throws IOException {
+    disk.link(existing, added);
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     disk.delete(name);
   }

@@ -45,12 +45,19 @@ final class HistoryCheck {
   private final Supplier<Losses> losses;
   private final Runnable passed;
   private final long reached;
+  private final long seen;
   private final long askedAtMillis;
   private final Deque<FeedMark.Point> marks;
   private boolean differs;
 
+  /** {@code leaptTo} is where the last leap that the folder has seen landed. */
   HistoryCheck(
-      Env env, List<Address> logs, Storage storage, Supplier<Losses> losses, Runnable passed) {
+      Env env,
+      List<Address> logs,
+      Storage storage,
+      long leaptTo,
+      Supplier<Losses> losses,
+      Runnable passed) {
     this.env = env;
     this.logs = logs;
     this.losses = losses;
@@ -58,12 +65,13 @@ final class HistoryCheck {
     bodies = storage.bodies();
     marks = new ArrayDeque<>(storage.feedMark().atStart());
     reached = reached(storage);
+    seen = Math.max(reached, leaptTo);
     askedAtMillis = env.loop().nowMillis();
-    if (!marks.isEmpty() && marks.getLast().position() == reached) {
+    if (!marks.isEmpty() && marks.getLast().position() == seen) {
       askNext(0);
     } else {
       // A checkpoint may have no checksum, but the log must at least have come as far.
-      ask(new FeedMark.Point(reached, 0), _ -> askNext(0));
+      ask(new FeedMark.Point(seen, 0), _ -> askNext(0));
     }
   }
 
@@ -139,7 +147,7 @@ final class HistoryCheck {
    * Call it only until the check has passed. The position keeps a shorter log from using it again.
    */
   void report(NodeStatus.Builder status) {
-    status.position(reached);
+    status.position(seen);
     if (differs) {
       status.trouble(Trouble.Harm.LOST, "its folder has seen another feed than the log's" + REMEDY);
     } else if (env.loop().nowMillis() - askedAtMillis > ANSWER_MILLIS) {

@@ -14,11 +14,13 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.feed.ClusterKey;
 import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.feed.PlanRelay;
 import org.nearwatch.matcher.store.Claims;
 import org.nearwatch.matcher.store.Storage;
 import org.nearwatch.matcher.transfer.TransferServer;
+import org.nearwatch.replica.KeptFolders;
 
 /** A matcher. It reads its disk, then learns the plan, then runs the copies that it should have. */
 public final class MatcherNode implements Node {
@@ -31,7 +33,13 @@ public final class MatcherNode implements Node {
   }
 
   public MatcherNode(Env env, ClusterSpec cluster, NodeSpec self, HeapShares heap) {
-    Storage.open(env, storage -> parts = new Parts(env, cluster, self, heap, storage));
+    KeptFolders.open(
+        env,
+        cluster.logAddresses(),
+        Storage::isState,
+        kept ->
+            Storage.open(
+                kept.env(), storage -> parts = new Parts(kept, cluster, self, heap, storage)));
   }
 
   /** Until it has read its disk and the plan, a matcher is not ready and needs all of the feed. */
@@ -44,6 +52,7 @@ public final class MatcherNode implements Node {
 
   private static final class Parts {
     private final String self;
+    private final KeptFolders folders;
     private final Storage storage;
     private final Copies copies;
     private final DiskMeter disk;
@@ -55,16 +64,22 @@ public final class MatcherNode implements Node {
     private final Env env;
     private final List<Address> logs;
 
+    /** How far the folder had come at the start. */
+    private final long reached;
+
     /** Null before the first plan, and again once the log has vouched for the disk. */
     private @Nullable HistoryCheck check;
 
     private boolean vouched;
 
-    Parts(Env env, ClusterSpec cluster, NodeSpec spec, HeapShares heap, Storage storage) {
+    Parts(
+        KeptFolders folders, ClusterSpec cluster, NodeSpec spec, HeapShares heap, Storage storage) {
       this.self = spec.name();
       this.storage = storage;
-      this.env = env;
+      this.folders = folders;
+      env = folders.env();
       logs = cluster.logAddresses();
+      reached = HistoryCheck.reached(storage);
       copies = new Copies(storage);
       disk = new DiskMeter(env, spec, storage);
       room = new RoomMeter(heap, disk, storage, copies);
@@ -73,6 +88,7 @@ public final class MatcherNode implements Node {
       room.countRebuilds(reconciler.rebuilder()::weight);
       long period = cluster.settings().get(Setting.CHECKPOINT_MILLIS);
       reclaimer = new Reclaimer(env.loop(), storage, disk, copies, reconciler, period);
+      matching.onLeap(folders::leapt);
       matching.holdWhile(reclaimer::isBehind);
       matching.mender().countClaims(reconciler::claims);
       new Checkpointer(
@@ -92,9 +108,11 @@ public final class MatcherNode implements Node {
 
     /** No checkpoint is loaded before the reconciler has a plan. */
     private void onPlan(Plan plan) {
-      storage.mark().require(Objects.requireNonNull(plans.cluster()));
-      vouched = vouched || HistoryCheck.reached(storage) == 0;
+      ClusterKey cluster = Objects.requireNonNull(plans.cluster());
+      storage.mark().require(cluster);
+      vouched = vouched || Math.max(reached, folders.history()) == 0;
       if (vouched) {
+        folders.follow(plan.losses(), Math.max(reached, cluster.restoredAt()));
         if (reconciler.hasPlan()
             && plan.losses().leaptTo() > reconciler.plan().losses().leaptTo()) {
           checkBodiesAtLeap(plan.losses());
@@ -102,7 +120,14 @@ public final class MatcherNode implements Node {
         disk.follow(plan);
         reconciler.onPlan(plan);
       } else if (check == null) {
-        check = new HistoryCheck(env, logs, storage, () -> plans.plan().losses(), this::onVouched);
+        check =
+            new HistoryCheck(
+                env,
+                logs,
+                storage,
+                folders.history(),
+                () -> plans.plan().losses(),
+                this::onVouched);
       }
     }
 
@@ -143,6 +168,7 @@ public final class MatcherNode implements Node {
       matching.report(status);
       room.report(status);
       reclaimer.report(status);
+      folders.report(status, reclaimer.isShedding() || !room.hasDiskLeft());
       if (storage.isFailing() && copies.all().stream().anyMatch(Copy::isRunning)) {
         status.trouble(
             Trouble.Harm.AT_RISK,

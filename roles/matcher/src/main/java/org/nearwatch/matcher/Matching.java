@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.changes.matcher.ChangeServer;
@@ -89,6 +90,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private long planPosition;
   private Losses losses = Plan.EMPTY.losses();
   private BooleanSupplier shortOfDisk = () -> false;
+  private LongConsumer leapt = _ -> {};
   private long postsReceived;
   private long candidates;
   private long insertions;
@@ -230,6 +232,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   @Override
   public void onStep(RouteStep step) {
     feedMark.saw(step.position(), step.checksum());
+    leapt.accept(step.leaptTo());
     delivery.leapt(step.leaptTo());
     int records = step.records();
     meter.received(records);
@@ -263,6 +266,11 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
         bodies.put(batch.position(i), batch.array(i), batch.offset(i), batch.length(i));
       }
     }
+  }
+
+  /** The listener hears, before each step is applied, where the last leap of any route landed. */
+  void onLeap(LongConsumer listener) {
+    leapt = listener;
   }
 
   void holdWhile(BooleanSupplier condition) {

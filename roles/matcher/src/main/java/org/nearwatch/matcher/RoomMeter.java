@@ -110,6 +110,10 @@ final class RoomMeter {
     return need().heap() < heap.roomBytes();
   }
 
+  boolean hasDiskLeft() {
+    return need().disk() < diskRoomBytes();
+  }
+
   /** How much more heap the copies may take before some must be unloaded. */
   long spareBytes() {
     return heap.mostBytes() - need().heap();

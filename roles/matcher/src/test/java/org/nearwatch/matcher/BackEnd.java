@@ -74,7 +74,7 @@ final class BackEnd {
   private final SimLog log;
   private final Map<String, Node> nodes = new HashMap<>();
   private final Env client;
-  private final DeliveryClient gateway;
+  private DeliveryClient gateway;
   private Watcher watcher;
   private WatchStream stream;
   private Plan plan = Plan.EMPTY;
@@ -132,6 +132,13 @@ final class BackEnd {
       history.churn();
     }
     world.after(40, this::writeMore);
+  }
+
+  /** A gateway forgets its plan when it finds that the log has lost it. */
+  void restartGateway() {
+    stopWatching();
+    gateway.close();
+    gateway = new DeliveryClient(client, 0);
   }
 
   /** Until the next {@link #assertExact}. */
@@ -301,9 +308,18 @@ final class BackEnd {
    * that marks the far side.
    */
   long leap() {
+    return leap(log.consensus()::leap);
+  }
+
+  /** The same, but it lands past the leaps of other histories too, as a real one does. */
+  long leapByTheClock() {
+    return leap(() -> log.consensus().leapAt(log.addresses().getFirst()));
+  }
+
+  private long leap(Runnable commit) {
     log.awaitReady();
     stream.close();
-    log.consensus().leap();
+    commit.run();
     List<Plan> heard = new ArrayList<>(List.of(plan));
     PlanFollower follower = new PlanFollower(client, log.addresses(), heard::add);
     await("the leap", () -> heard.getLast().version() > plan.version());

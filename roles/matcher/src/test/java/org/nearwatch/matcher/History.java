@@ -126,6 +126,23 @@ final class History {
     posts.remove(position);
   }
 
+  /** What it returns makes it forget all later writes and losses. */
+  Runnable wayBack() {
+    var thenPosts = new TreeMap<>(posts);
+    var lists = List.of(standing, passing, hoarded);
+    var thenLists = lists.stream().map(List::copyOf).toList();
+    var thenLost = lost;
+    return () -> {
+      posts.clear();
+      posts.putAll(thenPosts);
+      for (int i = 0; i < lists.size(); i++) {
+        lists.get(i).clear();
+        lists.get(i).addAll(thenLists.get(i));
+      }
+      lost = thenLost;
+    };
+  }
+
   boolean isLost(SubscriptionKey key) {
     return lost.test(key);
   }

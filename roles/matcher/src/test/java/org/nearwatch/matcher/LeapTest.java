@@ -18,7 +18,6 @@ import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.ReadOutcome;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** Routers, matchers and a stream, when an operator forces the log on and positions leap. */
@@ -96,6 +95,13 @@ class LeapTest {
     List<String> others = List.of("r1", "r2", "m1", "m2", "m3");
     others.forEach(name -> cluster.node(name).kill());
 
+    // Without these, as under earlier releases, only the checkpoints tell of the lost leap.
+    for (String kind : List.of("history-", "kept-")) {
+      for (String matcher : BackEnd.MATCHERS) {
+        cluster.files(matcher, kind).forEach(cluster.node(matcher).disk()::delete);
+      }
+    }
+
     cluster.loseAfter(kept, survivor, disks);
     cluster.leap();
     others.forEach(cluster::start);
@@ -106,9 +112,6 @@ class LeapTest {
   }
 
   @Test
-  @KnownBug(
-      value = "matchers drop their checkpoints from before a forced recovery that is taken back",
-      failsWith = "[copies that m1 lacks]")
   void groupsOutliveAForcedRecoveryThatIsTakenBack() {
     BackEnd cluster = new BackEnd(5, BackEnd.FORGETFUL.with(Setting.RETENTION_BYTES, 64 << 10));
     cluster.awaitTrimmed(cluster.history.position());

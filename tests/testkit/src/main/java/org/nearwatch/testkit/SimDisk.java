@@ -3,6 +3,7 @@ package org.nearwatch.testkit;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.SyncFailedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -111,7 +112,7 @@ public final class SimDisk implements Disk {
   }
 
   public long usedBytes() {
-    return files.values().stream().mapToLong(MemoryFile::size).sum();
+    return files.values().stream().distinct().mapToLong(MemoryFile::size).sum();
   }
 
   /** What a snapshot of the disk would hold now. */
@@ -155,9 +156,12 @@ public final class SimDisk implements Disk {
   private void loseSomeNames(RandomGenerator random) {
     SortedSet<String> names = new TreeSet<>(files.keySet());
     names.addAll(durableNames.keySet());
+    Map<MemoryFile, MemoryFile> copies = new HashMap<>();
     for (String name : names) {
       MemoryFile kept = (random.nextBoolean() ? files : durableNames).get(name);
-      files.compute(name, (_, _) -> kept == null ? null : new MemoryFile().fillFrom(kept));
+      files.compute(
+          name,
+          (_, _) -> kept == null ? null : copies.computeIfAbsent(kept, new MemoryFile()::fillFrom));
     }
   }
 
@@ -179,6 +183,18 @@ public final class SimDisk implements Disk {
       throw new NoSuchFileException(from);
     }
     files.put(to, file);
+  }
+
+  @Override
+  public void link(String existing, String added) throws IOException {
+    change();
+    MemoryFile file = files.get(existing);
+    if (file == null) {
+      throw new NoSuchFileException(existing);
+    }
+    if (files.putIfAbsent(added, file) != null) {
+      throw new FileAlreadyExistsException(added);
+    }
   }
 
   @Override

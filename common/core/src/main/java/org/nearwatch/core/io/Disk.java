@@ -17,10 +17,16 @@ public interface Disk {
   /** Replaces {@code to} in one step. */
   void rename(String from, String to) throws IOException;
 
+  /** Gives a file a second name, which must be free. Its space is freed when the last name goes. */
+  void link(String existing, String added) throws IOException;
+
   /** Deletes the file if it exists. Those who have it open can still read it. */
   void delete(String name) throws IOException;
 
-  /** Makes earlier creations, renames and deletions durable. If the sync fails, the node stops. */
+  /**
+   * Makes earlier creations, links, renames and deletions durable. If the sync fails, the node
+   * stops.
+   */
   void syncNames() throws IOException;
 
   long freeBytes() throws IOException;

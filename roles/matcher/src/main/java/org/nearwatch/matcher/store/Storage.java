@@ -38,6 +38,9 @@ public final class Storage {
   /** A fetch that the disk has refused is tried again several times in this time. */
   private static final long FAILED_MILLIS = 10_000;
 
+  private static final String CHECKPOINTS = "checkpoint";
+  private static final String BODIES = "bodies";
+
   private final Env env;
   private final ClusterMark mark;
   private final FeedMark feedMark;
@@ -66,8 +69,8 @@ public final class Storage {
     Disk disk = env.disk();
     mark = new ClusterMark(env);
     feedMark = new FeedMark(env);
-    names = new FileNames("checkpoint");
-    FileNames segmentNames = new FileNames("bodies");
+    names = new FileNames(CHECKPOINTS);
+    FileNames segmentNames = new FileNames(BODIES);
     List<Segment> segments = new ArrayList<>();
     // A leap may have lost the group that had an id, so each history has its own newest.
     record Slot(int group, long leaptTo) {}
@@ -136,6 +139,13 @@ public final class Storage {
               throw new UncheckedIOException(
                   "cannot read the matcher's folder: " + e.getMessage(), e);
             });
+  }
+
+  /** Whether a start would go on from this file, so that it belongs to one history of the feed. */
+  public static boolean isState(String file) {
+    return file.equals(FeedMark.FILE)
+        || new FileNames(CHECKPOINTS).claim(file)
+        || new FileNames(BODIES).claim(file);
   }
 
   /** Checkpoints note the leaps that came before them. */

@@ -112,6 +112,12 @@ public record GroupBackup(long position, List<String> files) {
     }
 
     @Override
+    public void link(String existing, String added) throws IOException {
+      disk.link(real(existing), real(added));
+      names.add(added);
+    }
+
+    @Override
     public void delete(String name) throws IOException {
       disk.delete(real(name));
       names.remove(name);
