@@ -19,6 +19,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [log-storage](log-storage.md): Why the feed has its own files beside Raft's, and how retries are recognised.
 - [log-acknowledgements](log-acknowledgements.md): How Ratis could acknowledge entries that were not on disk, and the cure.
 - [log-forks](log-forks.md): Why two log nodes must agree on a checksum before anything leaves them.
+- [kept-folders](kept-folders.md): A node keeps its folder from before a forced recovery.
 - [log-recover-command](log-recover-command.md): Forced recovery is a command, and no disk gives up a write.
 - [log-start-gate](log-start-gate.md): Why a log node that starts waits for both others.
 - [runs-of-the-log](runs-of-the-log.md): Knowing a position or an id from a lost history, with no clock and no witness.

@@ -72,5 +72,4 @@ So the gate now starts no member while another's runs have parted from its own. 
 An image of a running node whose history has had no election since is not caught here, and is kept as an outvoted feed.
 
 **Going back loses old subscriptions.** A recovery from a folder that lacked 30 posts was taken back as the manual said, 25 s later and with a checkpoint each second. The matchers had replaced their checkpoints by then, the feed was trimmed, and all 50 subscriptions were lost.
-With the matchers' checkpoints past the stale folder's end, their groups did not start in between, and all came back. A cure is to keep each group's last checkpoint from before a leap, with its posts, until every log node has rejoined. It is not built,
-and the manual has the operator copy the folders.
+With the matchers' checkpoints past the stale folder's end, their groups did not start in between, and all came back. Matchers now [keep their folders](kept-folders.md).
