@@ -66,6 +66,22 @@ tests:
           - { labels: '{alertname="NearwatchNodeDown",node="l2"}', value: 1 }
           - { labels: '{alertname="NearwatchNotPlanning"}', value: 1 }
 
+  - name: three log nodes of five are ready
+    interval: 1m
+    input_series:
+      - { series: nearwatch_cluster_healthy, values: 1x60 }
+      - *logLeads
+      - *plannerLeads
+      - { series: 'nearwatch_node_log_nodes_listed{node="l1",role="log"}', values: 5x60 }
+      - { series: 'nearwatch_node_ready{node="l1",role="log"}', values: 1x60 }
+      - { series: 'nearwatch_node_ready{node="l2",role="log"}', values: 1x60 }
+      - { series: 'nearwatch_node_ready{node="l3",role="log"}', values: 1x60 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1h
+        exp_samples:
+          - { labels: '{alertname="NearwatchLogNodeMissing"}', value: 1 }
+
   - name: overload, with the planner paused
     interval: 1m
     input_series:

@@ -16,10 +16,12 @@ groups:
         annotations: { summary: "The log has no leader, so writes fail." }
 
       - alert: NearwatchLogNodeMissing
-        expr: sum(max by (node) (nearwatch_node_ready{role="log"})) < 3
+        expr: >
+          sum(max by (node) (nearwatch_node_ready{role="log"}))
+          < (max(nearwatch_node_log_nodes_listed{role="log"}) or vector(3))
         for: 5m
         labels: { severity: page }
-        annotations: { summary: "A log node is out. If another stops, writes fail." }
+        annotations: { summary: "A log node is out. Writes fail unless most are ready." }
 
       - alert: NearwatchGroupsWithoutCopy
         expr: max(nearwatch_node_groups_without_copy) > 0

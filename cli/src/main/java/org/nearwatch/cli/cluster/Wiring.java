@@ -41,6 +41,7 @@ record Wiring(
   void start(Consumer<Throwable> fatal, @Nullable DemoControls demo) throws IOException {
     RestoreCommand.requireFinished(dir);
     NodeRuntime runtime = new NodeRuntime(dir, keys, fatal);
+    runtime.expectLogNodes(cluster.logAddresses().size());
     if (self.role() == Role.LOG) {
       RaftLogNode.requireReplayable(runtime.start(Env::disk), dir);
     }

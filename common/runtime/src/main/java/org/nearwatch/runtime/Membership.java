@@ -14,9 +14,6 @@ import org.nearwatch.core.wire.WireWriter;
 final class Membership {
   static final long UNKNOWN = 0;
 
-  /** Most of the three log nodes. */
-  private static final int OUTVOTING = 2;
-
   enum Kind {
     OTHER,
     /** Its disk may yet turn out to be another cluster's. */
@@ -42,6 +39,11 @@ final class Membership {
   private final Set<Address> strangeLogs = new LinkedHashSet<>();
   private volatile Badge own = new Badge(UNKNOWN, Kind.OTHER);
   private volatile String logName = "";
+  private volatile int logNodes = 3;
+
+  void expectLogNodes(int count) {
+    logNodes = count;
+  }
 
   /** Empty unless this is a log node. */
   String logName() {
@@ -68,7 +70,7 @@ final class Membership {
    * that has not learnt its cluster may turn out to be a stranger. Only a log node at the gate
    * cannot wait for that, since it needs every other one's answer before any can vouch.
    *
-   * @throws IllegalStateException if the log nodes are of another cluster, which stops this node
+   * @throws IllegalStateException if most log nodes are of another cluster, which stops this node
    */
   synchronized boolean meets(Address address, Badge other) {
     if (own.cluster() == UNKNOWN && other.kind() == Kind.LOG) {
@@ -82,7 +84,7 @@ final class Membership {
       strangeLogs.remove(address);
     } else if (other.kind() != Kind.OTHER
         && strangeLogs.add(address)
-        && strangeLogs.size() >= OUTVOTING) {
+        && 2 * strangeLogs.size() > logNodes) {
       throw new IllegalStateException(
           ("the log nodes at %s keep another cluster's feed than this node has; a restored cluster"
                   + " is another one too. Give each node its own folder, or an empty one")

@@ -42,6 +42,11 @@ public final class NodeRuntime implements AutoCloseable {
         .join();
   }
 
+  /** The node stops if most of so many log nodes are of another cluster. It starts with three. */
+  public void expectLogNodes(int count) {
+    membership.expectLogNodes(count);
+  }
+
   /** A world for logic on another event loop, which can dial but accepts no links. */
   public Env envOn(EventLoop other) {
     EventLoopAdapter adapter = new EventLoopAdapter(other, loop);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.io.Address;
@@ -24,6 +25,7 @@ final class Membership {
     roster.sightings().values().stream()
         .filter(Roster.Sighting::up)
         .filter(each -> each.status().node().role() != Role.STORE || !plan.barsStores())
+        .filter(each -> !awaitsTheLog(each.status(), members))
         .forEach(each -> admit(members, each.status().node()));
     List<Step> steps = new ArrayList<>();
     for (Member member : members.values()) {
@@ -34,6 +36,12 @@ final class Membership {
       }
     }
     return steps;
+  }
+
+  /** A new log node counts towards no majority until the log has taken it in. */
+  private static boolean awaitsTheLog(NodeStatus status, SortedMap<String, Member> members) {
+    NodeSpec node = status.node();
+    return node.role() == Role.LOG && !status.ready() && !members.containsKey(node.name());
   }
 
   private static void admit(SortedMap<String, Member> members, NodeSpec node) {

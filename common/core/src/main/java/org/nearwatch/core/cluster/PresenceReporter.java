@@ -22,7 +22,14 @@ public final class PresenceReporter {
   /** The figure of a node's time of day, by which one host checks another's clock. */
   public static final String CLOCK = "clock_millis";
 
+  private static final String LOGS_LISTED = "log_nodes_listed";
+
   private PresenceReporter() {}
+
+  /** How many log nodes a node's cluster file has, or the greatest number if it does not say. */
+  public static int logNodesListed(NodeStatus status) {
+    return status.figures().getOrDefault(LOGS_LISTED, Double.MAX_VALUE).intValue();
+  }
 
   public static void start(Env env, ClusterSpec cluster, NodeSpec self, Node node) {
     start(env, cluster, self, node, _ -> {}, _ -> {});
@@ -46,7 +53,7 @@ public final class PresenceReporter {
 
   private static void send(Loop loop, NodeSpec self, Node node, List<Redial> boards) {
     NodeStatus.Builder status = new NodeStatus.Builder(self);
-    node.report(status.figure(CLOCK, loop.wallMillis()));
+    node.report(status.figure(CLOCK, loop.wallMillis()).figure(LOGS_LISTED, boards.size()));
     WireWriter message = new WireWriter(512);
     status.build().write(message);
     boards.stream().filter(Redial::isWritable).forEach(board -> board.send(message));

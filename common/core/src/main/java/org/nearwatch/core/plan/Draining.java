@@ -56,16 +56,25 @@ public final class Draining {
     List<Member> others =
         plan.withRole(role).stream().filter(other -> !other.name().equals(name)).toList();
     if (role == Role.LOG) {
-      others.stream()
-          .filter(other -> !canStandIn(roster, other))
-          .forEach(other -> obstacles.add(other.name() + " must be ready, and not draining"));
-      if (Hosts.of(others).size() == 1 && Hosts.of(plan.withRole(role)).size() > 1) {
-        obstacles.add("the other log nodes share a host, so they acknowledge no write without it");
-      }
+      addLogObstacles(plan, roster, others, obstacles);
     } else if (others.stream().noneMatch(other -> canStandIn(roster, other))) {
       obstacles.add("another " + role.label() + " must be ready, and not draining");
     }
     return obstacles;
+  }
+
+  /** The others must make a majority, both to go on and to let it through the start gate again. */
+  private static void addLogObstacles(
+      Plan plan, Roster roster, List<Member> others, List<String> obstacles) {
+    List<Member> staying = others.stream().filter(other -> canStandIn(roster, other)).toList();
+    boolean enough = 2 * staying.size() > others.size() + 1;
+    others.stream()
+        .filter(other -> !enough && !staying.contains(other))
+        .forEach(other -> obstacles.add(other.name() + " must be ready, and not draining"));
+    if (Hosts.of(enough ? staying : others).size() == 1
+        && Hosts.of(plan.withRole(Role.LOG)).size() > 1) {
+      obstacles.add("the other log nodes share a host, so they acknowledge no write without it");
+    }
   }
 
   private static void addStoreObstacles(ShardCopies copies, String name, List<String> obstacles) {

@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.PresenceReporter;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Trouble;
@@ -60,6 +62,7 @@ public final class Health {
     Health health = new Health(plan, roster);
     health.ownTroubles();
     health.log();
+    health.oldClusterFiles();
     health.outOfReach();
     if (!plan.lanes().isEmpty()) {
       health.downNodes();
@@ -106,6 +109,29 @@ public final class Health {
       add(Harm.NO_WRITES, "the log has no leader" + why + ": " + NO_LOG);
     } else if (!down.isEmpty()) {
       add(Harm.AT_RISK, are(down) + " down: writes go on while most log nodes are up");
+    }
+  }
+
+  private void oldClusterFiles() {
+    long logs =
+        Stream.concat(
+                plan.withRole(Role.LOG).stream().map(Member::node),
+                upNodes().stream().map(NodeStatus::node))
+            .filter(node -> node.role() == Role.LOG)
+            .map(NodeSpec::name)
+            .distinct()
+            .count();
+    List<String> unaware =
+        upNodes().stream()
+            .filter(status -> PresenceReporter.logNodesListed(status) < logs)
+            .map(status -> status.node().name())
+            .toList();
+    if (!unaware.isEmpty()) {
+      add(
+          Harm.AT_RISK,
+          ("%s running with a cluster file that lacks some of the %d log nodes: restart each with"
+                  + " the new file. No further log node joins until then")
+              .formatted(are(unaware), logs));
     }
   }
 
@@ -298,7 +324,10 @@ public final class Health {
     }
     List<String> behind =
         upNodes().stream()
-            .filter(status -> plan.members().containsKey(status.node().name()))
+            .filter(
+                status ->
+                    status.node().role() == Role.LOG
+                        || plan.members().containsKey(status.node().name()))
             .filter(status -> !status.ready() && status.troubles().isEmpty())
             .filter(status -> !(unreadable && status.node().role() == Role.GATEWAY))
             .map(status -> status.node().name())
