@@ -146,6 +146,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [files-as-exported](files-as-exported.md): Reading files as other programs export them.
 - [import-checks-whole-file](import-checks-whole-file.md): Why an import checks the whole file first, and guesses at no cut row.
 - [import-by-id](import-by-id.md): What a nightly load withdraws, and how columns get their types.
+- [kafka-sink](kafka-sink.md): Which retry keys make a replay of a topic safe.
 - [files-and-operating-trial](files-and-operating-trial.md): Resuming an import, faster clients, and folders in the wrong place.
 - [web-demo-and-clients](web-demo-and-clients.md): The demo's buttons, and faults found by writing a second client.
 - [web-live-and-steady](web-live-and-steady.md): A page that says "live" only when it is.
