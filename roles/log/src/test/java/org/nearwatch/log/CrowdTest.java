@@ -43,7 +43,7 @@ class CrowdTest {
     NodeStatus status = roster.get("matcher-7").status();
     double reportedAt = status.figures().get("figure_24_total");
     assertThat(reportedAt).isBetween(status.position() - 1000.0, (double) status.position());
-    assertThat(status.figures()).hasSize(39).containsEntry("figure_10_total", reportedAt / 7);
+    assertThat(status.figures()).hasSize(40).containsEntry("figure_10_total", reportedAt / 7);
   }
 
   @Test
