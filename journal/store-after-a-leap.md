@@ -46,4 +46,4 @@ ranks below the chosen ones at the next leap. It does win there if no other is l
 
 The better log has records that the chosen copy may have skipped. To merge them in would put records out of order in the segments, so the copy goes back to its files from before the leap.
 I first built that into the shard's files, as one kept checkpoint for each trail, in about 150 lines. The matchers needed the same, so both now keep whole folders by hard links, and mine was deleted.
-The trail still guards it: a copy that skipped records which the feed has is never used.
+The trail guards fetches: a node takes no copy that skipped records which its own feed has.

@@ -133,7 +133,7 @@ final class ShardCopy {
 
   /** Whether another node's checkpoint may replace it. */
   boolean wouldTake(Checkpoint theirs) {
-    return theirs.trail().follows(choice()) && !theirs.trail().missesRecordsOf(plan);
+    return theirs.trail().follows(choice()) && theirs.trail().isWithin(plan.losses());
   }
 
   /** Whether one that is made from a whole feed may, which would have none of the lost writes. */
@@ -212,10 +212,6 @@ final class ShardCopy {
 
   private void meetLeaps() {
     if (open == null) {
-      return;
-    } else if (trail.missesRecordsOf(plan)) {
-      strand(
-          "it lacks writes of this log, since it went on from a recovery that was taken back", 0);
       return;
     }
     open.contents().hideLostSubscribes(plan.losses());
@@ -344,6 +340,7 @@ final class ShardCopy {
       return false;
     }
     if (tick.startPosition() > position) {
+      shop.folders.leapt(tick.startPosition() + 1);
       trail =
           trail.with(new Trail.Skip(checksum, new Losses.Gap(position, tick.startPosition() + 1)));
       live = false;

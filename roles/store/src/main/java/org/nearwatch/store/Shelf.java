@@ -53,6 +53,11 @@ final class Shelf {
     sweep();
   }
 
+  /** Whether a file is a checkpoint or a segment of any shard. */
+  static boolean isState(String file) {
+    return file.matches("shard-\\d+(-.*)?");
+  }
+
   boolean hasCheckpoint() {
     return hasCheckpoint;
   }

@@ -15,9 +15,11 @@ import org.nearwatch.core.cluster.RosterClient;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.feed.ClusterKey;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.replica.ClusterMark;
+import org.nearwatch.replica.KeptFolders;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -32,7 +34,7 @@ public final class StoreNode implements Node {
   /** A copy that is so far behind the feed stops answering. */
   private static final int LIVE_WITHIN_SECONDS = 5;
 
-  private record Found(ClusterMark mark, List<String> files) {}
+  private record Found(KeptFolders folders, ClusterMark mark, List<String> files) {}
 
   private final Env env;
   private final ClusterSpec cluster;
@@ -60,22 +62,22 @@ public final class StoreNode implements Node {
     this.sizes = sizes;
     server = new StoreServer(env, copies);
     rosters = new RosterClient(env, cluster);
-    readDisk();
+    KeptFolders.open(env, cluster.logAddresses(), Shelf::isState, this::readDisk);
   }
 
-  private void readDisk() {
+  private void readDisk(KeptFolders folders) {
     env.loop()
         .offload(
             () -> {
               // A crash may have left a checkpoint that a power cut would still take back.
               env.disk().syncNames();
-              return new Found(new ClusterMark(env), env.disk().list());
+              return new Found(folders, new ClusterMark(env), env.disk().list());
             },
             this::followPlan,
             cause -> {
               LoggerFactory.getLogger(StoreNode.class)
                   .error("cannot read the disk: {}", cause.getMessage());
-              env.loop().schedule(SECOND_MILLIS, this::readDisk);
+              env.loop().schedule(SECOND_MILLIS, () -> readDisk(folders));
             });
   }
 
@@ -91,9 +93,11 @@ public final class StoreNode implements Node {
           "this cluster was made without a store, so it has not kept its posts, and takes no store"
               + " nodes; start a new cluster that lists them");
     }
-    found.mark().require(Objects.requireNonNull(follower.cluster()));
+    ClusterKey key = Objects.requireNonNull(follower.cluster());
+    found.mark().require(key);
+    found.folders().follow(plan.losses(), key.restoredAt());
     if (plan.hasStore()) {
-      parts = parts == null ? new Parts(follower, found.files()) : parts;
+      parts = parts == null ? new Parts(follower, found) : parts;
       parts.shards.onPlan(plan);
     }
   }
@@ -121,11 +125,14 @@ public final class StoreNode implements Node {
     /** Where it ended when this node started. Until that is known, no copy has caught up. */
     private long firstEnd = Long.MAX_VALUE;
 
-    Parts(PlanFollower follower, List<String> files) {
+    Parts(PlanFollower follower, Found found) {
       this.follower = follower;
-      shop = new Workshop(env, cluster.settings(), sizes.apply(follower.plan().shards().size()));
+      shop =
+          new Workshop(
+              found.folders(), cluster.settings(), sizes.apply(follower.plan().shards().size()));
       shards =
-          new Shards(shop, cluster.logAddresses(), rosters, self, files, copies, server::review);
+          new Shards(
+              shop, cluster.logAddresses(), rosters, self, found.files(), copies, server::review);
       sweeper = new Sweeper(env, cluster, rosters, self);
       probe = FeedReader.ofOutlines(env, cluster.logAddresses(), FeedReader.NEWEST, this);
       env.loop().every(REVIEW_MILLIS, this::review);

@@ -3,7 +3,6 @@ package org.nearwatch.store;
 import java.util.List;
 import java.util.stream.Stream;
 import org.nearwatch.core.plan.Losses;
-import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.WireReader;
@@ -45,11 +44,9 @@ record Trail(List<Skip> skips) {
     return nameBy(choice.at()) == choice.trail();
   }
 
-  /** Whether it has skipped records that this plan's feed has, as when a recovery is taken back. */
-  boolean missesRecordsOf(Plan plan) {
-    return skips.stream()
-        .filter(skip -> skip.gap.before() <= plan.position())
-        .anyMatch(skip -> plan.losses().gaps().stream().noneMatch(skip::isWithin));
+  /** Whether it has skipped nothing but what a feed has lost. */
+  boolean isWithin(Losses losses) {
+    return skips.stream().allMatch(skip -> losses.gaps().stream().anyMatch(skip::isWithin));
   }
 
   /** How many records it has seen in the gaps that it has crossed. */

@@ -7,6 +7,7 @@ import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.replica.DiskWork;
+import org.nearwatch.replica.KeptFolders;
 import org.nearwatch.store.index.BlockCache;
 
 /** What the copies of one node share: its disk, with the state of that, and its heap. */
@@ -20,6 +21,7 @@ final class Workshop {
   private static final long MEASURE_MILLIS = 500;
   private static final long UNMEASURED = Long.MAX_VALUE;
 
+  final KeptFolders folders;
   final Env env;
   final StoreSizes sizes;
   final BlockCache cache;
@@ -38,8 +40,9 @@ final class Workshop {
   private boolean measuring;
   private long refusedAtMillis = Long.MIN_VALUE / 2;
 
-  Workshop(Env env, Settings settings, StoreSizes sizes) {
-    this.env = env;
+  Workshop(KeptFolders folders, Settings settings, StoreSizes sizes) {
+    this.folders = folders;
+    env = folders.env();
     this.sizes = sizes;
     cache = new BlockCache(sizes.cacheBytes());
     work = new DiskWork(env.loop());
@@ -82,6 +85,7 @@ final class Workshop {
         .figure("checkpoints_total", checkpoints)
         .figure("segment_merges_total", merges)
         .figure("shard_damages_total", damages);
+    folders.report(status, full);
     if (freeBytes != UNMEASURED) {
       status.figure(Room.SHEDDING, full ? 1 : 0);
     }

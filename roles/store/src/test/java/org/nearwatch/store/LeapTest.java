@@ -2,6 +2,7 @@ package org.nearwatch.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
@@ -224,6 +225,69 @@ class LeapTest {
     assertThat(listed(rig)).containsExactly(kept);
   }
 
+  @Test
+  void takingARecoveryBackLosesNothingOfTheBetterLogAndCanBeTakenBackInTurn() {
+    Rig rig = Rig.trimmed("a", "b");
+    long early = subscribe(rig);
+    Rig.LogImage behind = rig.imageOfLog();
+    long seen = subscribe(rig);
+    leaveBehind(rig, "s0");
+    Map<Long, Truth.Draft> chosen = leaveBehind(rig, "s1");
+    long unseen = subscribe(rig);
+    Rig.LogImage better = rig.imageOfLog();
+    Map<Long, Truth.Draft> all = new TreeMap<>(rig.truth.live);
+    rig.forceRecoveryFrom(behind);
+    rig.stores.keySet().forEach(rig::start);
+    expect(rig, chosen);
+    checkEachAndGoOn(rig);
+    Rig.LogImage recovered = rig.imageOfLog();
+    Map<Long, Truth.Draft> since = new TreeMap<>(rig.truth.live);
+
+    takeBackTo(rig, better);
+
+    expect(rig, all);
+    assertThat(listed(rig)).containsExactly(early, seen, unseen);
+    checkEachAndGoOn(rig);
+
+    takeBackTo(rig, recovered);
+
+    expect(rig, since);
+    assertThat(listed(rig)).containsExactly(early);
+    checkEachAndGoOn(rig);
+  }
+
+  @Test
+  void aRecoveryCanBeTakenBackAfterTheShardsHaveMoved() {
+    Rig rig = Rig.trimmed("a");
+    Rig.LogImage behind = rig.imageOfLog();
+    rig.churn(60);
+    Rig.LogImage better = rig.imageOfLog();
+    rig.forceRecoveryFrom(behind);
+    rig.join("s1", "a");
+    rig.join("s2", "a");
+    rig.drain("s0");
+    rig.await("the move", () -> rig.segments("s0").isEmpty());
+
+    takeBackTo(rig, better);
+
+    rig.await("an answer", rig::answers);
+  }
+
+  @Test
+  void aRunningNodeStopsWhenItsRecoveryIsTakenBack() {
+    Rig rig = Rig.trimmed("a");
+    Rig.LogImage better = rig.imageOfLog();
+    rig.forceRecoveryFrom(better);
+    checkEachAndGoOn(rig);
+
+    assertThatThrownBy(
+            () -> {
+              rig.forceRecoveryFrom(better);
+              rig.world.runFor(5000);
+            })
+        .hasMessageContaining("start it again");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLogThatIsRolledBackTakesNoWritesUntilItIsRecovered(boolean storesRestart) {
@@ -291,6 +355,12 @@ class LeapTest {
     rig.churn(30);
     rig.world.runFor(5000);
     return seen;
+  }
+
+  private static void takeBackTo(Rig rig, Rig.LogImage image) {
+    rig.stores.keySet().forEach(store -> rig.machine(store).cutPower());
+    rig.forceRecoveryFrom(image);
+    rig.stores.keySet().forEach(rig::start);
   }
 
   private static void expect(Rig rig, Map<Long, Truth.Draft> posts) {
