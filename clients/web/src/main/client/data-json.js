@@ -15,7 +15,9 @@ const MATCH_DEPTH = 3;
 export function parseResult(json) {
   const result = JSON.parse(json);
   /** @type {object[]} */
-  const matches = (result.posts ?? result.matches ?? []).filter((/** @type {object} */ match) => "data" in match);
+  const matches = (result.posts ?? result.matches ?? result.added ?? []).filter(
+    (/** @type {object} */ match) => "data" in match,
+  );
   const texts = dataTexts(json);
   for (const match of matches) withDataJson(match, texts.next().value);
   return result;

@@ -4,6 +4,8 @@ export declare class NearwatchError extends Error {
     status: number;
     /** Whether a later try may succeed. The outcome of such a write is unknown. */
     passing: boolean;
+    /** Whether the cluster says that it has nothing under the id. A 404 alone may be a proxy's. */
+    unknownId: boolean;
     /**
      * @param {number} status
      * @param {string} message
@@ -13,10 +15,11 @@ export declare class NearwatchError extends Error {
 /**
  * The error for an answer that is not a success.
  * @param {number} status
- * @param {{detail?: string} | undefined} problem
+ * @param {{detail?: string, status?: number} | undefined} problem
  */
 export declare function refusal(status: number, problem: {
     detail?: string;
+    status?: number;
 } | undefined): NearwatchError;
 /**
  * Whether the request that failed may have taken effect.

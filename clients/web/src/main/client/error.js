@@ -11,17 +11,21 @@ export class NearwatchError extends Error {
     this.status = status;
     /** Whether a later try may succeed. The outcome of such a write is unknown. */
     this.passing = [0, 408, 412, 429].includes(status) || status >= 500;
+    /** Whether the cluster says that it has nothing under the id. A 404 alone may be a proxy's. */
+    this.unknownId = false;
   }
 }
 
 /**
  * The error for an answer that is not a success.
  * @param {number} status
- * @param {{detail?: string} | undefined} problem
+ * @param {{detail?: string, status?: number} | undefined} problem
  */
 export function refusal(status, problem) {
   const hint = status === 413 ? ": too long for a proxy; in nginx, raise client_max_body_size" : "";
-  return new NearwatchError(status, problem?.detail ?? `HTTP status ${status}${hint}`);
+  const error = new NearwatchError(status, problem?.detail ?? `HTTP status ${status}${hint}`);
+  error.unknownId = problem?.status === 404;
+  return error;
 }
 
 /**

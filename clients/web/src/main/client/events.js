@@ -35,6 +35,7 @@ export async function* events(open, connection, pulse, silenceMs, openSilenceMs)
   const decoder = new TextDecoder();
   let rest = "";
   let name = "";
+  let id = "";
   let data = "";
   pulse.connected();
   yield { name: headers.has("nearwatch-afresh") ? AFRESH : BEGUN, data: headers.get("nearwatch-run") ?? "" };
@@ -47,9 +48,10 @@ export async function* events(open, connection, pulse, silenceMs, openSilenceMs)
     rest = lines.pop() ?? "";
     for (const line of lines) {
       if (line.startsWith("event:")) name = line.slice("event:".length).trim();
+      else if (line.startsWith("id:")) id = line.slice("id:".length).trim();
       else if (line.startsWith("data:")) data = line.slice("data:".length);
       else if (line === "" && data !== "") {
-        yield { name, data };
+        yield { name, data, id };
         pulse.heardEvent();
         data = "";
       }

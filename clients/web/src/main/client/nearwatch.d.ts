@@ -37,6 +37,9 @@ export type Subscription = {
      * Makes a repeat harmless. Random if left out.
      */
     key?: string;
+    /**
+     * No match is farther than this.
+     */
     within_m?: number;
     /**
      * By attribute.
@@ -49,6 +52,9 @@ export type Subscription = {
      * A match also mentions each of these.
      */
     all?: string[];
+    /**
+     * A match mentions none of these.
+     */
     none?: string[];
     /**
      * Live posts from before count too. The cluster needs a store.
@@ -58,6 +64,10 @@ export type Subscription = {
      * Your own label, such as a user's id.
      */
     owner?: string;
+};
+export type Subscribed = Omit<Subscription, "key"> & {
+    id: string;
+    since: number;
 };
 export type Receipt = {
     id: string;
@@ -128,6 +138,57 @@ export type Known = {
      */
     results?: Iterable<Result>;
 };
+export type Change = {
+    /**
+     * The subscription's.
+     */
+    id: string;
+    owner?: string;
+    /**
+     * Never resume from this.
+     */
+    position: number;
+    /**
+     * The whole result, as its posts' positions, nearest first.
+     */
+    order: number[];
+    /**
+     * The matches that have entered. One may
+     * come twice, and after a removal there may be none.
+     */
+    added: (Match & {
+        cause: "new" | "edited" | "moved_up";
+    })[];
+};
+export type ResumePoint = {
+    /**
+     * What has changed since this position is sent; 0 gives all that is in the results.
+     */
+    after: number;
+    /**
+     * Says which history the position is of.
+     */
+    run?: string;
+};
+export type ChangeListener = {
+    onChange: (change: Change) => void;
+    /**
+     * Store this, and give it to `changes` after a restart.
+     */
+    onResumable?: (point: ResumePoint) => void;
+    /**
+     * Every match that is in a result as of here has come.
+     */
+    onProgress?: (position: number) => void;
+    /**
+     * There has been no progress for too long.
+     */
+    onHeldUp?: (position: number) => void;
+    /**
+     * The stream is being opened again.
+     */
+    onInterruption?: (cause: NearwatchError) => void;
+};
 export type Watch = {
     /**
      * Settles when the watch is closed or all its subscriptions have
@@ -160,13 +221,14 @@ export type Watch = {
  * @property {string[]} keywords
  * @property {number} k
  * @property {string} [key] Makes a repeat harmless. Random if left out.
- * @property {number} [within_m]
+ * @property {number} [within_m] No match is farther than this.
  * @property {Record<string, Value | Value[] | {min?: number, max?: number}>} [where] By attribute.
  * @property {string[]} [all] A match also mentions each of these.
- * @property {string[]} [none]
+ * @property {string[]} [none] A match mentions none of these.
  * @property {boolean} [existing] Live posts from before count too. The cluster needs a store.
  * @property {string} [owner] Your own label, such as a user's id.
  */
+/** @typedef {Omit<Subscription, "key"> & {id: string, since: number}} Subscribed `since` is its position. */
 /**
  * @typedef {object} Receipt A write is on disk at this position.
  * @property {string} id
@@ -204,6 +266,28 @@ export type Watch = {
  *   for known.
  * @property {Iterable<Result>} [results] The latest that was heard for each id. With all of them the watch asks
  *   for deltas; otherwise each change comes as a whole result, which takes more bytes.
+ */
+/**
+ * @typedef {object} Change A subscription's result has changed.
+ * @property {string} id The subscription's.
+ * @property {string} [owner]
+ * @property {number} position Never resume from this.
+ * @property {number[]} order The whole result, as its posts' positions, nearest first.
+ * @property {(Match & {cause: "new" | "edited" | "moved_up"})[]} added The matches that have entered. One may
+ *   come twice, and after a removal there may be none.
+ */
+/**
+ * @typedef {object} ResumePoint
+ * @property {number} after What has changed since this position is sent; 0 gives all that is in the results.
+ * @property {string} [run] Says which history the position is of.
+ */
+/**
+ * @typedef {object} ChangeListener If a call returns a promise, the stream waits for it.
+ * @property {(change: Change) => void} onChange
+ * @property {(point: ResumePoint) => void} [onResumable] Store this, and give it to `changes` after a restart.
+ * @property {(position: number) => void} [onProgress] Every match that is in a result as of here has come.
+ * @property {(position: number) => void} [onHeldUp] There has been no progress for too long.
+ * @property {(cause: NearwatchError) => void} [onInterruption] The stream is being opened again.
  */
 /**
  * @typedef {object} Watch
@@ -257,11 +341,35 @@ export declare class Nearwatch {
     /**
      * The result as of a position at or past all that was acknowledged or shown before.
      * @param {string} id
-     * @returns {Promise<Result & Subscription & {since: number}>}
+     * @returns {Promise<Result & Subscribed>}
      */
-    read(id: string): Promise<Result & Subscription & {
-        since: number;
+    read(id: string): Promise<Result & Subscribed>;
+    /**
+     * One page of the subscriptions, oldest first. The cluster needs a store.
+     * @param {object} [query]
+     * @param {string} [query.owner] If left out, everyone's, which needs the operator's token. It may not be given
+     *   as `undefined`, since a mistake in deleting one account would then delete all.
+     * @param {number} [query.limit] 100, and at most 1,000.
+     * @param {string} [query.cursor] From the page before. The last page has none.
+     * @returns {Promise<{subscriptions: Subscribed[], cursor?: string}>}
+     */
+    subscriptionPage(query?: {
+        owner?: string;
+        limit?: number;
+        cursor?: string;
+    }): Promise<{
+        subscriptions: Subscribed[];
+        cursor?: string;
     }>;
+    /**
+     * The same over all pages. A subscription that exists throughout comes exactly once, so you may end them as they come.
+     * @param {{owner?: string, limit?: number}} [query]
+     * @returns {AsyncGenerator<Subscribed, void>}
+     */
+    subscriptions(query?: {
+        owner?: string;
+        limit?: number;
+    }): AsyncGenerator<Subscribed, void>;
     /**
      * Follows up to 100,000 subscriptions, and reconnects until it is closed.
      * @param {string | Iterable<string>} ids
@@ -276,6 +384,24 @@ export declare class Nearwatch {
         progressMs?: number;
         readToken?: ReadToken;
         known?: Known;
+    }): Watch;
+    /**
+     * Follows the changes of all subscriptions, watched or not, and reconnects until it is closed.
+     * @param {ChangeListener} listener
+     * @param {object} [options]
+     * @param {number} [options.after] From `onResumable`. If left out, it begins at the present.
+     * @param {string} [options.run] From the same.
+     * @param {number} [options.part] Which of the `parts` to follow, counted from 0.
+     * @param {number} [options.parts] Among how many readers the subscriptions are divided: 1.
+     * @param {number} [options.everyMs] Changes within this time may be merged: a second.
+     * @returns {Watch}
+     */
+    changes(listener: ChangeListener, { after, run, part, parts, everyMs }?: {
+        after?: number;
+        run?: string;
+        part?: number;
+        parts?: number;
+        everyMs?: number;
     }): Watch;
     /**
      * Any other call that has no body and is safe to repeat, such as `GET /v1/cluster`.

@@ -1,5 +1,6 @@
 // A Nearwatch client for browsers and Node 20. It needs no build step: the folder is used as it is.
 
+import { ChangeStream } from "./change-stream.js";
 import { parseResult } from "./data-json.js";
 import { NearwatchError } from "./error.js";
 import { Gateways } from "./gateways.js";
@@ -33,13 +34,15 @@ export { NearwatchError };
  * @property {string[]} keywords
  * @property {number} k
  * @property {string} [key] Makes a repeat harmless. Random if left out.
- * @property {number} [within_m]
+ * @property {number} [within_m] No match is farther than this.
  * @property {Record<string, Value | Value[] | {min?: number, max?: number}>} [where] By attribute.
  * @property {string[]} [all] A match also mentions each of these.
- * @property {string[]} [none]
+ * @property {string[]} [none] A match mentions none of these.
  * @property {boolean} [existing] Live posts from before count too. The cluster needs a store.
  * @property {string} [owner] Your own label, such as a user's id.
  */
+
+/** @typedef {Omit<Subscription, "key"> & {id: string, since: number}} Subscribed `since` is its position. */
 
 /**
  * @typedef {object} Receipt A write is on disk at this position.
@@ -83,6 +86,31 @@ export { NearwatchError };
  *   for known.
  * @property {Iterable<Result>} [results] The latest that was heard for each id. With all of them the watch asks
  *   for deltas; otherwise each change comes as a whole result, which takes more bytes.
+ */
+
+/**
+ * @typedef {object} Change A subscription's result has changed.
+ * @property {string} id The subscription's.
+ * @property {string} [owner]
+ * @property {number} position Never resume from this.
+ * @property {number[]} order The whole result, as its posts' positions, nearest first.
+ * @property {(Match & {cause: "new" | "edited" | "moved_up"})[]} added The matches that have entered. One may
+ *   come twice, and after a removal there may be none.
+ */
+
+/**
+ * @typedef {object} ResumePoint
+ * @property {number} after What has changed since this position is sent; 0 gives all that is in the results.
+ * @property {string} [run] Says which history the position is of.
+ */
+
+/**
+ * @typedef {object} ChangeListener If a call returns a promise, the stream waits for it.
+ * @property {(change: Change) => void} onChange
+ * @property {(point: ResumePoint) => void} [onResumable] Store this, and give it to `changes` after a restart.
+ * @property {(position: number) => void} [onProgress] Every match that is in a result as of here has come.
+ * @property {(position: number) => void} [onHeldUp] There has been no progress for too long.
+ * @property {(cause: NearwatchError) => void} [onInterruption] The stream is being opened again.
  */
 
 /**
@@ -140,11 +168,12 @@ export class Nearwatch {
    * @returns {Promise<Omit<Match, "distance_m"> | undefined>}
    */
   async livePost(id) {
+    if (/^\.{0,2}$/.test(id)) throw new TypeError(`a URL cannot name the id "${id}"`);
     try {
       const post = await this.#gateways.call("GET", `/v1/posts/${encodeURIComponent(id)}`);
       return parseResult(`{"matches":[${post}]}`).matches[0];
     } catch (cause) {
-      if (cause instanceof NearwatchError && cause.status === 404) return undefined;
+      if (cause instanceof NearwatchError && cause.unknownId) return undefined;
       throw cause;
     }
   }
@@ -162,10 +191,40 @@ export class Nearwatch {
   /**
    * The result as of a position at or past all that was acknowledged or shown before.
    * @param {string} id
-   * @returns {Promise<Result & Subscription & {since: number}>}
+   * @returns {Promise<Result & Subscribed>}
    */
   async read(id) {
     return parseResult(await this.#gateways.call("GET", `/v1/subscriptions/${encodeURIComponent(id)}`));
+  }
+
+  /**
+   * One page of the subscriptions, oldest first. The cluster needs a store.
+   * @param {object} [query]
+   * @param {string} [query.owner] If left out, everyone's, which needs the operator's token. It may not be given
+   *   as `undefined`, since a mistake in deleting one account would then delete all.
+   * @param {number} [query.limit] 100, and at most 1,000.
+   * @param {string} [query.cursor] From the page before. The last page has none.
+   * @returns {Promise<{subscriptions: Subscribed[], cursor?: string}>}
+   */
+  async subscriptionPage(query = {}) {
+    if (typeof query !== "object" || ("owner" in query && typeof query.owner !== "string")) {
+      throw new TypeError("give {owner} with a string, or leave the owner out to list all subscriptions");
+    }
+    return this.call("GET", `/v1/subscriptions?${queryOf(query)}`);
+  }
+
+  /**
+   * The same over all pages. A subscription that exists throughout comes exactly once, so you may end them as they come.
+   * @param {{owner?: string, limit?: number}} [query]
+   * @returns {AsyncGenerator<Subscribed, void>}
+   */
+  async *subscriptions(query = {}) {
+    let page = await this.subscriptionPage(query);
+    yield* page.subscriptions;
+    while (page.cursor !== undefined) {
+      page = await this.subscriptionPage({ ...query, cursor: page.cursor });
+      yield* page.subscriptions;
+    }
   }
 
   /**
@@ -187,8 +246,23 @@ export class Nearwatch {
       throw new TypeError(`known.position must be a position, got ${known.position}`);
     }
     const options = { progressMs, readToken, known, ...this.#streaming };
-    const stream = new ResultStream(this.#gateways, live, listener, options);
-    return { done: stream.run(), close: () => stream.close() };
+    return new ResultStream(this.#gateways, live, listener, options).start();
+  }
+
+  /**
+   * Follows the changes of all subscriptions, watched or not, and reconnects until it is closed.
+   * @param {ChangeListener} listener
+   * @param {object} [options]
+   * @param {number} [options.after] From `onResumable`. If left out, it begins at the present.
+   * @param {string} [options.run] From the same.
+   * @param {number} [options.part] Which of the `parts` to follow, counted from 0.
+   * @param {number} [options.parts] Among how many readers the subscriptions are divided: 1.
+   * @param {number} [options.everyMs] Changes within this time may be merged: a second.
+   * @returns {Watch}
+   */
+  changes(listener, { after, run, part = 0, parts = 1, everyMs = 1000 } = {}) {
+    const query = queryOf({ part: `${part}/${parts}`, every_ms: everyMs, after, run });
+    return new ChangeStream(this.#gateways, listener, query, this.#streaming.silenceMs).start();
   }
 
   /**
@@ -200,4 +274,10 @@ export class Nearwatch {
   async call(method, path) {
     return JSON.parse(await this.#gateways.call(method, path));
   }
+}
+
+/** @param {Record<string, string | number | undefined>} values Those that are absent are left out. */
+function queryOf(values) {
+  const given = Object.entries(values).filter(([, value]) => value !== undefined && value !== null);
+  return new URLSearchParams(given.map(([name, value]) => [name, String(value)]));
 }

@@ -1,6 +1,7 @@
 import { isWhole, matchOf, parseResult, restored } from "./data-json.js";
 import { NearwatchError } from "./error.js";
 import { AFRESH, BEGUN, events, HELD_UP } from "./events.js";
+import { lastingStream } from "./lasting-stream.js";
 import { Patience } from "./patience.js";
 import { Pulse } from "./pulse.js";
 import { takeSlot, takeTurn } from "./stream-slots.js";
@@ -8,6 +9,7 @@ import { Upload } from "./upload.js";
 
 /** @import { InTime } from "./events.js" */
 /** @import { Gateways } from "./gateways.js" */
+/** @import { Step } from "./lasting-stream.js" */
 /** @import { Known, Listener, Match, ReadToken } from "./nearwatch.js" */
 
 /** Between the turns of a watch that has no stream of its own. Its results are then still within 2 s. */
@@ -33,12 +35,9 @@ export class ResultStream {
    * @type {string[]}
    */
   #asked = [];
-  #closed = false;
   #connection = new AbortController();
   #patience = new Patience(Infinity);
   #pulse;
-  /** Ends the wait for a step. */
-  #wake = () => {};
   /** @type {string | undefined} */
   #token;
   /** The last connection was refused for its token. */
@@ -78,42 +77,20 @@ export class ResultStream {
     if (typeof options.readToken === "string") this.#token = options.readToken;
   }
 
-  close() {
-    this.#closed = true;
-    this.#connection.abort();
-    this.#wake();
-  }
-
-  async run() {
-    while (this.live.size > 0 && !this.#closed) {
-      for await (const step of this.#follow()) {
-        if (this.#closed) return;
-        await this.#finish(step());
-      }
-    }
+  start() {
+    return lastingStream(
+      (connection, closed) => this.#follow(connection, closed),
+      () => this.live.size > 0,
+    );
   }
 
   /**
-   * Waits for what a step has returned, but not beyond a close: a listener may be waiting for `done`.
-   * @param {unknown} returned
-   * @returns {Promise<unknown>}
+   * @param {AbortController} connection
+   * @param {AbortSignal} closed
+   * @returns {AsyncGenerator<Step>}
    */
-  #finish(returned) {
-    return new Promise((resolve, reject) => {
-      this.#wake = () => resolve(undefined);
-      Promise.resolve(returned).then(resolve, reject);
-      if (this.#closed) this.#wake();
-    });
-  }
-
-  /**
-   * One connection, as the steps that it calls for. They run outside the `try`, so that a listener's
-   * exception is not taken for a gateway's failure.
-   * @returns {AsyncGenerator<() => unknown>}
-   */
-  async *#follow() {
+  async *#follow(connection, closed) {
     const gateway = this.gateways.current;
-    const connection = new AbortController();
     this.#connection = connection;
     const { readToken, silenceMs, streams } = this.options;
     const renews = typeof readToken === "function";
@@ -123,7 +100,7 @@ export class ResultStream {
     const slot = await takeSlot(this.gateways.urls[gateway], streams);
     this.#isTurn = !slot;
     try {
-      if (this.#closed) return;
+      if (closed.aborted) return;
       // Before the turn, so that a slow token server keeps no other watch waiting.
       if (fetches) {
         this.#token = await fetchToken(readToken, connection, silenceMs);
@@ -136,7 +113,7 @@ export class ResultStream {
         if (this.live.size === 0) return;
       }
     } catch (cause) {
-      if (this.#closed) return;
+      if (closed.aborted) return;
       const isNew = fetches && (slot || performance.now() - fetchedAt < NEW_TOKEN_MS);
       if (renews && !isNew && cause instanceof NearwatchError && cause.status === 401) {
         this.#hasExpired = true;
@@ -156,10 +133,10 @@ export class ResultStream {
   /**
    * The listener hears of a turn only once that is over, so that a slow one keeps no other watch waiting.
    * @param {number} gateway
-   * @returns {AsyncGenerator<() => unknown>}
+   * @returns {AsyncGenerator<Step>}
    */
   async *#turn(gateway) {
-    /** @type {(() => unknown)[]} */
+    /** @type {Step[]} */
     const steps = [];
     try {
       await this.#readTurn(gateway, steps);
@@ -171,12 +148,12 @@ export class ResultStream {
   /**
    * Reads up to the first progress.
    * @param {number} gateway
-   * @param {(() => unknown)[]} steps Gains what the listener is owed, even if the turn fails.
+   * @param {Step[]} steps Gains what the listener is owed, even if the turn fails.
    */
   async #readTurn(gateway, steps) {
     const connection = this.#connection;
     const { silenceMs } = this.options;
-    if (this.#closed) return;
+    connection.signal.throwIfAborted();
     const waitedOut = () => connection.abort(new NearwatchError(0, `the watch had no turn for ${silenceMs} ms`));
     const timer = setTimeout(waitedOut, silenceMs);
     let free;
@@ -280,7 +257,7 @@ export class ResultStream {
    * Applies an event, and yields the calls to the listener that it is owed.
    * @param {string} name
    * @param {string} json
-   * @returns {Generator<() => void>}
+   * @returns {Generator<Step>}
    */
   *#take(name, json) {
     if (name === HELD_UP) yield () => this.listener.onHeldUp?.(this.#pulse.progress);
@@ -336,7 +313,16 @@ export class ResultStream {
  */
 function isSameMatch(old, match) {
   const fields = (/** @type {Match} */ each) =>
-    JSON.stringify([each.id, each.lat, each.lon, each.text, each.keywords, each.data]);
+    JSON.stringify([
+      each.id,
+      each.lat,
+      each.lon,
+      each.text,
+      each.keywords,
+      each.data,
+      each.attributes,
+      each.expires_at,
+    ]);
   return old === match || (old.position === match.position && fields(old) === fields(match));
 }
 
@@ -366,8 +352,8 @@ async function fetchToken(source, connection, limitMs) {
 }
 
 /**
- * A result only gains posts and loses its farthest, so the old matches fill the ranks between the new ones, in
- * their order. After a resume a post that is held may come again.
+ * A change only inserts and truncates, so the old matches fill the ranks between the new ones, in
+ * their order. After a resume or a removal, a post that is held may come again.
  * @param {readonly Match[]} before
  * @param {number[]} insertions A rank, an index into `posts` and a distance, for each.
  * @param {Match[]} posts

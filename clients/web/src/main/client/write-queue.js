@@ -122,6 +122,7 @@ export class WriteQueue {
       this.#gateways.blame(gateway, failure);
     } catch (cause) {
       failure = this.#gateways.blame(gateway, cause);
+      failure.unknownId = false; // Only a line of the answer can speak of an id.
       if ([0, 408, 412].includes(failure.status) && !wasNeverSent(cause)) this.#batchBytes = LEAST_BATCH_BYTES;
       for (const line of lines) line.inDoubt ||= isInDoubt(failure) && !wasNeverSent(cause);
       if (!failure.passing) {
