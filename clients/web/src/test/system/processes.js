@@ -13,7 +13,7 @@ export const PORT = Number(process.env.NEARWATCH_TEST_PORT ?? 16000);
 const LAUNCHER = fileURLToPath(new URL("../../../../../bin/nearwatch", import.meta.url));
 
 /** A dozen JVMs that do little must start quickly on two cores. */
-const SMALL_JVMS = "-Xms32m -Xmx512m -XX:TieredStopAtLevel=1";
+export const SMALL_JVMS = "-Xms32m -Xmx512m -XX:TieredStopAtLevel=1";
 
 const scratch = mkdtempSync(join(tmpdir(), "nearwatch-test"));
 process.on("exit", () => rmSync(scratch, { recursive: true }));
