@@ -12,14 +12,18 @@ import { mark } from "./maps.js";
 /** About a second of the demo's posts. */
 const SHOWN_RECORDS = 400;
 
+/** Long enough to read why a button failed. */
+const PROBLEM_MS = 8000;
+
 export class Demo {
   #session;
   #cluster;
   #posts = L.layerGroup();
   #dot = { renderer: L.canvas(), radius: 2, stroke: false, fillColor: "#b86e00", fillOpacity: 0.5, interactive: false };
+  #clearing = 0;
   #glowing = "";
   #glows = L.layerGroup();
-  #buttons = [...byId("demo").querySelectorAll("button")];
+  #buttons = [...byId("demo").querySelectorAll("button")].filter(({ dataset }) => dataset.press);
 
   /**
    * @param {State} state
@@ -35,6 +39,10 @@ export class Demo {
     map.fitBounds(this.bounds, { animate: false }).addLayer(this.#posts).addLayer(this.#glows);
     for (const city of state.cities) mark(city, "city", 16, city.name).addTo(map);
     inputById("keywords").value ||= state.words[0];
+    inputById("existing").checked = true;
+    const takeDown = inputById("take-down");
+    nearest.onMatches = ([first]) => Object.assign(takeDown, { disabled: !first, value: first?.id ?? "" });
+    takeDown.addEventListener("click", () => this.#press(`/demo/take-down/${encodeURIComponent(takeDown.value)}`));
     for (const word of state.words) {
       const chip = byId("suggestions").appendChild(element("button", "", word));
       chip.addEventListener("click", () => {
@@ -79,10 +87,13 @@ export class Demo {
 
   /** @param {string} path */
   async #press(path) {
+    clearTimeout(this.#clearing);
+    say("demo-problem", "");
     try {
       this.#show(await this.#session.impatientClient().call("POST", path));
     } catch (failure) {
-      say("problem", this.#session.explain(failure));
+      say("demo-problem", this.#session.explain(failure));
+      this.#clearing = setTimeout(() => say("demo-problem", ""), PROBLEM_MS);
     }
   }
 

@@ -92,7 +92,7 @@ export class Liveness {
       if (!(failure instanceof NearwatchError)) throw failure;
       if (id !== this.#id) return;
       this.#readFailure = failure.message;
-      if (failure.status === 404 && this.#position > 0) this.onUnknown();
+      if (failure.unknownId && this.#position > 0) this.onUnknown();
     }
   }
 
@@ -122,7 +122,7 @@ export class Liveness {
       const cause = this.#broken?.cause || this.clusterProblem || this.#readFailure || "the cluster is behind";
       const since = this.#proven ? ` since ${clockTime(this.#currentAt.wallMs)}` : "";
       badge("link", this.#broken?.state ?? "held up", "bad");
-      say("stale", `${cause}. The list may lack posts${since}.`);
+      say("stale", `${cause}. The list may lack changes${since}.`);
     } else {
       badge("link", this.#id ? (this.#proven ? "live" : "connecting") : "no pin", this.#proven ? "good" : "");
       say("stale", "");

@@ -1,22 +1,21 @@
 // One visitor's subscription: the form, the list, and the pin that belongs to them.
 
-import { byId, distance, element, figure, inputById, say } from "./dom.js";
+import { byId, distance, figure, inputById, say } from "./dom.js";
 import { Liveness } from "./liveness.js";
+import { MatchList } from "./match-list.js";
 import { NearestMap } from "./nearest-map.js";
 import { NearwatchError } from "./nearwatch.js";
+import { describe, fillForm, isSameSearch, readForm } from "./search-form.js";
 import { Searches } from "./searches.js";
 import { Stored } from "./stored.js";
 
-/** @import { Match, Result, Watch } from "./nearwatch.js" */
+/** @import { Match, Result, Subscription, Watch } from "./nearwatch.js" */
 /** @import { Search } from "./searches.js" */
 /** @import { Session } from "./session.js" */
 /** @typedef {{lat: number, lon: number}} Pin */
 
 /** A browser has one subscription, which its tabs share and its next visit finds again. */
 const STORED_AS = `nearwatch ${new URL(".", location.href).pathname}`;
-
-/** A comma between digits belongs to a number, as in "2,5 Zimmer". */
-const BETWEEN_KEYWORDS = /[;，、；،]|(?<!\d),|,(?!\d)/;
 
 /** A healthy cluster has long answered by then. */
 const PUZZLING_MS = 2000;
@@ -29,9 +28,8 @@ const ENDINGS = {
 
 export class Nearest {
   #session;
-  /** @type {Map<string, HTMLElement>} */
-  #rows = new Map();
-  /** @type {{search: Search, watch: Watch} | undefined} */
+  #list = new MatchList();
+  /** @type {{search: Search, watch: Watch, hasFailed?: boolean} | undefined} */
   #current;
   #asked = 0;
   /** The id that Stop is ending, whose end is no surprise. */
@@ -39,6 +37,9 @@ export class Nearest {
   #searches = new Searches(STORED_AS);
   /** @type {Stored<string[]>} The ids that were replaced, until the cluster has ended them. */
   #replaced = new Stored(`${STORED_AS} replaced`);
+
+  /** @type {(matches: readonly Match[]) => void} */
+  onMatches = () => {};
 
   /**
    * @param {Session} session
@@ -48,17 +49,18 @@ export class Nearest {
     this.#session = session;
     this.map = new NearestMap(map);
     this.liveness = new Liveness(session);
-    map.on("click", ({ latlng }) => {
-      const { lat, lng } = latlng.wrap();
-      inputById("pin").value = `${lat.toFixed(5)}, ${lng.toFixed(5)}`;
-      this.map.propose({ lat, lon: lng });
-      if (!this.submit()) this.#keepPin();
+    map.on("click", ({ latlng }) => this.#pinAt(latlng));
+    byId("map").addEventListener("keydown", (event) => {
+      if (event.key !== "Enter" || event.target !== event.currentTarget) return;
+      event.preventDefault();
+      this.#pinAt(map.getCenter());
     });
     byId("ask").addEventListener("submit", (event) => {
       event.preventDefault();
       this.#ask();
     });
     byId("ask").addEventListener("input", () => say("problem", ""));
+    byId("within").addEventListener("invalid", () => byId("filters").setAttribute("open", ""));
     byId("stop").addEventListener("click", () => this.#stop());
     // A stream that was resumed waits for its position, which another cluster may never reach.
     this.liveness.onUnknown = () => this.#watch(this.#current?.search);
@@ -68,39 +70,57 @@ export class Nearest {
     session.onToken = () => this.resume();
   }
 
-  /** Tells whether the form was filled in. */
   submit() {
-    const form = /** @type {HTMLFormElement} */ (byId("ask"));
-    form.requestSubmit();
-    return form.checkValidity();
+    /** @type {HTMLFormElement} */ (byId("ask")).requestSubmit();
   }
 
   /** Shows the subscription that this browser has, if any. */
   resume() {
     const older = this.#searches.all();
     const search = older.pop();
-    if (search) {
-      inputById("keywords").value = search.keywords.join(", ");
-      inputById("k").valueAsNumber = search.k;
-    }
+    if (search) fillForm(search);
     this.#watch(search);
     for (const id of new Set([...older.map((each) => each.id), ...(this.#replaced.get() ?? [])])) this.#drop(id);
   }
 
-  /** The old subscription and its list stay until the new one is stored. */
-  async #ask() {
-    const pin = inputById("pin").value.match(/^\s*([-+]?\d+(?:\.\d+)?)\s*[,; ]\s*([-+]?\d+(?:\.\d+)?)\s*$/);
-    if (!pin) {
-      say("problem", "Click the map, or type a latitude and a longitude such as 52.52, 13.405.");
-      return;
+  /**
+   * The place stays in the form even if the search is refused, so that the corrected one is for it.
+   * @param {L.LatLng} place
+   */
+  #pinAt(place) {
+    const { lat, lng } = place.wrap();
+    inputById("pin").value = `${lat.toFixed(5)}, ${lng.toFixed(5)}`;
+    this.map.propose({ lat, lon: lng });
+    this.submit();
+  }
+
+  #ask() {
+    let wish;
+    try {
+      wish = readForm();
+    } catch (failure) {
+      if (!(failure instanceof SyntaxError)) throw failure;
+      return say("problem", `${failure.message}.`);
     }
-    const keywords = inputById("keywords")
-      .value.split(BETWEEN_KEYWORDS)
-      .map((word) => word.trim())
-      .filter(Boolean);
-    const wish = { lat: Number(pin[1]), lon: Number(pin[2]), keywords, k: inputById("k").valueAsNumber };
-    const asked = ++this.#asked;
+    this.#asked++;
     say("problem", "");
+    const current = this.#current;
+    if (!current || current.search.id === this.#stopping || !isSameSearch(wish, current.search)) {
+      this.#subscribe(wish);
+    } else if (current.hasFailed) {
+      this.#watch(current.search);
+    } else {
+      byId("ask").ariaBusy = "false";
+      this.map.propose(undefined);
+    }
+  }
+
+  /**
+   * The old subscription and its list stay until the new one is stored.
+   * @param {Subscription} wish
+   */
+  async #subscribe(wish) {
+    const asked = this.#asked;
     byId("ask").ariaBusy = "true";
     const puzzling = setTimeout(
       () => asked === this.#asked && say("problem", "The cluster has not taken the subscription yet. Still trying."),
@@ -115,7 +135,6 @@ export class Nearest {
       byId("ask").ariaBusy = "false";
       const unchanged = this.#current ? " The list is unchanged." : "";
       say("problem", `Watch failed: ${this.#session.explain(failure)}.${unchanged}`);
-      this.#keepPin();
     } finally {
       clearTimeout(puzzling);
     }
@@ -131,6 +150,7 @@ export class Nearest {
       await unsubscribe(this.#session.impatientClient(), id);
       this.#forget(id);
     } catch (failure) {
+      if (id === this.#stopping) this.#stopping = "";
       if (id === this.#current?.search.id) say("problem", `Stop failed: ${this.#session.explain(failure)}.`);
     }
   }
@@ -139,13 +159,6 @@ export class Nearest {
   #forget(id) {
     this.#searches.remove(id);
     if (this.#current?.search.id === id) this.#watch(undefined);
-  }
-
-  /** After a click that came to nothing, the pin goes back to where the list has it. */
-  #keepPin() {
-    if (!this.#current) return;
-    this.map.propose(undefined);
-    inputById("pin").value = placeText(this.#current.search);
   }
 
   /** @param {Search} search */
@@ -177,22 +190,25 @@ export class Nearest {
   #watch(search) {
     this.#current?.watch.close();
     this.#current = undefined;
-    this.#list([]);
+    this.#list.clear();
+    this.onMatches([]);
     this.map.pin(search);
     this.liveness.follow(search?.id);
     say("problem", "");
-    say("hint", search ? "" : "Click the map to pin a location. Only posts made after that count.");
+    say("hint", search ? "" : "Click the map to pin a location.");
     for (const id of ["radius", "position"]) say(id, "–");
     byId("ask").ariaBusy = "false";
     byId("watching").hidden = !search;
     byId("matches").dataset.subscription = search?.id ?? "";
     if (!search) return;
-    inputById("pin").value = placeText(search);
-    const chips = search.keywords.flatMap((word, i) => [i > 0 ? " or " : "", element("bdi", "chip", word)]);
-    byId("watched").replaceChildren(...chips, ` near ${placeText(search)}`);
+    byId("watched").replaceChildren(...describe(search));
     const watch = this.#session.client.watch(search.id, this.#listener(search), { progressMs: 200 });
     this.#current = { search, watch };
-    watch.done.catch((failure) => this.#current?.watch === watch && this.liveness.stop(this.#session.explain(failure)));
+    watch.done.catch((failure) => {
+      if (this.#current?.watch !== watch) return;
+      this.#current.hasFailed = true;
+      this.liveness.stop(this.#session.explain(failure));
+    });
   }
 
   /**
@@ -207,7 +223,7 @@ export class Nearest {
     return {
       onProgress: reach,
       onResult: (result) => {
-        this.#show(result, search.k);
+        this.#show(result, search);
         reach(result.position);
       },
       onInterruption: (cause) => this.liveness.interrupt(cause.message),
@@ -220,31 +236,17 @@ export class Nearest {
 
   /**
    * @param {Result} result
-   * @param {number} k
+   * @param {Search} search
    */
-  #show({ matches }, k) {
-    const radius = matches.length === k ? matches[k - 1].distance_m : undefined;
+  #show({ matches }, { k, within_m, existing }) {
+    const farthest = matches.at(k - 1)?.distance_m;
+    const radius = farthest ?? within_m;
+    const waiting = `Waiting for ${existing ? "more" : "new"} posts: ${matches.length} of ${k} so far.`;
     say("radius", radius === undefined ? "anywhere" : distance(radius));
-    say("hint", radius === undefined ? `Waiting for posts: ${matches.length} of ${k} so far.` : "");
-    this.#list(matches);
+    say("hint", farthest === undefined ? waiting : "");
+    this.#list.show(matches, farthest);
     this.map.show(matches, radius);
-  }
-
-  /**
-   * Rows that stay are left in place, so that only a new one flashes. They never change their order.
-   * @param {readonly Match[]} matches
-   */
-  #list(matches) {
-    // A lost history may have had another post at the same position.
-    const keyOf = (/** @type {Match} */ { position, id, text, distance_m }) => [position, id, text, distance_m].join();
-    const rows = new Map(matches.map((match) => [keyOf(match), this.#rows.get(keyOf(match)) ?? row(match)]));
-    for (const [key, old] of this.#rows) if (!rows.has(key)) old.remove();
-    const list = byId("matches");
-    for (const [i, each] of [...rows.values()].entries()) {
-      each.children[0].textContent = String(i + 1);
-      if (list.children[i] !== each) list.insertBefore(each, list.children[i] ?? null);
-    }
-    this.#rows = rows;
+    this.onMatches(matches);
   }
 }
 
@@ -257,22 +259,6 @@ async function unsubscribe(client, id) {
   try {
     await client.unsubscribe(id);
   } catch (failure) {
-    if (!(failure instanceof NearwatchError && failure.status === 404)) throw failure;
+    if (!(failure instanceof NearwatchError && failure.unknownId)) throw failure;
   }
-}
-
-/** @param {Match} match */
-function row(match) {
-  return element(
-    "li",
-    "",
-    element("span", "rank"),
-    element("span", "text", match.text || match.keywords.join(", ")),
-    element("span", "distance", distance(match.distance_m)),
-  );
-}
-
-/** @param {Pin} place */
-function placeText({ lat, lon }) {
-  return [lat, lon].map((degrees) => degrees.toLocaleString("en", { maximumFractionDigits: 7 })).join(", ");
 }

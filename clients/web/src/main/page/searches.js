@@ -3,7 +3,8 @@
 
 import { Stored } from "./stored.js";
 
-/** @typedef {{id: string, lat: number, lon: number, keywords: string[], k: number, turn?: number}} Search */
+/** @import { Subscription } from "./nearwatch.js" */
+/** @typedef {Subscription & {id: string, turn?: number}} Search */
 
 export class Searches {
   #prefix;

@@ -20,3 +20,17 @@ export async function openPage(t, url) {
   await page.goto(url);
   return { page, complaints };
 }
+
+/** A row is struck out for only a moment. This gives a function that lists all that have been since. */
+export async function noteGoneRows(page) {
+  const seen = await page.evaluateHandle(() => {
+    const rows = new Set();
+    new MutationObserver(() => {
+      for (const { children } of document.querySelectorAll("#matches .gone")) {
+        rows.add(`${children[1].textContent}: ${children[2].textContent}`);
+      }
+    }).observe(document.getElementById("matches"), { subtree: true, childList: true });
+    return rows;
+  });
+  return () => seen.evaluate((rows) => [...rows]);
+}

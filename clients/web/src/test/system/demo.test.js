@@ -2,8 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Nearwatch } from "../../main/client/nearwatch.js";
 import { until } from "../until.js";
-import { openPage } from "./browser.js";
+import { noteGoneRows, openPage } from "./browser.js";
 import { nearwatch, PORT, whenReady } from "./processes.js";
 
 test("the demo", async (t) => {
@@ -15,7 +16,7 @@ test("the demo", async (t) => {
   await t.test("refuses its buttons to other origins", async () => {
     const before = await get("/demo");
     for (const origin of ["https://elsewhere.example", `http://127.0.0.1:${PORT + 1}`, "null"]) {
-      for (const button of ["surge", "hotspot", "kill"]) {
+      for (const button of ["surge", "hotspot", "kill", "take-down/listing-0"]) {
         assert.equal((await fetch(`${url}/demo/${button}`, { method: "POST", headers: { origin } })).status, 403);
       }
     }
@@ -29,6 +30,30 @@ test("the demo", async (t) => {
     await page.locator("#matches li").nth(7).waitFor();
     for (const text of await page.locator("#matches .text").allTextContents()) assert.match(text, /^\w+ bike, /);
   });
+
+  await t.test("takes the nearest listing down", async () => {
+    const [request] = await Promise.all([page.waitForRequest("**/take-down/*"), page.click("#take-down")]);
+    const id = request.url().split("/").at(-1);
+    assert.match(id, /^listing-\d+$/);
+    await page.locator(`#take-down:not([value="${id}"])`).waitFor();
+    // Every listing leaves in the end, but nothing else would remove this one.
+    const [lat, lon] = (await page.inputValue("#pin")).split(",").map(Number);
+    await new Nearwatch(url).put({ id: "a/scam é", lat, lon, text: "Stolen bike" });
+    await page.locator("#matches li", { hasText: "Stolen bike" }).waitFor();
+    await page.click("#take-down");
+    await page.locator("#matches li", { hasText: "Stolen bike" }).waitFor({ state: "detached" });
+  });
+
+  await t.test("says why a button failed, and takes that back", async () => {
+    await page.route("**/demo/hotspot", (route) => route.fulfill({ status: 409, json: { detail: "not now" } }));
+    await page.click("[data-press=hotspot]");
+    await page.getByText("not now").waitFor();
+    await page.unrouteAll({ behavior: "wait" });
+    await page.click("[data-press=hotspot]");
+    await page.getByText("not now").waitFor({ state: "detached" });
+  });
+
+  const goneRows = await noteGoneRows(page);
 
   await t.test("shows the cluster at work", async () => {
     for (const id of ["#post-rate", "#fan-out", "#freshness"])
@@ -58,9 +83,22 @@ test("the demo", async (t) => {
       assert.ok(city.x > map.x && city.x < map.x + map.width && city.y > map.y && city.y < map.y + map.height);
     });
     await page.click("[data-press=kill]");
+    await page.locator("[data-press=kill]:disabled").waitFor();
     await page.locator("#matchers .down").first().waitFor();
+    await page.locator("[data-press=kill]:enabled").waitFor();
     await page.locator("#matchers .down").first().waitFor({ state: "detached" });
-    await page.locator("#health", { hasText: "healthy" }).waitFor();
+    await page.locator("#health", { hasText: /^healthy$/ }).waitFor();
+  });
+
+  await t.test("reprices, sells and expires listings", async () => {
+    const reasons = new Set();
+    await until(async () => {
+      const feed = await fetch(`${url}/v1/feed?after=${(await get("/v1/cluster")).position - 1000}`);
+      for (const [, reason] of (await feed.text()).matchAll(/"reason":"(\w+)"/g)) reasons.add(reason);
+      assert.deepEqual([...reasons].sort(), ["expired", "replaced", "withdrawn"]);
+    });
+    await page.locator("#matches del").first().waitFor();
+    await until(async () => assert.notDeepEqual(await goneRows(), []));
     assert.deepEqual(complaints, []);
   });
 });

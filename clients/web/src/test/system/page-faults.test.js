@@ -86,6 +86,32 @@ test("the page under faults", async (t) => {
       assert.equal(await page.textContent("#problem"), "");
     });
 
+    await first.test("does not take a proxy's 404 for a Stop, and tells of a later end", async () => {
+      const id = await watch("1.1, 1.1");
+      await page.route("**/v1/batch", (route) => route.fulfill({ status: 404, body: "<html>Not Found</html>" }));
+      await page.click("#stop");
+      await shows("#problem", "Stop failed").finally(() => page.unrouteAll({ behavior: "wait" }));
+      assert.equal(await subscription(), id);
+      await fetch(`${url}/v1/subscriptions/${id}`, { method: "DELETE" });
+      await shows("#problem", "ended elsewhere");
+    });
+
+    await first.test("keeps its subscription if Watch changes nothing", async () => {
+      const id = await watch("1.2, 1.2");
+      await page.fill("#pin", "1.20 1.20");
+      await page.click("#ask .primary");
+      await page.locator("#ask[aria-busy=false]").waitFor();
+      assert.equal(await subscription(), id);
+    });
+
+    await first.test("pins the middle of the map on Enter", async () => {
+      const id = await watch("1.3, 1.3");
+      await page.press("#map", "Enter");
+      await until(async () => assert.notEqual(await subscription(), id));
+      const [map, pin] = await Promise.all(["#map", ".pin"].map((each) => page.locator(each).boundingBox()));
+      assert.ok(Math.hypot(pin.x + 9 - map.x - map.width / 2, pin.y + 9 - map.y - map.height / 2) < 3);
+    });
+
     await first.test("loses no subscription to a tab that hears of the last one's end too late", async () => {
       const old = await watch("1.5, 1.5");
       const stale = await page.evaluate(() => ({ ...localStorage }));
@@ -133,6 +159,7 @@ test("the page under faults", async (t) => {
 
     await first.test("says that it waits for the cluster, and takes that back", async () => {
       await page.route("**/v1/batch", (route) => route.abort());
+      await page.fill("#pin", "4.5, 4.5");
       await page.click("#ask .primary");
       await shows("#problem", "Still trying");
       await page.unrouteAll({ behavior: "wait" });

@@ -1,4 +1,4 @@
-// The page in a real browser, on a cluster with keys.
+// The page in a real browser, on a cluster with keys and no store.
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
@@ -16,7 +16,7 @@ test("the page", async (t) => {
   const keys = scratchPath("keys");
   assert.equal(await nearwatch(t, "keys", keys).status, 0);
   const token = (kind) => readFileSync(`${keys}/${kind}.tokens`, "utf8").match(/^[^#\s]+$/m)[0];
-  const cluster = await startCluster(t, "--keys", keys, "--matchers", "2", "--gateways", "2");
+  const cluster = await startCluster(t, "--keys", keys, "--matchers", "2", "--gateways", "2", "--stores", "0");
   const { page, complaints } = await openPage(t, cluster.gateways[0]);
 
   /** Calls the gateway that the page does not use. */
@@ -31,7 +31,7 @@ test("the page", async (t) => {
 
   /** Posts due north of the pin, so that the order of distances needs no geometry. */
   async function post(kmNorth, text) {
-    const [lat, lon] = (await page.inputValue("#pin")).split(",").map(Number);
+    const [lat, lon] = (await page.textContent("#watched")).split(" near ")[1].split(",").map(Number);
     await until(async () => {
       const stored = await call("POST", "/v1/posts", { id: text, lat: lat + kmNorth / 111.195, lon, text });
       assert.ok(stored.position > lastPosition, stored.detail);
@@ -115,16 +115,17 @@ test("the page", async (t) => {
     await expectTheRadiusToFit();
   });
 
-  await t.test("keeps the list and its pin when an edit is refused", async () => {
+  await t.test("keeps the list and its pin when an edit is refused, and the new place in the form", async () => {
     const [id, pin] = [await subscription(), await page.inputValue("#pin")];
     for (const keywords of ["", "a, b, c, d, e, f"]) {
       await page.fill("#keywords", keywords);
       await page.click("#map", { position: { x: 100, y: 300 } });
-      await until(async () => assert.equal(await page.inputValue("#pin"), pin));
+      assert.notEqual(await page.inputValue("#pin"), pin);
     }
     await page.locator("#problem", { hasText: "The list is unchanged" }).waitFor();
     assert.equal(await subscription(), id);
-    assert.equal(await page.locator(".proposed").count(), 0);
+    assert.notEqual(await page.inputValue("#pin"), pin);
+    assert.equal(await page.locator(".proposed").count(), 1);
     await post(45, "Green bike");
     await expectTheNearest();
     await expectTheRadiusToFit();
@@ -208,12 +209,20 @@ test("the page", async (t) => {
     await page.unrouteAll({ behavior: "wait" });
   });
 
+  await t.test("has its list on a small phone's first screen", async (small) => {
+    await page.setViewportSize({ width: 320, height: 568 });
+    small.after(() => page.setViewportSize({ width: 360, height: 740 }));
+    await badge("live");
+    const bottom = () => document.getElementById("matches").getBoundingClientRect().bottom + scrollY;
+    await until(async () => assert.ok((await page.evaluate(bottom)) <= 568));
+  });
+
   await t.test("unsubscribes when the pin moves, and when it is stopped", async () => {
     const expectGone = (id) =>
       until(async () => assert.equal((await call("GET", `/v1/subscriptions/${id}`)).status, 410));
     const first = await subscription();
     await page.fill("#keywords", "2,5 Zimmer,loft");
-    await page.click("#map", { position: { x: 200, y: 200 } });
+    await page.click("#map", { position: { x: 200, y: 60 } });
     await expectGone(first);
     assert.deepEqual(await page.locator("#watched .chip").allTextContents(), ["2,5 Zimmer", "loft"]);
     assert.equal(await page.locator("#matches li").count(), 0);
@@ -230,6 +239,41 @@ test("the page", async (t) => {
     await page.locator("#problem", { hasText: "ended elsewhere" }).waitFor();
     await badge("no pin");
     assert.equal(await page.evaluate(() => localStorage.length), 0);
+  });
+
+  await t.test("says that earlier posts need a store", async () => {
+    await page.check("#existing");
+    await page.click("#ask .primary");
+    await page.locator("#problem", { hasText: "needs a store" }).waitFor();
+    await page.uncheck("#existing");
+  });
+
+  await t.test("filters, shows attributes as text, and keeps its filters over a reload", async () => {
+    const fields = { keywords: "sofa", pin: "0, 0", within: "2.5", all: "red", none: "torn" };
+    await page.click("#filters summary");
+    await page.fill("#where", "price < 100");
+    await page.click("#ask .primary");
+    await page.locator("#problem", { hasText: "“price < 100” needs" }).waitFor();
+    fields.where = "price <= 100, seats = 2 or 3";
+    for (const [id, text] of Object.entries(fields)) await page.fill(`#${id}`, text);
+    await page.click("#ask .primary");
+    await badge("live");
+    const sofa = { lat: 0.01, lon: 0, text: "Red sofa", attributes: { price: 100, seats: 3, "<b>": MARKUP } };
+    const others = [{ lat: 0.03 }, { text: "Blue sofa" }, { text: "Torn red sofa" }];
+    others.push({ attributes: { price: 101, seats: 2 } }, { attributes: { price: 1, seats: "2" } });
+    for (const [i, other] of [...others, {}].entries()) {
+      await until(async () =>
+        assert.ok((await call("POST", "/v1/posts", { ...sofa, ...other, id: `s${i}` })).position),
+      );
+    }
+    await page.reload();
+    await page.locator("#login[open]").waitFor();
+    await logIn(token("operate"));
+    await badge("live");
+    const shown = await page.locator("#matches .attribute").allTextContents();
+    assert.deepEqual(shown, ["price 100", "seats 3", `<b> ${MARKUP}`]);
+    assert.equal(await page.textContent("#radius"), "2.5 km");
+    for (const [id, text] of Object.entries(fields)) assert.equal(await page.inputValue(`#${id}`), text);
   });
 
   await t.test("threw nothing, and fetched nothing from elsewhere", () => assert.deepEqual(complaints, []));

@@ -21,6 +21,9 @@ final class DemoButtons implements DemoControls {
   /** A subscription may have no more keywords. */
   private static final int SUGGESTED_WORDS = 5;
 
+  /** A post's id follows. */
+  private static final String TAKE_DOWN = "take-down/";
+
   private record State(
       List<City> cities,
       List<String> words,
@@ -59,9 +62,13 @@ final class DemoButtons implements DemoControls {
       case "surge" -> surge();
       case "hotspot" -> traffic.moveHotspot(anotherCity());
       case "kill" -> kill();
+      case String path when path.startsWith(TAKE_DOWN) ->
+          traffic.takeDown(path.substring(TAKE_DOWN.length()));
       default ->
           throw new Problem(
-              404, "the buttons are surge, hotspot and kill, got " + Problem.quote(button));
+              404,
+              "the buttons are surge, hotspot, kill and take-down/ID, got "
+                  + Problem.quote(button));
     }
   }
 

@@ -73,6 +73,7 @@ public final class DemoCommand implements Callable<Integer> {
     LocalLayout layout = new LocalLayout();
     layout.port = port;
     layout.matchers = MATCHERS;
+    layout.stores = 2;
     layout.routers = 1;
     layout.gateways = 1;
     layout.settings.putAll(SETTINGS);

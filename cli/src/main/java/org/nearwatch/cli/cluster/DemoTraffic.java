@@ -1,5 +1,6 @@
 package org.nearwatch.cli.cluster;
 
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -7,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.cli.cluster.Marketplace.City;
 import org.nearwatch.client.Nearwatch;
-import org.nearwatch.client.Post;
 import org.nearwatch.client.Receipt;
 import org.nearwatch.client.Subscription;
 import org.nearwatch.client.Watch;
@@ -23,8 +23,11 @@ final class DemoTraffic {
   /** Steps are short, so that the page's lists change smoothly. */
   private static final int STEP_MILLIS = 50;
 
-  /** That is 400 posts a second: a new pin fills while one looks, and a laptop keeps up. */
-  private static final int POSTS_A_STEP = 20;
+  /** That is 200 new listings a second: a list changes while one looks, and a laptop keeps up. */
+  private static final int POSTS_A_STEP = 10;
+
+  /** Half a second's. Writes keep their order, so a take-down would wait behind any more. */
+  private static final int POSTS_AHEAD = 10 * POSTS_A_STEP;
 
   /** Few enough to load in seconds, and to fit the demo's small heaps. */
   private static final int SUBSCRIPTIONS = 20_000;
@@ -49,8 +52,10 @@ final class DemoTraffic {
 
   private final Marketplace market = new Marketplace();
   private final Nearwatch client;
+  private final DemoSellers sellers;
   private final Deque<CompletableFuture<Receipt>> regulars = new ArrayDeque<>();
   private final Deque<CompletableFuture<Receipt>> fans = new ArrayDeque<>();
+  private final Deque<CompletableFuture<Receipt>> unanswered = new ArrayDeque<>();
   private long items;
   private int surgeSteps;
   private @Nullable Watch watch;
@@ -59,6 +64,11 @@ final class DemoTraffic {
 
   DemoTraffic(Nearwatch client) {
     this.client = client;
+    sellers = new DemoSellers(client);
+  }
+
+  void takeDown(String postId) {
+    sellers.takeDown(postId);
   }
 
   City hotspot() {
@@ -81,10 +91,7 @@ final class DemoTraffic {
 
   void run() throws InterruptedException {
     for (long step = 1; ; step++) {
-      for (int i = 0; i < POSTS_A_STEP; i++) {
-        Marketplace.Listing listing = market.listing(items++, hotspot);
-        client.post(Post.of(listing.location().lat(), listing.location().lon(), listing.text()));
-      }
+      trade();
       int newcomers = regulars.size() < SUBSCRIPTIONS ? LOADED_A_STEP : REPLACED_A_STEP;
       for (int i = 0; i < newcomers; i++) {
         regulars.add(subscribe(market.wish(items++)));
@@ -96,6 +103,18 @@ final class DemoTraffic {
       }
       Thread.sleep(STEP_MILLIS);
     }
+  }
+
+  private void trade() throws InterruptedException {
+    while (unanswered.size() > POSTS_AHEAD) {
+      unanswered.removeFirst().handle((_, _) -> true).join();
+    }
+    Instant now = Instant.now();
+    for (int i = 0; i < POSTS_A_STEP; i++) {
+      long number = items++;
+      unanswered.add(sellers.offer("listing-" + number, market.listing(number, hotspot), now));
+    }
+    sellers.act(now);
   }
 
   private void surge() throws InterruptedException {

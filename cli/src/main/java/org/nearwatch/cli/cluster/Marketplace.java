@@ -1,5 +1,6 @@
 package org.nearwatch.cli.cluster;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -11,8 +12,18 @@ final class Marketplace {
   /** A city, named as on a map. */
   record City(String name, double lat, double lon) {}
 
-  /** A post. */
-  record Listing(Location location, String text) {}
+  /**
+   * A post and its fate. The times count from its posting, and whichever of the sale and the expiry
+   * comes first ends it.
+   */
+  record Listing(
+      Location location,
+      String text,
+      int price,
+      String condition,
+      Duration untilCut,
+      Duration untilSale,
+      Duration untilExpiry) {}
 
   /** A subscription. */
   record Wish(Location location, List<String> keywords, int k) {}
@@ -64,6 +75,7 @@ final class Marketplace {
           hardly used, as good as new, must go this week, a few scratches, collection only, \
           one careful owner, can deliver, moving house, open to offers, an unwanted gift\
           """);
+  private static final List<String> CONDITIONS = list("mint, good, fair");
   private static final List<String> MATCH_DAY = List.of("ticket", "scarf");
 
   /** Large enough that moving the hotspot shows on the page. */
@@ -82,10 +94,15 @@ final class Marketplace {
   Listing listing(long number, City hotspot) {
     var dice = new SplittableRandom(3 * number);
     City city = dice.nextDouble() < HOTSPOT_SHARE ? hotspot : popular(CITIES, dice);
-    String text =
-        "%s %s, %s, €%d"
-            .formatted(any(KINDS, dice), thing(dice), any(REMARKS, dice), 5 * dice.nextInt(1, 61));
-    return new Listing(near(city, dice), text);
+    return new Listing(
+        near(city, dice),
+        "%s %s, %s".formatted(any(KINDS, dice), thing(dice), any(REMARKS, dice)),
+        5 * dice.nextInt(1, 61),
+        any(CONDITIONS, dice),
+        // So a list of eight sees a cut, a sale or an expiry every few seconds.
+        seconds(5, 90, dice),
+        seconds(10, 130, dice),
+        seconds(40, 100, dice));
   }
 
   /** Returns an everyday subscription. */
@@ -100,6 +117,10 @@ final class Marketplace {
   Wish fan(long number, City city) {
     var dice = new SplittableRandom(3 * number + 2);
     return new Wish(scatter(city, STADIUM_DEGREES, dice), MATCH_DAY, dice.nextInt(1, 21));
+  }
+
+  private static Duration seconds(int least, int most, SplittableRandom dice) {
+    return Duration.ofMillis(dice.nextInt(1000 * least, 1000 * most));
   }
 
   private static String thing(SplittableRandom dice) {

@@ -86,8 +86,8 @@ final class RequestDispatcher {
     if (demo != null && path.equals("/demo")) {
       return Map.of("GET", exchange -> exchange.onWorker(() -> describe(exchange, demo)));
     }
-    if (demo != null && path.startsWith("/demo/")) {
-      String button = path.substring("/demo/".length());
+    if (demo != null && rawPath.startsWith("/demo/")) {
+      String button = Query.decodeSegment(rawPath.substring("/demo/".length()));
       return Map.of("POST", exchange -> exchange.onWorker(() -> press(exchange, demo, button)));
     }
     Consumer<Exchange> file = page.find(path);

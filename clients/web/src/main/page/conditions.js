@@ -1,0 +1,107 @@
+// A subscription's `where` as a line that people can type, such as: price <= 100, condition = new or used
+
+/** @import { Subscription, Value } from "./nearwatch.js" */
+/** @typedef {NonNullable<Subscription["where"]>} Where */
+
+/** A comma between digits belongs to a number, as in "2,5 Zimmer". */
+export const COMMA = /[;，、；،]|(?<!\d),|,(?!\d)/;
+
+const QUOTED = /"(?:[^"\\]|\\.)*"/;
+const OR = /\s+or\s+/;
+const CONDITION = new RegExp(`^(${QUOTED.source}|[^"<>=!≤≥]+?)\\s*(<=|>=|[≤≥]|==?)\\s*(.+)$`);
+
+/** A postcode such as 01067 is no number. */
+const NUMBER = /^-?(0|[1-9]\d*)(\.\d+)?(e[-+]\d+)?$/;
+
+/** Text that needs no quotes, unless it reads as a number, a boolean or a list. */
+const PLAIN = /^[\p{L}\p{N}_.-]+( [\p{L}\p{N}_.-]+)*$/u;
+
+/**
+ * @param {string} line
+ * @returns {Where | undefined}
+ * @throws {SyntaxError} With words for the visitor.
+ */
+export function parseConditions(line) {
+  /** @type {Map<string, Where[string]>} */
+  const where = new Map();
+  // A phone types curled quotes.
+  for (const condition of split(line.replace(/[“”„]/g, '"'), COMMA)) {
+    const [, left, sign, right] = condition.match(CONDITION) ?? [];
+    if (!sign) throw new SyntaxError(`“${condition}” needs a name, then =, <= or >=, and a value`);
+    const name = unquoted(left);
+    const values = split(right, OR).map(parseValue);
+    const wish = sign[0] === "=" ? (values.length > 1 ? values : values[0]) : rangeEnd(condition, sign, values);
+    const earlier = where.get(name);
+    const isOtherEnd = isRange(earlier) && isRange(wish) && !(Object.keys(wish)[0] in earlier);
+    if (where.has(name) && !isOtherEnd) throw new SyntaxError(`“${name}” comes twice; join its values with “or”`);
+    where.set(name, isOtherEnd ? { ...earlier, ...wish } : wish);
+  }
+  return where.size > 0 ? Object.fromEntries(where) : undefined;
+}
+
+/**
+ * Each condition, as `parseConditions` reads it.
+ * @param {Where} where
+ */
+export function conditionTexts(where = {}) {
+  return Object.entries(where).flatMap(([key, wish]) => {
+    const name = valueText(key);
+    if (!isRange(wish)) return `${name} = ${[wish].flat().map(valueText).join(" or ")}`;
+    return Object.entries(wish).map(([end, value]) => `${name} ${end === "min" ? ">=" : "<="} ${value}`);
+  });
+}
+
+/**
+ * The pieces between the separators that are not in quotes.
+ * @param {string} text
+ * @param {RegExp} separator
+ */
+function split(text, separator) {
+  const either = new RegExp(`${QUOTED.source}|${separator.source}`, "g");
+  const lines = text.replace(either, (found) => (found[0] === '"' ? found : "\n")).split("\n");
+  return lines.map((piece) => piece.trim()).filter(Boolean);
+}
+
+/**
+ * @param {string} condition
+ * @param {string} sign
+ * @param {Value[]} values
+ */
+function rangeEnd(condition, sign, [value, ...more]) {
+  if (typeof value !== "number" || more.length > 0) {
+    throw new SyntaxError(`“${condition}” needs one plain number, such as 1200.5`);
+  }
+  return /[<≤]/.test(sign) ? { max: value } : { min: value };
+}
+
+/**
+ * @param {Where[string] | undefined} wish
+ * @returns {wish is {min?: number, max?: number}}
+ */
+function isRange(wish) {
+  return typeof wish === "object" && !Array.isArray(wish);
+}
+
+/** @param {string} text */
+function parseValue(text) {
+  if (text === "true" || text === "false") return text === "true";
+  if (!NUMBER.test(text)) return unquoted(text);
+  if (Math.abs(Number(text)) > Number.MAX_SAFE_INTEGER) throw new SyntaxError(`a browser would round ${text}`);
+  return Number(text);
+}
+
+/** @param {string} text */
+function unquoted(text) {
+  if (text.match(QUOTED)?.[0] === text) return text.slice(1, -1).replace(/\\(.)/g, "$1");
+  if (/["<>=≤≥|]/.test(text)) {
+    throw new SyntaxError(`“${text}” is not one value; put commas between conditions, and “or” between values`);
+  }
+  return text;
+}
+
+/** @param {Value} value */
+function valueText(value) {
+  if (typeof value !== "string") return String(value);
+  const isPlain = PLAIN.test(value) && !OR.test(` ${value} `) && !NUMBER.test(value) && parseValue(value) === value;
+  return isPlain ? value : `"${value.replace(/["\\]/g, "\\$&")}"`;
+}

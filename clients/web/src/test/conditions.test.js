@@ -1,0 +1,34 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { conditionTexts, parseConditions } from "../main/page/conditions.js";
+
+test("conditions are read as people type them", () => {
+  assert.equal(parseConditions(" , "), undefined);
+  assert.deepEqual(parseConditions("price≤99.5; price >= -1,body type == mini van or 4, new=true,"), {
+    price: { max: 99.5, min: -1 },
+    "body type": ["mini van", 4],
+    new: true,
+  });
+  assert.deepEqual(parseConditions('zip = 01067 or “10115”, rooms = 2,5, says = "a, b or c"'), {
+    zip: ["01067", "10115"],
+    rooms: "2,5",
+    says: "a, b or c",
+  });
+});
+
+test("a condition that might mean something else is refused", () => {
+  const lines = ["cheap", "a < 1", "a != 1", "a =", "a =< 1", "a <= 1,000", "a <= €5", "a <= 1 or 2", 'a = "b'];
+  lines.push("a = 1 and b = 2", "a = b|c", "a = 1, a = 2", "a <= 1, a <= 2", "a = 12345678901234567890");
+  for (const line of lines) assert.throws(() => parseConditions(line), SyntaxError, line);
+});
+
+test("conditions that the page writes back into its form mean the same", () => {
+  const texts = ["", " ", "1", "true", "or", "a or b", "a, b", 'x"\\', "<=", "__proto__", "12345678901234567890", "é"];
+  for (const text of texts) {
+    const where = Object.fromEntries([
+      [text, [text, 1e-7, false]],
+      ["n", { min: 0, max: 2 }],
+    ]);
+    assert.deepEqual(parseConditions(conditionTexts(where).join(", ")), where);
+  }
+});
