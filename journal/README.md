@@ -149,6 +149,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [kafka-sink](kafka-sink.md): Which retry keys make a replay of a topic safe.
 - [files-and-operating-trial](files-and-operating-trial.md): Resuming an import, faster clients, and folders in the wrong place.
 - [web-demo-and-clients](web-demo-and-clients.md): The demo's buttons, and faults found by writing a second client.
+- [web-listings](web-listings.md): Showing posts that leave, the demo with a store, and what an alert is keyed by.
 - [web-live-and-steady](web-live-and-steady.md): A page that says "live" only when it is.
 
 ## Testing
