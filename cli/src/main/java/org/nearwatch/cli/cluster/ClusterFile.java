@@ -191,8 +191,8 @@ record ClusterFile(
     }
     ClusterSpec spec = toSpec();
     int logs = spec.withRole(Role.LOG).size();
-    if (logs != 3) {
-      throw new IllegalArgumentException("a cluster has 3 log nodes, got " + logs);
+    if (logs != 3 && logs != 5) {
+      throw new IllegalArgumentException("a cluster has 3 or 5 log nodes, got " + logs);
     }
     if (spec.settings().get(Setting.POST_LIFETIME_SECONDS) > 0
         && spec.withRole(Role.STORE).isEmpty()) {

@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import picocli.CommandLine.Option;
 
@@ -15,8 +14,14 @@ final class LocalLayout {
   /** One acts, and the other stands by. */
   private static final int PLANNERS = 2;
 
+  /** The last two take the end of the routers' ports, so that the others stay where they were. */
+  private static final List<Integer> LOG_OFFSETS = List.of(100, 120, 140, 360, 380);
+
   @Option(names = "--port", description = "The first of 1,000 ports, and the API's (7700).")
   @Nullable Integer port;
+
+  @Option(names = "--logs", description = "How many log nodes, 3 or 5 (3).")
+  @Nullable Integer logs;
 
   @Option(names = "--matchers", description = "How many matchers (4).")
   @Nullable Integer matchers;
@@ -38,6 +43,7 @@ final class LocalLayout {
 
   boolean isGiven() {
     return port != null
+        || logs != null
         || matchers != null
         || routers != null
         || gateways != null
@@ -49,12 +55,14 @@ final class LocalLayout {
   ClusterFile describe(@Nullable ClusterFile last) {
     int first = firstPort(last);
     List<ClusterFile.Entry> nodes = new ArrayList<>();
-    add(nodes, Role.LOG, 3, first + 100, NodeSpec.LOG_PORTS, first);
-    add(nodes, Role.PLANNER, PLANNERS, first + 190, 1, first);
-    add(nodes, Role.GATEWAY, count(Role.GATEWAY, gateways, 2, 100, last), first + 200, 1, first);
-    add(nodes, Role.ROUTER, count(Role.ROUTER, routers, 2, 100, last), first + 300, 1, first);
-    add(nodes, Role.MATCHER, count(Role.MATCHER, matchers, 4, 600, last), first + 400, 1, first);
-    add(nodes, Role.STORE, storeCount(last), first + 160, 1, first);
+    for (int offset : LOG_OFFSETS.subList(0, logCount(last))) {
+      nodes.add(entry(Role.LOG, nodes.size(), first + offset, first));
+    }
+    add(nodes, Role.PLANNER, PLANNERS, first + 190, first);
+    add(nodes, Role.GATEWAY, count(Role.GATEWAY, gateways, 2, 100, last), first + 200, first);
+    add(nodes, Role.ROUTER, count(Role.ROUTER, routers, 2, 100, last), first + 300, first);
+    add(nodes, Role.MATCHER, count(Role.MATCHER, matchers, 4, 600, last), first + 400, first);
+    add(nodes, Role.STORE, storeCount(last), first + 160, first);
     Map<String, Long> merged = new LinkedHashMap<>(last == null ? Map.of() : last.givenSettings());
     merged.putAll(settings);
     ClusterFile file =
@@ -79,6 +87,13 @@ final class LocalLayout {
               .formatted(before, port));
     }
     return before;
+  }
+
+  private int logCount(@Nullable ClusterFile last) {
+    if (logs != null && logs != 3 && logs != 5) {
+      throw new IllegalArgumentException("--logs must be 3 or 5, got " + logs);
+    }
+    return count(Role.LOG, logs, 3, LOG_OFFSETS.size(), last);
   }
 
   /** A store must have seen every post, so a cluster has one from its start or never. */
@@ -112,15 +127,18 @@ final class LocalLayout {
   }
 
   private static void add(
-      List<ClusterFile.Entry> nodes, Role role, int count, int port, int stride, int httpPort) {
+      List<ClusterFile.Entry> nodes, Role role, int count, int port, int httpPort) {
     for (int i = 0; i < count; i++) {
-      nodes.add(
-          new ClusterFile.Entry(
-              role.label() + "-" + (i + 1),
-              role.label(),
-              "127.0.0.1:" + (port + i * stride),
-              null,
-              role == Role.GATEWAY ? httpPort + i : null));
+      nodes.add(entry(role, i, port + i, httpPort));
     }
+  }
+
+  private static ClusterFile.Entry entry(Role role, int index, int port, int httpPort) {
+    return new ClusterFile.Entry(
+        role.label() + "-" + (index + 1),
+        role.label(),
+        "127.0.0.1:" + port,
+        null,
+        role == Role.GATEWAY ? httpPort + index : null);
   }
 }

@@ -59,7 +59,7 @@ public final class NodeCommand implements Callable<Integer> {
       names = "--log",
       split = ",",
       paramLabel = "NAME=HOST:PORT",
-      description = "The three log nodes, if there is no file.")
+      description = "All the log nodes, if there is no file.")
   Map<String, String> logs = new LinkedHashMap<>();
 
   @Option(names = "--without", hidden = true, arity = "0..1")

@@ -43,7 +43,7 @@ class ClusterFileTest {
         "two:7800 | rack.2b:7800 | got \"rack.2b\"",
         "two:7800 | [::1]:7800 | without brackets",
         "two:7800 | unix:7800 | got \"unix\"",
-        "gateway | log | a cluster has 3 log nodes, got 4",
+        "gateway | log | a cluster has 3 or 5 log nodes, got 4",
         "gateway | proxy | role must be",
         "\"g\" | \"../g\" | a node's name",
         "\"g\" | \"a\" | two nodes are called a",

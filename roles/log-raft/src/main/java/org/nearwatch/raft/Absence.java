@@ -1,7 +1,6 @@
 package org.nearwatch.raft;
 
 import java.util.List;
-import org.nearwatch.log.LogPoint;
 
 /**
  * What a node may do whose Raft server has stopped, and whose disk does not say where it stands.
@@ -11,11 +10,7 @@ final class Absence {
   /** The first of them may have been under way when the read failed. */
   private static final int PROBES_BETWEEN_READS = 2;
 
-  private final String name;
-
-  /** A leader's log ended here after this node's last promise. */
-  private LogPoint needed = LogPoint.NONE;
-
+  private final Cover cover = new Cover();
   private boolean readFailed;
 
   /** The probes that have passed since a read failed; -1 if none has since the last bad probe. */
@@ -27,18 +22,9 @@ final class Absence {
   private boolean replaceable;
   private boolean wasReplaceable;
 
-  Absence(String name) {
-    this.name = name;
-  }
-
   /** Takes the recent answers to questions that were asked after the server had stopped. */
   void hear(List<Answer> answers, boolean fromAll) {
-    Standing leader =
-        answers.stream().filter(Answer::leading).map(Answer::standing).findAny().orElse(null);
-    if (leader != null && leader.term() > needed.term()) {
-      needed = leader.end();
-    }
-    replaceable = leader != null && otherMembersHaveTheLog(leader.members(), answers);
+    replaceable = cover.hear(answers) != null;
     wasReplaceable |= replaceable;
     othersHaveLogs = fromAll && answers.stream().noneMatch(each -> each.standing().isBlank());
   }
@@ -59,16 +45,6 @@ final class Absence {
     readFailed = true;
     passedProbes = Math.max(0, passedProbes);
     damaged = readConfirms;
-  }
-
-  private boolean otherMembersHaveTheLog(List<Peer> members, List<Answer> answers) {
-    List<Peer> others = members.stream().filter(peer -> !peer.name().equals(name)).toList();
-    List<Peer> whole =
-        answers.stream()
-            .filter(each -> each.run() != 0 && !each.standing().countedEnd().isBefore(needed))
-            .map(each -> each.standing().peer())
-            .toList();
-    return 2 * others.size() > members.size() && whole.containsAll(others);
   }
 
   /**

@@ -35,7 +35,7 @@ final class Elections implements PortGuard.Listener {
    * 4. A leader looks whether it is still answered only when it has had nothing to do for a time-out.
    *    One that can send but not hear has its own entries to sync for up to 5 s, and its heartbeats
    *    keep others from standing. Here it always looks, and its followers stand when it hangs up.
-   *    But it waits for a follower that falls silent alone, or just after voting. Only the two
+   *    But it waits for followers that fall silent one by one, or just after voting. Only most
    *    followers together could replace it, so to step down would just add an election to the pause.
    *
    * Ratis changes roles under the division's monitor, which also guards the fields here.
@@ -191,7 +191,7 @@ final class Elections implements PortGuard.Listener {
     }
   }
 
-  /** Since a follower heard its leader, or a leader any follower. A candidate is never calm. */
+  /** Since a follower heard its leader, or a leader a majority. A candidate is never calm. */
   private long silenceMillis() {
     RoleInfoProto role = info.getRoleInfoProto();
     return switch (role.getRole()) {
@@ -201,9 +201,13 @@ final class Elections implements PortGuard.Listener {
     };
   }
 
-  private static LongSummaryStatistics silences(RoleInfoProto role) {
+  /** The followers' silences, but for the shortest, which are too few to make a majority. */
+  private LongSummaryStatistics silences(RoleInfoProto role) {
+    int needed = division.getRaftConf().getCurrentPeers().size() / 2;
     return role.getLeaderInfo().getFollowerInfoList().stream()
         .mapToLong(ServerRpcProto::getLastRpcElapsedTimeMs)
+        .sorted()
+        .skip(Math.max(0, needed - 1))
         .summaryStatistics();
   }
 
@@ -242,7 +246,7 @@ final class Elections implements PortGuard.Listener {
     }
   }
 
-  /** A leader that has gone deaf loses both followers within one heartbeat. */
+  /** A leader that has gone deaf loses all followers within one heartbeat. */
   static boolean shouldGiveUp(long ledMillis, long leastSilence, long mostSilence) {
     boolean together = ledMillis >= PATIENCE_MILLIS && mostSilence - leastSilence < SILENCE_MILLIS;
     return leastSilence >= (together ? SILENCE_MILLIS : PATIENCE_MILLIS);

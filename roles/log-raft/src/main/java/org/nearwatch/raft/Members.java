@@ -1,8 +1,11 @@
 package org.nearwatch.raft;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -23,10 +26,13 @@ import org.nearwatch.log.LogPoint;
  * so it works before Ratis has started and whichever peers the nodes are.
  *
  * <pre>
- *   question   round, the asker's standing, a floor to hold, whether it gets no entries,
+ *   question   round, visit:8, the asker's standing, a floor to hold, whether it gets no entries,
  *              its address
  *   answer     round, an {@link Answer}
  * </pre>
+ *
+ * <p>A node draws a new visit for each stay at the gate, and whoever hears of that raises its
+ * {@link Fence} before it answers. Three nodes need no fence, and their visit is 0.
  */
 final class Members {
   private static final Format SERVICE = new Format("log-members", 5);
@@ -49,7 +55,12 @@ final class Members {
   private final List<Redial> links = new ArrayList<>();
   private final NavigableMap<String, Answer> answers = new TreeMap<>();
   private final SortedMap<String, Long> heardAtMillis = new TreeMap<>();
+  private final Map<Address, Long> visits = new HashMap<>();
+  private final Fence fence = new Fence();
+  private @Nullable Question lastQuestion;
+  private long visit;
   private long round;
+  private long oldestRound;
 
   Members(Env env, List<NodeSpec> others, Listener listener) {
     this.env = env;
@@ -62,12 +73,22 @@ final class Members {
 
   /** From now on only answers to later questions count. */
   void forget() {
-    round++;
+    oldestRound = ++round;
     answers.clear();
+    lastQuestion = null;
+    if (links.size() + 1 >= StartGate.LEAST_TO_SPARE_ONE) {
+      visit = env.loop().random().nextLong() | 1;
+      fence.raise(round);
+    }
+  }
+
+  Fence fence() {
+    return fence;
   }
 
   void ask(Question question) {
-    WireWriter out = new WireWriter().varint(round);
+    lastQuestion = question;
+    WireWriter out = new WireWriter().varint(round).i64(visit);
     question.asker().write(out);
     question.floor().write(out);
     question.from().write(out.bool(question.starved()));
@@ -95,8 +116,17 @@ final class Members {
 
   private void hearQuestion(Link link, WireReader in) {
     long asked = in.varlong();
+    long visiting = in.i64();
+    var question = new Question(Standing.read(in), LogPoint.read(in), in.bool(), Address.read(in));
+    if (visiting != 0 && !Objects.equals(visits.put(question.from(), visiting), visiting)) {
+      fence.raise(++round);
+      if (lastQuestion != null) {
+        // At once, since an election may be waiting for the answers.
+        ask(lastQuestion);
+      }
+    }
     listener.asked(
-        new Question(Standing.read(in), LogPoint.read(in), in.bool(), Address.read(in)),
+        question,
         answer -> {
           WireWriter out = new WireWriter().varint(asked);
           answer.write(out);
@@ -105,10 +135,12 @@ final class Members {
   }
 
   private void hearAnswer(String name, WireReader in) {
-    if (in.varlong() != round) {
+    long asked = in.varlong();
+    if (asked < oldestRound) {
       return;
     }
     Answer answer = Answer.read(in);
+    fence.hear(name, asked, answer.standing().term());
     long now = env.loop().nowMillis();
     long silenceMillis = now - heardAtMillis.getOrDefault(name, now);
     heardAtMillis.put(name, now);

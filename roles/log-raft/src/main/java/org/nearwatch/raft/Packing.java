@@ -9,7 +9,7 @@ import org.nearwatch.log.Entry;
 
 /**
  * Large entries cross the network, and lie in the Raft log, as Zstandard frames of about half their
- * size. The leader sends each to two followers, so its link is the first limit on the rate of
+ * size. The leader sends each to every follower, so its link is the first limit on the rate of
  * writes. A plain entry begins with the name of its format, and so never looks like a frame. Any
  * thread may call. See journal/log-roofline.md.
  */

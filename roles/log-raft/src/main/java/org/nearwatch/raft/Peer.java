@@ -67,6 +67,10 @@ record Peer(String id, Address address) {
   }
 
   String name() {
+    return nameIn(id);
+  }
+
+  static String nameIn(String id) {
     return id.substring(0, Math.max(0, id.lastIndexOf('_')));
   }
 

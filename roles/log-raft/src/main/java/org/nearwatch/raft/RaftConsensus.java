@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -65,17 +66,16 @@ final class RaftConsensus implements Consensus {
   private final NodeSpec self;
   private final Settings settings;
   private final @Nullable Keys keys;
-  private final int nodes;
+  private final List<String> nodes;
   private final Replica replica;
   private final PeerStore store;
-  private final StartGate gate;
+  private final Entrance entrance;
   private final Members members;
   private final DiskProbe probe;
   private final Watchdog watchdog = new Watchdog();
   private final Whereabouts whereabouts = new Whereabouts();
   private final ExecutorService control =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("raft").factory());
-  private volatile LogPoint floor = LogPoint.NONE;
   private volatile boolean closed;
   private volatile @Nullable RatisRun toClose;
 
@@ -90,7 +90,6 @@ final class RaftConsensus implements Consensus {
   /** Why it did not go on alone, until it takes part all the same. */
   private @Nullable String droppedOrder;
 
-  private StartGate.@Nullable Resume resuming;
   private @Nullable Running running;
   private long leadingTerm;
   private long gateSinceMillis;
@@ -99,7 +98,6 @@ final class RaftConsensus implements Consensus {
   private long starts;
   private boolean refused;
   private boolean borrowing;
-  private boolean triedBorrowing;
   private boolean vouchedAtGate;
 
   RaftConsensus(
@@ -114,8 +112,8 @@ final class RaftConsensus implements Consensus {
     List<NodeSpec> others = logs.stream().filter(log -> !log.name().equals(self.name())).toList();
     store =
         new PeerStore(self.name(), env.disk(), folder, logs.stream().map(Peer::founder).toList());
-    nodes = logs.size();
-    gate = new StartGate(self, others);
+    nodes = logs.stream().map(NodeSpec::name).toList();
+    entrance = new Entrance(self, others);
     members = new Members(env, others, new Conversation());
     probe = new DiskProbe(env, this::noteProbe);
     Loans.serve(network, this::lend);
@@ -161,7 +159,7 @@ final class RaftConsensus implements Consensus {
 
   @Override
   public boolean hasMember(String node) {
-    return running == null || running.ratis().hasMember(node);
+    return running == null || running.ratis().memberNames().contains(node);
   }
 
   @Override
@@ -191,8 +189,8 @@ final class RaftConsensus implements Consensus {
     if (failing) {
       status.trouble(
           Trouble.Harm.AT_RISK,
-          "its disk fails or stalls on writes, so the log cannot count on it and stops without two"
-              + " sound nodes: free space on that disk or replace it");
+          "its disk fails or stalls on writes, so the log cannot count on it and stops unless most"
+              + " nodes are sound: free space on that disk or replace it");
     }
   }
 
@@ -225,7 +223,7 @@ final class RaftConsensus implements Consensus {
 
   private void readDisk() {
     if (absence == null) {
-      absence = new Absence(self.name());
+      absence = new Absence();
       members.forget();
     }
     absence.noteReadBegun();
@@ -236,9 +234,7 @@ final class RaftConsensus implements Consensus {
           absence = null;
           vouchedAtGate = false;
           members.forget();
-          // The gate finds it anew, and the only log that reached it may be gone.
-          floor = LogPoint.NONE;
-          triedBorrowing = false;
+          entrance.arrive();
           atGate = standing;
           gateSinceMillis = loop.nowMillis();
           complainedAtMillis = gateSinceMillis - COMPLAIN_MILLIS + GONE_AFTER_MILLIS;
@@ -267,7 +263,7 @@ final class RaftConsensus implements Consensus {
     if (atGate != null || absence != null) {
       ask(
           Objects.requireNonNullElse(atGate, Standing.EMPTY),
-          resuming == null ? LogPoint.NONE : resuming.floor(),
+          atGate == null ? LogPoint.NONE : entrance.floorToHand(),
           false);
     }
     if (running != null) {
@@ -291,7 +287,9 @@ final class RaftConsensus implements Consensus {
   }
 
   private StartGate.Verdict decide(Standing own) {
-    return gate.decide(own, store.cluster(), store.holdings(), members.answers(), store.without());
+    return entrance
+        .gate()
+        .decide(own, store.cluster(), store.holdings(), members.answers(), store.without());
   }
 
   private boolean couldStart() {
@@ -303,14 +301,14 @@ final class RaftConsensus implements Consensus {
     if (patient && !store.without().isEmpty()) {
       return;
     }
-    StartGate.Verdict verdict = decide(own);
+    StartGate.Verdict verdict =
+        entrance.next(decide(own), own, members.answers(), loop.nowMillis());
     String heldBefore = held;
     held = verdict instanceof StartGate.Hold(String reason) ? reason : null;
     switch (verdict) {
       case StartGate.Hold(String reason) -> {
         if (!reason.equals(heldBefore)) {
           LOG.error("this node waits for an operator: {}", reason);
-          resuming = null;
           vouchedAtGate = false;
           replica.withhold();
         }
@@ -319,7 +317,7 @@ final class RaftConsensus implements Consensus {
       case StartGate.DropOrder(String reason) -> {
         droppedOrder = "its forced recovery was dropped, since " + reason;
         LOG.error("{}", droppedOrder);
-        leaveGate();
+        atGate = null;
         offLoop(store::dropOrder, this::inspect);
       }
       case StartGate.Foreign() ->
@@ -330,7 +328,7 @@ final class RaftConsensus implements Consensus {
         replaceDisk(Peer.founder(self), cluster, Descent.FIRST, this::inspect);
       }
       case StartGate.JoinRestore(ClusterId cluster) -> {
-        leaveGate();
+        atGate = null;
         offLoop(() -> store.becomeRestored(cluster), this::inspect);
       }
       case StartGate.Rejoin rejoin -> {
@@ -339,16 +337,10 @@ final class RaftConsensus implements Consensus {
         replaceDisk(
             fresh, rejoin.cluster(), rejoin.descent(), () -> start(fresh, 0, rejoin.floor()));
       }
-      case StartGate.Resume resume -> {
-        NodeSpec lender = gate.lender(own, resume.floor(), members.answers());
-        if (lender != null && !triedBorrowing) {
-          borrow(lender, own.end());
-        } else {
-          resume(Objects.requireNonNull(own.peer()), resume);
-        }
-      }
+      case StartGate.Resume resume ->
+          start(Objects.requireNonNull(own.peer()), resume.term(), resume.floor());
       case StartGate.Borrow(NodeSpec lender) -> {
-        complain("this disk has one member, and lacks entries of " + lender.name());
+        complain("this disk lacks entries of " + lender.name());
         borrow(lender, own.end());
       }
       case StartGate.GoOnAlone(long term, List<Peer> known) ->
@@ -358,7 +350,6 @@ final class RaftConsensus implements Consensus {
 
   private void borrow(NodeSpec lender, LogPoint end) {
     borrowing = true;
-    triedBorrowing = true;
     Loans.borrow(
         network,
         lender.address(),
@@ -367,7 +358,7 @@ final class RaftConsensus implements Consensus {
           borrowing = false;
           if (!entries.isEmpty()) {
             LOG.info("taking the last entries of {}, which cannot lead", lender.name());
-            leaveGate();
+            atGate = null;
             offLoop(() -> store.adopt(end, entries), this::inspect);
           }
         });
@@ -391,21 +382,6 @@ final class RaftConsensus implements Consensus {
         reply);
   }
 
-  /** The first verdict stands: a busy log's end moves on faster than a floor could follow it. */
-  private void resume(Peer peer, StartGate.Resume latest) {
-    if (resuming == null) {
-      resuming = latest;
-      floor = floor.max(latest.floor());
-    }
-    for (String name : resuming.mustHoldFloor()) {
-      if (Objects.requireNonNull(members.answers().get(name)).floor().isBefore(resuming.floor())) {
-        complain("waiting for another answer from " + name);
-        return;
-      }
-    }
-    start(peer, Math.max(resuming.term(), latest.term()), resuming.floor());
-  }
-
   private void complain(String reason) {
     if (loop.nowMillis() - complainedAtMillis >= COMPLAIN_MILLIS) {
       complainedAtMillis = loop.nowMillis();
@@ -416,13 +392,8 @@ final class RaftConsensus implements Consensus {
     }
   }
 
-  private void leaveGate() {
-    atGate = null;
-    resuming = null;
-  }
-
   private void replaceDisk(Peer fresh, ClusterId cluster, Descent descent, Runnable then) {
-    leaveGate();
+    atGate = null;
     offLoop(
         store::forget,
         () -> replica.reset(() -> offLoop(() -> store.become(fresh, cluster, descent), then)));
@@ -433,7 +404,7 @@ final class RaftConsensus implements Consensus {
         "going on without {}. The log will lack acknowledged writes that this node lacks, and"
             + " positions leap. The other log nodes will fetch this one's feed.",
         store.without());
-    leaveGate();
+    atGate = null;
     replica.reach(
         store.released().index(),
         feed -> {
@@ -445,14 +416,15 @@ final class RaftConsensus implements Consensus {
   }
 
   private void start(Peer peer, long term, LogPoint joinPoint) {
-    leaveGate();
+    atGate = null;
     replica.reach(store.released().index(), _ -> {});
     var _ = whereabouts.note(peer, self.address());
     Relay relay = new Relay(loop, replica, store, peer, this::poll);
     offLoop(
         () -> {
           store.enterTerm(peer, term);
-          RatisRun run = new RatisRun(peer, relay, store, settings, keys, () -> floor, whereabouts);
+          PortGuard guard = new PortGuard(peer, entrance::floor, members.fence());
+          RatisRun run = new RatisRun(peer, relay, store, settings, keys, guard, whereabouts);
           toClose = run;
           return run;
         },
@@ -489,9 +461,10 @@ final class RaftConsensus implements Consensus {
       run.handOverAtLeisure("this node is draining", undrainedAnswers());
     }
     long now = loop.nowMillis();
-    boolean couldReturn = run.ratis().hasMember(run.ratis().peer()) && members.allAnswer();
+    boolean couldReturn =
+        run.ratis().hasMember(run.ratis().peer()) && (members.allAnswer() || othersGoOn());
     if (watchdog.shouldRestart(run.appliedIndex(), run.isBusy(), couldReturn, now)) {
-      restart(run, "it commits nothing, though all log nodes answer");
+      restart(run, "it commits nothing, though the other log nodes answer");
       return;
     }
     Standing own = now - askedAtMillis < ASK_RUNNING_MILLIS ? null : run.ratis().standing();
@@ -501,6 +474,18 @@ final class RaftConsensus implements Consensus {
       boolean unfed = !own.isMember() && run.appliedIndex() < 0 && !run.isBusy();
       ask(own, LogPoint.NONE, unfed || watchdog.isStarved());
     }
+  }
+
+  private boolean othersGoOn() {
+    List<Answer> answers = members.recentAnswers(_ -> true);
+    return answers.stream().anyMatch(Answer::leading) && Cover.isInSight(answers);
+  }
+
+  /** A further member may come to lead, so every node must know where to find it. */
+  private boolean isWelcome(Running run, String node) {
+    Set<String> present = run.ratis().memberNames();
+    return present.contains(node)
+        || (nodes.contains(node) && present.size() < replica.logNodesKnownToAll());
   }
 
   private boolean isFit() {
@@ -594,8 +579,9 @@ final class RaftConsensus implements Consensus {
     @Override
     public void asked(Members.Question question, Consumer<Answer> reply) {
       if (question.asker().descent().equals(store.descent())) {
-        floor = floor.max(question.floor());
+        entrance.holdFloor(question.floor());
       }
+      LogPoint floor = entrance.floor();
       Peer asker = question.asker().peer();
       if (asker != null && whereabouts.note(asker, question.from()) && running != null) {
         running.ratis().reconnect(asker);
@@ -607,15 +593,16 @@ final class RaftConsensus implements Consensus {
             Answer.resting(atGate, floor, store.cluster(), !store.without().isEmpty())
                 .withFeed(store.holdings().checkpointed()));
       } else if (running != null) {
-        running.noteFeed(replica.span());
-        running.answer(question, floor, isFit(), reply);
-        handOverIfStarving(running, question);
+        Running run = running;
+        run.noteFeed(replica.span());
+        run.answer(question, floor, isFit(), node -> isWelcome(run, node), reply);
+        handOverIfStarving(run, question);
       }
     }
 
     @Override
     public void answered(Answer answer, @Nullable Answer before, long silenceMillis) {
-      if (running != null && running.isLeftOut(members.recentAnswers(_ -> true), nodes)) {
+      if (running != null && running.isLeftOut(members.recentAnswers(_ -> true), nodes.size())) {
         restart(running, "the other log nodes have gone on without this one");
         replica.withhold();
       } else if (running != null) {

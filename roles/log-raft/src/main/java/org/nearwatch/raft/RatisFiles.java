@@ -91,12 +91,10 @@ final class RatisFiles {
     return term.matches("\\d{1,18}") ? Long.parseLong(term) : 0;
   }
 
-  /** Moves to a term, as a peer that has voted in it. */
+  /** Moves to a term, as a peer that has no vote left in it. */
   void enterTerm(long term, Peer self) throws IOException {
-    Properties vote = readVote();
-    if (term() != term || vote.getProperty(VOTED_FOR, "").isEmpty()) {
-      vote.setProperty(VOTED_FOR, self.id());
-    }
+    Properties vote = new Properties();
+    vote.setProperty(VOTED_FOR, self.id());
     vote.setProperty(TERM, Long.toString(term));
     Files.createDirectories(current);
     try (OutputStream out = new AtomicFileOutputStream(current.resolve("raft-meta").toFile())) {

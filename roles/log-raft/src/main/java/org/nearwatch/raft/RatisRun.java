@@ -6,8 +6,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
@@ -57,6 +58,9 @@ final class RatisRun {
   /** That long at 60,000 posts a second. */
   private static final long MOST_KEPT_BYTES = 1 << 30;
 
+  /** They are wanted for every entry, and seldom change. */
+  private record Names(RaftConfiguration configuration, Set<String> all) {}
+
   private final long keptBytes;
   private final Peer peer;
   private final Relay relay;
@@ -66,6 +70,7 @@ final class RatisRun {
   private final Elections elections;
   private final Commits commits;
   private final ClientId client = ClientId.randomId();
+  private volatile @Nullable Names names;
   private long calls;
 
   RatisRun(
@@ -74,7 +79,7 @@ final class RatisRun {
       PeerStore store,
       Settings settings,
       @Nullable Keys keys,
-      Supplier<LogPoint> floor,
+      PortGuard guard,
       Whereabouts whereabouts)
       throws IOException {
     // Ratis's own copy of Netty would take a stack trace for one buffer in 128. None are ours.
@@ -88,7 +93,6 @@ final class RatisRun {
     parameters.put(Sender.Transport.SYNCS, relay.data(), Syncs.class);
     commits = new Commits(relay.data());
     parameters.put(Sender.Transport.COMMITS, commits, Commits.class);
-    PortGuard guard = new PortGuard(peer, floor);
     GrpcConfigKeys.Server.setServicesCustomizer(parameters, (port, _) -> port.intercept(guard));
     if (keys != null) {
       GrpcConfigKeys.TLS.setConf(parameters, NodeTrust.mutualTls(keys));
@@ -202,10 +206,16 @@ final class RatisRun {
     return division.getRaftConf().getPeer(member.raftId()) != null;
   }
 
-  /** Whether any peer of this node is a member, in either half of a change. */
-  boolean hasMember(String node) {
-    return division.getRaftConf().getAllPeers().stream()
-        .anyMatch(member -> Peer.of(member).name().equals(node));
+  /** The nodes that have a peer among the members, in either half of a change. */
+  Set<String> memberNames() {
+    RaftConfiguration configuration = division.getRaftConf();
+    Names known = names;
+    if (known == null || !known.configuration().equals(configuration)) {
+      var all = configuration.getAllPeers().stream().map(each -> Peer.of(each).name());
+      known = new Names(configuration, all.collect(Collectors.toUnmodifiableSet()));
+      names = known;
+    }
+    return known.all();
   }
 
   /** Whether this peer is the only member, in both halves of a change. */
@@ -232,10 +242,16 @@ final class RatisRun {
     return alike && at >= 0 ? indexes[at] : -1;
   }
 
-  /** The last index that every follower has acknowledged to this leader, or -1. */
-  long acknowledgedByAll() {
+  /**
+   * The last index that enough followers have acknowledged to this leader to do without it, or -1.
+   */
+  long acknowledgedByMost() {
     long[] indexes = division.getInfo().getFollowerMatchIndices();
-    return indexes == null ? -1 : LongStream.of(indexes).min().orElse(-1);
+    if (indexes == null) {
+      return -1;
+    }
+    int spare = Math.max(0, memberNames().size() - 3) / 2;
+    return LongStream.of(indexes).sorted().skip(spare).findFirst().orElse(-1);
   }
 
   /** How far each stage of a write has come, for the node's log. */

@@ -41,6 +41,7 @@ final class Receiver implements Reach.Around {
 
   private final RaftServer server;
   private final Syncs syncs;
+  private final Newcomers newcomers;
   private final Object turn = new Object();
   private final Runnable synced;
   private final Semaphore room = new Semaphore(MOST_UNSYNCED_BYTES);
@@ -49,6 +50,7 @@ final class Receiver implements Reach.Around {
     this.synced = synced;
     this.server = server;
     this.syncs = syncs;
+    newcomers = new Newcomers(server);
   }
 
   /** The server as the transport must see it. {@code synced} runs before each success leaves. */
@@ -61,11 +63,15 @@ final class Receiver implements Reach.Around {
       throws Throwable {
     return switch (method) {
       case "appendEntriesAsync" -> append((AppendEntriesRequestProto) arguments[0]);
-      case "requestVote" ->
-          ((RequestVoteRequestProto) arguments[0]).getPreVote() ? call.proceed() : inTurn(call);
+      case "requestVote" -> vote((RequestVoteRequestProto) arguments[0]);
       case "startLeaderElection", "installSnapshot" -> inTurn(call);
       default -> call.proceed();
     };
+  }
+
+  private @Nullable Object vote(RequestVoteRequestProto request) throws Throwable {
+    syncs.awaitAttached();
+    return request.getPreVote() ? newcomers.vote(request) : inTurn(() -> newcomers.vote(request));
   }
 
   private @Nullable Object inTurn(Reach.Call call) throws Throwable {
@@ -75,9 +81,10 @@ final class Receiver implements Reach.Around {
     }
   }
 
-  private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto request)
+  private CompletableFuture<AppendEntriesReplyProto> append(AppendEntriesRequestProto sent)
       throws IOException, InterruptedException {
     syncs.awaitAttached();
+    AppendEntriesRequestProto request = newcomers.screen(sent);
     if (request.getEntriesCount() == 0) {
       return server.appendEntriesAsync(request);
     }

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Link;
@@ -147,7 +148,13 @@ final class Running {
     }
   }
 
-  void answer(Members.Question question, LogPoint floor, boolean fit, Consumer<Answer> reply) {
+  /** {@code welcome} says whether the node of that name may become a member. */
+  void answer(
+      Members.Question question,
+      LogPoint floor,
+      boolean fit,
+      Predicate<String> welcome,
+      Consumer<Answer> reply) {
     Standing standing = isStalled() ? ratis.promised() : ratis.standing();
     if (standing == null) {
       return;
@@ -156,7 +163,11 @@ final class Running {
     Peer asker =
         question.asker().descent().equals(store.descent()) ? question.asker().peer() : null;
     boolean leading = ratis.isLeading();
-    if (leading && asker != null && question.starved() && !standing.members().contains(asker)) {
+    if (leading
+        && asker != null
+        && question.starved()
+        && !standing.members().contains(asker)
+        && welcome.test(asker.name())) {
       swapIn(asker);
     }
     long acknowledged = leading && asker != null ? ratis.acknowledgedBy(asker) : -1;
@@ -242,13 +253,13 @@ final class Running {
   }
 
   /**
-   * Times this node's disk, many times a second. A leader's counts as late only for an entry that
-   * all followers have synced: with one of them away, no other leader would do better.
+   * Times this node's disk, many times a second. A leader's counts as late only for an entry that a
+   * majority has synced without it: with fewer followers, no other leader would do better.
    */
   void watchDisk() {
     long now = loop.nowMillis();
     LogPoint end = Objects.requireNonNullElse(ratis.end(), LogPoint.NONE);
-    long latest = ratis.isLeading() ? ratis.acknowledgedByAll() : end.index();
+    long latest = ratis.isLeading() ? ratis.acknowledgedByMost() : end.index();
     boolean late = !ratis.hasSynced(Math.min(awaitedIndex, latest));
     awaitedIndex = late ? awaitedIndex : latest;
     unsynced.note(late, now);

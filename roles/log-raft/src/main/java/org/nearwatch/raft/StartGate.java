@@ -19,7 +19,10 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.log.FeedSpan;
 import org.nearwatch.log.LogPoint;
 
-/** Decides, from its disk and the others' fresh answers, how a log node may start. */
+/**
+ * Decides, from its disk and the others' fresh answers, how a log node may start. Each stay at the
+ * gate has its own.
+ */
 final class StartGate {
   /*
    * A node cannot tell an old copy of its disk from the real one, so it assumes that it has
@@ -33,6 +36,10 @@ final class StartGate {
    * floor, and nobody votes for a candidate below the floor. The node hands the floor to the others
    * before it starts, since Ratis cannot be kept from standing and counting its own vote. A sole
    * member needs no other vote, so it does not start below the floor at all.
+   *
+   * That takes every node's answer. Of five, one may be silent if the other three give a Cover, so
+   * that no entry rests on this node. The silent one may still count a forgotten vote, but it needs
+   * another, and those who have answered keep a Fence against it. No floor is handed round then.
    *
    * A disk that is empty, or is seen to have forgotten, gives up its peer: a leader goes on counting
    * what a peer has once acknowledged, and does not refill it reliably.
@@ -54,7 +61,7 @@ final class StartGate {
   /** Wait for an operator, who is told why. */
   record Hold(String reason) implements Verdict {}
 
-  /** Stop: both other nodes have the log of one cluster, and this disk that of another. */
+  /** Stop: most log nodes have the log of one cluster, and this disk that of another. */
   record Foreign() implements Verdict {}
 
   /** Take the founder's peer on an empty disk, and ask again. Draw the id if it is unknown. */
@@ -83,8 +90,12 @@ final class StartGate {
       "no log node's folder is a member of the log, but this one holds writes, so it keeps them:"
           + " run `nearwatch recover` on the one that has the most";
 
+  /** Of fewer members, this node and a silent one would be a majority. */
+  static final int LEAST_TO_SPARE_ONE = 4;
+
   private final NodeSpec self;
   private final List<NodeSpec> others;
+  private final Cover cover = new Cover();
 
   StartGate(NodeSpec self, List<NodeSpec> others) {
     this.self = self;
@@ -178,8 +189,15 @@ final class StartGate {
             .filter(each -> each.descent().equals(descent))
             .max(Comparator.comparing(Standing::countedEnd).thenComparing(Standing::isMember))
             .orElseThrow();
+    String unlisted = unlisted(best);
+    if (unlisted != null) {
+      return new Hold(
+          "%s is a member of the log, but this node's cluster file lacks it, so it takes no part: give it the file that lists all log nodes"
+              .formatted(unlisted));
+    }
+    Answer covering = others.size() + 1 < LEAST_TO_SPARE_ONE ? null : cover.hear(kin.values());
     Wait wait = await(answers, other -> wasDropped(other, own, best, answers));
-    if (wait != null) {
+    if (wait != null && (covering == null || !canSpareOne(covering.standing()))) {
       return wait;
     }
     long term = highestTerm(own, descent, answers);
@@ -187,7 +205,7 @@ final class StartGate {
         kin.values().stream()
             .filter(answer -> answer.leading() && answer.standing().term() == term)
             .findAny()
-            .orElse(null);
+            .orElse(covering);
     boolean wouldElectItself =
         own.members().equals(Collections.singletonList(own.peer()))
             && own.end().isBefore(best.countedEnd());
@@ -201,6 +219,8 @@ final class StartGate {
     } else if (leader != null
         && (wouldElectItself || leader.askerAcknowledged() > own.end().index())) {
       unfit = "the disk lacks entries that it acknowledged";
+    } else if (wait != null && !canSpareOne(own)) {
+      unfit = "the disk is from before the log grew";
     }
     if (unfit != null) {
       Rejoin rejoin = new Rejoin(unfit, common, descent, known(own, answers), best.countedEnd());
@@ -214,7 +234,28 @@ final class StartGate {
       return new Borrow(
           others.stream().filter(other -> other.name().equals(ahead)).findAny().orElseThrow());
     }
-    return new Resume(term, best.countedEnd(), List.copyOf(kin.keySet()));
+    return covering != null && canSpareOne(own)
+        ? new Resume(term, cover.needed(), List.of())
+        : new Resume(term, best.countedEnd(), List.copyOf(kin.keySet()));
+  }
+
+  /** Whether the others could let this node pass, with no floor and without hearing them all. */
+  boolean expectsCover(Standing own, Map<String, Answer> answers) {
+    return canSpareOne(own) && Cover.isInSight(own.descent().among(answers).values());
+  }
+
+  private static boolean canSpareOne(Standing log) {
+    return log.members().stream().map(Peer::name).distinct().count() >= LEAST_TO_SPARE_ONE;
+  }
+
+  /** A member that this node cannot ask. */
+  private @Nullable String unlisted(Standing log) {
+    return log.members().stream()
+        .map(Peer::name)
+        .filter(name -> !name.equals(self.name()))
+        .filter(name -> others.stream().noneMatch(other -> other.name().equals(name)))
+        .findFirst()
+        .orElse(null);
   }
 
   private static Verdict unlessItHasMore(
@@ -260,8 +301,8 @@ final class StartGate {
   }
 
   /**
-   * The node that alone reaches the floor, if it may never be elected: it is not running, or it has
-   * joined by an entry that this node lacks, and Ratis votes for no stranger.
+   * One of the minority that reaches the floor, if none of them may ever be elected: it is not
+   * running, or it has joined by an entry that this node lacks, and Ratis votes for no stranger.
    */
   @Nullable NodeSpec lender(Standing own, LogPoint floor, Map<String, Answer> answers) {
     List<NodeSpec> reaching = new ArrayList<>();
@@ -276,9 +317,8 @@ final class StartGate {
             answer.run() == 0 || (leaderless && !own.members().contains(answer.standing().peer()));
       }
     }
-    return own.end().isBefore(floor) && reaching.size() == 1 && unelectable
-        ? reaching.getFirst()
-        : null;
+    boolean few = !reaching.isEmpty() && 2 * reaching.size() <= others.size();
+    return own.end().isBefore(floor) && few && unelectable ? reaching.getFirst() : null;
   }
 
   private static void noteHolder(
@@ -291,7 +331,7 @@ final class StartGate {
   private Verdict disagree(Collection<List<String>> sides) {
     boolean outvoted =
         sides.stream()
-            .anyMatch(side -> side.size() == others.size() && !side.contains(self.name()));
+            .anyMatch(side -> 2 * side.size() > others.size() + 1 && !side.contains(self.name()));
     return outvoted
         ? new Foreign()
         : new Wait(

@@ -16,8 +16,8 @@ final class Watchdog {
    *   a leader that keeps hearing it from a member hands over    a new leader makes new senders
    *   a member that stays starved restarts its server            a dead election thread returns
    *
-   * A member restarts only while all the others answer, since it could not pass the gate otherwise,
-   * and it may still be voting. If the cause is the network neither cure helps, and both do harm:
+   * A member restarts only while enough of the others answer to let it through the gate, since
+   * it may still be voting. If the cause is the network neither cure helps, and both do harm:
    * an election under packet loss is slow, and a restart throws away a catch-up. So they wait for
    * longer than TCP's back-off after a short cut, and twice as long after each try.
    */

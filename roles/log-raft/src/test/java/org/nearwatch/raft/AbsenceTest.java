@@ -12,7 +12,7 @@ class AbsenceTest {
 
   private final List<Peer> peers =
       LogHost.spec(7000, 0, 10).nodes().stream().map(Peer::founder).toList();
-  private final Absence absence = new Absence("log-0");
+  private final Absence absence = new Absence();
 
   /** One of them may be an old image, and the other behind. */
   @Test

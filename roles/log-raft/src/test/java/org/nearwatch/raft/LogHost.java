@@ -80,8 +80,12 @@ final class LogHost implements Closeable {
   }
 
   static ClusterSpec spec(int firstPort, long retentionBytes, long tickMillis) {
+    return spec(3, firstPort, retentionBytes, tickMillis);
+  }
+
+  static ClusterSpec spec(int count, int firstPort, long retentionBytes, long tickMillis) {
     List<NodeSpec> nodes =
-        IntStream.range(0, 3)
+        IntStream.range(0, count)
             .mapToObj(
                 i -> {
                   Address address = new Address("127.0.0.1", firstPort + i * NodeSpec.LOG_PORTS);

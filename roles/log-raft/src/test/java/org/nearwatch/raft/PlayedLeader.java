@@ -1,11 +1,14 @@
 package org.nearwatch.raft;
 
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
@@ -40,17 +43,36 @@ final class PlayedLeader implements AutoCloseable {
     return reply;
   }
 
-  private CompletableFuture<AppendEntriesReplyProto> send(LogPoint after, int count) {
-    long call = replies.size();
-    var request = AppendEntriesRequestProto.newBuilder().setLeaderTerm(term);
-    request.getPreviousLogBuilder().setTerm(after.term()).setIndex(after.index());
+  /** Begins the log of an empty peer with an entry that names these members. */
+  void fill(List<Peer> members) {
+    var request = AppendEntriesRequestProto.newBuilder();
+    var entry = request.addEntriesBuilder().setTerm(term).getConfigurationEntryBuilder();
+    members.forEach(member -> entry.addPeers(member.toRaft().getRaftPeerProto()));
+    send(request).join();
+  }
+
+  /** Asks for a vote in its term, as a candidate whose log ends there. */
+  boolean canvass(LogPoint end, boolean preVote) {
+    var request = RequestVoteRequestProto.newBuilder().setCandidateTerm(term).setPreVote(preVote);
+    request.getCandidateLastEntryBuilder().setTerm(end.term()).setIndex(end.index());
+    address(request.getServerRequestBuilder());
+    return RaftServerProtocolServiceGrpc.newBlockingStub(channel)
+        .requestVote(request.build())
+        .getServerReply()
+        .getSuccess();
+  }
+
+  private void address(RaftRpcRequestProto.Builder request) {
     request
-        .getServerRequestBuilder()
-        .setCallId(call)
         .setRequestorId(leader.raftId().toByteString())
         .setReplyId(follower.raftId().toByteString())
         .getRaftGroupIdBuilder()
         .setId(RatisSettings.GROUP.toByteString());
+  }
+
+  private CompletableFuture<AppendEntriesReplyProto> send(LogPoint after, int count) {
+    var request = AppendEntriesRequestProto.newBuilder();
+    request.getPreviousLogBuilder().setTerm(after.term()).setIndex(after.index());
     for (int i = 1; i <= count; i++) {
       request
           .addEntriesBuilder()
@@ -58,6 +80,13 @@ final class PlayedLeader implements AutoCloseable {
           .setIndex(after.index() + i)
           .getMetadataEntryBuilder();
     }
+    return send(request);
+  }
+
+  private CompletableFuture<AppendEntriesReplyProto> send(
+      AppendEntriesRequestProto.Builder request) {
+    long call = replies.size();
+    address(request.setLeaderTerm(term).getServerRequestBuilder().setCallId(call));
     var reply = new CompletableFuture<AppendEntriesReplyProto>().orTimeout(90, TimeUnit.SECONDS);
     replies.put(call, reply);
     stream.onNext(request.build());

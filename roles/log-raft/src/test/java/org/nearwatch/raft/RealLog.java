@@ -47,13 +47,11 @@ import org.nearwatch.log.Samples;
 import org.nearwatch.log.Tail;
 import org.nearwatch.runtime.NodeRuntime;
 
-/**
- * Three log nodes on Ratis and loopback, numbered from 0, and a record of all they acknowledged.
- */
+/** Log nodes on Ratis and loopback, numbered from 0, and a record of all they acknowledged. */
 final class RealLog implements Closeable {
   private static final int FIRST_PORT = Integer.getInteger("raft.port", 21_500);
   private static final int BLOCKS = Integer.getInteger("raft.blocks", 8);
-  private static final int PORTS = 3 * NodeSpec.LOG_PORTS;
+  private static final int PORTS = 5 * NodeSpec.LOG_PORTS;
   private static final AtomicInteger NEXT_BLOCK = new AtomicInteger();
 
   /** The first ports of the blocks in use, which look free while all their nodes are stopped. */
@@ -78,6 +76,12 @@ final class RealLog implements Closeable {
 
   RealLog(Path root, long retentionBytes, long tickMillis, Keys keys) throws IOException {
     this(root, LogHost.spec(freePorts(), retentionBytes, tickMillis), keys);
+  }
+
+  /** The other logs have three nodes. These cannot be spawned. */
+  static RealLog ofFive(Path root) throws IOException {
+    long tickMillis = Setting.TICK_MILLIS.defaultValue();
+    return new RealLog(root, LogHost.spec(5, freePorts(), 1 << 30, tickMillis), null);
   }
 
   /** The nodes have these host labels, unless they are spawned. */
@@ -162,8 +166,17 @@ final class RealLog implements Closeable {
   }
 
   void start(int... nodes) throws IOException {
+    start(spec, nodes);
+  }
+
+  /** Starts nodes with the cluster file from before the log grew. */
+  void startListingThree(int... nodes) throws IOException {
+    start(new ClusterSpec(spec.nodes().subList(0, 3), spec.settings()), nodes);
+  }
+
+  private void start(ClusterSpec file, int... nodes) throws IOException {
     for (int node : nodes) {
-      hosts.put(node, new LogHost(spec, spec.nodes().get(node), folder(node), keys, this::fail));
+      hosts.put(node, new LogHost(file, spec.nodes().get(node), folder(node), keys, this::fail));
       watch(node);
     }
   }
@@ -427,7 +440,7 @@ final class RealLog implements Closeable {
   public void close() throws IOException {
     List<Throwable> before = List.copyOf(failures);
     try {
-      stop(0, 1, 2);
+      stop(IntStream.range(0, spec.nodes().size()).toArray());
       client.close();
     } finally {
       TAKEN.remove(spec.logAddresses().getFirst().port());

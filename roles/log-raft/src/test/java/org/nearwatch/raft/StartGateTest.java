@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import org.apache.ratis.proto.RaftProtos.RaftClientRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
@@ -272,13 +273,33 @@ class StartGateTest {
 
   @Test
   void thePortTurnsAwayCandidatesBelowTheFloorAndCallsForOthers() {
-    PortGuard guard = new PortGuard(peers.getFirst(), () -> new LogPoint(2, 30));
+    PortGuard guard = new PortGuard(peers.getFirst(), () -> new LogPoint(2, 30), new Fence());
 
     assertThat(guard.admits(vote(0, 2, 30))).isTrue();
     assertThat(guard.admits(vote(0, 3, 5))).isTrue();
     assertThat(guard.admits(vote(0, 2, 29))).isFalse();
     assertThat(guard.admits(vote(1, 2, 30))).isFalse();
     assertThat(guard.admits(RaftClientRequestProto.getDefaultInstance())).isFalse();
+  }
+
+  @Test
+  void aVoteThatWasGrantedWhileTheFenceWentUpDoesNotLeave() {
+    Fence fence = new Fence();
+    PortGuard guard = new PortGuard(peers.getFirst(), () -> LogPoint.NONE, fence);
+    var request = vote(0, 2, 30).toBuilder().setCandidateTerm(7);
+    request.getServerRequestBuilder().setRequestorId(peers.get(1).raftId().toByteString());
+    var granted = RequestVoteReplyProto.newBuilder();
+    granted.getServerReplyBuilder().setSuccess(true);
+    assertThat(guard.onItsWayOut(request.build(), granted.build())).isEqualTo(granted.build());
+
+    fence.raise(4);
+    assertThat(guard.onItsWayOut(request.build(), granted.build()).getServerReply().getSuccess())
+        .isFalse();
+    fence.hear("log-1", 3, 6);
+    assertThat(guard.admits(request.build())).as("after a stale answer").isFalse();
+    fence.hear("log-1", 4, 7);
+    assertThat(guard.admits(request.build())).as("in the term that it had").isFalse();
+    assertThat(guard.admits(request.setCandidateTerm(8).build())).isTrue();
   }
 
   private RequestVoteRequestProto vote(int to, long term, long index) {

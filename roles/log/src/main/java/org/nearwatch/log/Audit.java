@@ -1,6 +1,7 @@
 package org.nearwatch.log;
 
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.wire.Bytes;
@@ -22,8 +23,8 @@ final class Audit {
   private final Witnesses witnesses;
   private final WireWriter scratch = new WireWriter();
 
-  Audit(Env env, List<Address> peers) {
-    witnesses = new Witnesses(env, SERVICE, peers, _ -> {});
+  Audit(Env env, List<Address> peers, IntSupplier needed) {
+    witnesses = new Witnesses(env, SERVICE, peers, needed, _ -> {});
   }
 
   /** Call it after each entry. */

@@ -63,6 +63,9 @@ public interface Consensus {
     /** Whether an operator wants the log node of this name not to lead. */
     boolean isDraining(String node);
 
+    /** The fewest log nodes that the cluster file of any running node lists. */
+    int logNodesKnownToAll();
+
     /** Whether this node's disk is nearly full, so that another had better lead. */
     boolean isShortOfRoom();
 
@@ -88,7 +91,7 @@ public interface Consensus {
   /** Whether this node is the log's only member, as after an operator has forced the log on. */
   boolean isAlone();
 
-  /** False if an operator has forced the log on without this node, and it has not rejoined. */
+  /** False if this node has yet to join, or to rejoin a log that was forced on without it. */
   boolean hasMember(String node);
 
   /** Whether another node is known to have applied a good deal more. */

@@ -88,8 +88,8 @@ final class DiskSpace {
           harm,
           "its disk has less than disk_reserve_bytes free, "
               + (refusesPosts()
-                  ? "and no two log nodes that are up have more, so posts and subscribes may be"
-                      + " refused"
+                  ? "and no %s log nodes that are up have more, so posts and subscribes may be refused"
+                      .formatted(others.size() > 2 ? "three" : "two")
                   : "so it will not lead the log")
               + ": free space on that disk");
     }

@@ -3,9 +3,7 @@ package org.nearwatch.log;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -18,11 +16,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Holds back all that an entry gives, ticks, plans and answers, until a second log node has made
- * the same of it. So a node that has forked misleads nobody, and no reader ever has to take
- * anything back. Such a node gives up its feed as soon as the other two agree against it.
+ * Holds back all that an entry gives, ticks, plans and answers, until most log nodes have made the
+ * same of it. So a node that has forked misleads nobody, and no reader ever has to take anything
+ * back. Such a node gives up its feed as soon as a majority agrees against it.
  *
- * <p>Any two nodes commit an entry, even two on one host. Those wait here for the third.
+ * <p>Any majority commits an entry, even one that shares a host. Its nodes wait here for another.
  */
 final class Escrow {
   private static final Logger LOG = LoggerFactory.getLogger(Escrow.class);
@@ -32,7 +30,7 @@ final class Escrow {
   /** As often as the other nodes repeat their digests. */
   private static final long WATCH_MILLIS = 100;
 
-  /** The third node takes milliseconds to settle a dispute, if it can. */
+  /** The other nodes take milliseconds to settle a dispute, if they can. */
   private static final long COMPLAIN_AFTER_MILLIS = 2000;
 
   /** A dispute may last until an operator comes, and must not flood the output. */
@@ -51,15 +49,27 @@ final class Escrow {
       "its feed differed from that of the other log nodes, so it serves nothing until it has"
           + " fetched theirs";
   private static final String DEADLOCK =
-      "its feed differs from another log node's, and the third sides with neither, so no write is"
-          + " acknowledged: start the third, or choose one feed with `nearwatch recover`";
+      "its feed differs from another log node's, and neither has a majority, so no write is"
+          + " acknowledged: start the log nodes that are down, or choose one feed with `nearwatch"
+          + " recover`";
+
+  /** Whose word it takes. */
+  interface Jury {
+    /** Whether this node is the log's only member. */
+    boolean isAlone();
+
+    /** How many other nodes make a majority with this one; at least one. */
+    int needed();
+
+    /** The members on other hosts, if this node's host could have a majority by itself. */
+    List<NodeSpec> farNodes();
+  }
 
   private record Held(long index, long position, int bytes, Runnable release) {}
 
   private final Loop loop;
   private final Keeper keeper;
-  private final BooleanSupplier alone;
-  private final Supplier<@Nullable NodeSpec> farNode;
+  private final Jury jury;
   private final Witnesses witnesses;
   private final Audit audit;
   private final ArrayDeque<Held> held = new ArrayDeque<>();
@@ -72,28 +82,19 @@ final class Escrow {
   private long forks;
   private long lastForkMillis;
 
-  /**
-   * @param alone says whether this node is the log's only member
-   * @param farNode gives the log's only member on another host, if this node shares its own
-   * @param appliedElsewhere hears how far another node has come
-   */
+  /** {@code appliedElsewhere} hears how far another node has come. */
   Escrow(
-      Env env,
-      List<Address> peers,
-      Keeper keeper,
-      BooleanSupplier alone,
-      Supplier<@Nullable NodeSpec> farNode,
-      Consumer<LogPoint> appliedElsewhere) {
+      Env env, List<Address> peers, Keeper keeper, Jury jury, Consumer<LogPoint> appliedElsewhere) {
     loop = env.loop();
     this.keeper = keeper;
-    this.alone = alone;
-    this.farNode = farNode;
-    audit = new Audit(env, peers);
+    this.jury = jury;
+    audit = new Audit(env, peers, jury::needed);
     witnesses =
         new Witnesses(
             env,
             SERVICE,
             peers,
+            jury::needed,
             point -> {
               appliedElsewhere.accept(point);
               settle();
@@ -101,12 +102,12 @@ final class Escrow {
     env.loop().every(WATCH_MILLIS, this::watch);
   }
 
-  /** How far a second node has vouched for the feed of the keeper's ledger; -1 if not at all. */
+  /** How far a majority has vouched for the feed of the keeper's ledger; -1 if not at all. */
   long position() {
     return ledger != null && ledger.equals(keeper.ledger()) ? position : -1;
   }
 
-  /** Whether another node has a different feed, and the third has sided with neither. */
+  /** Whether another node has a different feed, and neither has a majority. */
   boolean isDisputed() {
     return witnesses.disputant() != null;
   }
@@ -116,14 +117,14 @@ final class Escrow {
     return audit.isDisputed();
   }
 
-  /** Whether another node may soon vouch for this one, or dispute it. */
+  /** Whether enough nodes are at work to vouch for this one soon, or one of them doubts it. */
   boolean expectsWitness() {
-    return witnesses.isAnyAtWork();
+    return witnesses.atWork() >= (isInDoubt() ? 1 : jury.needed());
   }
 
   /**
-   * Whether a second node has vouched for the keeper's feed as it was after this entry, and if
-   * asked, for its whole state.
+   * Whether a majority has vouched for the keeper's feed as it was after this entry, and if asked,
+   * for its whole state.
    */
   boolean vouchesFor(LogPoint point, boolean wholly) {
     return Objects.equals(ledger, keeper.ledger())
@@ -146,13 +147,13 @@ final class Escrow {
     } else if (mending) {
       status.trouble(Trouble.Harm.AT_RISK, FORK);
     }
-    NodeSpec far = farNode.get();
-    if (far != null && heldForFarMillis >= COMPLAIN_AFTER_MILLIS) {
+    List<String> far = jury.farNodes().stream().map(NodeSpec::name).toList();
+    if (!far.isEmpty() && heldForFarMillis >= COMPLAIN_AFTER_MILLIS) {
       status.trouble(
           Trouble.Harm.NO_WRITES,
           "it acknowledges no write until "
-              + far.name()
-              + " has it, since that is the only log node on another host: start that one, or go on"
+              + String.join(" or ", far)
+              + " has it, since all other log nodes are on its own host: start that one, or go on"
               + " without it by `nearwatch recover`");
     }
     status.figure("feed_differs", mending || deadlocked ? 1 : 0);
@@ -167,8 +168,8 @@ final class Escrow {
     while (heldBytes > MOST_HELD_BYTES) {
       heldBytes -= held.removeFirst().bytes();
     }
-    witnesses.testify(state.applied(), state.digest(), alone.getAsBoolean());
-    audit.note(state, alone.getAsBoolean());
+    witnesses.testify(state.applied(), state.digest(), jury.isAlone());
+    audit.note(state, jury.isAlone());
   }
 
   /** A state from the disk or from another node must be vouched for like any other. */
@@ -191,8 +192,7 @@ final class Escrow {
     if (held.isEmpty() && position < 0 && ledger.state().applied().index() >= 0) {
       add(ledger.state(), 0, () -> {});
     }
-    NodeSpec far = farNode.get();
-    long through = far == null ? witnesses.agreedIndex() : witnesses.agreedIndex(far.address());
+    long through = vouchedIndex();
     while (!held.isEmpty() && held.getFirst().index() <= through) {
       Held next = held.removeFirst();
       heldBytes -= next.bytes();
@@ -209,6 +209,15 @@ final class Escrow {
       keeper.forked(position);
       followLedger();
     }
+  }
+
+  private long vouchedIndex() {
+    List<NodeSpec> far = jury.farNodes();
+    long elsewhere = far.isEmpty() ? Long.MAX_VALUE : -1;
+    for (NodeSpec node : far) {
+      elsewhere = Math.max(elsewhere, witnesses.agreedIndex(node.address()));
+    }
+    return Math.min(witnesses.agreedIndex(), elsewhere);
   }
 
   private void watch() {

@@ -27,10 +27,10 @@ import org.nearwatch.log.FrameSearch.Wanted;
  *
  * <p>A node whose own feed is damaged has no state to give, but still answers {@code FRAMES}.
  *
- * <p>A copy agrees with its source, and the two would outvote the third. So a state is given only
- * once the third has vouched for it, unless the third is not at work. A node in dispute gives only
- * its last checkpoint, and only if that is from before the two parted. The third then applies the
- * entries itself.
+ * <p>A copy agrees with its source, and so adds to its votes. So a state is given only once a
+ * majority has vouched for it, unless no majority is at work. A node in dispute gives only its last
+ * checkpoint, and only if that is from before the feeds parted. The asker then applies the entries
+ * itself.
  */
 final class FetchServer {
   static final Format SERVICE = new Format("feed-copy", 3);
@@ -43,7 +43,7 @@ final class FetchServer {
 
   private static final long POLL_MILLIS = 10;
 
-  /** Longer than an asker takes to try the other source and come back. */
+  /** Longer than an asker takes to try the other sources and come back. */
   private static final long COMPLAIN_MILLIS = 10_000;
 
   enum Request {
@@ -72,7 +72,7 @@ final class FetchServer {
       status.trouble(
           Trouble.Harm.AT_RISK,
           "its state differs from another log node's, so neither may be copied: stop the one that"
-              + " you trust less, until the third has fetched the other's feed");
+              + " you trust less, until the other's feed has been fetched");
     }
   }
 

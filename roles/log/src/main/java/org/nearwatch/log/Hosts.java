@@ -3,7 +3,6 @@ package org.nearwatch.log;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -26,11 +25,11 @@ final class Hosts {
         spec.withRole(Role.LOG).stream().filter(log -> !log.name().equals(self.name())).toList();
   }
 
-  /** The only log node on another host than this one's, as the cluster file describes it. */
-  @Nullable NodeSpec onlyOneElsewhere() {
+  /** The log nodes on other hosts, or none unless {@code sharing} others are on this one's. */
+  List<NodeSpec> elsewhereIfShared(int sharing) {
     List<NodeSpec> elsewhere =
         others.stream().filter(log -> !hostOf(log).equals(self.host())).toList();
-    return elsewhere.size() == 1 ? elsewhere.getFirst() : null;
+    return others.size() - elsewhere.size() >= sharing ? elsewhere : List.of();
   }
 
   private String hostOf(NodeSpec log) {

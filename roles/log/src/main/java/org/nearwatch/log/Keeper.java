@@ -53,7 +53,7 @@ final class Keeper {
 
     void durable(LogPoint point);
 
-    /** While it is, the last checkpoint stays, since a third node may have to start from it. */
+    /** While it is, the last checkpoint stays, since another node may have to start from it. */
     boolean isDisputed();
 
     boolean isShortOfRoom();

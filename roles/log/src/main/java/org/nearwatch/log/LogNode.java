@@ -10,7 +10,9 @@ import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceBoard;
+import org.nearwatch.core.cluster.PresenceReporter;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Member;
@@ -76,7 +78,7 @@ public final class LogNode implements Node {
     trimming = new Trimming(board, spec);
     space = new DiskSpace(env, spec, self, board, this::holdOnSpace);
     keeper = new Keeper(env, spec.settings(), peers, new Housekeeping());
-    escrow = new Escrow(env, peers, keeper, this::isAlone, this::farNode, this::noteCommitted);
+    escrow = new Escrow(env, peers, keeper, new Members(), this::noteCommitted);
     stored = new StoredTicks(env.loop(), keeper, escrow);
     holes = new HoleWatch(env, peers, keeper);
     readers = new FeedServer(env, stored);
@@ -158,15 +160,6 @@ public final class LogNode implements Node {
     return ledger == null || !ledger.exceedsRetention()
         ? null
         : trimming.hold(ledger.state().plan(), ledger.ticks().start(), ledger.state().position());
-  }
-
-  private boolean isAlone() {
-    return consensus.isAlone();
-  }
-
-  private @Nullable NodeSpec farNode() {
-    NodeSpec far = hosts.onlyOneElsewhere();
-    return far != null && consensus.hasMember(far.name()) ? far : null;
   }
 
   private void noteCommitted(LogPoint point) {
@@ -263,6 +256,29 @@ public final class LogNode implements Node {
     }
   }
 
+  private final class Members implements Escrow.Jury {
+    @Override
+    public boolean isAlone() {
+      return consensus.isAlone();
+    }
+
+    @Override
+    public int needed() {
+      int members = 1;
+      for (String other : otherLogs) {
+        members += consensus.hasMember(other) ? 1 : 0;
+      }
+      return Math.max(1, members / 2);
+    }
+
+    @Override
+    public List<NodeSpec> farNodes() {
+      return hosts.elsewhereIfShared(needed()).stream()
+          .filter(far -> consensus.hasMember(far.name()))
+          .toList();
+    }
+  }
+
   private final class State implements Consensus.Replica {
     @Override
     public boolean apply(LogPoint point, byte[] entry) {
@@ -335,6 +351,14 @@ public final class LogNode implements Node {
     }
 
     @Override
+    public int logNodesKnownToAll() {
+      return board.roster().sightings().values().stream()
+          .filter(Roster.Sighting::up)
+          .mapToInt(each -> PresenceReporter.logNodesListed(each.status()))
+          .reduce(otherLogs.size() + 1, Math::min);
+    }
+
+    @Override
     public boolean hasSlowed() {
       return gatherer.hasSlowed();
     }
@@ -374,7 +398,7 @@ public final class LogNode implements Node {
     @Override
     public void durable(LogPoint point) {
       LogPoint released = backlog.durable(point, env.loop().nowMillis());
-      // The third node may need the entries to settle a dispute.
+      // Another node may need the entries to settle a dispute.
       if (released != null && !escrow.isDisputed()) {
         consensus.release(released);
       }

@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gets a {@link Ledger} for a node whose own is damaged or too old. It asks the other nodes for
- * their state in turn, followers first, since the leader's network is the busiest. If neither has
- * one to give, it mends the disk's own checkpoint from whatever frames they have.
+ * their state in turn, followers first, since the leader's network is the busiest. If none has one
+ * to give, it mends the disk's own checkpoint from whatever frames they have.
  */
 final class Mender {
   private static final Logger LOG = LoggerFactory.getLogger(Mender.class);

@@ -14,8 +14,8 @@ import org.nearwatch.core.io.Loop;
  */
 final class Shedding {
   /**
-   * The leader sends each entry to two followers. With two readers as well, this rate would take 80
-   * of the 100 MB a second that a small machine carries.
+   * The leader sends each entry to two followers or more. With two readers as well, this rate would
+   * take 80 of the 100 MB a second that a small machine carries.
    */
   static final long HEAVY_BYTES_A_SECOND = 20_000_000;
 
@@ -89,7 +89,7 @@ final class Shedding {
     if (consensus.leadingTerm() == 0) {
       return now < slowUntilMillis;
     }
-    return now < heavyUntilMillis && !others.isEmpty() && others.stream().allMatch(this::serves);
+    return now < heavyUntilMillis && others.stream().filter(this::serves).count() >= 2;
   }
 
   private boolean serves(NodeSpec log) {

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
@@ -20,7 +21,8 @@ import org.nearwatch.core.wire.WireWriter;
 
 /**
  * Compares a log node's digests with those of the other log nodes, entry by entry. A digest covers
- * all entries so far, so agreement at one vouches for all before it.
+ * all entries so far, so agreement at one vouches for all before it. A digest is agreed once a
+ * majority of the log has it, so no two that differ ever are.
  *
  * <pre>
  *   to whoever dials, after each entry and ten times a second:
@@ -42,14 +44,20 @@ final class Witnesses {
   private static final long STILL_MILLIS = 3000;
 
   private final Loop loop;
+  private final IntSupplier needed;
   private final Consumer<LogPoint> heard;
   private final List<Witness> others = new ArrayList<>();
   private final Set<Link> listeners = new LinkedHashSet<>();
   private final NavigableMap<LogPoint, Long> own = new TreeMap<>();
   private long agreedIndex = -1;
 
-  /** {@code heard} runs after each word from another node, with the last entry that it applied. */
-  Witnesses(Env env, Format service, List<Address> peers, Consumer<LogPoint> heard) {
+  /**
+   * @param needed gives how many other nodes make a majority with this one
+   * @param heard runs after each word from another node, with the last entry that it applied
+   */
+  Witnesses(
+      Env env, Format service, List<Address> peers, IntSupplier needed, Consumer<LogPoint> heard) {
+    this.needed = needed;
     loop = env.loop();
     this.heard = heard;
     peers.forEach(peer -> others.add(new Witness(env, service, peer)));
@@ -57,7 +65,7 @@ final class Witnesses {
     loop.every(REPEAT_MILLIS, this::repeat);
   }
 
-  /** The last entry after which another node had the same digest as this one, or -1. */
+  /** The last entry after which a majority had the same digest as this node, or -1. */
   long agreedIndex() {
     return agreedIndex;
   }
@@ -71,17 +79,20 @@ final class Witnesses {
         .orElse(-1);
   }
 
-  /** A node whose digest differs from this one's, after an entry at which none agrees with it. */
+  /**
+   * A node whose digest differs from this one's, after an entry at which no majority agrees with
+   * it.
+   */
   @Nullable Address disputant() {
     return others.stream().filter(Witness::disputes).map(each -> each.peer).findAny().orElse(null);
   }
 
-  /** Whether another node has a state and is applying entries, so that its word can be awaited. */
-  boolean isAnyAtWork() {
-    return others.stream().anyMatch(Witness::isAtWork);
+  /** How many other nodes have a state and are applying entries, so that they can be awaited. */
+  long atWork() {
+    return others.stream().filter(Witness::isAtWork).count();
   }
 
-  /** Whether the third node has sided with a disputant. */
+  /** Whether a majority has sided with a disputant. */
   boolean isOutvoted() {
     return others.stream().anyMatch(each -> each.disputes() && each.agreed >= each.differsAt);
   }
@@ -101,6 +112,16 @@ final class Witnesses {
     others.forEach(each -> each.differsAt = -1);
     others.forEach(each -> each.sameAt = -1);
     tellAll();
+  }
+
+  private void countVotes() {
+    int wanted = needed.getAsInt();
+    for (Witness one : others) {
+      if (one.sameAt > agreedIndex
+          && others.stream().filter(each -> each.sameAt >= one.sameAt).count() >= wanted) {
+        agreedIndex = one.sameAt;
+      }
+    }
   }
 
   private static void keep(NavigableMap<LogPoint, Long> digests, LogPoint point, long digest) {
@@ -180,8 +201,8 @@ final class Witnesses {
         return;
       }
       if (ours.equals(theirs)) {
-        agreedIndex = Math.max(agreedIndex, point.index());
         sameAt = Math.max(sameAt, point.index());
+        countVotes();
       } else if (!disputes()) {
         differsAt = point.index();
       }

@@ -1,6 +1,6 @@
 /**
- * The feed: one total order of posts, subscribes, unsubscribes and plan records, kept by three log
- * nodes.
+ * The feed: one total order of posts, subscribes, unsubscribes and plan records, kept by three or
+ * five log nodes.
  *
  * <p>Other roles use three clients, each on its caller's loop: {@link
  * org.nearwatch.feed.FeedWriter} appends, {@link org.nearwatch.feed.FeedReader} tails, and {@link

@@ -58,6 +58,16 @@ class SharedHostTest {
   }
 
   @Test
+  void threeOfFiveThatShareAHostNeedEitherOfTheOthers() {
+    start("a", "a", "a", "b", "c");
+    world.node(log.addresses().get(3)).kill();
+    assertThat(takesAWrite()).isTrue();
+
+    world.node(log.addresses().get(4)).kill();
+    assertThat(takesAWrite()).isFalse();
+  }
+
+  @Test
   void onOneHostAnyTwoWillDo() {
     start("a", "a", "a");
     world.node(log.addresses().getLast()).kill();

@@ -51,8 +51,14 @@ public final class SimLog {
 
   /** Descriptions of log-1, log-2 and log-3, each on a host of its own. */
   public static List<NodeSpec> threeNodes() {
+    return nodes(3);
+  }
+
+  /** The same for any number. */
+  public static List<NodeSpec> nodes(int count) {
     List<NodeSpec> nodes = new ArrayList<>();
-    for (String name : List.of("log-1", "log-2", "log-3")) {
+    while (nodes.size() < count) {
+      String name = "log-" + (nodes.size() + 1);
       nodes.add(new NodeSpec(name, Role.LOG, name, new Address(name, 7000), 0));
     }
     return List.copyOf(nodes);

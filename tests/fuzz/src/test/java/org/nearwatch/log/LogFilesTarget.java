@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
@@ -95,7 +96,7 @@ public final class LogFilesTarget implements Target {
     Ledger ledger = keeper.ledger();
     if (ledger != null) {
       write(ledger, 7);
-      Escrow escrow = new Escrow(env, List.of(), keeper, () -> true, () -> null, _ -> {});
+      Escrow escrow = new Escrow(env, List.of(), keeper, new Alone(), _ -> {});
       escrow.hold(0, () -> {});
       StoredTicks stored = new StoredTicks(env.loop(), keeper, escrow);
       stored.read(stored.oldestPosition(), 1 << 10, _ -> {});
@@ -191,5 +192,22 @@ public final class LogFilesTarget implements Target {
 
     @Override
     public void durable(LogPoint point) {}
+  }
+
+  private static final class Alone implements Escrow.Jury {
+    @Override
+    public boolean isAlone() {
+      return true;
+    }
+
+    @Override
+    public int needed() {
+      return 1;
+    }
+
+    @Override
+    public List<NodeSpec> farNodes() {
+      return List.of();
+    }
   }
 }

@@ -1,0 +1,112 @@
+package org.nearwatch.raft;
+
+import java.io.IOException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+
+/**
+ * Lets an election succeed after a leader has died while it was adding a peer. Some nodes then have
+ * the entry that adds it and some do not, and every one that is left may be needed for a majority.
+ * Raft has a server vote whatever members it knows of. Ratis has it vote for no stranger, and not
+ * at all until a leader has told it that it has joined.
+ */
+final class Newcomers {
+  private final RaftServer server;
+  private long votedTerm = -1;
+  private ByteString votedFor = ByteString.EMPTY;
+
+  Newcomers(RaftServer server) {
+    this.server = server;
+  }
+
+  /**
+   * A peer that is told before it has that entry would close itself when the leader falls silent.
+   */
+  AppendEntriesRequestProto screen(AppendEntriesRequestProto request) throws IOException {
+    return knows(division(), server.getId())
+        ? request
+        : request.toBuilder().setInitializing(true).build();
+  }
+
+  /** Any thread may bring a pre-vote, but real votes must come one at a time. */
+  RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+    RaftServer.Division division = division();
+    ByteString candidate = request.getServerRequest().getRequestorId();
+    if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
+      if (request.getPreVote() && !knows(division, server.getId())) {
+        return encourage(request);
+      }
+      wake(division);
+    }
+    var asked = request.toBuilder();
+    asked.getServerRequestBuilder().setRequestorId(standIn(division, candidate));
+    var reply = server.requestVote(asked.build()).toBuilder();
+    if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+      // Ratis cannot tell a stand-in from the member, so it would vote for both.
+      if (request.getCandidateTerm() > votedTerm) {
+        votedTerm = request.getCandidateTerm();
+        votedFor = candidate;
+      }
+      reply.getServerReplyBuilder().setSuccess(votedFor.equals(candidate));
+    }
+    reply.getServerReplyBuilder().setRequestorId(candidate);
+    return reply.build();
+  }
+
+  /** A member under whose name a stranger can ask. The leader's would depose it too easily. */
+  private ByteString standIn(RaftServer.Division division, ByteString candidate) {
+    if (division.getInfo().isLeader() || knows(division, RaftPeerId.valueOf(candidate))) {
+      return candidate;
+    }
+    return division.getRaftConf().getCurrentPeers().stream()
+        .map(RaftPeer::getId)
+        .filter(id -> !id.equals(server.getId()) && !id.equals(division.getInfo().getLeaderId()))
+        .map(RaftPeerId::toByteString)
+        .findFirst()
+        .orElse(candidate);
+  }
+
+  /** A pre-vote binds nobody, so it needs no look at the log. */
+  private static RequestVoteReplyProto encourage(RequestVoteRequestProto preVote) {
+    var reply = RequestVoteReplyProto.newBuilder().setTerm(preVote.getCandidateTerm());
+    reply
+        .setLastEntry(preVote.getCandidateLastEntry())
+        .getServerReplyBuilder()
+        .setRequestorId(preVote.getServerRequest().getRequestorId())
+        .setReplyId(preVote.getServerRequest().getReplyId())
+        .setRaftGroupId(preVote.getServerRequest().getRaftGroupId())
+        .setCallId(preVote.getServerRequest().getCallId())
+        .setSuccess(true);
+    return reply.build();
+  }
+
+  /** What Ratis does when a leader tells a peer that it has joined. */
+  private static void wake(RaftServer.Division division) {
+    synchronized (division) {
+      LifeCycle life = (LifeCycle) Reach.get(division, "lifeCycle");
+      if (life.compareAndTransition(LifeCycle.State.STARTING, LifeCycle.State.RUNNING)) {
+        Object role = Reach.get(division, "role");
+        try {
+          Reach.method(role.getClass(), "startFollowerState", division.getClass(), Object.class)
+              .invoke(role, division, "asked for a vote");
+        } catch (ReflectiveOperationException e) {
+          throw Reach.changed(e);
+        }
+      }
+    }
+  }
+
+  private static boolean knows(RaftServer.Division division, RaftPeerId peer) {
+    return division.getRaftConf().getPeer(peer) != null;
+  }
+
+  private RaftServer.Division division() throws IOException {
+    return server.getDivision(RatisSettings.GROUP);
+  }
+}
