@@ -12,6 +12,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.nearwatch</groupId>
+      <artifactId>nearwatch-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>com.ibm.icu</groupId>
       <artifactId>icu4j</artifactId>
     </dependency>

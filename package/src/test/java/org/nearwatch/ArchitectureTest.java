@@ -24,7 +24,7 @@ class ArchitectureTest {
   @ParameterizedTest
   @CsvSource({
     "core, ''",
-    "words, ''",
+    "words, core",
     "workload, ''",
     "client, ''",
     "kafka, client",

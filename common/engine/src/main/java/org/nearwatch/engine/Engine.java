@@ -455,7 +455,12 @@ public final class Engine {
 
   /** Gives each keyword of several words at least once, in an array of its own. */
   public void forEachPhrase(Consumer<byte[]> visitor) {
-    store.forEachPhrase(visitor);
+    store.forEachKeyword(/* phrasesOnly= */ true, visitor);
+  }
+
+  /** The same for all keywords. */
+  public void forEachKeyword(Consumer<byte[]> visitor) {
+    store.forEachKeyword(/* phrasesOnly= */ false, visitor);
   }
 
   public void forEachSubscription(Consumer<SubscriptionView> visitor) {

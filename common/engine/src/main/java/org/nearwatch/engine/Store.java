@@ -162,7 +162,7 @@ final class Store {
     subscriptions.remove(record);
   }
 
-  void forEachPhrase(Consumer<byte[]> visitor) {
+  void forEachKeyword(boolean phrasesOnly, Consumer<byte[]> visitor) {
     WireWriter label = new WireWriter();
     index.lists.forEachWarmed(
         index.slab,
@@ -171,7 +171,7 @@ final class Store {
         index.lists.size(),
         list -> {
           index.labels.writeWord(list, label.clear());
-          visitPhrases(label.array(), 0, label.size(), visitor);
+          visitKeywords(label.array(), 0, label.size(), phrasesOnly, visitor);
         });
     subscriptions.forEach(
         record -> {
@@ -179,15 +179,17 @@ final class Store {
           int at = Arena.at(record);
           if (Subscriptions.has(page, at, Subscriptions.SPELLED)) {
             int from = Subscriptions.keywordsFrom(page, at);
-            visitPhrases(page, from, from + Subscriptions.keywordsLength(page, at), visitor);
+            visitKeywords(
+                page, from, from + Subscriptions.keywordsLength(page, at), phrasesOnly, visitor);
           }
         });
   }
 
-  private static void visitPhrases(byte[] keywords, int from, int to, Consumer<byte[]> visitor) {
+  private static void visitKeywords(
+      byte[] keywords, int from, int to, boolean phrasesOnly, Consumer<byte[]> visitor) {
     for (int start = from, end; start < to; start = end + 1) {
       end = Terms.fieldEnd(keywords, start, to);
-      if (Phrases.isPhrase(keywords, start, end)) {
+      if (!phrasesOnly || Phrases.isPhrase(keywords, start, end)) {
         visitor.accept(Arrays.copyOfRange(keywords, start, end));
       }
     }

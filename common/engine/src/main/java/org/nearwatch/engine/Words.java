@@ -53,7 +53,7 @@ final class Words {
         int from = batch.termFrom(word);
         int length = batch.termTo(word) - from;
         words[STRIDE * word + TERM_LENGTH] = pair(batch.term(word), length);
-        words[STRIDE * word + CHUNK] = Labels.chunk(batch.array(post), from, length);
+        words[STRIDE * word + CHUNK] = Labels.chunk(batch.termArray(post, word), from, length);
         words[STRIDE * word + X_Y] = xy;
         words[STRIDE * word + Z_POST] = zPost;
       }
@@ -135,7 +135,7 @@ final class Words {
     int length = (int) words[STRIDE * word + TERM_LENGTH];
     return length <= Long.BYTES
         ? labels.startsWith(list, length, words[STRIDE * word + CHUNK])
-        : labels.keeps(list, batch.array(post(word)), batch.termFrom(word), length);
+        : labels.keeps(list, batch.termArray(post(word), word), batch.termFrom(word), length);
   }
 
   private static long pair(int high, int low) {

@@ -51,7 +51,7 @@ public final class RouteStep {
     int[] shares = new int[routes.size()];
     parts.add(new Part(tickMessage, placed, shares));
     WholeTick whole = tickMessage.whole;
-    slices = whole == null ? null : whole.slices(batch);
+    slices = whole == null ? null : whole.slices(batch, this::keywords);
     records = whole == null ? batch.size() : whole.tick().count();
     for (int copy = 0; copy < routes.size(); copy++) {
       ClientRoute route = routes.get(copy);
@@ -67,6 +67,12 @@ public final class RouteStep {
     position = tickMessage.end;
     checksum = tickMessage.checksumAfter;
     wallMillis = tickMessage.wallMillis;
+  }
+
+  private Phrases keywords() {
+    var keywords = new Phrases();
+    routes.forEach(route -> route.engine.forEachKeyword(keywords::add));
+    return keywords;
   }
 
   /** Lets go of the tick messages and the engines. */

@@ -17,7 +17,8 @@ import org.nearwatch.engine.Picks;
  *   ask's id  newestTick  tick  start  end  wallMillis  checksumBefore:4  checksumAfter:4
  *   steps:   those of a plan record that retire one of the groups
  *   items:   their count, then each record: position - previous position, bytes,
- *            and for a post or a remove the count of its items, then each: offset in the record, length
+ *            and for a post or a remove the count of its items, then each: offset in the record, length;
+ *            or for a loose term 0, and its bytes
  *   shares:  count, then each: how far exactAt is past the end, count, each item - previous item
  *   and in place of any items, if there would be too many: a {@link WholeTick}
  * </pre>
@@ -100,16 +101,21 @@ public final class TickMessage {
       for (int last = item + 3 * count; item < last; item += 3) {
         items[item] = recordCount;
         if (post) {
-          long from = (long) at + in.varint();
-          long to = from + in.varint();
-          require(
-              Records.wordsFrom(data, at) <= from && from < to && to <= Records.wordsTo(data, at),
-              "has a term outside its post's words");
-          items[item + 1] = (int) from;
-          items[item + 2] = (int) to;
+          readTerm(in, at, item);
         }
       }
     }
+  }
+
+  private void readTerm(WireReader in, int post, int item) {
+    int offset = in.varint();
+    int length = in.varint();
+    long from = offset == 0 ? in.skip(length) : (long) post + offset;
+    long to = from + length;
+    boolean isInside = Records.wordsFrom(data, post) <= from && to <= Records.wordsTo(data, post);
+    require(length > 0 && (offset == 0 || isInside), "has a term outside its post's words");
+    items[item + 1] = (int) from;
+    items[item + 2] = (int) to;
   }
 
   private void checkShares(WireReader in) {

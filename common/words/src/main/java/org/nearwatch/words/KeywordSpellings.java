@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.Respelling;
 
 /**
  * Collects the spellings in which a subscription's keywords are stored: each one's {@link
@@ -56,8 +57,8 @@ public final class KeywordSpellings {
     }
     spellings.clear();
     for (Reading reading : readings) {
-      if (Stretches.leastTyped(reading.words, 0, reading.length) > Stretches.REACH) {
-        return "at most " + Stretches.REACH + " characters once ligatures are spelled out";
+      if (leastTyped(reading.words, reading.length) > Respelling.REACH) {
+        return "at most " + Respelling.REACH + " characters once ligatures are spelled out";
       }
       addSpellings(reading);
     }
@@ -81,6 +82,19 @@ public final class KeywordSpellings {
   /** The spellings of all keywords, as fields. */
   public byte[] toBytes() {
     return out.toBytes();
+  }
+
+  /** The fewest characters of a keyword that has these words. It may do without most gaps. */
+  private static int leastTyped(byte[] words, int length) {
+    int count = 0;
+    for (int at = 0; at < length; at++) {
+      boolean isNeeded =
+          words[at] == ' '
+              ? Words.isLetter(words[at - 1]) && Words.isLetter(words[at + 1])
+              : Buffer.startsCharacter(words[at]);
+      count += isNeeded ? 1 : 0;
+    }
+    return count;
   }
 
   private List<Reading> readingsOf(String text) {

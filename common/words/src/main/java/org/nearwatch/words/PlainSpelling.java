@@ -57,7 +57,7 @@ final class PlainSpelling {
   }
 
   /** Appends the plain spelling of whole words, with the gaps between them. */
-  static void append(byte[] words, int from, int to, Buffer out) {
+  private static void append(byte[] words, int from, int to, Buffer out) {
     for (int at = from; at < to; ) {
       int telltale = nextTelltale(words, at, to);
       int start = telltale == to ? to : Buffer.wordStart(words, at, telltale);
@@ -66,15 +66,26 @@ final class PlainSpelling {
       if (isAscii(words, start, end)) {
         appendParts(words, start, end, out);
       } else {
-        var word = new StringBuilder();
-        new String(words, start, end - start, UTF_8)
-            .codePoints()
-            .forEach(c -> word.appendCodePoint(plain(c)));
-        byte[] bytes = word.toString().getBytes(UTF_8);
-        appendParts(bytes, 0, bytes.length, out);
+        var word = new Buffer();
+        appendCharacters(words, start, end, word);
+        appendParts(word.bytes, 0, word.length, out);
       }
       at = end;
     }
+  }
+
+  /** Appends a word with plain digits and letters, but does not part it. */
+  static void appendCharacters(byte[] words, int from, int to, Buffer out) {
+    if (isAscii(words, from, to)) {
+      out.add(words, from, to);
+      return;
+    }
+    var word = new StringBuilder();
+    new String(words, from, to - from, UTF_8)
+        .codePoints()
+        .forEach(c -> word.appendCodePoint(plain(c)));
+    byte[] bytes = word.toString().getBytes(UTF_8);
+    out.add(bytes, 0, bytes.length);
   }
 
   private static boolean isAscii(byte[] words, int from, int to) {
@@ -124,18 +135,23 @@ final class PlainSpelling {
   /** Whether the number that starts here has decimals after a comma. */
   static boolean isDecimal(byte[] word, int from, int limit) {
     int to = partEnd(word, from, limit, true);
-    return DECIMAL.matcher(new String(word, from, to - from, US_ASCII)).matches()
+    return hasComma(word, from, to)
+        && DECIMAL.matcher(new String(word, from, to - from, US_ASCII)).matches()
         && !(to < limit && Buffer.isDigitAt(word, to))
         && !isList(word, from, to, limit, false);
   }
 
-  /** A model's number, such as that of "ps5", has no decimals. */
-  private static boolean isList(byte[] word, int from, int to, int wordEnd, boolean isModel) {
-    int comma = from;
-    while (comma < to && word[comma] != ',') {
-      comma++;
+  private static boolean hasComma(byte[] word, int from, int to) {
+    int at = from;
+    while (at < to && word[at] != ',') {
+      at++;
     }
-    if (comma == to) {
+    return at < to;
+  }
+
+  /** A model's number, such as that of "ps5", has no decimals. */
+  static boolean isList(byte[] word, int from, int to, int wordEnd, boolean isModel) {
+    if (!hasComma(word, from, to)) {
       return false;
     }
     String rest = new String(word, from, Math.min(wordEnd, to + 2) - from, US_ASCII);

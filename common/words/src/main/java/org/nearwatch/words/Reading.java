@@ -29,6 +29,17 @@ final class Reading {
     return Arrays.binarySearch(joints, at) >= 0;
   }
 
+  /** The index of the first joint at or after an offset. */
+  int firstJointFrom(int at) {
+    int index = Arrays.binarySearch(joints, at);
+    return index < 0 ? ~index : index;
+  }
+
+  /** The offset of a joint, or the length if there are no more. */
+  int jointOrEnd(int index) {
+    return index < joints.length ? joints[index] : length;
+  }
+
   /** The offsets at which something holds. */
   int[] where(IntPredicate holds) {
     return IntStream.range(0, length).filter(holds).toArray();

@@ -227,6 +227,11 @@ public final class Words {
     return length == 0 ? 0 : length + 1;
   }
 
+  /** As {@link Reading#isPlain}, without making one. */
+  boolean isPlain() {
+    return jointCount == 0 && PlainSpelling.nextTelltale(words, 0, length) == length;
+  }
+
   boolean hasOtherReadings() {
     return others != null && others.fields.length > 0;
   }

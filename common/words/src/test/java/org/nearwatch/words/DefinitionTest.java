@@ -24,18 +24,29 @@ class DefinitionTest {
       if (Stored.refusal(pair.keyword()) != null) {
         continue;
       }
-      if (Stored.mentions(Stored.post(pair.text()), Stored.keywords(pair.keyword()))) {
-        assertThat(PlainWords.mayFind(pair.keyword(), pair.text())).as("found: %s", pair).isTrue();
-        found++;
-      } else {
-        assertThat(PlainWords.mustFind(pair.keyword(), pair.text()))
-            .as("missed: %s", pair)
-            .isFalse();
-        missed++;
-      }
+      boolean isFound = Stored.mentions(Stored.post(pair.text()), Stored.keywords(pair.keyword()));
+      assertThat(isFound).as("%s", pair).isEqualTo(PlainWords.finds(pair.keyword(), pair.text()));
+      found += isFound ? 1 : 0;
+      missed += isFound ? 0 : 1;
     }
     assertThat(List.of(found, missed)).allMatch(count -> count > 0.4 * PAIRS);
     assertThat(PAIRS - found - missed).as("refused").isLessThan(PAIRS / 200);
+  }
+
+  @Test
+  void aKeywordMayLeaveOutAnyOfManyHyphensAndBeginAndEndAtAny() {
+    List<Pair> pairs =
+        Listings.chains(1)
+            .filter(one -> Stored.refusal(one.keyword()) == null)
+            .limit(1000)
+            .toList();
+    int found = 0;
+    for (Pair pair : pairs) {
+      boolean isFound = Stored.mentions(Stored.post(pair.text()), Stored.keywords(pair.keyword()));
+      assertThat(isFound).as("%s", pair).isEqualTo(PlainWords.finds(pair.keyword(), pair.text()));
+      found += isFound ? 1 : 0;
+    }
+    assertThat(found).isBetween(300, 800);
   }
 
   @Test

@@ -2,7 +2,6 @@ package org.nearwatch.words;
 
 import java.util.List;
 import java.util.Random;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Makes up a text and a keyword that spell the same things, or nearly, each in its own way. */
@@ -36,15 +35,38 @@ final class Listings {
 
   private static final List<String> GAPS = List.of(" ", " ", " ", " ", ", ", "-", " / ", " & ", "");
 
-  /** The page does not say whether a size is still one once a hyphen has joined it to a word. */
-  private static final Pattern UNDEFINED =
-      Pattern.compile("(?i)\\p{L}-(?:[a-z][ -]?\\d+,|x ?\\d)|,\\d ?m-\\p{L}");
+  private static final List<String> PARTS =
+      List.of(
+          "a b s x ab ba bike akku usb e t é ве S21 55R16 2m 2,5m L2,5m x4 2b ps5,2 21".split(" "));
 
   private Listings() {}
 
   static Stream<Pair> pairs(long seed) {
     var random = new Random(seed);
-    return Stream.generate(() -> pair(random)).filter(pair -> !UNDEFINED.matcher(pair.text).find());
+    return Stream.generate(() -> pair(random));
+  }
+
+  /** A text of mostly hyphens, and a keyword of some of its parts with other gaps. */
+  static Stream<Pair> chains(long seed) {
+    var random = new Random(seed);
+    return Stream.generate(() -> chain(random));
+  }
+
+  private static Pair chain(Random random) {
+    int count = 6 + random.nextInt(7);
+    int first = random.nextInt(4);
+    int last = count - 1 - random.nextInt(3);
+    var text = new StringBuilder();
+    var keyword = new StringBuilder();
+    for (int i = 0; i < count; i++) {
+      String part = pick(PARTS.subList(0, random.nextBoolean() ? 13 : PARTS.size()), random);
+      text.append(part).append(random.nextInt(6) == 0 ? " " : "-");
+      if (i >= first && i <= last) {
+        keyword.append(i == first ? "" : pick(List.of("", "", "", " ", " ", "-"), random));
+        keyword.append(part);
+      }
+    }
+    return new Pair(text.toString(), keyword.toString());
   }
 
   private static Pair pair(Random random) {

@@ -1,5 +1,7 @@
 package org.nearwatch.words;
 
+import static java.util.stream.Collectors.joining;
+
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -8,6 +10,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * What {@code docs/words.md} says, for scripts with spaces, done the slow way: every reading of the
@@ -28,35 +31,22 @@ final class PlainWords {
   private static final String METRIC = "(?:mm|cm|m)";
   private static final String LENGTH = "(?:mm|cm|m|inch|ft|zoll)";
 
-  /**
-   * Whether it keeps to the readings that the page promises, and leaves out those that it allows.
-   */
-  private final boolean isSure;
+  private PlainWords() {}
 
-  private PlainWords(boolean isSure) {
-    this.isSure = isSure;
-  }
-
-  static boolean mustFind(String keyword, String text) {
-    return new PlainWords(true).mentions(text, keyword);
-  }
-
-  static boolean mayFind(String keyword, String text) {
-    return new PlainWords(false).mentions(text, keyword);
-  }
-
-  private boolean mentions(String text, String keyword) {
+  static boolean finds(String keyword, String text) {
     Set<String> wanted = new HashSet<>();
     for (String one : withInitials(fold(spellSigns(keyword)))) {
-      new PlainWords(false)
-          .readings(one)
-          .forEach(reading -> wanted.addAll(spellings(reading.replace("!", ""))));
+      readings(one).forEach(reading -> wanted.addAll(spellings(reading.replace("!", ""))));
     }
     Set<String> texts = withInitials(fold(spellSigns(text)));
     texts.add(fold(text));
     return texts.stream()
-        .flatMap(one -> readings(one).stream())
+        .flatMap(one -> Stream.concat(Stream.of(asTyped(one)), readings(one).stream()))
         .anyMatch(reading -> wanted.stream().anyMatch(words -> holds(reading, words)));
+  }
+
+  private static String asTyped(String text) {
+    return WORD.matcher(text).results().map(word -> word.group()).collect(joining(" ", " ", " "));
   }
 
   private static boolean holds(String reading, String words) {
@@ -89,29 +79,33 @@ final class PlainWords {
     return new HashSet<>(List.of(text, text.replaceAll(initials, "$1&$2")));
   }
 
-  /** Each gap that may be closed is open in some readings, and closed in the others. */
-  private Set<String> readings(String text) {
+  /**
+   * Each gap that may be closed is open in some readings, and closed in the others. A closed hyphen
+   * stays until sizes and commas have been judged, as "~" if a number comes before it in its chain.
+   */
+  private static Set<String> readings(String text) {
     Set<String> readings = Set.of("");
-    var open = new StringBuilder();
-    var closed = new StringBuilder();
     int end = 0;
+    boolean chainHasNumber = false;
     for (Matcher word = WORD.matcher(text); word.find(); end = word.end()) {
       String before = text.substring(0, end);
       String gap = text.substring(end, word.start());
       String after = text.substring(word.start());
       List<String> ways = new ArrayList<>(List.of(" " + word.group()));
-      if (isHyphen(before, gap, after) || isModelGap(before, gap, after)) {
-        ways.add((isTimes(before, gap, after) ? "*" : "") + word.group());
+      if (isHyphen(before, gap, after)) {
+        ways.add((chainHasNumber ? "~" : "-") + word.group());
+      } else if (isModelGap(before, gap, after)) {
+        ways.add((isTimes(before, gap, after) ? "*" : "_") + word.group());
+      } else {
+        chainHasNumber = false;
       }
+      chainHasNumber |= word.group().matches(".*\\d.*");
       readings = extend(readings, ways);
-      open.append(ways.getFirst());
-      closed.append(ways.getLast());
-    }
-    if (isSure && readings.size() > 1 << 4) {
-      readings = Set.of(open.toString(), closed.toString());
     }
     Set<String> parted = new HashSet<>();
-    readings.forEach(reading -> parted.addAll(parted(reading)));
+    for (String reading : readings) {
+      parted(reading).forEach(one -> parted.add(one.replace("-", "").replace("~", "")));
+    }
     return parted;
   }
 
@@ -135,64 +129,80 @@ final class PlainWords {
   }
 
   /** Letters apart from numbers, in each way that the words allow. */
-  private Set<String> parted(String reading) {
+  private static Set<String> parted(String reading) {
     Set<String> readings = Set.of(" ");
     for (Matcher word = Pattern.compile("[^ ]++").matcher(reading); word.find(); ) {
       boolean isTimes = word.group().startsWith("x*");
-      Matcher piece = PIECE.matcher(word.group().replace("*", ""));
+      boolean hadGap = word.group().matches(".*[*_].*");
+      Matcher piece = PIECE.matcher(word.group().replaceAll("[*_]", ""));
       List<String> pieces = piece.results().map(found -> found.group()).toList();
       for (int i = 0; i < pieces.size(); i++) {
         String next = i + 1 < pieces.size() ? pieces.get(i + 1) : "";
-        if (!pieces.get(i).matches("[a-z]") || next.isEmpty()) {
-          readings = extend(readings, List.of(number(pieces.get(i), next, i == 1) + " "));
+        if (pieces.get(i).matches("\\d.*") || next.isEmpty()) {
+          readings = extend(readings, List.of(number(pieces.get(i), next, false) + " "));
           continue;
         }
-        String letter = pieces.get(i++);
+        String letters = pieces.get(i++);
         String rest = String.join("", pieces.subList(i + 1, pieces.size()));
         String after = rest.isEmpty() ? reading.substring(word.end()).strip() : rest;
-        String before = i > 1 ? "" : reading.substring(0, word.start());
+        String before = hadGap ? "" : reading.substring(0, word.start());
+        var both = new LettersAndNumber(letters, next, rest, after);
         readings =
-            extend(readings, letterAndNumber(before, letter, next, rest, after, i > 1, isTimes));
+            extend(
+                readings,
+                i > 1 && !letters.contains("~") ? both.inside() : both.first(before, isTimes));
       }
     }
     return readings;
   }
 
-  private List<String> letterAndNumber(
-      String before,
-      String letter,
-      String number,
-      String rest,
-      String after,
-      boolean isInner,
-      boolean isTimes) {
-    boolean isDecimal = number.matches(DECIMAL) && number(number, rest, false).equals(number);
-    boolean inMetres = isDecimal && after.matches(METRIC + "(?!\\p{L}).*");
-    String model = letter + number(number, rest, true) + " ";
-    String apart = letter + " " + number(number, rest, false) + " ";
-    if (isInner) {
-      boolean hasDecimals = inMetres || (isDecimal && number.matches("\\d,.*"));
-      if (letter.equals("x") || hasDecimals) {
-        return List.of(apart);
+  /** After them come the {@code rest} of their word, or if there is none, the words after it. */
+  private record LettersAndNumber(String letters, String digits, String rest, String after) {
+    private boolean isDecimal() {
+      return digits.matches(DECIMAL) && number(digits, rest, false).equals(digits);
+    }
+
+    private boolean isIn(String units) {
+      return isDecimal() && after.matches(units + "(?![\\p{L}&+#]).*");
+    }
+
+    private String model() {
+      return letters + (letters.matches("[a-z]") ? "" : " ") + number(digits, rest, true) + " ";
+    }
+
+    private String apart() {
+      return letters + " " + number(digits, rest, false) + " ";
+    }
+
+    List<String> inside() {
+      boolean hasDecimals = isIn(METRIC) || (isDecimal() && digits.matches("\\d,.*"));
+      boolean isModel = letters.matches(digits.matches("\\d+,.*") ? "[a-z]?[a-wyz]" : "[a-wyz]");
+      return isModel && !hasDecimals ? List.of(apart(), model()) : List.of(apart());
+    }
+
+    List<String> first(String before, boolean isTimes) {
+      boolean isOneLetter = letters.matches("(?:.*[-~])?[a-z]");
+      boolean isLength = isOneLetter && isIn(LENGTH);
+      String model = model();
+      if ((isOneLetter && isIn(METRIC)) || (isTimes && isDecimal())) {
+        model = model.replaceAll(" (?=.)", " !");
       }
-      return isSure ? List.of(model) : List.of(apart, model);
+      List<String> ways = new ArrayList<>(List.of(isTimes ? "!" + model : model));
+      if (isLength || letters.matches(".*~[^-]*")) {
+        ways.add(apart());
+      }
+      boolean isAfterSize = before.matches(".*\\d(?: ?" + LENGTH + "|[whlbt])? ");
+      if (!isLength && letters.equals("x") && isAfterSize) {
+        ways.add("!" + apart().replaceFirst(" ", " !"));
+      }
+      return ways;
     }
-    if (inMetres || (isTimes && isDecimal)) {
-      model = model.replaceFirst(" (?=.)", " !");
-    }
-    if (isTimes) {
-      return List.of("!" + model);
-    } else if (isDecimal && after.matches(LENGTH + "(?!\\p{L}).*")) {
-      return List.of(model, apart);
-    } else if (letter.equals("x") && before.matches(".*\\d(?: ?" + LENGTH + "|[whlbt])? ")) {
-      return List.of(model, "!" + apart.replaceFirst(" ", " !"));
-    }
-    return List.of(model);
   }
 
   /** A comma that marks neither thousands nor decimals separates numbers. */
   private static String number(String number, String unit, boolean isModel) {
-    boolean isMemory = (number + unit).matches("[1-9].*,(?:(?:128|256|512)\\D*|(?:16|32|64)gb.*)");
+    boolean isMemory =
+        (number + unit).matches("[1-9].*,(?:(?:128|256|512)(?:[^\\d.,].*)?|(?:16|32|64)gb.*)");
     boolean isOne = number.matches(THOUSANDS) || (!isModel && number.matches(DECIMAL));
     return isOne && !isMemory ? number : number.replace(',', ' ');
   }

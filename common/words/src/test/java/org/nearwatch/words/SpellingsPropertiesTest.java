@@ -73,9 +73,9 @@ class SpellingsPropertiesTest {
     }
   }
 
-  /** The stretches stand for the whole field in its plain spelling, and add nothing to it. */
+  /** The slots stand for the whole field in its plain spelling, and add nothing to it. */
   @Property(tries = 5_000)
-  void stretchesHoldEveryShortRunOfThePlainSpelling(@ForAll("piecesOrSizes") List<String> pieces) {
+  void slotsHoldEveryShortRunOfThePlainSpelling(@ForAll("piecesOrSizes") List<String> pieces) {
     // Without joints, there is no closed-up spelling.
     String typed = Words.of(String.join("", pieces)).replace(" ", " / ");
     String plain = PlainSpelling.of(Words.of(typed));
@@ -98,8 +98,10 @@ class SpellingsPropertiesTest {
       assertThat(Stored.mentions(post, String.join(" ", words.subList(from, to)))).isTrue();
     }
     List<String> readings = readings(asTyped);
-    assertThat(post.lines().skip(1).filter(field -> !field.matches("[\\d,]++!")))
-        .allMatch(stretch -> readings.stream().anyMatch(one -> Stored.mentions(one, stretch)));
+    String slots = post.endsWith("/") ? post.lines().toList().getLast() : "";
+    assertThat(Stream.of(slots.split("[ |]")).filter(way -> !way.matches("\\d++=|/?")))
+        .map(way -> way.replace("!", "").replace('_', ' '))
+        .allMatch(way -> readings.stream().anyMatch(one -> Stored.mentions(one, way)));
   }
 
   private static List<String> readings(String words) {

@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.nearwatch.testkit.KnownBug;
 
 class SpellingsTest {
   @ParameterizedTest
@@ -189,25 +188,19 @@ class SpellingsTest {
   }
 
   @Test
-  @KnownBug(
-      value = "past three hyphens, a post closes also the one just outside the keyword",
-      failsWith = "to be true but was false")
   void aKeywordMayLeaveOutFourHyphensAndBeginInsideAChain() {
     String post = Stored.post("Kinder-T-Shirt, E-Bike, Hi-Fi, USB-C");
     assertThat(Stored.mentions(post, Stored.keywords("tshirt ebike hifi usbc"))).isTrue();
   }
 
   @Test
-  @KnownBug(
-      value = "a post whose spellings do not fit lacks some mixes of its sizes and hyphens",
-      failsWith = "Expecting empty but was")
   void aKeywordMayLeaveOutSomeHyphensBesideASizeInAPostThatIsFullOfBoth() {
     assertThat(missedInAListOfTyres(15_000)).isEmpty();
   }
 
   @Test
-  void aPostThatIsTooLargeInFullKeepsTheMixesThatFit() {
-    assertThat(Stored.post(tyres(4_000))).hasSizeGreaterThan(448 << 10);
+  void theSpellingsOfAListOfTyresTakeLittleMoreThanItsText() {
+    assertThat(Stored.post(tyres(4_000))).hasSizeLessThan(10_000);
     assertThat(missedInAListOfTyres(4_000)).isEmpty();
   }
 
@@ -217,7 +210,7 @@ class SpellingsTest {
     for (int n = 0; text.length() < 15_000; n++) {
       text.append(" ab-cd-a%db%d".formatted(n % 9, n));
     }
-    byte[] stored = new Spellings().ofPost(Stored.words(text.toString()), 448 << 10);
+    byte[] stored = new Spellings().ofPost(Stored.words(text.toString()));
     assertThat(Stored.mentions(new String(stored, UTF_8), Stored.keywords("r16 runflat"))).isTrue();
   }
 
@@ -231,7 +224,7 @@ class SpellingsTest {
 
   private static List<String> missedInAListOfTyres(int length) {
     String text = tyres(length);
-    byte[] stored = new Spellings().ofPost(Stored.words(text), 448 << 10);
+    byte[] stored = new Spellings().ofPost(Stored.words(text));
     assertThat(stored).hasSizeLessThanOrEqualTo(448 << 10);
     String post = new String(stored, UTF_8);
     return Stream.of(
@@ -328,7 +321,7 @@ class SpellingsTest {
       text.append("ab-cd-a%db%d ".formatted(n % 9, n));
     }
     text.append("oo ".repeat(9)).append("64GB as new and never used at all");
-    byte[] stored = new Spellings().ofPost(Stored.words(text.toString()), 448 << 10);
+    byte[] stored = new Spellings().ofPost(Stored.words(text.toString()));
     String keyword = Stored.keywords("64 gb as new and never used at all");
     assertThat(Stored.mentions(new String(stored, UTF_8), keyword)).isTrue();
   }
@@ -354,42 +347,27 @@ class SpellingsTest {
   }
 
   @Test
-  void aPostWithNoRoomForAllMixesKeepsItsSizesAndItsBars() {
+  void sizesModelsHyphensAndBarsMix() {
     String text = "Run-Flat-Reifen 205/55R16 e-bike-akku 2m x 4m S 21 90 x200";
-    int whole = Stored.post(text).length();
-    for (int most = whole / 2; most < whole; most++) {
-      byte[] stored = new Spellings().ofPost(Stored.words(text), most);
-      assertThat(stored).hasSizeLessThanOrEqualTo(most);
-      String post = new String(stored, UTF_8);
-      assertThat(List.of("runflat reifen", "r16 ebikeakku", "s21 90x200"))
-          .allMatch(keyword -> Stored.mentions(post, Stored.keywords(keyword)));
-      assertThat(Stored.mentions(post, "x4")).isFalse();
-    }
+    assertThat(finders(text, "runflat reifen", "r16 ebikeakku", "s21 90x200", "x4"))
+        .containsExactly("runflat reifen", "r16 ebikeakku", "s21 90x200");
   }
 
   @Test
-  void aPostGainsOnlyTheStretchesThatReadOtherwise() {
-    String near = "ab ".repeat(43);
-    String text = "far " + near + "64gb " + near + "away";
-    assertThat(Stored.post(text, "e-bike", "26 inch"))
-        .isEqualTo(text + "\ne bike\n26 inch\n" + near + "64 gb " + near.strip() + "\nebike");
-    assertThat(new Spellings().ofPost(Stored.words("Sofa, 3 seats, 2,5 m"), 100)).isNull();
+  void aPostGainsOnlyItsJointsAndTheWordsThatReadOtherwise() {
+    assertThat(Stored.post("E-Bike 36V, Kinder-S21, 2m x 4m", "26 inch", "hi-fi"))
+        .isEqualTo(
+            "e bike 36v kinder s21 2m x 4m\n26 inch\nhi fi\n"
+                + "1- 1= 36 v 2= s21|-s_21 1= 2 m 1: !x4|x_4 m 5- /");
+    assertThat(new Spellings().ofPost(Stored.words("Sofa, 3 seats, 2,5 m"))).isNull();
   }
 
   @Test
-  void aPostThatRepeatsItselfGainsEachStretchOnce() {
-    Words words = Stored.words("ﷺ ".repeat(1900) + "zebra7");
-    byte[] stored = new Spellings().ofPost(words, 448 << 10);
-    assertThat(stored).hasSizeLessThan(words.length() + 2048).asString(UTF_8).endsWith(" zebra 7");
-  }
-
-  @Test
-  void spellingsThatDoNotFitComeBackTooLongAndNotCut() {
-    String whole = Stored.post("e-bike-akku 36V");
-    for (int most = 0; most < whole.length(); most++) {
-      assertThat(new Spellings().ofPost(Stored.words("e-bike-akku 36V"), most))
-          .hasSizeGreaterThan(most);
-    }
+  void aSignAddsAllThatAKeywordCanCoverBesideItAndNoMore() {
+    String chain = "ab-".repeat(200) + "ab";
+    String text = chain + " ½ " + chain;
+    assertThat(finders(text, "ab".repeat(63) + "½", "½" + "ab".repeat(63))).hasSize(2);
+    assertThat(Stored.post(text).lines().toList().get(1)).hasSize(2 * 3 * 64 + 3);
   }
 
   @Test
@@ -400,19 +378,19 @@ class SpellingsTest {
         text.append("chain-of-%c%cparts-".formatted(one, other));
       }
     }
-    byte[] stored = new Spellings().ofPost(Stored.words(text.toString()), 448 << 10);
+    byte[] stored = new Spellings().ofPost(Stored.words(text.toString()));
     assertThat(Stored.mentions(new String(stored, UTF_8), "chain ofmmparts chain")).isTrue();
     assertThat(Stored.mentions(new String(stored, UTF_8), "chain ofmmpartschain")).isTrue();
   }
 
   @Test
-  void aKeywordMayCloseAnyThreeHyphensOfALongChain() {
+  void aKeywordMayCloseAnyHyphensOfALongChain() {
     List<String> parts = List.of("ab cd ef gh ij kl mn op qr st uv".split(" "));
     String post = Stored.post(String.join("-", parts));
-    for (int from = 0; from + 4 <= parts.size(); from++) {
-      for (int mix = 0; mix < 8; mix++) {
+    for (int from = 0; from + 8 <= parts.size(); from++) {
+      for (int mix = 0; mix < 1 << 7; mix++) {
         var keyword = new StringBuilder(parts.get(from));
-        for (int i = 0; i < 3; i++) {
+        for (int i = 0; i < 7; i++) {
           keyword.append((mix >> i & 1) == 0 ? " " : "").append(parts.get(from + i + 1));
         }
         assertThat(Stored.mentions(post, Stored.keywords(keyword.toString())))

@@ -1,10 +1,15 @@
 package org.nearwatch.words;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.IndexTerms;
+import org.nearwatch.core.record.PostWords;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 
@@ -14,7 +19,7 @@ final class Stored {
 
   static String post(String... fields) {
     Words words = words(fields);
-    byte[] respelled = new Spellings().ofPost(words, Integer.MAX_VALUE);
+    byte[] respelled = new Spellings().ofPost(words);
     return respelled == null ? words.toString() : new String(respelled, UTF_8);
   }
 
@@ -31,15 +36,31 @@ final class Stored {
     return new KeywordSpellings().add(keyword);
   }
 
+  /** As a router finds it. It fails unless the store would find the same spellings. */
   static boolean mentions(String post, String keywords) {
     var batch = new RecordBatch();
     batch.add(1, Records.subscribe(0, 0, 1, keywords.getBytes(UTF_8), new byte[0]));
     byte[] record = Records.post(0, 0, post.getBytes(UTF_8), new byte[0]);
     batch.add(2, record);
-    return IntStream.range(batch.firstTerm(1), batch.firstTerm(2))
-        .mapToObj(
-            t -> new String(record, batch.termFrom(t), batch.termTo(t) - batch.termFrom(t), UTF_8))
-        .anyMatch(keywords.lines().toList()::contains);
+    var filed = new IntOpenHashSet();
+    IndexTerms.ofPost(record, filed::add);
+    var inStore = new PostWords(record);
+    boolean any = false;
+    for (String spelling : keywords.lines().toList()) {
+      byte[] bytes = spelling.getBytes(UTF_8);
+      boolean isRouted = batch.mentions(1, bytes, 0, bytes.length);
+      assertThat(inStore.mentions(new String(bytes, ISO_8859_1)))
+          .as("the store finds %s in %s", spelling, post)
+          .isEqualTo(isRouted);
+      for (String word : isRouted ? List.of(spelling.split(" ")) : List.<String>of()) {
+        byte[] one = word.getBytes(UTF_8);
+        assertThat(IntStream.of(IndexTerms.ofWord(one, 0, one.length)).anyMatch(filed::contains))
+            .as("the store files %s under %s", post, word)
+            .isTrue();
+      }
+      any |= isRouted;
+    }
+    return any;
   }
 
   /** The fields are joined as a gateway joins a text and its keywords. */

@@ -1,7 +1,6 @@
 package org.nearwatch.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -179,8 +178,7 @@ class EditorTest {
 
   /** Each has 340 KiB of words with their spellings. Gives the lines that withdraw them. */
   private static String[] putLongPosts(Gateway gateway) {
-    String text =
-        IntStream.range(0, 1300).mapToObj(i -> "y-z-y-" + i + "z" + i % 7).collect(joining(" "));
+    String text = "a & b ½" + "ﷺ".repeat(1980) + "㌖".repeat(2500) + " a & b";
     IntStream.range(0, LONG_POSTS).forEach(i -> gateway.run(put("p" + i, text)));
     gateway.lookups = 0;
     return IntStream.range(0, LONG_POSTS).mapToObj(i -> withdraw("p" + i)).toArray(String[]::new);

@@ -119,7 +119,7 @@ class RoomGateTest {
     for (; taken < 100_000 && whyRefuse(price) == null; taken++) {
       gate.charge(price, () -> 200, _ -> {}).accept("answered");
     }
-    assertThat(taken).isBetween(10_000, 14_000);
+    assertThat(taken).isBetween(6300, 8700);
     review();
     assertThat(whyRefuse(price)).contains("too fast for the heap that the routers have left");
     hearRouter(200, MB, /* ready= */ true);

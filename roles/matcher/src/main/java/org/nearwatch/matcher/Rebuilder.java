@@ -186,7 +186,8 @@ final class Rebuilder {
       }
       if (!tick.isPlan()) {
         tick.forEach(this::learn);
-        for (var slices = WholeTick.of(tick, phrases).slices(batch); slices.next(); ) {
+        for (var slices = WholeTick.of(tick, phrases).slices(batch, () -> phrases);
+            slices.next(); ) {
           applyBatch();
         }
       }
@@ -214,7 +215,7 @@ final class Rebuilder {
         if (origin(part.group()) == origin) {
           waiting.remove(part.group().id());
           parts.put(part.group().id(), part);
-          part.engines().forEach(engine -> engine.forEachPhrase(phrases::add));
+          part.engines().forEach(engine -> engine.forEachKeyword(phrases::add));
         }
       }
     }

@@ -39,8 +39,13 @@ public final class RoutedTick {
   /** For each record: its offset in the tick's array, and its length. */
   private final int[] records;
 
-  /** For each item: its record, and where its term starts and ends in the tick's array. */
+  /**
+   * For each item: its record, and where its term starts and ends in the tick's array. A loose term
+   * has 0 and the complement of its place in {@link #loose}.
+   */
   private final int[] items;
+
+  private final List<byte[]> loose;
 
   private final Int2ObjectMap<Share> shares;
   private final long bytes;
@@ -51,12 +56,13 @@ public final class RoutedTick {
       int posts,
       int[] records,
       int[] items,
+      List<byte[]> loose,
       Int2ObjectMap<Share> shares) {
-    this(tick, steps, posts, records, items, shares, null);
+    this(tick, steps, posts, records, items, loose, shares, null);
   }
 
   RoutedTick(WholeTick whole, int posts, Int2ObjectMap<Share> shares) {
-    this(whole.tick(), List.of(), posts, new int[0], new int[0], shares, whole);
+    this(whole.tick(), List.of(), posts, new int[0], new int[0], List.of(), shares, whole);
   }
 
   private RoutedTick(
@@ -65,6 +71,7 @@ public final class RoutedTick {
       int posts,
       int[] records,
       int[] items,
+      List<byte[]> loose,
       Int2ObjectMap<Share> shares,
       @Nullable WholeTick whole) {
     this.whole = whole;
@@ -73,6 +80,7 @@ public final class RoutedTick {
     this.posts = posts;
     this.records = records;
     this.items = items;
+    this.loose = loose;
     this.shares = shares;
     long ints = (long) records.length + items.length;
     for (Share share : shares.values()) {
@@ -80,7 +88,8 @@ public final class RoutedTick {
     }
     bytes =
         tick.data().length
-            + (whole == null ? 0 : whole.spanBytes())
+            + (whole == null ? 0 : whole.extraBytes())
+            + loose.stream().mapToInt(WholeTick::bytesOfLoose).sum()
             + Integer.BYTES * ints
             + (long) SHARE_BYTES * (1 + shares.size());
   }
@@ -113,10 +122,11 @@ public final class RoutedTick {
         picks.add(record);
         continue;
       }
-      int shift = batch.offset(record) - offset(record);
+      boolean isLoose = spanLength(item) == 0;
+      byte[] array = isLoose ? looseTerm(item) : tick.data();
+      int to = isLoose ? array.length : termFrom(item) + spanLength(item);
       int term = batch.firstTerm(record);
-      while (batch.termFrom(term) != termFrom(item) + shift
-          || batch.termTo(term) != termTo(item) + shift) {
+      while (!batch.spells(record, term, array, termFrom(item), to)) {
         term++;
       }
       picks.addTerm(record, term);
@@ -140,8 +150,13 @@ public final class RoutedTick {
     return items[3 * item + 1];
   }
 
-  int termTo(int item) {
-    return items[3 * item + 2];
+  /** How many bytes of the tick's array are its term: none if that is loose. */
+  int spanLength(int item) {
+    return Math.max(0, items[3 * item + 2] - termFrom(item));
+  }
+
+  byte[] looseTerm(int item) {
+    return loose.get(~items[3 * item + 2]);
   }
 
   int offset(int record) {

@@ -39,7 +39,7 @@ import org.nearwatch.routing.Boxes;
  * RoutedTick#exactAt}.
  */
 public final class SummaryTable {
-  private final Phrases phrases = new Phrases();
+  private final Phrases phrases = new Phrases(term -> this.table.has(term));
   private final BoxTable table = new BoxTable(phrases::remove);
   private final Int2ObjectLinkedOpenHashMap<Summary> byGroup = new Int2ObjectLinkedOpenHashMap<>();
   private final Set<Losses.Gap> gaps = new LinkedHashSet<>();

@@ -109,7 +109,7 @@ public final class TickMessageWriter {
     int body = Records.wordsTo(data, at) - at;
     int needed = 0;
     for (int i = first; i < end; i++) {
-      needed += routed.termTo(chosen[i]) - routed.termFrom(chosen[i]);
+      needed += routed.spanLength(chosen[i]);
     }
     boolean whole =
         needed >= body - words
@@ -120,16 +120,18 @@ public final class TickMessageWriter {
     } else {
       out.varint(words + needed + length - body).raw(data, at, words - Short.BYTES).u16(needed);
       for (int i = first; i < end; i++) {
-        int from = routed.termFrom(chosen[i]);
-        out.raw(data, from, routed.termTo(chosen[i]) - from);
+        out.raw(data, routed.termFrom(chosen[i]), routed.spanLength(chosen[i]));
       }
       out.raw(data, at + body, length - body);
     }
     out.varint(end - first);
     for (int i = first, packed = words; i < end; i++) {
-      int from = routed.termFrom(chosen[i]);
-      int bytes = routed.termTo(chosen[i]) - from;
-      out.varint(whole ? from - at : packed).varint(bytes);
+      int bytes = routed.spanLength(chosen[i]);
+      if (bytes == 0) {
+        out.varint(0).bytes(routed.looseTerm(chosen[i]));
+      } else {
+        out.varint(whole ? routed.termFrom(chosen[i]) - at : packed).varint(bytes);
+      }
       packed += bytes;
     }
   }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -59,6 +60,9 @@ final class TickRouter {
   /** As {@link RoutedTick} keeps them. */
   private final IntArrayList items = new IntArrayList();
 
+  private final List<byte[]> loose = new ArrayList<>();
+  private int looseBytes;
+
   /** The slots that each item passed, item after item, and where each item's end. */
   private int[] hits = new int[1024];
 
@@ -80,6 +84,8 @@ final class TickRouter {
     groups.values().forEach(this::choose);
     scan.choose(chosen);
     items.clear();
+    loose.clear();
+    looseBytes = 0;
     hitEnds.clear();
     hitCount = 0;
     recordsBefore = 0;
@@ -105,6 +111,7 @@ final class TickRouter {
             posts,
             records.elements(),
             items.toIntArray(),
+            List.copyOf(loose),
             shares(groups, tick.endPosition(), summary -> share(summary, picks, slotEnds)));
       }
     }
@@ -178,10 +185,21 @@ final class TickRouter {
       } else if (found > 0) {
         makeRoom(found);
         System.arraycopy(scan.hits(), from, hits, hitCount, found);
-        addItem(probedRecords[probe], batch.termFrom(t), batch.termTo(t), found);
+        addTerm(probedRecords[probe], t, found);
       }
     }
     probes = 0;
+  }
+
+  private void addTerm(int record, int t, int found) {
+    if (batch.isLoose(t)) {
+      addItem(record, 0, ~loose.size(), found);
+      loose.add(batch.termArray(record, t));
+      looseBytes += WholeTick.bytesOfLoose(loose.getLast());
+      overflowed |= looseBytes > WholeTick.MOST_LOOSE_BYTES;
+    } else {
+      addItem(record, batch.termFrom(t), batch.termTo(t), found);
+    }
   }
 
   private void addChange(int record) {

@@ -249,7 +249,9 @@ final class PoolModel {
     batch.endTick(routed.tick.endPosition());
     engine.apply(batch, picks);
     if (tickMessage.whole != null) {
-      for (var slices = tickMessage.whole.slices(batch); slices.next(); ) {
+      var own = new Phrases();
+      engine.forEachKeyword(own::add);
+      for (var slices = tickMessage.whole.slices(batch, () -> own); slices.next(); ) {
         picks.clear();
         picks.addAll(batch, group);
         engine.apply(batch, picks);

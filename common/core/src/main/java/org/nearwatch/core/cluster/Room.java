@@ -24,7 +24,7 @@ public enum Room {
 
   /** What a phrase of so many bytes adds beside that, if its words are as short as can be. */
   public static long ofPhraseOnRouter(int length) {
-    return 104 + 5L * length;
+    return 120 + 9L * length;
   }
 
   Room(String label) {

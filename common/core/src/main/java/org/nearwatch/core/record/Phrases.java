@@ -1,41 +1,42 @@
 package org.nearwatch.core.record;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
-import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The keywords of several words that somebody subscribes to. A {@link TermFinder} extends a run of
- * a post's words only while one of them begins with it. It asks a Bloom filter, which is small
- * enough to stay in the cache. A wrong yes gives the post a term that nobody waits for.
+ * The keywords that somebody subscribes to, for finding those that are not simply one of a post's
+ * words. A run of words is extended only while a phrase begins with it. That is asked of a Bloom
+ * filter, which is small enough to stay in the cache. A wrong yes gives the post a term that nobody
+ * waits for.
  */
 public final class Phrases {
-  /** A phrase may have more words after the run. */
-  static final int GOES_ON = 1;
+  /** A phrase's array, its links, and its places in two maps while those double. */
+  private static final int PHRASE_BYTES = 24 + 32 + 64;
 
-  /** The run may be a phrase. */
-  static final int IS_WHOLE = 2;
+  /** A term's places in a set while that doubles. */
+  private static final int WORD_BYTES = 16;
 
-  /** A run's hash is a polynomial in this, with its words' hashes for coefficients. */
-  private static final long BASE = 0x9e3779b97f4a7c15L;
+  /** It is in two chains. That of its letters can be long, so it is linked both ways. */
+  private static final class Phrase {
+    final byte[] bytes;
+    @Nullable Phrase nextOfTerm;
+    @Nullable Phrase previousOfLetters;
+    @Nullable Phrase nextOfLetters;
 
-  /**
-   * Turns a run's hash into its mark as a whole phrase, whose bits lie 32 further round the cell.
-   */
-  private static final long WHOLE = 32 | 32 << 6 | 32 << 12;
+    Phrase(byte[] bytes) {
+      this.bytes = bytes;
+    }
+  }
 
-  /** With three bits for a mark, fewer than one answer in a hundred is then a wrong yes. */
-  private static final int MARKS_A_CELL = 3;
+  /** Runs of two or more words, by {@link #extend}. */
+  final RunFilter runs = new RunFilter();
 
-  /** It takes 2 KiB, and spares a filter of few phrases from being rebuilt as each one comes. */
-  private static final int LEAST_CELLS = 256;
-
-  /** A phrase's array, its list, and its places in the map while that doubles. */
-  private static final int PHRASE_BYTES = 24 + 48 + 32;
-
-  private long[] cells = new long[LEAST_CELLS];
+  /** The same runs, by the hash of their {@link Respelling#isLetter letters}. */
+  final RunFilter letterRuns = new RunFilter();
 
   /** A phrase has a mark for itself, and one for each run that it goes on from. */
   private long marks;
@@ -45,43 +46,90 @@ public final class Phrases {
 
   private long phraseBytes;
 
-  private final Int2ObjectOpenHashMap<List<byte[]>> byTerm = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<Phrase> byTerm = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<Phrase> byLetters = new Int2ObjectOpenHashMap<>();
+  private final IntOpenHashSet words = new IntOpenHashSet();
+  private final IntPredicate otherWords;
+
+  public Phrases() {
+    this(_ -> false);
+  }
+
+  /** For a caller who knows the terms of the keywords of one word, and need not add those. */
+  public Phrases(IntPredicate words) {
+    otherWords = words;
+  }
 
   /** Whether a keyword has more than one word. */
   public static boolean isPhrase(byte[] data, int from, int to) {
     return Terms.wordEnd(data, from, to) < to;
   }
 
-  /** Adds a phrase, unless it is here. The array is kept. */
-  public void add(byte[] phrase) {
-    List<byte[]> known =
-        byTerm.computeIfAbsent(Terms.of(phrase, 0, phrase.length), _ -> new ArrayList<>(1));
-    if (known.stream().noneMatch(other -> Arrays.equals(other, phrase))) {
-      known.add(phrase);
-      count(phrase, 1);
-      mark(phrase);
-      refit();
+  /** Adds a keyword, unless it is here. The array is kept. */
+  public void add(byte[] keyword) {
+    int term = Terms.of(keyword, 0, keyword.length);
+    if (!isPhrase(keyword, 0, keyword.length)) {
+      words.add(term);
+      return;
     }
+    for (Phrase known = byTerm.get(term); known != null; known = known.nextOfTerm) {
+      if (Arrays.equals(known.bytes, keyword)) {
+        return;
+      }
+    }
+    var phrase = new Phrase(keyword);
+    phrase.nextOfTerm = byTerm.put(term, phrase);
+    phrase.nextOfLetters = byLetters.put(lettersOf(keyword), phrase);
+    if (phrase.nextOfLetters != null) {
+      phrase.nextOfLetters.previousOfLetters = phrase;
+    }
+    count(keyword, 1);
+    mark(keyword);
+    refit();
   }
 
-  /** Adds those of a subscribe's keywords that have several words. */
+  /** Adds a subscribe's keywords. */
   public void addKeywordsOf(byte[] data, int at) {
     int to = Records.wordsTo(data, at);
     for (int start = Records.wordsFrom(data, at), end; start < to; start = end + 1) {
       end = Terms.fieldEnd(data, start, to);
-      if (isPhrase(data, start, end)) {
-        add(Arrays.copyOfRange(data, start, end));
-      }
+      add(Arrays.copyOfRange(data, start, end));
     }
   }
 
   /** Forgets every phrase that has this term. */
   public void remove(int term) {
-    List<byte[]> known = byTerm.remove(term);
-    if (known != null) {
-      known.forEach(phrase -> count(phrase, -1));
-      refit();
+    for (Phrase gone = byTerm.remove(term); gone != null; gone = gone.nextOfTerm) {
+      count(gone.bytes, -1);
+      unlink(gone);
     }
+    refit();
+  }
+
+  private void unlink(Phrase phrase) {
+    Phrase next = phrase.nextOfLetters;
+    if (next != null) {
+      next.previousOfLetters = phrase.previousOfLetters;
+    }
+    if (phrase.previousOfLetters != null) {
+      phrase.previousOfLetters.nextOfLetters = next;
+    } else if (next != null) {
+      byLetters.put(lettersOf(phrase.bytes), next);
+    } else {
+      byLetters.remove(lettersOf(phrase.bytes));
+    }
+  }
+
+  private static int lettersOf(byte[] phrase) {
+    return Terms.shorten(Terms.mix(withLetters(Terms.START, phrase, 0, phrase.length)));
+  }
+
+  private static long withLetters(long before, byte[] phrase, int from, int to) {
+    long state = before;
+    for (int at = from; at < to; at++) {
+      state = Respelling.isLetter(phrase[at]) ? Terms.extend(state, phrase[at]) : state;
+    }
+    return state;
   }
 
   private void count(byte[] phrase, int sign) {
@@ -96,11 +144,14 @@ public final class Phrases {
 
   private void mark(byte[] phrase) {
     long run = 0;
+    long letters = Terms.START;
     for (int start = 0, end; start < phrase.length; start = end + 1) {
       end = Terms.wordEnd(phrase, start, phrase.length);
       run = extend(run, Terms.longHash(phrase, start, end));
+      letters = withLetters(letters, phrase, start, end);
       if (start > 0) {
-        set(end < phrase.length ? run : run ^ WHOLE);
+        runs.mark(run, end == phrase.length);
+        letterRuns.mark(Terms.mix(letters), end == phrase.length);
       }
     }
   }
@@ -109,24 +160,16 @@ public final class Phrases {
    * The marks are worked out again from the phrases, since to keep them takes ten times as much.
    */
   private void refit() {
-    if (marks > (long) MARKS_A_CELL * cells.length || stale > marks / 4) {
-      cells =
-          new long[Math.toIntExact(Math.max(LEAST_CELLS, HashCommon.nextPowerOfTwo(marks / 2)))];
+    if (!runs.hasRoomFor(marks) || stale > marks / 4) {
+      runs.clearFor(marks);
+      letterRuns.clearFor(marks);
       stale = 0;
-      byTerm.values().forEach(known -> known.forEach(this::mark));
+      for (Phrase first : byTerm.values()) {
+        for (Phrase phrase = first; phrase != null; phrase = phrase.nextOfTerm) {
+          mark(phrase.bytes);
+        }
+      }
     }
-  }
-
-  private void set(long mark) {
-    cells[cell(mark)] |= bits(mark);
-  }
-
-  private int cell(long mark) {
-    return (int) (mark >>> Integer.SIZE) & (cells.length - 1);
-  }
-
-  private static long bits(long mark) {
-    return 1L << mark | 1L << (mark >>> 6) | 1L << (mark >>> 12);
   }
 
   /** The number of terms that are phrases. */
@@ -134,25 +177,29 @@ public final class Phrases {
     return byTerm.size();
   }
 
-  /** The heap that it holds, with room for the filter to double. */
+  /** The heap that it holds, with room for the filters to double. */
   public long bytes() {
-    return phraseBytes + Math.max(marks, cells.length) * Long.BYTES;
-  }
-
-  /** The hash of a run with one more word. That of no words is 0. */
-  static long extend(long run, long wordHash) {
-    return run * BASE + wordHash;
+    return phraseBytes
+        + (long) WORD_BYTES * words.size()
+        + 2 * Math.max(marks, runs.cells()) * Long.BYTES;
   }
 
   /**
-   * What is known of a run of two or more words: {@link #GOES_ON}, {@link #IS_WHOLE}, both or 0. It
-   * has no branch.
+   * The hash of a run with one more word: a polynomial, with the words' hashes for coefficients.
+   * That of no words is 0.
    */
-  int look(long run) {
-    long unset = ~cells[cell(run)];
-    long bits = bits(run);
-    int goesOn = (Long.bitCount(bits & unset) - 1) >>> 31;
-    int isWhole = (Long.bitCount(Long.rotateLeft(bits, 32) & unset) - 1) >>> 31;
-    return goesOn * GOES_ON + isWhole * IS_WHOLE;
+  static long extend(long run, long wordHash) {
+    return run * 0x9e3779b97f4a7c15L + wordHash;
+  }
+
+  boolean mayHaveWord(int term) {
+    return otherWords.test(term) || words.contains(term);
+  }
+
+  /** Gives the phrases whose letters have this term. */
+  void forEachWithLetters(int term, Consumer<byte[]> visitor) {
+    for (Phrase phrase = byLetters.get(term); phrase != null; phrase = phrase.nextOfLetters) {
+      visitor.accept(phrase.bytes);
+    }
   }
 }

@@ -3,6 +3,7 @@ package org.nearwatch.core.record;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One post's words, for a caller with a few keywords and many posts. It agrees with {@link
@@ -18,19 +19,40 @@ public final class PostWords {
 
   private final String text;
 
+  /** Null until it is needed. */
+  private @Nullable Respelling respelling;
+
+  private @Nullable KeywordScan scan;
+
   public PostWords(byte[] post) {
     this.post = post;
     from = Records.wordsFrom(post, 0);
     int to = Records.wordsTo(post, 0);
-    String all = new String(post, from, to - from, ISO_8859_1);
     boolean hasBars = to > from && post[to - 1] == Terms.BARS_END;
-    int end = hasBars ? Math.max(0, all.lastIndexOf(Terms.FIELD_GAP)) : all.length();
-    bars = from + end + 1;
-    text = all.substring(0, end);
+    int end =
+        hasBars || Respelling.isIn(post, from, to) ? Terms.beforeLastField(post, from, to) : to;
+    bars = (hasBars ? end : to) + 1;
+    text = new String(post, from, end - from, ISO_8859_1);
   }
 
   /** Whether a word or a phrase, given with a char for each byte, begins at one of the words. */
   public boolean mentions(String keyword) {
+    return hasAsTyped(keyword) || hasRespelled(keyword);
+  }
+
+  private boolean hasRespelled(String keyword) {
+    int to = Records.wordsTo(post, 0);
+    if (!Respelling.isIn(post, from, to)) {
+      return false;
+    } else if (respelling == null || scan == null) {
+      respelling = new Respelling();
+      respelling.read(post, from, to);
+      scan = new KeywordScan(respelling);
+    }
+    return scan.finds(keyword.getBytes(ISO_8859_1), 0, keyword.length(), 0, respelling.slots);
+  }
+
+  private boolean hasAsTyped(String keyword) {
     BitSet barred = null;
     int word = 0;
     int counted = 0;

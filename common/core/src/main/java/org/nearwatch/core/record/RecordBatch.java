@@ -2,7 +2,9 @@ package org.nearwatch.core.record;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.nearwatch.core.geo.Sphere;
 
 /**
@@ -13,6 +15,9 @@ import org.nearwatch.core.geo.Sphere;
  * it mentions, all found in one pass, so no reader does a word's work twice. A subscribe's are one
  * for each keyword. Unit vectors are worked out together, in the order of the records, when they
  * are first asked for.
+ *
+ * <p>A term's bytes stand in its record's array, unless it is <em>loose</em>: a keyword in one of
+ * the post's other spellings, which has an array of its own.
  */
 public final class RecordBatch {
   private int size;
@@ -27,6 +32,9 @@ public final class RecordBatch {
   private int[] terms = new int[64];
   private int[] termFroms = new int[64];
   private int[] termTos = new int[64];
+
+  /** In {@link #termFroms}, a loose term has the complement of its place here. */
+  private final List<byte[]> loose = new ArrayList<>();
 
   /** How many records have their vectors. */
   private int located;
@@ -81,6 +89,7 @@ public final class RecordBatch {
     tickEnds.clear();
     filling = new Object();
     termCount = 0;
+    loose.clear();
   }
 
   /** Clears all but the last record, which is a post with more terms to come. */
@@ -144,7 +153,7 @@ public final class RecordBatch {
     }
     int term = Terms.of(keyword, from, to);
     for (int t = termStarts[post]; t < termStarts[post + 1]; t++) {
-      if (terms[t] == term && Arrays.equals(data, termFroms[t], termTos[t], keyword, from, to)) {
+      if (terms[t] == term && spells(post, t, keyword, from, to)) {
         return true;
       }
     }
@@ -219,6 +228,12 @@ public final class RecordBatch {
   public int addTerm(int from, int to) {
     addTerm(Terms.of(arrays[size - 1], from, to), from, to);
     return termCount - 1;
+  }
+
+  /** Gives the last record this keyword. The array is kept. */
+  void addLooseTerm(byte[] keyword) {
+    addTerm(Terms.of(keyword, 0, keyword.length), ~loose.size(), keyword.length);
+    loose.add(keyword);
   }
 
   void addTerm(int term, int from, int to) {
@@ -320,9 +335,23 @@ public final class RecordBatch {
     return terms[t];
   }
 
-  /** Where the term's word or phrase starts in its record's array. */
+  public boolean isLoose(int t) {
+    return termFroms[t] < 0;
+  }
+
+  /** The array that has the word or phrase of one of this record's terms. */
+  public byte[] termArray(int i, int t) {
+    return isLoose(t) ? loose.get(~termFroms[t]) : arrays[i];
+  }
+
+  /** Whether one of this record's terms has these bytes. */
+  public boolean spells(int i, int t, byte[] keyword, int from, int to) {
+    return Arrays.equals(termArray(i, t), termFrom(t), termTos[t], keyword, from, to);
+  }
+
+  /** Where the term's word or phrase starts in its {@link #termArray}. */
   public int termFrom(int t) {
-    return termFroms[t];
+    return Math.max(0, termFroms[t]);
   }
 
   public int termTo(int t) {

@@ -2,12 +2,14 @@ package org.nearwatch.core.record;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a post's distinct words, and then its distinct phrases. A repeated word costs one probe of
  * a small table, and a step along a phrase one probe of the {@link Phrases}. So the most that a
- * word can cost is a probe for each word of the longest phrase.
+ * word can cost is a probe for each word of the longest phrase. Its other spellings come last,
+ * through a {@link JointWalk}.
  */
 final class TermFinder {
   /** Hears where a phrase starts and ends. */
@@ -17,6 +19,12 @@ final class TermFinder {
 
   private final RecordBatch batch;
   private final Phrases phrases;
+  private final Respelling respelling = new Respelling();
+  private final KeywordScan scan = new KeywordScan(respelling);
+  private final JointWalk jointWalk;
+
+  /** Whether the post that was last split has other spellings. */
+  private boolean isRespelled;
 
   // For each word of the post: where it starts, and its hash. One more start closes the last word.
   private int[] starts = new int[64];
@@ -51,6 +59,7 @@ final class TermFinder {
   TermFinder(RecordBatch batch, Phrases phrases) {
     this.batch = batch;
     this.phrases = phrases;
+    jointWalk = new JointWalk(respelling, scan, phrases);
   }
 
   /**
@@ -80,7 +89,48 @@ final class TermFinder {
         return false;
       }
     }
+    if (isRespelled) {
+      addOtherSpellings(data, mostTerms);
+      return found <= mostTerms;
+    }
     return true;
+  }
+
+  private void addOtherSpellings(byte[] data, int mostTerms) {
+    respelling.forEachRespelled(
+        /* barredToo= */ false,
+        (from, to) -> {
+          if (isNew(data, Terms.longHash(data, from, to), from, to)) {
+            batch.addTerm(from, to);
+          }
+        });
+    findLoose(
+        keyword -> {
+          if (found <= mostTerms && isNew(keyword, runOf(keyword), 0, keyword.length)) {
+            batch.addLooseTerm(keyword);
+          }
+        });
+  }
+
+  private static long runOf(byte[] keyword) {
+    long run = 0;
+    for (int start = 0, end; start < keyword.length; start = end + 1) {
+      end = Terms.wordEnd(keyword, start, keyword.length);
+      run = Phrases.extend(run, Terms.longHash(keyword, start, end));
+    }
+    return run;
+  }
+
+  /** Gives the known keywords that a post mentions although their bytes may not stand in it. */
+  void findLoose(byte[] data, int from, int to, Consumer<byte[]> keywords) {
+    if (Respelling.isIn(data, from, to)) {
+      var _ = split(data, from, to);
+      findLoose(keywords);
+    }
+  }
+
+  private void findLoose(Consumer<byte[]> keywords) {
+    jointWalk.find(word -> (lookAtPair(word) & RunFilter.GOES_ON) != 0, keywords);
   }
 
   /** Gives the longest phrase that begins at each of a post's words, if any does. */
@@ -114,11 +164,25 @@ final class TermFinder {
         return true;
       }
     }
-    return false;
+    return isRespelled && scan.finds(keyword, keyFrom, keyTo, 0, respelling.slots);
   }
 
-  /** Returns the number of words, empty ones included. */
+  /** Returns the number of words as typed, empty ones included. */
   private int split(byte[] data, int from, int to) {
+    splitIn = null;
+    isRespelled = Respelling.isIn(data, from, to);
+    if (isRespelled) {
+      respelling.read(data, from, to);
+    }
+    int words = hashWords(data, from, isRespelled ? Terms.beforeLastField(data, from, to) : to);
+    barred.clear();
+    if (to > from && data[to - 1] == Terms.BARS_END) {
+      Terms.readBars(data, starts[--words], to, words, barred);
+    }
+    return words;
+  }
+
+  private int hashWords(byte[] data, int from, int to) {
     int words = 0;
     for (int at = from; at <= to; at++) {
       if (words + 1 == starts.length) {
@@ -133,10 +197,6 @@ final class TermFinder {
       hashes[words++] = Terms.mix(state);
     }
     starts[words] = to + 1;
-    barred.clear();
-    if (to > from && data[to - 1] == Terms.BARS_END) {
-      Terms.readBars(data, starts[--words], to, words, barred);
-    }
     return words;
   }
 
@@ -149,11 +209,14 @@ final class TermFinder {
     }
     int count = 0;
     for (int word = 0; word < words - 1; word++) {
-      long pair = Phrases.extend(hashes[word], hashes[word + 1]);
       openers[count] = word;
-      count += Integer.signum(phrases.look(pair));
+      count += Integer.signum(lookAtPair(word));
     }
     return barred.isEmpty() ? count : dropBarredOpeners(count);
+  }
+
+  private int lookAtPair(int word) {
+    return phrases.runs.look(Phrases.extend(hashes[word], hashes[word + 1]));
   }
 
   private int dropBarredOpeners(int count) {
@@ -180,12 +243,12 @@ final class TermFinder {
     long run = hashes[word];
     for (int last = word + 1; last < fieldEnd; last++) {
       run = Phrases.extend(run, hashes[last]);
-      int look = phrases.look(run);
-      if ((look & Phrases.IS_WHOLE) != 0) {
+      int look = phrases.runs.look(run);
+      if ((look & RunFilter.IS_WHOLE) != 0) {
         wholeEnds[wholes] = last + 1;
         wholeHashes[wholes++] = run;
       }
-      if ((look & Phrases.GOES_ON) == 0) {
+      if ((look & RunFilter.GOES_ON) == 0) {
         break;
       }
     }
@@ -212,7 +275,7 @@ final class TermFinder {
     for (; seen[slot] != 0; slot = (slot + 1) & ((1 << seenBits) - 1)) {
       int other = firstTerm + seen[slot] - 1;
       if (seenHashes[seen[slot] - 1] == hash
-          && Arrays.equals(data, batch.termFrom(other), batch.termTo(other), data, from, to)) {
+          && batch.spells(batch.size() - 1, other, data, from, to)) {
         return false;
       }
     }

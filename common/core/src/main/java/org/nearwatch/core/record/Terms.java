@@ -12,9 +12,10 @@ import java.util.BitSet;
  * phrase, never 0. Terms only filter: a match is decided on bytes. The hash is part of the stored
  * formats, since ids and plans hold terms.
  *
- * <p>A post's last field may end in {@link #BARS_END}. It then has no words, but names those at
- * which no term begins: for each, how many words it comes after the previous one or the first, in
- * decimal and joined by commas. A phrase may still go through such a word.
+ * <p>A post's last field may be its {@link Respelling}. In a post that an earlier release stored,
+ * it may end in {@link #BARS_END} instead. It then has no words, but names those at which no term
+ * begins: for each, how many words it comes after the previous one or the first, in decimal and
+ * joined by commas. A phrase may still go through such a word.
  */
 public final class Terms {
   public static final byte WORD_GAP = ' ';
@@ -87,6 +88,15 @@ public final class Terms {
     int at = from;
     while (at < to && data[at] != FIELD_GAP) {
       at++;
+    }
+    return at;
+  }
+
+  /** The end of all fields but the last. */
+  static int beforeLastField(byte[] data, int from, int to) {
+    int at = to - 1;
+    while (at > from && data[at] != FIELD_GAP) {
+      at--;
     }
     return at;
   }

@@ -1,7 +1,13 @@
 package org.nearwatch.core.record;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenCustomHashSet;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -12,21 +18,35 @@ import org.nearwatch.core.wire.WireWriter;
  * noted, as a <em>span</em>. The reader takes the records in {@link Slices}, and each beginning of
  * a span for a term. One that is nobody's phrase changes no result.
  *
+ * <p>The reader finds the loose terms itself, from a list that has each of the tick's once. If even
+ * that is too long, it looks for all of its own keywords.
+ *
  * <pre>
  *   the tick, and then as bytes, for each post and remove:
  *   each span: its length, its start - the previous start or that of the words; and then 0
+ *   whether the loose terms follow, and their list
  * </pre>
  */
 public final class WholeTick {
   /** A batch of so many takes a few megabytes, with what the engines make of it. */
   static final int SLICE_TERMS = 1 << 15;
 
+  /** The most that a tick's loose terms may take, as {@link #bytesOfLoose} counts. */
+  public static final int MOST_LOOSE_BYTES = 4 << 20;
+
   private final Tick tick;
   private final WireReader spans;
+  private final @Nullable List<byte[]> loose;
 
-  private WholeTick(Tick tick, WireReader spans) {
+  private WholeTick(Tick tick, WireReader spans, @Nullable List<byte[]> loose) {
     this.tick = tick;
     this.spans = spans;
+    this.loose = loose;
+  }
+
+  /** What a loose term takes of the heap, which is more than it takes of a message. */
+  public static int bytesOfLoose(byte[] term) {
+    return 24 + term.length;
   }
 
   /** The tick, which is no plan record, with the spans of these phrases. */
@@ -48,19 +68,39 @@ public final class WholeTick {
             out.varint(0);
           }
         });
-    return new WholeTick(tick, new WireReader(out.toBytes()));
+    return new WholeTick(tick, new WireReader(out.toBytes()), findLoose(tick, finder));
+  }
+
+  private static @Nullable List<byte[]> findLoose(Tick tick, TermFinder finder) {
+    Set<byte[]> loose = new ObjectLinkedOpenCustomHashSet<>(ByteArrays.HASH_STRATEGY);
+    int[] room = {MOST_LOOSE_BYTES};
+    tick.forEach(
+        (_, data, at, _) -> {
+          if (room[0] >= 0 && Records.isPostOrRemove(data, at)) {
+            finder.findLoose(
+                data,
+                Records.wordsFrom(data, at),
+                Records.wordsTo(data, at),
+                term -> room[0] -= room[0] >= 0 && loose.add(term) ? bytesOfLoose(term) : 0);
+          }
+        });
+    return room[0] < 0 ? null : List.copyOf(loose);
   }
 
   public void write(WireWriter out) {
     tick.write(out);
-    out.bytes(spans.array(), spans.offset(), spans.remaining());
+    out.bytes(spans.array(), spans.offset(), spans.remaining()).bool(loose != null);
+    if (loose != null) {
+      out.list(loose, (term, to) -> to.bytes(term));
+    }
   }
 
   /** It shares the reader's array, and has been checked. */
   public static WholeTick read(WireReader in) {
     Tick tick = Tick.read(in);
     int length = in.varint();
-    WholeTick whole = new WholeTick(tick, new WireReader(in.array(), in.skip(length), length));
+    var noted = new WireReader(in.array(), in.skip(length), length);
+    WholeTick whole = new WholeTick(tick, noted, in.bool() ? in.list(WireReader::bytes) : null);
     WireReader spans = whole.spans();
     tick.forEach(
         (_, data, at, size) -> {
@@ -95,13 +135,30 @@ public final class WholeTick {
   }
 
   /** What it takes beside the tick. */
-  public int spanBytes() {
-    return spans.remaining();
+  public int extraBytes() {
+    return spans.remaining()
+        + (loose == null ? 0 : loose.stream().mapToInt(WholeTick::bytesOfLoose).sum());
   }
 
-  /** Begins a pass through the records, with a batch that looks for no phrases itself. */
-  public Slices slices(RecordBatch batch) {
-    return new Slices(batch);
+  /**
+   * Begins a pass through the records, with a batch that looks for no phrases itself.
+   *
+   * @param own is seldom asked for the reader's keywords before the tick, which gain the tick's
+   */
+  public Slices slices(RecordBatch batch, Supplier<Phrases> own) {
+    if (loose != null) {
+      var listed = new Phrases();
+      loose.forEach(listed::add);
+      return new Slices(batch, listed);
+    }
+    Phrases all = own.get();
+    tick.forEach(
+        (_, data, at, _) -> {
+          if (Records.kind(data, at) == Records.SUBSCRIBE) {
+            all.addKeywordsOf(data, at);
+          }
+        });
+    return new Slices(batch, all);
   }
 
   /** Which records a walk through the tick takes. */
@@ -135,8 +192,14 @@ public final class WholeTick {
     /** For the phrases that the last post has in this slice: the index of each term. */
     private final Int2IntOpenHashMap seen = new Int2IntOpenHashMap();
 
-    private Slices(RecordBatch batch) {
+    private final TermFinder looseFinder;
+
+    /** The last post's loose terms that are still to come. They go before its spans. */
+    private final ArrayDeque<byte[]> looseTerms = new ArrayDeque<>();
+
+    private Slices(RecordBatch batch, Phrases sought) {
       this.batch = batch;
+      looseFinder = new TermFinder(batch, sought);
       seen.defaultReturnValue(-1);
       tick.forEach(
           (_, data, at, _) -> {
@@ -156,7 +219,9 @@ public final class WholeTick {
         forgetSeen();
       }
       while (batch.firstTerm(batch.size()) < SLICE_TERMS) {
-        if (spanFrom >= 0) {
+        if (!looseTerms.isEmpty()) {
+          addLoose(looseTerms.removeFirst());
+        } else if (spanFrom >= 0) {
           addSpan();
         } else if (position < tick.endPosition()) {
           addRecord();
@@ -200,7 +265,15 @@ public final class WholeTick {
       if (hasSpans) {
         spanFrom = Records.wordsFrom(tick.data(), at);
         forgetSeen();
+        int to = Records.wordsTo(tick.data(), at);
+        looseFinder.findLoose(tick.data(), spanFrom, to, looseTerms::add);
       }
+    }
+
+    private void addLoose(byte[] term) {
+      int index = batch.firstTerm(batch.size());
+      batch.addLooseTerm(term);
+      seen.putIfAbsent(batch.term(index), index);
     }
 
     private void addSpan() {
@@ -225,8 +298,7 @@ public final class WholeTick {
     private void addPhrase(int term, int to) {
       byte[] data = tick.data();
       int other = seen.putIfAbsent(term, batch.firstTerm(batch.size()));
-      if (other < 0
-          || !Arrays.equals(data, batch.termFrom(other), batch.termTo(other), data, spanFrom, to)) {
+      if (other < 0 || !batch.spells(batch.size() - 1, other, data, spanFrom, to)) {
         batch.addTerm(term, spanFrom, to);
       }
     }

@@ -258,7 +258,7 @@ public final class WriteParser {
       id = Base64.getUrlEncoder().encodeToString(bytes);
     }
     byte[] folded = finishWords();
-    byte[] respelled = spellings.ofPost(words, Records.MAX_LONG_WORDS_BYTES);
+    byte[] respelled = spellings.ofPost(words);
     if (respelled != null && respelled.length > Records.MAX_LONG_WORDS_BYTES) {
       throw Problem.invalid(
           "text and keywords",

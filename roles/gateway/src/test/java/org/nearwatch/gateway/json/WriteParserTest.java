@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.record.PostWords;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Seal;
@@ -156,7 +157,7 @@ class WriteParserTest {
   void otherSpellingsAreStoredButNeverShown() {
     String post = "{\"lat\":0,\"lon\":0,\"text\":\"%s\"}";
     assertThat(words(record(Op.POST, post.formatted("Red e-bike, 36V"))))
-        .isEqualTo("red e bike 36v\nred e bike 36 v\nred ebike 36 v");
+        .isEqualTo("red e bike 36v\n2- 1= 36 v /");
     for (String text :
         List.of("Red e-bike with a new 36V battery", "red 36v", "a1-b2".repeat(3000))) {
       assertThat(shown(post.formatted(text))).contains("\"text\":\"" + text + "\"");
@@ -167,11 +168,14 @@ class WriteParserTest {
   }
 
   @Test
-  void aPostWhoseSpellingsDoNotFitIsRefusedAndNotCut() {
+  void thePostsWithTheMostSpellingsAreStoredWithAll() {
     String text =
         IntStream.range(0, 1400).mapToObj(n -> "ﷻ" + letters(n) + "-ﷲ-").collect(joining());
-    assertThatThrownBy(() -> record(Op.POST, withText(text)))
-        .hasMessageContaining("their other spellings");
+    String signs = "A & B ½" + "ﷺ".repeat(1980) + "㌖".repeat(3400);
+    for (String start : List.of(text, signs)) {
+      var post = new PostWords(record(Op.POST, withText(start + " ½ H & M E-Bike")));
+      assertThat(List.of("h m ebike", "1 2 h m e", "2 h&m ebike")).allMatch(post::mentions);
+    }
   }
 
   @Test
@@ -183,7 +187,7 @@ class WriteParserTest {
     for (String text : List.of(parts + "Damen-E-Bike", "ﷺ".repeat(1985) + " zebra7")) {
       byte[] record = record(Op.POST, withText(text));
       Records.check(record, 0, record.length);
-      assertThat(words(record)).containsAnyOf(" damen ebike\n", " zebra 7");
+      assertThat(List.of("damen ebike", "zebra 7")).anyMatch(new PostWords(record)::mentions);
       assertThat(shown(record)).contains(text);
       byte[] kept = Records.shortened(record, 0, record.length);
       assertThat(kept).hasSizeLessThan(80 << 10);

@@ -3,12 +3,10 @@ package org.nearwatch.store.index;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Comparator;
-import java.util.function.IntConsumer;
 import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.record.Records;
-import org.nearwatch.core.record.Terms;
 
 /** Records from one stretch of the feed, each a <em>doc</em> with a number, and with a state. */
 abstract sealed class Run permits Tail, Segment {
@@ -82,20 +80,6 @@ abstract sealed class Run permits Tail, Segment {
     for (int doc = 0; doc < states.length; doc++) {
       if (states[doc] != LIVE && states[doc] != GONE) {
         states[doc]++;
-      }
-    }
-  }
-
-  /** The terms of all a post's words. Those that are barred count, since a phrase may have them. */
-  static void forEachTerm(byte[] post, IntConsumer terms) {
-    forEachTerm(post, Records.wordsFrom(post, 0), Records.wordsTo(post, 0), terms);
-  }
-
-  static void forEachTerm(byte[] words, int from, int to, IntConsumer terms) {
-    for (int start = from, end; start < to; start = end + 1) {
-      end = Terms.wordEnd(words, start, to);
-      if (end > start) {
-        terms.accept(Terms.of(words, start, end));
       }
     }
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.IndexTerms;
 import org.nearwatch.core.record.PostWords;
 import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.Records;
@@ -29,7 +30,8 @@ final class Search {
     int of(int term) throws IOException;
   }
 
-  private record Spelling(String text, int[] words) {}
+  /** For each word, the terms of which a post that has it has one. */
+  private record Spelling(String text, List<int[]> words) {}
 
   private final Question question;
   private final int shard;
@@ -71,10 +73,12 @@ final class Search {
     int to = Records.wordsTo(subscribe, 0);
     for (int start = Records.wordsFrom(subscribe, 0), end; start < to; start = end + 1) {
       end = Terms.fieldEnd(subscribe, start, to);
-      IntArrayList words = new IntArrayList();
-      Run.forEachTerm(subscribe, start, end, words::add);
-      spellings.add(
-          new Spelling(new String(subscribe, start, end - start, ISO_8859_1), words.toIntArray()));
+      List<int[]> words = new ArrayList<>();
+      for (int word = start, wordEnd; word < end; word = wordEnd + 1) {
+        wordEnd = Terms.wordEnd(subscribe, word, end);
+        words.add(IndexTerms.ofWord(subscribe, word, wordEnd));
+      }
+      spellings.add(new Spelling(new String(subscribe, start, end - start, ISO_8859_1), words));
     }
     return spellings;
   }
@@ -107,16 +111,23 @@ final class Search {
 
   private static int addRarestWord(Spelling spelling, Frequency frequency, IntArrayList terms)
       throws IOException {
-    int rarest = 0;
-    int fewest = 0;
-    for (int word : spelling.words()) {
-      int docs = frequency.of(word);
-      if (rarest == 0 || docs < fewest) {
-        rarest = word;
-        fewest = docs;
+    IntArrayList rarest = new IntArrayList();
+    int fewest = Integer.MAX_VALUE;
+    for (int[] word : spelling.words()) {
+      IntArrayList present = new IntArrayList(word.length);
+      int docs = 0;
+      for (int term : word) {
+        int more = frequency.of(term);
+        docs += more;
+        if (more > 0 && !terms.contains(term)) {
+          present.add(term);
+        }
       }
+      rarest = docs < fewest ? present : rarest;
+      fewest = Math.min(fewest, docs);
     }
-    return fewest > 0 && !terms.contains(rarest) && terms.add(rarest) ? fewest : 0;
+    terms.addAll(rarest);
+    return rarest.isEmpty() ? 0 : fewest;
   }
 
   double leastRank(BoxTree boxes, int node) {

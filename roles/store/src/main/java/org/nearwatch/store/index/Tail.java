@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.record.IndexTerms;
 import org.nearwatch.core.record.Records;
 
 /** The newest records, on the heap, in the feed's order. */
@@ -43,7 +44,7 @@ final class Tail extends Run {
     if (Records.kind(record, 0) == Records.POST) {
       Sphere.unitVector(Records.latE7(record, 0), Records.lonE7(record, 0), vectors, 3 * doc);
       ids.add(keys(Key.ID).getLong(doc));
-      forEachTerm(record, term -> post(term, doc));
+      IndexTerms.ofPost(record, term -> post(term, doc));
     }
   }
 

@@ -18,6 +18,7 @@ import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.BytesRef;
+import org.nearwatch.core.record.IndexTerms;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -69,7 +70,7 @@ final class WordWriter {
   void add(byte[] record, boolean searched) throws IOException {
     tokens.terms.clear();
     if (searched) {
-      Run.forEachTerm(record, tokens.terms::add);
+      IndexTerms.ofPost(record, tokens.terms::add);
     }
     writer.addDocument(document);
   }
