@@ -20,6 +20,12 @@
   <dependencies>
     <dependency>
       <groupId>org.nearwatch</groupId>
+      <artifactId>nearwatch-store</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.nearwatch</groupId>
       <artifactId>nearwatch-router</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -32,7 +32,8 @@ record Cue(int waitMillis, String service, int peer, byte[] message) {
           "feed-digests",
           "feed-outline",
           "feed-tick",
-          "nearwatch-changes");
+          "nearwatch-changes",
+          "nearwatch-store");
 
   static Cue read(byte[] part) {
     byte[] bytes = Arrays.copyOf(part, Math.max(3, part.length));

@@ -1,6 +1,7 @@
 package org.nearwatch.fuzz;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.io.Address;
@@ -14,9 +15,13 @@ final class Dials {
 
   /** Below {@link Cue#CALLER}. */
   int next(Address address, Format service) {
-    int peer = Stage.NODES.stream().map(NodeSpec::address).toList().indexOf(address);
+    int peer = Math.max(place(Stage.NODES, address), place(Stage.WITH_STORE, address));
     int earlier = counts.merge(service.name() + peer, 1, Integer::sum) - 1;
     return Math.floorMod(earlier * PEERS + peer, Cue.CALLER);
+  }
+
+  private static int place(List<NodeSpec> nodes, Address address) {
+    return nodes.stream().map(NodeSpec::address).toList().indexOf(address);
   }
 
   static boolean samePeer(int link, int other) {

@@ -16,7 +16,10 @@ final class LinksTarget implements Target {
    * peer has broken a promise and results could be wrong.
    */
   private static final List<String> TRUSTING =
-      List.of("org.nearwatch.feed.FeedReader", "org.nearwatch.feed.PlanFollower");
+      List.of(
+          "org.nearwatch.feed.FeedReader",
+          "org.nearwatch.feed.PlanFollower",
+          "org.nearwatch.feed.FeedCheck");
 
   /**
    * A replay keeps whole milliseconds, and its timers drift from the recording's. Questions are
@@ -24,18 +27,24 @@ final class LinksTarget implements Target {
    */
   private static final int SLACK_MILLIS = 4;
 
+  private final List<NodeSpec> nodes;
   private final List<NodeSpec> cast;
 
   LinksTarget(Role role) {
-    cast = Stage.NODES.stream().filter(node -> node.role() == role).toList();
+    this(Stage.NODES, role);
+  }
+
+  LinksTarget(List<NodeSpec> nodes, Role role) {
+    this.nodes = nodes;
+    cast = nodes.stream().filter(node -> node.role() == role).toList();
   }
 
   /** The first part of an input says which node of the role it is for. */
   @Override
   public List<byte[]> seeds() {
-    Stage stage = new Stage();
+    Stage stage = new Stage(nodes);
     List<Recorder> recorders = new ArrayList<>();
-    for (NodeSpec node : Stage.NODES) {
+    for (NodeSpec node : nodes) {
       stage.start(
           node,
           env -> {
@@ -47,7 +56,7 @@ final class LinksTarget implements Target {
           });
     }
     for (NodeSpec asker : cast) {
-      for (NodeSpec peer : Stage.NODES) {
+      for (NodeSpec peer : nodes) {
         stage.world.network().delayOneWay(asker.address(), peer.address(), SLACK_MILLIS);
       }
     }
@@ -67,11 +76,11 @@ final class LinksTarget implements Target {
   }
 
   Tally tally(byte[] input) {
-    Stage stage = new Stage();
+    Stage stage = new Stage(nodes);
     try {
       play(input, stage);
     } catch (IllegalStateException e) {
-      if (!TRUSTING.contains(e.getStackTrace()[0].getClassName())) {
+      if (TRUSTING.stream().noneMatch(e.getStackTrace()[0].getClassName()::startsWith)) {
         throw e;
       }
       stage.tally.refusals().add("stop: " + e.getMessage());

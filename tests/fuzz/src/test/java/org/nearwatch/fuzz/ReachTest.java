@@ -30,6 +30,25 @@ class ReachTest {
         .containsExactlyInAnyOrder("read", "result", "change");
   }
 
+  @Test
+  void withAStoreItShowsWhatThatHasToo() {
+    LinksTarget gateway = new LinksTarget(Stage.WITH_STORE, Role.GATEWAY);
+
+    assertThat(gateway.tally(gateway.seeds().getLast()).shown()).contains("post", "list", "result");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "STORE, nearwatch-store, names no kind of value",
+    "STORE, nearwatch-copies, out of turn",
+    "STORE, feed-read, breaks its layout",
+    "GATEWAY, nearwatch-store, before the position that was asked for"
+  })
+  void oneChangedByteIsRefusedInAClusterWithAStore(Role role, String service, String words) {
+    var target = new LinksTarget(Stage.WITH_STORE, role);
+    assertThat(provokes(target, service, refusal -> refusal.contains(words))).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "ROUTER, feed-tick, breaks its layout",
@@ -59,7 +78,10 @@ class ReachTest {
   }
 
   private static boolean provokes(Role role, String service, Predicate<String> wanted) {
-    LinksTarget target = new LinksTarget(role);
+    return provokes(new LinksTarget(role), service, wanted);
+  }
+
+  private static boolean provokes(LinksTarget target, String service, Predicate<String> wanted) {
     return target.seeds().reversed().stream()
         .anyMatch(seed -> provokes(target, Parts.split(seed, 1), service, wanted));
   }

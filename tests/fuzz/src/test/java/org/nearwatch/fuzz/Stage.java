@@ -22,6 +22,7 @@ import org.nearwatch.log.ModelConsensus;
 import org.nearwatch.matcher.MatcherNode;
 import org.nearwatch.planner.PlannerNode;
 import org.nearwatch.router.RouterNode;
+import org.nearwatch.store.StoreNode;
 import org.nearwatch.testkit.SimWorld;
 
 /** A simulated world in which any of the production nodes of one small cluster can be started. */
@@ -36,22 +37,41 @@ final class Stage {
           spec("g", Role.GATEWAY),
           spec("p", Role.PLANNER));
 
-  /** Long enough for the plan to be made, a group to be split, and a matcher to be drained. */
+  /** A cluster with a store. Those nodes that both have stand at the same places. */
+  static final List<NodeSpec> WITH_STORE =
+      List.of(
+          spec("l", Role.LOG),
+          spec("r", Role.ROUTER),
+          spec("m1", Role.MATCHER),
+          spec("s1", Role.STORE),
+          spec("s2", Role.STORE),
+          spec("g", Role.GATEWAY),
+          spec("p", Role.PLANNER),
+          spec("s3", Role.STORE));
+
+  /** Long enough for the plan to be made, a group to be split, and a node to be drained. */
   static final int STORY_MILLIS = 6000;
 
-  private static final ClusterSpec CLUSTER =
-      new ClusterSpec(
-          NODES,
-          Settings.DEFAULTS
-              .with(Setting.RETRY_WINDOW_POSITIONS, 1000)
-              .with(Setting.GROUP_SUBSCRIPTIONS, 4)
-              .with(Setting.ROUTER_RING_BYTES, 2048));
+  private static final Settings SETTINGS =
+      Settings.DEFAULTS
+          .with(Setting.RETRY_WINDOW_POSITIONS, 1000)
+          .with(Setting.GROUP_SUBSCRIPTIONS, 4)
+          .with(Setting.STORE_SHARDS, 1)
+          .with(Setting.ROUTER_RING_BYTES, 2048);
 
   final SimWorld world = new SimWorld(1);
   final Tally tally = new Tally();
+  private final ClusterSpec cluster;
+
+  Stage(List<NodeSpec> nodes) {
+    cluster =
+        new ClusterSpec(
+            nodes,
+            nodes.equals(WITH_STORE) ? SETTINGS.with(Setting.CHECKPOINT_MILLIS, 1000) : SETTINGS);
+  }
 
   private static NodeSpec spec(String name, Role role) {
-    return new NodeSpec(name, role, name, new Address(name, 1), 0);
+    return new NodeSpec(name, role, role == Role.STORE ? "stores" : name, new Address(name, 1), 0);
   }
 
   void start(NodeSpec self, UnaryOperator<Env> wrap) {
@@ -60,20 +80,24 @@ final class Stage {
         switch (self.role()) {
           case LOG ->
               new LogNode(
-                  env, CLUSTER, self, new ModelConsensus(world, 1).factory(env, self.address()));
-          case ROUTER -> new RouterNode(env, CLUSTER, self);
-          case MATCHER -> new MatcherNode(env, CLUSTER, self);
-          case PLANNER -> new PlannerNode(env, CLUSTER, self);
-          case STORE -> throw new IllegalArgumentException("the stage has no store");
+                  env, cluster, self, new ModelConsensus(world, 1).factory(env, self.address()));
+          case ROUTER -> new RouterNode(env, cluster, self);
+          case MATCHER -> new MatcherNode(env, cluster, self);
+          case PLANNER -> new PlannerNode(env, cluster, self);
+          case STORE -> new StoreNode(env, cluster, self);
           case GATEWAY ->
-              Users.attach(env, new GatewayNode(env, CLUSTER, self, Limits.DEFAULT), tally);
+              Users.attach(
+                  env,
+                  new GatewayNode(env, cluster, self, Limits.DEFAULT),
+                  tally,
+                  !cluster.withRole(Role.STORE).isEmpty());
         };
     // The node starts at once, so that an input need not win it its name first.
     NameClaim[] claim = new NameClaim[1];
     Runnable granted =
         () ->
-            claim[0].announce(brief -> reportBriefly(self, node, brief), new LogAddresses(CLUSTER));
-    claim[0] = new NameClaim(env, CLUSTER, self, granted, _ -> {});
+            claim[0].announce(brief -> reportBriefly(self, node, brief), new LogAddresses(cluster));
+    claim[0] = new NameClaim(env, cluster, self, granted, _ -> {});
   }
 
   /**
@@ -85,10 +109,16 @@ final class Stage {
     NodeStatus status = full.build();
     brief.ready(status.ready()).leader(status.leader()).position(status.position());
     brief
+        .shards(status.shards())
         .durablePosition(status.durablePosition())
         .liveGroups(status.liveGroups(), status.liveBytes(), status.liveDiskBytes());
     for (Room room : Room.values()) {
-      Stream.of(room.needFigure(), room.roomFigure(), Room.LEFT)
+      Stream.of(
+              room.needFigure(),
+              room.roomFigure(),
+              Room.LEFT,
+              Room.SHEDDING,
+              "feed_oldest_position")
           .filter(status.figures()::containsKey)
           .forEach(name -> brief.figure(name, status.figures().get(name)));
     }

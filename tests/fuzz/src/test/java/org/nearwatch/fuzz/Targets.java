@@ -16,6 +16,9 @@ final class Targets {
           "matcher",
           "gateway",
           "planner",
+          "store",
+          "store-log",
+          "store-gateway",
           "frames",
           "detour",
           "standing",
@@ -37,6 +40,9 @@ final class Targets {
       case "matcher" -> new LinksTarget(Role.MATCHER);
       case "gateway" -> new LinksTarget(Role.GATEWAY);
       case "planner" -> new LinksTarget(Role.PLANNER);
+      case "store" -> new LinksTarget(Stage.WITH_STORE, Role.STORE);
+      case "store-log" -> new LinksTarget(Stage.WITH_STORE, Role.LOG);
+      case "store-gateway" -> new LinksTarget(Stage.WITH_STORE, Role.GATEWAY);
       case "frames" -> new FramesTarget();
       case "standing" -> new StandingTarget();
       case "detour" -> new DetourTarget();

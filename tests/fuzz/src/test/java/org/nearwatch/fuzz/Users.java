@@ -3,8 +3,10 @@ package org.nearwatch.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.nearwatch.changes.gateway.ChangeSink;
 import org.nearwatch.changes.gateway.ChangeStream;
@@ -14,8 +16,12 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.record.Value;
+import org.nearwatch.core.record.Where;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.delivery.EventSink;
 import org.nearwatch.delivery.Post;
@@ -26,41 +32,75 @@ import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.gateway.Streamer;
+import org.nearwatch.gateway.json.Op;
 
 /** Makes each kind of call on a gateway at set times, and checks each record that comes back. */
 final class Users implements EventSink {
+  private static final byte[] ID = {'a'};
+
   private final GatewayNode gateway;
   private final List<SubscriptionKey> keys = new ArrayList<>();
   private final Streamer streamer;
   private final Tally tally;
+  private final boolean hasStore;
   private int posts;
   private long known;
 
-  private Users(Env env, GatewayNode gateway, Tally tally) {
+  private Users(Env env, GatewayNode gateway, Tally tally, boolean hasStore) {
     this.tally = tally;
+    this.hasStore = hasStore;
     streamer = gateway.addStreamer(env, 1);
     this.gateway = gateway;
   }
 
-  static GatewayNode attach(Env env, GatewayNode gateway, Tally tally) {
-    Users users = new Users(env, gateway, tally);
+  static GatewayNode attach(Env env, GatewayNode gateway, Tally tally, boolean hasStore) {
+    Users users = new Users(env, gateway, tally, hasStore);
     gateway.loop().schedule(1800, users::subscribe);
     gateway.loop().every(450, users::post);
     return gateway;
   }
 
   private void subscribe() {
-    byte[] words = "red bike\nlamp".getBytes(UTF_8);
     Problem refusal =
         gateway.write(
-            IntStream.range(0, 6)
-                .mapToObj(
-                    i -> new Write(Records.subscribe(i << 16, 0, 2, words, new byte[1]), null))
-                .toList(),
+            IntStream.range(0, 6).mapToObj(i -> new Write(search(i << 16), null)).toList(),
             this::subscribed);
     if (refusal != null) {
       subscribed(List.of());
     }
+  }
+
+  private byte[] search(int latE7) {
+    byte[] words = "red bike\nlamp".getBytes(UTF_8);
+    byte[] where = new Where().between("price", null, new Value("9")).toBytes();
+    var facts = new SubscribeFacts(1, true, Double.POSITIVE_INFINITY, 2, new int[0], ID, where);
+    return hasStore
+        ? Records.subscribe(latE7, 0, 2, words, facts, new byte[1])
+        : Records.subscribe(latE7, 0, 2, words, new byte[1]);
+  }
+
+  private void put() {
+    var price = new PostFacts.Attribute("price", new Value("5"));
+    var facts = new PostFacts(false, PostFacts.NEVER, "", List.of(price));
+    byte[] json = "{\"id\":\"a\",\"lat\":0,\"lon\":0,\"text\":\"lamp\"}".getBytes(UTF_8);
+    byte[] parsed = JsonTarget.parser().parse(Op.POST, json, 0, json.length).write().record();
+    byte[] body = Arrays.copyOfRange(parsed, Records.bodyFrom(parsed, 0), parsed.length);
+    byte[] post = Records.post(posts, 0, "lamp".getBytes(UTF_8), facts, body);
+    gateway.write(List.of(Write.draft(ID, post, null, post)), _ -> lookUp());
+  }
+
+  private void lookUp() {
+    gateway.livePost(
+        ID,
+        post ->
+            Optional.ofNullable(post).ifPresent(each -> show("post", each.record(), Records.POST)),
+        _ -> {});
+    gateway.subscriptions(
+        ID,
+        0,
+        2,
+        page -> page.subscribes().forEach(each -> show("list", each.record(), Records.SUBSCRIBE)),
+        _ -> {});
   }
 
   /** A gateway refuses subscribes until it has heard how much room the matchers have. */
@@ -74,6 +114,10 @@ final class Users implements EventSink {
     gateway.loop().schedule(1000, this::read);
     gateway.loop().schedule(1500, () -> gateway.changePlan(Users::drain, _ -> {}, _ -> {}));
     gateway.loop().schedule(3000, this::unsubscribe);
+    if (gateway.view().plan().hasStore()) {
+      put();
+      gateway.loop().schedule(1200, this::put);
+    }
   }
 
   private void post() {
@@ -112,7 +156,7 @@ final class Users implements EventSink {
 
   private static List<Step> drain(Plan plan) {
     return plan.members().values().stream()
-        .filter(member -> member.name().equals("m2"))
+        .filter(member -> member.name().endsWith("2"))
         .<Step>map(old -> new Step.PutMember(new Member(old.node(), true)))
         .toList();
   }
@@ -125,15 +169,19 @@ final class Users implements EventSink {
   }
 
   private void show(String kind, List<Post> matches) {
-    for (Post post : matches) {
-      check(post.record(), Records.POST);
-      tally.shown().add(kind);
-    }
+    matches.forEach(post -> show(kind, post.record(), Records.POST));
+  }
+
+  private void show(String kind, byte[] record, byte ofKind) {
+    check(record, ofKind);
+    tally.shown().add(kind);
   }
 
   /** Not a malformed-bytes exception, which would only close the link that is being heard. */
   private static void check(byte[] record, byte kind) {
-    if (record.length == 0 || record[0] != kind || Records.wordsTo(record, 0) > record.length) {
+    if (record.length == 0
+        || Records.kind(record, 0) != kind
+        || Records.wordsTo(record, 0) > record.length) {
       throw new AssertionError("a broken record got as far as rendering");
     }
   }
