@@ -183,11 +183,24 @@ public final class Engine {
   private void subscribe(RecordBatch batch, int pick) {
     int record = store.add(batch, pick);
     if (Subscriptions.has(page(record), Arena.at(record), Subscriptions.EXISTING)) {
-      judge.reaches.awaitExisting(page(record), Arena.at(record));
+      judge.reaches.awaitFill(page(record), Arena.at(record), batch.position(pick));
     }
     summaries.noteWidened(store, page(record), Arena.at(record));
     batch.keep(pick);
     arrivals++;
+  }
+
+  /**
+   * Takes subscribes with spares from before a position, in any order, before any of the feed after
+   * it. Each is short from there, as after a widen with nothing sure.
+   */
+  public void adopt(RecordBatch subscribes, long position) {
+    lastPosition = position;
+    for (int i = 0; i < subscribes.size(); i++) {
+      int record = store.add(subscribes, i);
+      judge.reaches.awaitFill(page(record), Arena.at(record), position);
+      subscribes.keep(i);
+    }
   }
 
   private boolean unsubscribe(RecordBatch batch, int pick) {

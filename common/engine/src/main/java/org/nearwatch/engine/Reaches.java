@@ -46,13 +46,12 @@ final class Reaches {
     shorts.set(subscription, false);
   }
 
-  /** Makes a newcomer's subscribe its own widen, with nothing sure. */
-  void awaitExisting(byte[] page, int at) {
-    long position = Subscriptions.position(page, at);
+  /** Makes the record at a position a newcomer's widen, with nothing sure. */
+  void awaitFill(byte[] page, int at, long position) {
     Spares.setWiden(page, at, position, 0, 0);
     Spares.setLostAt(page, at, position);
     Subscriptions.set(page, at, Subscriptions.SHORT, true);
-    shorts.set(position, true);
+    shorts.set(Subscriptions.position(page, at), true);
     wants.note(page, at);
   }
 

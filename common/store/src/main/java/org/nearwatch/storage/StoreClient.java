@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.Extent;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -127,6 +128,14 @@ public final class StoreClient {
     for (int shard = 0; shard < asker.shards(); shard++) {
       parts.ask(shard, ask, Listing::read, found -> page[0] = page[0].with(found, limit));
     }
+  }
+
+  /** A page of one shard's live subscribes in an extent, as of its last position or later. */
+  public void pins(int shard, Extent extent, Pins.Cursor after, Reply<Pins> reply) {
+    WireWriter ask = new WireWriter().u8(Call.PINS.ordinal());
+    extent.write(ask);
+    after.write(ask);
+    asker.ask(shard, extent.positions().most(), ask, Pins::read, reply);
   }
 
   /** Open calls hear nothing more. */

@@ -36,7 +36,9 @@ public final class StoreProtocol {
      * Whether of one owner, that owner, the positions after and through which, a limit; a {@link
      * Listing}.
      */
-    LIST
+    LIST,
+    /** An {@code Extent} and a {@link Pins.Cursor}; {@link Pins}. */
+    PINS
   }
 
   private StoreProtocol() {}

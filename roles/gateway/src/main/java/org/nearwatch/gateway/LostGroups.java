@@ -1,7 +1,5 @@
 package org.nearwatch.gateway;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -19,6 +17,7 @@ import org.nearwatch.core.cluster.Remnant;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.GroupStates;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Rescue;
@@ -29,15 +28,10 @@ import org.nearwatch.core.plan.Step;
  *
  * <p>A group is <em>unserved</em> if it has no live copy and the feed alone cannot rebuild it. It
  * is <em>lost</em> if, besides, every matcher and log node is up, and no matcher has state from
- * which the group may yet come. So an outage, however long, never makes a group lost.
+ * which the group may yet come. So an outage, however long, never makes a group lost. With a store,
+ * no group is either.
  */
 final class LostGroups {
-  /**
-   * Statuses are of different moments, and a state may pass from one matcher to another between
-   * them. In this time every status has been renewed twice.
-   */
-  private static final long SURE_AFTER_MILLIS = 2 * Roster.DOWN_AFTER_MILLIS;
-
   private static final String SERVED = "it has a live copy";
 
   /** For each group that has no live copy and is not lost, why it is not. */
@@ -59,9 +53,12 @@ final class LostGroups {
   void review(Plan plan, Roster roster, Map<String, int[]> offers, long nowMillis) {
     SortedMap<Integer, Long> before = hopelessSinceMillis;
     clear();
+    if (plan.hasStore()) {
+      return;
+    }
     Survey survey = new Survey(plan, roster, offers);
     for (Group group : plan.groups().values()) {
-      if (survey.isLive(group)) {
+      if (survey.states.isLive(group)) {
         continue;
       }
       if (plan.origin(group) >= survey.oldestPosition) {
@@ -77,7 +74,7 @@ final class LostGroups {
     }
     lost =
         hopelessSinceMillis.entrySet().stream()
-            .filter(since -> nowMillis - since.getValue() >= SURE_AFTER_MILLIS)
+            .filter(since -> nowMillis - since.getValue() >= GroupStates.SURE_AFTER_MILLIS)
             .map(Map.Entry::getKey)
             .toList();
   }
@@ -105,6 +102,10 @@ final class LostGroups {
    * @throws Problem if there is none, or the plan lacks one
    */
   List<Integer> choose(Plan plan, List<Integer> named) {
+    if (plan.hasStore()) {
+      throw new Problem(
+          409, "no group is lost: the planner has any that needs it rebuilt from the store");
+    }
     List<Integer> groups =
         named.isEmpty()
             ? lost.stream().filter(id -> plan.groups().containsKey(id)).toList()
@@ -193,19 +194,13 @@ final class LostGroups {
     /** Some log node has the feed after this. While none is heard, nothing is held against it. */
     final long oldestPosition;
 
-    private final long trimmedPosition;
-    private final IntSet live = new IntOpenHashSet();
-    private final IntSet coming = new IntOpenHashSet();
+    final GroupStates states;
     private final Set<Remnant> remnants = new HashSet<>();
     private @Nullable String unheard;
 
-    /** No copy of a group that the plan does not have, and which has heirs, is before this. */
-    private long earliestAncestor = Long.MAX_VALUE;
-
     Survey(Plan plan, Roster roster, Map<String, int[]> offers) {
       oldestPosition = roster.oldestPosition().orElse(0);
-      trimmedPosition = roster.trimmedPosition().orElse(oldestPosition);
-      offers.values().forEach(groups -> live.addAll(new IntOpenHashSet(groups)));
+      states = new GroupStates(plan, roster, offers);
 
       for (Member member : plan.members().values()) {
         Role role = member.node().role();
@@ -222,41 +217,13 @@ final class LostGroups {
           unheard = member.name() + " is not ready, and may have what the group needs";
         }
         if (role == Role.MATCHER) {
-          hear(plan, status);
+          remnants.addAll(status.remnants());
         }
       }
-    }
-
-    private void hear(Plan plan, NodeStatus matcher) {
-      remnants.addAll(matcher.remnants());
-      for (int group : matcher.liveGroups()) {
-        live.add(group);
-        if (!plan.groups().containsKey(group)) {
-          earliestAncestor = Math.min(earliestAncestor, matcher.position());
-        }
-      }
-      for (int i = 0; i < matcher.comingGroups().length; i++) {
-        int group = matcher.comingGroups()[i];
-        long position = matcher.comingPositions()[i];
-        if (position >= trimmedPosition && position < oldestPosition) {
-          // It waits at a hole in the feed, which no log node can fill.
-          continue;
-        }
-        coming.add(group);
-        if (!plan.groups().containsKey(group)) {
-          earliestAncestor = Math.min(earliestAncestor, matcher.durablePosition());
-        }
-      }
-    }
-
-    /** A status may be a moment older than the plan, so live parents stand in for their child. */
-    boolean isLive(Group group) {
-      return live.contains(group.id())
-          || (!group.parents().isEmpty() && live.containsAll(group.parents()));
     }
 
     @Nullable String hope(Plan plan, Group group) {
-      if (coming.contains(group.id()) || earliestAncestor <= group.bornAt()) {
+      if (states.isComing(group)) {
         return "a matcher has state from which it may yet catch up";
       }
       if (isBeingRescued(group.id(), plan.losses().rescues().get(group.id()))) {

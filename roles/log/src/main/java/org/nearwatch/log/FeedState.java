@@ -526,6 +526,7 @@ final class FeedState {
     if (rules.version() >= 3) {
       steps.addFirst(new Step.Leapt(position));
     }
+    steps.addAll(Leaps.rebuilds(plan));
     leaps.add(new Leap(position, to));
     position = to;
     storeOwnPlan(steps, effects);

@@ -1,6 +1,11 @@
 package org.nearwatch.log;
 
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Step;
 
 /**
  * Where positions go on after a restore or a forced recovery. This is part of the {@link Rules}.
@@ -37,6 +42,23 @@ final class Leaps {
   static long targetPast(long seen, long position, long nowMillis) {
     long target = target(position, nowMillis);
     return seen < target ? target : seen + UNSEEN_POSITIONS;
+  }
+
+  /**
+   * With a store, a leap's own record rebuilds every group. The store and the copies may each have
+   * seen different lost writes, and after a restore there are no copies.
+   */
+  static List<Step> rebuilds(Plan plan) {
+    List<Step> steps = new ArrayList<>();
+    if (plan.hasStore()) {
+      for (Group group : plan.groups().values()) {
+        int fresh = plan.nextGroupId() + steps.size();
+        steps.add(
+            new Step.Rebuild(
+                group.id(), fresh, group.matchers(), "the log was restored or forced on"));
+      }
+    }
+    return steps;
   }
 
   /** Whether a leap from before {@link Rules#leapByClock} was a restore's. */

@@ -159,7 +159,11 @@ public final class LogNode implements Node {
     Ledger ledger = keeper.ledger();
     return ledger == null || !ledger.exceedsRetention()
         ? null
-        : trimming.hold(ledger.state().plan(), ledger.ticks().start(), ledger.state().position());
+        : trimming.hold(
+            ledger.state().plan(),
+            ledger.ticks().start(),
+            ledger.state().position(),
+            /* hasRoom= */ false);
   }
 
   private void noteCommitted(LogPoint point) {
@@ -370,7 +374,8 @@ public final class LogNode implements Node {
       FeedState state = ledger.state();
       // A node whose disk is full applies nothing, so it may never be vouched for.
       long end = space.isShortHere() ? state.position() : position();
-      long own = trimming.hold(state.plan(), ledger.ticks().start(), end).position();
+      long own =
+          trimming.hold(state.plan(), ledger.ticks().start(), end, !space.isTightHere()).position();
       return isReady() || !space.isTightHere() ? own : Math.max(own, trimming.trimmedBy(otherLogs));
     }
 

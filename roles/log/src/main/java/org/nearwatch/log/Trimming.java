@@ -27,6 +27,8 @@ final class Trimming {
    *
    * A group with no live copy may have its last state on any disk, at any position, and its recent
    * subscriptions are in the feed alone. So it stops all trimming until it is back or given up.
+   *
+   * With a store, all that only saves time, so it holds only while this node has room.
    */
 
   /** A log node's figure of the position through which it has trimmed the feed. */
@@ -69,8 +71,14 @@ final class Trimming {
   }
 
   /** {@code oldest} is the position after which this node has the feed. */
-  Hold hold(Plan plan, long oldest, long end) {
-    List<Group> unheld = plan.groups().values().stream().filter(this::hasNoLiveCopy).toList();
+  Hold hold(Plan plan, long oldest, long end, boolean hasRoom) {
+    if (plan.hasStore() && !hasRoom) {
+      return holdForStore(plan, new Hold(end, null, false));
+    }
+    List<Group> unheld =
+        plan.hasStore()
+            ? List.of()
+            : plan.groups().values().stream().filter(this::hasNoLiveCopy).toList();
     lostGroups = (int) unheld.stream().filter(group -> plan.origin(group) < oldest).count();
     if (!unheld.isEmpty()) {
       return NO_LIVE_COPY;

@@ -157,9 +157,9 @@ final class Copy {
    * A copy made from the feed after {@code origin}. It keeps the files of a broken copy or a half
    * that it replaces, until it has a checkpoint itself.
    */
-  static Copy newborn(int group, long bornAt, long origin, @Nullable Copy replaced) {
+  static Copy newborn(int group, long position, long origin, @Nullable Copy replaced) {
     List<Checkpoint> kept = replaced == null ? List.of() : replaced.basis;
-    return new Copy(group, State.FORMING, bornAt, kept, origin);
+    return new Copy(group, State.FORMING, position, kept, origin);
   }
 
   /** It only keeps a checkpoint, until all that might need it is safe: see {@link Forebears}. */

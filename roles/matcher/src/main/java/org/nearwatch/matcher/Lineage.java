@@ -15,9 +15,9 @@ import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Fates;
 
 /**
- * Turns retired copies into their heirs; one that was given up has one only if it was pruned. It
- * goes by the step in the feed and never by the plan, so a copy that replays passes through groups
- * that the plan has long forgotten.
+ * Turns retired copies into their heirs; one that is rebuilt has none, nor has one that was given
+ * up, unless it was pruned. It goes by the step in the feed and never by the plan, so a copy that
+ * replays passes through groups that the plan has long forgotten.
  *
  * <p>The engines are rebuilt on another thread. Nothing else touches a retired engine, and the
  * matcher's other groups go on meanwhile.
@@ -39,7 +39,7 @@ final class Lineage {
       case Step.SplitGroup split -> split(parent, engine, split.into());
       case Step.MergeGroups merge -> merge(parent, engine, merge.merged());
       case Step.GiveUp loss when loss.rescue().prunes() -> prune(parent, engine, loss);
-      case Step.GiveUp _ -> {}
+      case Step.GiveUp _, Step.Rebuild _ -> {}
       default -> throw new IllegalStateException(step + " cannot retire group " + parent.group);
     }
     copies.remove(parent);

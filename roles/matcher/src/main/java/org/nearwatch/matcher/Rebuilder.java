@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,7 +16,9 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Rescue;
+import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Phrases;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
@@ -31,15 +32,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a group's state as of its birth from the feed alone, when no matcher has any.
+ * Makes a group's state when no matcher has any.
  *
  * <p>A group covers the same keys all its life. So its state is what an empty engine makes of the
- * posts, removes, widens and fills after the group's {@link Plan#origin origin}, and of the
- * subscribes and unsubscribes that the present plan puts into it. None of its ancestors is made
- * again, so the memory needed is only the group's own. The feed comes straight from the log, in one
- * pass for all groups of one origin.
+ * posts after the group's {@link Plan#origin origin}, and of the subscribes and unsubscribes that
+ * the present plan puts into it. None of its ancestors is made again, so the memory needed is only
+ * the group's own. The feed comes straight from the log, in one pass for all groups of one origin.
  *
  * <p>A group that takes a lost one's place may also have {@link Seeds} of older subscriptions.
+ *
+ * <p>With a store, only groups without parents are made here, and their origin is their birth. One
+ * that is {@link Group#rebuilt} first gets its subscriptions by an {@link Adoption}. Its pass goes
+ * on to where that is exact, so no router, reader or peer meets a state that lacks a subscription.
  */
 final class Rebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(Rebuilder.class);
@@ -48,25 +52,34 @@ final class Rebuilder {
   private static final long RETRY_MILLIS = 5000;
 
   /** How often a pass that waits for the disk looks whether it may go on. */
-  private static final long DISK_POLL_MILLIS = 50;
+  static final long DISK_POLL_MILLIS = 50;
+
+  /** Is given an engine that has applied the feed through a position. */
+  interface Listener {
+    void onRebuilt(Group group, Engine engine, long position);
+  }
 
   private final Env env;
   private final List<Address> logs;
   private final Matching matching;
-  private final BiConsumer<Group, Engine> rebuilt;
+  private final Listener listener;
   private final SortedMap<Integer, Part> waiting = new TreeMap<>();
   private final SortedMap<Long, Pass> passesByOrigin = new TreeMap<>();
   private final Map<Long, Long> retryAtMillisByOrigin = new HashMap<>();
+
+  /** Those that have yet to get their subscriptions, which they do one at a time. */
+  private final SortedMap<Integer, Part> adopting = new TreeMap<>();
+
+  private @Nullable Adoption adoption;
   private Plan plan = Plan.EMPTY;
   private Collection<Integer> wanted = List.of();
   private long rebuiltCount;
 
-  /** {@code rebuilt} is given an engine that stands at the group's birth. */
-  Rebuilder(Env env, List<Address> logs, Matching matching, BiConsumer<Group, Engine> rebuilt) {
+  Rebuilder(Env env, List<Address> logs, Matching matching, Listener listener) {
     this.env = env;
     this.logs = logs;
     this.matching = matching;
-    this.rebuilt = rebuilt;
+    this.listener = listener;
   }
 
   /** Drops the work for any group but these, which the plan gives to this matcher. */
@@ -74,6 +87,8 @@ final class Rebuilder {
     plan = latest;
     wanted = groups;
     waiting.keySet().retainAll(groups);
+    adopting.keySet().retainAll(groups);
+    reviewAdoption();
     for (Pass pass : List.copyOf(passesByOrigin.values())) {
       if (pass.parts.keySet().retainAll(groups) && pass.parts.isEmpty()) {
         pass.end();
@@ -89,10 +104,51 @@ final class Rebuilder {
 
   /** Tries to rebuild one of those groups. Ask again for as long as it has no other source. */
   void ask(Group group, List<Seed> seeds) {
-    if (wants(group)) {
-      waiting.put(group.id(), new Part(group, new Engine(), seeds));
-      passesByOrigin.computeIfAbsent(origin(group), Pass::new);
+    if (!wants(group)) {
+      return;
     }
+    Part part = new Part(group, new Engine(), seeds, group.bornAt());
+    if (!group.rebuilt()) {
+      awaitPass(part);
+    } else if (waiting.containsKey(group.id())) {
+      passesByOrigin.computeIfAbsent(origin(group), Pass::new);
+    } else {
+      adopting.put(group.id(), part);
+      reviewAdoption();
+    }
+  }
+
+  private void awaitPass(Part part) {
+    waiting.put(part.group().id(), part);
+    passesByOrigin.computeIfAbsent(origin(part.group()), Pass::new);
+  }
+
+  /** Ends the adoption if it is done, unwanted or too large, and begins the next. */
+  private void reviewAdoption() {
+    while (adoption != null || !adopting.isEmpty()) {
+      if (adoption == null) {
+        Part next = adopting.firstEntry().getValue();
+        adoption =
+            new Adoption(env, matching, plan, next.group(), next.engine(), this::reviewAdoption);
+      }
+      Part part = adopting.get(adoption.group());
+      if (part != null && matching.isOverfull()) {
+        putOff(part.group());
+      } else if (part != null && adoption.isDone()) {
+        awaitPass(new Part(part.group(), part.engine(), List.of(), adoption.exactAt()));
+      } else if (part != null) {
+        adoption.follow(plan);
+        return;
+      }
+      adopting.remove(adoption.group());
+      adoption.close();
+      adoption = null;
+    }
+  }
+
+  private void putOff(Group group) {
+    LOG.warn("the heap is full, so group {} is rebuilt later", group.id());
+    retryAtMillisByOrigin.put(origin(group), env.loop().nowMillis() + RETRY_MILLIS);
   }
 
   /** Whether asking for a group would begin anything now. */
@@ -111,9 +167,10 @@ final class Rebuilder {
     return rescue == null ? plan.origin(group) : rescue.after();
   }
 
-  /** The groups for which the log has begun to give the feed, and how far each has come. */
+  /** The groups that wait for the store or are being given the feed, and how far each has come. */
   SortedMap<Integer, Long> underWay() {
     SortedMap<Integer, Long> positions = new TreeMap<>();
+    adopting.forEach((group, part) -> positions.put(group, part.group().bornAt()));
     for (Pass pass : passesByOrigin.values()) {
       pass.parts.keySet().forEach(group -> positions.put(group, pass.position));
     }
@@ -131,21 +188,22 @@ final class Rebuilder {
 
   /** The bodies that its engines name. It holds the loop, but rebuilds are rare. */
   long[] named() {
-    return passesByOrigin.values().stream()
-        .flatMap(pass -> pass.parts.values().stream())
-        .flatMap(Part::engines)
-        .flatMapToLong(engine -> Arrays.stream(engine.referencedPositions()))
-        .toArray();
+    return engines().flatMapToLong(engine -> Arrays.stream(engine.referencedPositions())).toArray();
   }
 
   Copy.Weight weight() {
     long phraseBytes =
         passesByOrigin.values().stream().mapToLong(pass -> pass.phrases.bytes()).sum();
-    return passesByOrigin.values().stream()
-        .flatMap(pass -> pass.parts.values().stream())
-        .flatMap(Part::engines)
+    return engines()
         .map(Copy.Weight::of)
         .reduce(new Copy.Weight(phraseBytes, 0), Copy.Weight::plus);
+  }
+
+  private Stream<Engine> engines() {
+    return Stream.concat(
+            Stream.of(adopting, waiting), passesByOrigin.values().stream().map(pass -> pass.parts))
+        .flatMap(parts -> parts.values().stream())
+        .flatMap(Part::engines);
   }
 
   /** How many groups have been rebuilt, but for those that were born empty. */
@@ -153,7 +211,8 @@ final class Rebuilder {
     return rebuiltCount;
   }
 
-  private record Part(Group group, Engine engine, List<Seed> seeds) {
+  /** A group in the making, which is done when it has the feed through a position. */
+  private record Part(Group group, Engine engine, List<Seed> seeds, long through) {
     Stream<Engine> engines() {
       return Stream.concat(Stream.of(engine), seeds.stream().map(Seed::engine));
     }
@@ -178,13 +237,20 @@ final class Rebuilder {
       if (parts.isEmpty()) {
         takeWaiting();
       }
-      // The plan that this node knows is lost, if the feed leaps over a group's birth.
+      // A leap may have lost the plan that this node knows, or what the store had seen.
       Losses.Gap gap = new Losses.Gap(position, tick.startPosition() + 1);
       position = tick.endPosition();
-      if (parts.values().removeIf(part -> gap.covers(part.group().bornAt()))) {
+      if (parts.values().removeIf(part -> gap.covers(part.through()))) {
         retryAtMillisByOrigin.put(origin, env.loop().nowMillis() + RETRY_MILLIS);
       }
-      if (!tick.isPlan()) {
+      if (tick.isPlan()) {
+        for (Step step : PlanChange.of(tick).steps()) {
+          parts
+              .values()
+              .removeIf(
+                  part -> tick.startPosition() < part.through() && step.retires(part.group().id()));
+        }
+      } else {
         tick.forEach(this::learn);
         for (var slices = WholeTick.of(tick, phrases).slices(batch, () -> phrases);
             slices.next(); ) {
@@ -192,9 +258,7 @@ final class Rebuilder {
         }
       }
       List<Part> done =
-          parts.values().stream()
-              .filter(part -> tick.endPosition() >= part.group().bornAt())
-              .toList();
+          parts.values().stream().filter(part -> tick.endPosition() >= part.through()).toList();
       done.forEach(this::finish);
       while (!parts.isEmpty() && matching.isOverfull()) {
         LOG.warn("the heap is full, so group {} is rebuilt later", parts.pollLastEntry().getKey());
@@ -235,13 +299,12 @@ final class Rebuilder {
         }
       }
       for (Part part : parts.values()) {
-        IntPredicate concerns =
-            i -> hasOwner(i) ? part.equals(owners[i]) : batch.kind(i) != Records.NOTE;
-        apply(part.engine(), part.group(), concerns);
+        IntPredicate concerns = i -> hasOwner(i) ? part.equals(owners[i]) : isFor(part.group(), i);
+        apply(part.engine(), part.through(), concerns);
         for (Seed seed : part.seeds()) {
           apply(
               seed.engine(),
-              part.group(),
+              part.through(),
               concerns.and(
                   i -> batch.position(i) > seed.position() && batch.kind(i) != Records.SUBSCRIBE));
         }
@@ -249,9 +312,16 @@ final class Rebuilder {
       matching.storeBodies(batch);
     }
 
-    /** A widen or a fill names an ancestor of the group, so each engine picks its own from it. */
     private boolean hasOwner(int record) {
       return batch.kind(record) == Records.SUBSCRIBE || batch.kind(record) == Records.UNSUBSCRIBE;
+    }
+
+    private boolean isFor(Group group, int record) {
+      return switch (batch.kind(record)) {
+        case Records.WIDEN, Records.FILL ->
+            Records.group(batch.array(record), batch.offset(record)) == group.id();
+        default -> batch.isPostOrRemove(record);
+      };
     }
 
     private void noteIfEndedBeforeItsLoss(@Nullable Part owner, int record) {
@@ -266,10 +336,10 @@ final class Rebuilder {
       }
     }
 
-    private void apply(Engine engine, Group group, IntPredicate picked) {
+    private void apply(Engine engine, long through, IntPredicate picked) {
       int[] picks =
           IntStream.range(0, batch.size())
-              .filter(picked.and(i -> batch.position(i) < group.bornAt()))
+              .filter(picked.and(i -> batch.position(i) <= through))
               .toArray();
       engine.apply(batch, picks, picks.length);
     }
@@ -284,11 +354,18 @@ final class Rebuilder {
 
     private void finish(Part part) {
       parts.remove(part.group().id());
-      if (origin < part.group().bornAt()) {
+      if (part.group().rebuilt()) {
+        LOG.info(
+            "took the {} subscriptions of group {} from the store",
+            part.engine().size(),
+            part.group().id());
+        rebuiltCount++;
+      } else if (origin < part.group().bornAt()) {
         LOG.info("rebuilt group {} from the feed after position {}", part.group().id(), origin);
         rebuiltCount++;
       }
-      rebuilt.accept(part.group(), part.engines().reduce(Engine::merge).orElseThrow());
+      listener.onRebuilt(
+          part.group(), part.engines().reduce(Engine::merge).orElseThrow(), part.through());
     }
 
     private void awaitDisk() {

@@ -36,6 +36,9 @@ import org.slf4j.LoggerFactory;
  *   too large given to this matcher   it waits on the disk, and after a while is fetched too
  *   nothing   given to this matcher   wait for an ancestor, else fetch, else rebuild from the feed
  * </pre>
+ *
+ * <p>With a store, a copy is only a cache. One that is in any doubt is dropped at once. If no
+ * matcher has the group then, the planner has it rebuilt.
  */
 final class Reconciler implements GroupFetcher.Listener, Handover.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
@@ -189,6 +192,9 @@ final class Reconciler implements GroupFetcher.Listener, Handover.Listener {
     if (!hasPlan) {
       return;
     }
+    if (plan.hasStore()) {
+      copies.all().stream().filter(this::isInDoubt).forEach(this::drop);
+    }
     remnants.keep(plan, this::drop);
     forebears.needless().forEach(this::drop);
     List<Group> spares = new ArrayList<>();
@@ -227,6 +233,13 @@ final class Reconciler implements GroupFetcher.Listener, Handover.Listener {
     seekCopies();
   }
 
+  /** A leap retires every group, and may give its id to another. */
+  private boolean isInDoubt(Copy copy) {
+    return !copy.isUsable()
+        || copy.position < plan.losses().leaptTo()
+        || (matching.isOverdue(copy) && !plan.groups().containsKey(copy.group));
+  }
+
   /** A rebuild would pass through the sizes that keep an overdue copy from replaying. */
   private void seekCopies() {
     List<Integer> fetched = new ArrayList<>();
@@ -239,7 +252,8 @@ final class Reconciler implements GroupFetcher.Listener, Handover.Listener {
       }
       Copy own = copies.get(group.id());
       // A rebuild would only come to the same hole.
-      if (ancestors.isEmpty() && (own == null || own.setback != Copy.Setback.HOLE)) {
+      if ((plan.hasStore() ? group.parents().isEmpty() : ancestors.isEmpty())
+          && (own == null || own.setback != Copy.Setback.HOLE)) {
         rebuilt.add(group.id());
       }
     }
@@ -331,10 +345,11 @@ final class Reconciler implements GroupFetcher.Listener, Handover.Listener {
     }
   }
 
-  private void onRebuilt(Group group, Engine engine) {
+  private void onRebuilt(Group group, Engine engine, long position) {
     if (!copies.hasUsable(group.id())) {
-      Copy copy =
-          Copy.newborn(group.id(), group.bornAt(), rebuilder.origin(group), copies.get(group.id()));
+      // Until its first checkpoint, bodies are kept from the origin on, and the store's are older.
+      long origin = group.rebuilt() ? 0 : rebuilder.origin(group);
+      Copy copy = Copy.newborn(group.id(), position, origin, copies.get(group.id()));
       copies.put(copy);
       matching.start(copy, engine);
     }

@@ -321,14 +321,28 @@ final class Layout {
   }
 
   private void add(PlannedGroup group, String from, PlannedMatcher to, String reason) {
+    place(group, to);
+    moves.record(group, from, to);
+    steps.add(new Step.AddCopy(group.id(), to.name, reason));
+  }
+
+  /** Retires a group for one that its {@link PlannedGroup#matchers} make from the store. */
+  void rebuild(PlannedGroup group, String reason) {
+    int fresh = newGroupId();
+    group.touched = true;
+    book.bequeath(fresh, group.estimate.part(1, 1));
+    List<String> holders = group.matchers.stream().map(matcher -> matcher.name).toList();
+    steps.add(new Step.Rebuild(group.id(), fresh, holders, reason));
+  }
+
+  /** Counts a copy on a matcher, for which the caller adds a step. */
+  void place(PlannedGroup group, PlannedMatcher to) {
     group.touched = true;
     group.matchers.add(to);
     to.groups.add(group);
     to.expect(group);
     fetches++;
     charge(to, group, 1);
-    moves.record(group, from, to);
-    steps.add(new Step.AddCopy(group.id(), to.name, reason));
   }
 
   private void charge(PlannedMatcher matcher, PlannedGroup group, int sign) {

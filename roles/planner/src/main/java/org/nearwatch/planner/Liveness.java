@@ -18,13 +18,13 @@ final class Liveness {
   /**
    * After a longer gap between rosters, a node may have been up unseen, so its wait starts again.
    */
-  private static final long LONGEST_GAP_MILLIS = 2_500;
+  static final long LONGEST_GAP_MILLIS = 2_500;
 
   /** A pause or a quick restart then causes no repair. */
   private static final long PATIENCE_MILLIS = 3_000;
 
   /** For a node not seen since this planner began, or while a general restart may be going on. */
-  private static final long STARTING_PATIENCE_MILLIS = 20_000;
+  static final long STARTING_PATIENCE_MILLIS = 20_000;
 
   /** When most are silent, they are likely to return together, and repairs would swamp the rest. */
   private static final long OUTAGE_PATIENCE_MILLIS = 60_000;

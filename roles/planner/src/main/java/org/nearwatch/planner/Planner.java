@@ -49,6 +49,7 @@ public final class Planner {
   private final String self;
   private final Rules rules;
   private final Liveness liveness = new Liveness();
+  private final Orphans orphans = new Orphans();
   private final NodeLag lag = new NodeLag();
   private final Machines machines = new Machines();
   private final LoadBook book = new LoadBook();
@@ -106,6 +107,7 @@ public final class Planner {
   public void observe(Plan plan, Roster roster, long nowMillis) {
     firstRound = Math.min(firstRound, nowMillis);
     liveness.observe(plan, roster, nowMillis);
+    orphans.observe(plan, roster, liveness, nowMillis);
     lag.observe(plan, roster, nowMillis);
     machines.observe(roster, nowMillis);
   }
@@ -183,7 +185,7 @@ public final class Planner {
     }
     book.strain.review(layout, lag, now);
     layout.steps.addAll(new ShardPlacement(plan, roster, liveness).steps());
-    new Repair(layout).run();
+    new Repair(layout).run(orphans);
     List<Ask> asks = List.of();
     layout.growing = isGrowing(layout, now);
     boolean crowding =

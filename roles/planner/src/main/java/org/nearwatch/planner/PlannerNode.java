@@ -66,6 +66,7 @@ public final class PlannerNode implements Node {
   private double roundSeconds;
   private long splits;
   private long merges;
+  private long rebuilds;
   private long copiesAdded;
 
   public PlannerNode(Env env, ClusterSpec cluster, NodeSpec self) {
@@ -133,6 +134,9 @@ public final class PlannerNode implements Node {
       } else if (step instanceof Step.MergeGroups(int low, int high, int merged, String reason)) {
         merges++;
         LOG.info("merge groups {} and {} into {}: {}", low, high, merged, reason);
+      } else if (step instanceof Step.Rebuild(int group, int fresh, var matchers, String reason)) {
+        rebuilds++;
+        LOG.warn("rebuild group {} as {} on {}: {}", group, fresh, matchers, reason);
       } else if (step instanceof Step.AddCopy(int group, String matcher, String reason)) {
         copiesAdded++;
         LOG.info("copy group {} to {}: {}", group, matcher, reason);
@@ -189,6 +193,7 @@ public final class PlannerNode implements Node {
         .figure("round_seconds", roundSeconds)
         .figure("splits_total", splits)
         .figure("merges_total", merges)
+        .figure("rebuilds_total", rebuilds)
         .figure("copies_added_total", copiesAdded);
     for (Cause cause : Cause.ALL) {
       status.figure("price_" + cause.label() + "_seconds", planner.model().seconds(cause));

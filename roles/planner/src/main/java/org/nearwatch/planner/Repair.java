@@ -6,8 +6,8 @@ import org.nearwatch.core.plan.Step;
 import org.nearwatch.planner.PlannedGroup.Copy;
 
 /**
- * Sees to redundancy: finishes moves, replaces the copies of dead and draining matchers, and parts
- * copies that could fail together.
+ * Sees to redundancy: finishes moves, replaces the copies of dead and draining matchers, has {@link
+ * Orphans} rebuilt, and parts copies that could fail together.
  *
  * <p>A copy is dropped only when a full set of others is durable, and each of those is live or no
  * further behind than it. That holds for a dead matcher's copies too, so its disk stays wanted, and
@@ -30,9 +30,11 @@ final class Repair {
     this.layout = layout;
   }
 
-  void run() {
+  void run(Orphans orphans) {
     for (PlannedGroup group : layout.groups) {
-      if (group.matchers.size() < layout.copies && layout.hasRoomForSteps()) {
+      if (orphans.isDue(group) && layout.hasRoomForSteps()) {
+        rebuild(group, orphans);
+      } else if (group.matchers.size() < layout.copies && layout.hasRoomForSteps()) {
         replace(group);
       }
     }
@@ -47,6 +49,17 @@ final class Repair {
       if (group.copies.size() > layout.copies && !group.touched && layout.hasRoomForSteps()) {
         dropLeavers(group);
       }
+    }
+  }
+
+  private void rebuild(PlannedGroup group, Orphans orphans) {
+    group.matchers.removeIf(matcher -> !orphans.mayStay(matcher));
+    for (PlannedMatcher to;
+        group.matchers.size() < layout.copies && (to = bestMatcher(group, null)) != null; ) {
+      layout.place(group, to);
+    }
+    if (!group.matchers.isEmpty()) {
+      layout.rebuild(group, "no matcher that is up has any copy of it");
     }
   }
 
@@ -107,7 +120,8 @@ final class Repair {
   private void replace(PlannedGroup group) {
     boolean hasSource =
         group.copies.stream().anyMatch(copy -> copy.report() != null)
-            || layout.plan.origin(group.inPlan) >= layout.oldestPosition;
+            || (!layout.plan.hasStore()
+                && layout.plan.origin(group.inPlan) >= layout.oldestPosition);
     PlannedMatcher to = hasSource ? bestMatcher(group, null) : null;
     if (to == null || !to.canReceive()) {
       return;

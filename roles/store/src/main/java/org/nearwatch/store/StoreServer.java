@@ -11,11 +11,13 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.Extent;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.storage.Listing;
 import org.nearwatch.storage.Match;
+import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoreProtocol;
 import org.nearwatch.storage.StoreProtocol.Call;
@@ -150,6 +152,7 @@ final class StoreServer implements LinkHandler {
       case NEAREST -> nearest(in.list(Question::read));
       case BODIES -> bodies(in.longs());
       case LIST -> list(in);
+      case PINS -> pins(Extent.read(in), Pins.Cursor.read(in));
     };
   }
 
@@ -160,6 +163,10 @@ final class StoreServer implements LinkHandler {
         out.list(contents.nearest(question), Match::write);
       }
     };
+  }
+
+  private static Searching pins(Extent extent, Pins.Cursor after) {
+    return (contents, out) -> contents.pins(extent, after, PAGE_BYTES).write(out);
   }
 
   private static Answer bodies(long[] positions) {

@@ -88,28 +88,22 @@ class LostGroupIT {
   }
 
   @Test
-  void aStoreKeepsThePostsOfAGroupThatIsGivenUpAndListsNoLostSubscription() throws Exception {
+  void withAStoreAGroupComesBackByItselfThoughTheFeedIsTrimmed() throws Exception {
     try (var cluster = start("store-1")) {
       cluster.awaitHealthy();
       JsonNode old = cluster.insist("POST", "/v1/subscriptions", SUBSCRIBE.formatted("old"));
       long first = cluster.insist("PUT", "/v1/posts/first", POST).path("position").asLong();
       awaitTrimmed(cluster, first);
-      assertThat(listed(cluster)).containsExactly(old.path("id"));
 
       NodeProcess matcher = cluster.node("matcher-1");
       matcher.kill();
       matcher.wipe();
       matcher.start();
-      cluster.awaitStatus(
-          "the loss", now -> now.path("lost_groups").size() == now.path("groups").asInt());
-      cluster.insist("POST", "/v1/groups/lost/give-up", "");
-      cluster.awaitHealthy();
-      String existing = SUBSCRIBE.formatted("new").replace("{", "{\"existing\":true,");
-      JsonNode fresh = cluster.insist("POST", "/v1/subscriptions", existing);
 
-      JsonNode result = cluster.insist("GET", "/v1/subscriptions/" + fresh.path("id").asText(), "");
+      JsonNode result = cluster.insist("GET", "/v1/subscriptions/" + old.path("id").asText(), "");
       assertThat(result.at("/matches/0/position").asLong()).isEqualTo(first);
-      assertThat(listed(cluster)).containsExactly(fresh.path("id"));
+      assertThat(listed(cluster)).containsExactly(old.path("id"));
+      assertThat(giveUp(cluster, "lost").body()).contains("rebuilt from the store");
     }
   }
 

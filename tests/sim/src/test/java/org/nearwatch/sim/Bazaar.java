@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.nearwatch.core.cluster.NodeSpec;
@@ -55,6 +56,10 @@ final class Bazaar {
     recovery = new Recovery(cluster, feed, readers, List.of());
     gateway = cluster.all(Role.GATEWAY).getFirst();
     recovery.awaitHealth();
+  }
+
+  static List<Write> each(int from, int to, IntFunction<Write> write) {
+    return IntStream.rangeClosed(from, to).mapToObj(write).toList();
   }
 
   /** A lamp so many steps to the east, whose id is that number. */

@@ -123,8 +123,9 @@ final class CheckedStream implements EventSink {
     if (resumes && subscription.hasSpares()) {
       long[] known = subscription.resultAt(resumedAt);
       RESULTS_ARE_EXACT.require(
-          LongStream.rangeClosed(resumedAt + 1, at)
-              .anyMatch(p -> !Arrays.equals(subscription.resultAt(p), known)),
+          subscription.wasRebuiltBetween(resumedAt, at)
+              || LongStream.rangeClosed(resumedAt + 1, at)
+                  .anyMatch(p -> !Arrays.equals(subscription.resultAt(p), known)),
           () -> subscription + " came again, though it has not changed since " + resumedAt);
       // The cluster may date a match later than it entered, and so send one that the client has.
       had =

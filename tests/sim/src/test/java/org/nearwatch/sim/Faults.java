@@ -8,13 +8,16 @@ import java.util.Map;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Address;
+import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.Plan;
 import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimNetwork;
 import org.nearwatch.testkit.SimNode;
 
 /**
  * Harm at random times. Faults overlap, and each is undone after a while. Any node may crash, but
- * only one node of each role loses or spoils what it had synced: two copies survive no more.
+ * only one node of each role loses or spoils what it had synced: two copies survive no more. With a
+ * store, any matchers may.
  */
 final class Faults {
   /** What can go wrong. Each seed leaves some kinds out, so that the others come thickly. */
@@ -120,11 +123,32 @@ final class Faults {
   private void strikeAgain() {
     if (active) {
       strike(dice.any(kinds));
+      if (cluster.offering == Offering.STORE && dice.oneIn(12)) {
+        loseHolders();
+      }
       if (dice.oneIn(4)) {
         backUp(dice.any(unlucky));
       }
     }
     cluster.world.after(dice.below(gapMillis), this::strikeAgain);
+  }
+
+  /** Spoils the disks of all the holders of some group at once. */
+  private void loseHolders() {
+    Plan plan = cluster.gateway(cluster.all(Role.GATEWAY).getFirst()).view().plan();
+    if (plan.groups().isEmpty()) {
+      return;
+    }
+    Group group = dice.any(List.copyOf(plan.groups().values()));
+    trace.note("fault: disks of all holders", group);
+    for (NodeSpec node : group.matchers().stream().map(cluster::named).toList()) {
+      SimDisk next =
+          backups.containsKey(node) && dice.oneIn(2)
+              ? dice.any(backups.get(node)).copy()
+              : new SimDisk();
+      backUp(node);
+      replaceDisk(node, next);
+    }
   }
 
   private void strike(Kind kind) {

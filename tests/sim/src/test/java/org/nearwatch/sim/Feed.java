@@ -80,6 +80,10 @@ final class Feed {
           List.of(merge.low(), merge.high()).forEach(parent -> lastPlans.put(parent, before));
         } else if (step instanceof Step.GiveUp loss) {
           giveUp(before, loss, tick.endPosition());
+        } else if (step instanceof Step.Rebuild rebuild) {
+          standing().stream()
+              .filter(each -> before.locate(each.key).id() == rebuild.group())
+              .forEach(each -> each.rebuilt(tick.endPosition()));
         }
         stepListeners.forEach(listener -> listener.accept(step));
       }

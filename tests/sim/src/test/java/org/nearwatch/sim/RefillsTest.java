@@ -1,32 +1,24 @@
 package org.nearwatch.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.nearwatch.sim.Bazaar.each;
 import static org.nearwatch.sim.Bazaar.lamp;
 import static org.nearwatch.sim.Bazaar.search;
 import static org.nearwatch.sim.Bazaar.withdrawal;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.delivery.ReadOutcome;
-import org.nearwatch.feed.Write;
-import org.nearwatch.log.ModelConsensus;
 import org.nearwatch.store.StoreSizes;
 import org.nearwatch.testkit.SimDisk;
 
 /** How matchers get the next nearest posts, and their bodies, from the store. */
 class RefillsTest {
-  private static List<Write> each(int from, int to, IntFunction<Write> write) {
-    return IntStream.rangeClosed(from, to).mapToObj(write).toList();
-  }
 
   @Test
   void oneCopyWritesOneWidenAndOneFillForAResultThatHasRunOut() {
@@ -208,57 +200,5 @@ class RefillsTest {
 
     assertThat(bazaar.result(nearest)).containsExactly(lamp);
     assertThat(bazaar.cluster.total("bodies_mended_total")).isPositive();
-  }
-
-  /** Its result names no lost post, and still lacks one, whose withdrawal is lost. */
-  @Test
-  void trapACheckpointThatHasSeenALostRemovalRescuesNothing() {
-    Bazaar bazaar = new Bazaar(settings -> settings.with(Setting.RETENTION_BYTES, 64 << 10));
-    Cluster cluster = bazaar.cluster;
-    Subscription nearest = bazaar.subscribe(false);
-    bazaar.awaitTrimmed(bazaar.write(each(1, 2, Bazaar::lamp)).getLast());
-    Map<NodeSpec, SimDisk> disks = new HashMap<>();
-    cluster.all(Role.LOG).forEach(log -> disks.put(log, cluster.machine(log).disk().copy()));
-    ModelConsensus.Image entries = cluster.log.consensus().image();
-    bazaar.write(withdrawal(1));
-    bazaar.awaitCheckpoints(nearest);
-
-    cluster.log.witness((_, _) -> {});
-    cluster.all().forEach(node -> cluster.machine(node).kill());
-    disks.forEach((log, disk) -> cluster.machine(log).replaceDisk(disk));
-    cluster.log.consensus().goBackTo(entries);
-    cluster.all(Role.LOG).forEach(cluster::start);
-    cluster.log.consensus().leapAt(cluster.log.addresses().getFirst());
-    cluster.all().forEach(cluster::start);
-
-    bazaar.await(
-        "the loss to be known",
-        () -> bazaar.problems().stream().anyMatch(words -> words.contains("With a store, giving")));
-    assertThat(bazaar.holders(nearest)).allMatch(each -> cluster.status(each).remnants().isEmpty());
-  }
-
-  /** A copy that asked anew would have other reaches than one that returns with its disk. */
-  @Test
-  void trapARebuildTakesTheRemovesWidensAndFillsOfItsAncestors() {
-    Bazaar bazaar = new Bazaar(settings -> settings.with(Setting.GROUP_SUBSCRIPTIONS, 6));
-    Subscription nearest = bazaar.subscribe(false);
-    bazaar.write(each(3, 7, Bazaar::lamp));
-    bazaar.write(each(3, 4, Bazaar::withdrawal));
-    List<Long> filled = bazaar.result(nearest);
-    long end = bazaar.feed.end();
-    bazaar.write(each(1, 30, north -> search(north * 1_000_000, false)));
-    bazaar.await("a split", () -> bazaar.feed.plan().locate(nearest.key).bornAt() > end);
-    bazaar.heal();
-    long fills = bazaar.cluster.total("fills_total");
-
-    for (NodeSpec matcher : bazaar.cluster.all(Role.MATCHER)) {
-      bazaar.cluster.machine(matcher).kill();
-      bazaar.cluster.machine(matcher).replaceDisk(new SimDisk());
-    }
-    bazaar.heal();
-
-    assertThat(bazaar.cluster.total("copies_rebuilt_total")).isPositive();
-    assertThat(bazaar.result(nearest)).isEqualTo(filled);
-    assertThat(bazaar.cluster.total("fills_total")).isEqualTo(fills);
   }
 }

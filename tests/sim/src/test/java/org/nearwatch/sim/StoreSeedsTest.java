@@ -17,6 +17,7 @@ class StoreSeedsTest {
             "get: found",
             "get: none",
             "plan: MergeGroups",
+            "plan: Rebuild",
             "plan: SplitGroup",
             "put: DUPLICATE",
             "put: NO_STORE",

@@ -31,6 +31,7 @@ final class Subscription {
   /** Every post so far that passes its filters, live or not, nearest first. */
   private final List<Ranked> hits = new ArrayList<>();
 
+  private final List<Long> rebuilds = new ArrayList<>();
   private int scanned;
   private long firstFillAt = Long.MAX_VALUE;
   private List<Listing> firstFill = List.of();
@@ -77,6 +78,15 @@ final class Subscription {
         && (position < firstFillAt
             || (!firstFillFoundNone
                 && firstFill.stream().noneMatch(post -> post.isLiveAt(position))));
+  }
+
+  void rebuilt(long position) {
+    rebuilds.add(position);
+  }
+
+  /** Whether a rebuild between two positions has hidden what its result was at the first. */
+  boolean wasRebuiltBetween(long from, long through) {
+    return rebuilds.stream().anyMatch(at -> at >= from && at <= through);
   }
 
   void end(long position) {

@@ -16,7 +16,7 @@ import org.nearwatch.testkit.SimWorld;
 
 /**
  * An operator who keeps asking every gateway to give up whatever is lost. Unless there has been a
- * disaster, nothing is, and so no gateway may ever agree.
+ * disaster in a cluster with no store, nothing is, and so no gateway may ever agree.
  */
 final class Undertaker {
   private static final int ASK_MILLIS = 700;
@@ -42,7 +42,7 @@ final class Undertaker {
 
   void giveUpWhatIsLost() {
     asking = true;
-    lossPossible = true;
+    lossPossible = cluster.offering != Offering.STORE;
   }
 
   /**

@@ -171,7 +171,9 @@ public final class ChangeStream {
 
   private Lap firstLap(Plan plan, Group group) {
     List<Lap> parents = group.parents().stream().map(laps::get).filter(Objects::nonNull).toList();
-    if (group.parents().isEmpty() && !plan.losses().emptyAt().containsKey(group.id())) {
+    if (group.parents().isEmpty()
+        && !group.rebuilt()
+        && !plan.losses().emptyAt().containsKey(group.id())) {
       // A new lane's. One in place of a lost group cannot speak for the time before it.
       return new Lap(group.id(), part, Math.max(known, group.bornAt()));
     }

@@ -12,8 +12,14 @@ import org.nearwatch.core.wire.WireWriter;
  * @param bornAt the position of the plan record that made it
  * @param parents the one group that was split or pruned, or the two that were merged; none if it
  *     began empty, or took the place of a lost one
+ * @param rebuilt whether a {@link Step.Rebuild} made it
  */
-public record Group(int id, long bornAt, List<Integer> parents, List<Holder> holders) {
+public record Group(
+    int id, long bornAt, List<Integer> parents, List<Holder> holders, boolean rebuilt) {
+  public Group(int id, long bornAt, List<Integer> parents, List<Holder> holders) {
+    this(id, bornAt, parents, holders, false);
+  }
+
   /** A matcher that is to have a copy, and the position of the plan record that said so. */
   public record Holder(String matcher, long since) {}
 
@@ -26,7 +32,11 @@ public record Group(int id, long bornAt, List<Integer> parents, List<Holder> hol
   }
 
   Group withHolders(List<Holder> changed) {
-    return new Group(id, bornAt, parents, List.copyOf(changed));
+    return new Group(id, bornAt, parents, List.copyOf(changed), rebuilt);
+  }
+
+  Group asRebuilt() {
+    return new Group(id, bornAt, parents, holders, true);
   }
 
   void write(WireWriter out) {

@@ -195,14 +195,9 @@ public final class Health {
           ("%s are lost (%s): no matcher has their state, and the feed no longer has their history."
                + " Their subscriptions cannot be read, and subscribes in their areas are refused,"
                + " until a matcher starts on a disk that has them, or you run `nearwatch give-up`."
-               + " Until then the log trims nothing, and its disks fill%s")
+               + " Until then the log trims nothing, and its disks fill")
               .formatted(
-                  share(lost.size()),
-                  listed(lost.stream().map(id -> "group " + id).toList()),
-                  plan.hasStore()
-                      ? ". With a store, giving up keeps only the subscriptions that are still in"
-                          + " the feed, since a checkpoint may hold posts that have left"
-                      : ""));
+                  share(lost.size()), listed(lost.stream().map(id -> "group " + id).toList())));
     }
   }
 
@@ -232,8 +227,11 @@ public final class Health {
       }
     }
     String unreadable =
-        " have no live copies: their subscriptions cannot be read, and subscribes there may be"
-            + " refused, until ";
+        plan.hasStore()
+            ? " have no live copies: their subscriptions cannot be read until they have been"
+                + " rebuilt from the store, or "
+            : " have no live copies: their subscriptions cannot be read, and subscribes there may"
+                + " be refused, until ";
     if (unheld > 0) {
       add(Harm.NO_READS, share(unheld) + unreadable + "one of their matchers is started again");
     }

@@ -49,6 +49,7 @@ public record Plan(
   private static final int HAS_ANNEX = 4;
   private static final int HAS_RESCUES = 8;
   private static final int HAS_STORE = 16;
+  private static final int HAS_REBUILT = 32;
 
   /** Before the first change: no lanes, so no subscription can be admitted. */
   public static final Plan EMPTY =
@@ -181,6 +182,8 @@ public record Plan(
         (paused ? PAUSED : 0) | (hasLosses ? HAS_LOSSES : 0) | (annex != null ? HAS_ANNEX : 0);
     flags |= losses.hasRescues() ? HAS_RESCUES : 0;
     flags |= hasStore() ? HAS_STORE : 0;
+    List<Group> rebuilt = groups.values().stream().filter(Group::rebuilt).toList();
+    flags |= rebuilt.isEmpty() ? 0 : HAS_REBUILT;
     out.varint(nextGroupId).varint(copies).u8(flags).string(planner).varint(moves);
     out.list(
         events,
@@ -193,6 +196,9 @@ public record Plan(
     }
     if (hasStore()) {
       out.list(shards, Shard::write);
+    }
+    if (!rebuilt.isEmpty()) {
+      out.list(rebuilt, (group, _) -> out.varint(group.id()));
     }
   }
 
@@ -207,7 +213,7 @@ public record Plan(
     int nextGroupId = in.varint();
     int copies = in.varint();
     int flags = in.u8();
-    if (flags > (PAUSED | HAS_LOSSES | HAS_ANNEX | HAS_RESCUES | HAS_STORE)) {
+    if (flags > (PAUSED | HAS_LOSSES | HAS_ANNEX | HAS_RESCUES | HAS_STORE | HAS_REBUILT)) {
       throw new MalformedException("a plan has unknown flags");
     }
     String planner = in.string();
@@ -219,6 +225,9 @@ public record Plan(
     List<Shard> shards = new ArrayList<>();
     for (int left = (flags & HAS_STORE) == 0 ? 0 : in.count(1); left > 0; left--) {
       shards.add(Shard.read(shards.size(), in));
+    }
+    for (int left = (flags & HAS_REBUILT) == 0 ? 0 : in.count(1); left > 0; left--) {
+      groups.computeIfPresent(in.varint(), (_, group) -> group.asRebuilt());
     }
     if (!areLeaves(groups.keySet(), lanes, annex)
         || nextGroupId <= (groups.isEmpty() ? 0 : groups.lastKey())) {

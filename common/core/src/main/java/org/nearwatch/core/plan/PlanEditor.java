@@ -30,6 +30,10 @@ final class PlanEditor {
   private final Map<Integer, Step.SplitGroup> splits = new HashMap<>();
   private final Map<Integer, Step.MergeGroups> mergesByLow = new HashMap<>();
   private final Map<Integer, Step.GiveUp> givenUp = new HashMap<>();
+
+  /** The groups that take the places of those that are given up or rebuilt. */
+  private final Map<Integer, Branch> successors = new HashMap<>();
+
   private @Nullable Annex annex;
   private Split.@Nullable Since closing;
   private Losses losses;
@@ -61,7 +65,7 @@ final class PlanEditor {
     for (Step step : change.steps()) {
       apply(step);
     }
-    if (!splits.isEmpty() || !mergesByLow.isEmpty() || !givenUp.isEmpty()) {
+    if (!splits.isEmpty() || !mergesByLow.isEmpty() || !successors.isEmpty()) {
       for (int lane = 0; lane < lanes.size(); lane++) {
         lanes.set(lane, regrow(lanes.get(lane)));
         requireShallow(lanes.get(lane), 0);
@@ -114,6 +118,7 @@ final class PlanEditor {
       case Step.SplitGroup split -> split(split);
       case Step.MergeGroups merge -> merge(merge);
       case Step.GiveUp loss -> giveUp(loss);
+      case Step.Rebuild rebuild -> rebuild(rebuild);
       case Step.AddCopy(int id, String matcher, String reason) -> {
         Group group = group(id);
         require(group.holder(matcher) == null, matcher + " already holds group " + id);
@@ -229,12 +234,21 @@ final class PlanEditor {
     List<Integer> parents = loss.rescue().prunes() ? List.of(loss.group()) : List.of();
     create(loss.fresh(), parents, retire(loss.group()).matchers());
     givenUp.put(loss.group(), loss);
+    successors.put(loss.group(), new Branch.Leaf(loss.fresh()));
     note(
         "give up group "
             + loss.group()
             + (empty ? " for the empty group " : " for group ")
             + loss.fresh(),
         loss.rescue().prunes() ? "some of its posts were lost" : "it was lost");
+  }
+
+  private void rebuild(Step.Rebuild step) throws RejectedException {
+    require(!shards.isEmpty(), "only a store can give a group's subscriptions");
+    successors.put(retire(step.group()).id(), new Branch.Leaf(step.fresh()));
+    create(step.fresh(), List.of(), step.matchers());
+    groups.put(step.fresh(), group(step.fresh()).asRebuilt());
+    note("rebuild group " + step.group() + " as " + step.fresh(), step.reason());
   }
 
   private Group retire(int id) throws RejectedException {
@@ -262,8 +276,7 @@ final class PlanEditor {
     if (!(branch instanceof Branch.Fork(Split split, Branch low, Branch high))) {
       int id = ((Branch.Leaf) branch).group();
       Step.SplitGroup step = splits.get(id);
-      Step.GiveUp loss = givenUp.get(id);
-      return step == null ? new Branch.Leaf(loss == null ? id : loss.fresh()) : regrow(step.into());
+      return step == null ? successors.getOrDefault(id, branch) : regrow(step.into());
     }
     if (low instanceof Branch.Leaf(int lowId) && high instanceof Branch.Leaf(int highId)) {
       Step.MergeGroups step = mergesByLow.get(lowId);
@@ -280,9 +293,8 @@ final class PlanEditor {
       return;
     }
     Set<Integer> annexed = Set.copyOf(annex.tree().groups());
-    Map<Integer, Branch> heirs = new HashMap<>();
+    Map<Integer, Branch> heirs = new HashMap<>(successors);
     splits.forEach((id, split) -> heirs.put(id, split.into()));
-    givenUp.forEach((id, loss) -> heirs.put(id, new Branch.Leaf(loss.fresh())));
     for (Step.MergeGroups merge : List.copyOf(mergesByLow.values())) {
       if (annexed.contains(merge.low()) && annexed.contains(merge.high())) {
         mergesByLow.remove(merge.low());

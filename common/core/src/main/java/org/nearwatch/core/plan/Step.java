@@ -31,6 +31,12 @@ public sealed interface Step {
    */
   record GiveUp(int group, int fresh, Rescue rescue) implements Step {}
 
+  /**
+   * Retires a group of a cluster with a store, and puts one in its place that begins here with the
+   * store's live subscribes, and with nothing sure.
+   */
+  record Rebuild(int group, int fresh, List<String> matchers, String reason) implements Step {}
+
   /** Says that the feed has leapt to here from a position, and lost whatever followed that. */
   record Leapt(long from) implements Step {}
 
@@ -73,6 +79,7 @@ public sealed interface Step {
   default boolean retires(int group) {
     return (this instanceof SplitGroup split && split.group() == group)
         || (this instanceof GiveUp lost && lost.group() == group)
+        || (this instanceof Rebuild rebuild && rebuild.group() == group)
         || (this instanceof MergeGroups merge && (merge.low() == group || merge.high() == group));
   }
 
@@ -101,6 +108,10 @@ public sealed interface Step {
           out.u8(10).varint(group).varint(fresh);
       case GiveUp(int group, int fresh, Rescue rescue) ->
           rescue.write(out.u8(14).varint(group).varint(fresh));
+      case Rebuild(int group, int fresh, List<String> matchers, String reason) -> {
+        out.u8(30).varint(group).varint(fresh);
+        out.list(matchers, (name, _) -> out.string(name)).string(reason);
+      }
       case Leapt(long from) -> out.u8(11).varint(from);
       case LeaptEarlier(long from, long to) -> out.u8(13).varint(from).varint(to);
       case CloseLanes(long before) -> out.u8(12).varint(before);
@@ -138,6 +149,7 @@ public sealed interface Step {
       case 21 -> new AddShardCopy(in.varint(), in.string(), in.string());
       case 22 -> new DropShardCopy(in.varint(), in.string());
       case 23 -> new ChooseShard(in.varint(), in.i64(), in.bool(), in.varlong());
+      case 30 -> new Rebuild(in.varint(), in.varint(), in.list(WireReader::string), in.string());
       default -> throw new MalformedException("unknown kind of plan step");
     };
   }

@@ -74,7 +74,7 @@ public final class GroupFetcher implements Fetcher.Client {
 
   @Override
   public boolean comesInHalves(int id) {
-    return group(id).parents().size() == 2;
+    return !plan.hasStore() && group(id).parents().size() == 2;
   }
 
   @Override

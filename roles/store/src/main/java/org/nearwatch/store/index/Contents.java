@@ -10,11 +10,13 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
+import org.nearwatch.core.plan.Extent;
 import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.storage.Match;
+import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.Stored;
 
@@ -201,7 +203,7 @@ public final class Contents {
           least,
           after,
           most,
-          doc -> {
+          (_, doc) -> {
             goesOn[0] =
                 run.states[doc] != Run.LIVE
                     || visitor.test(new Stored(run.position(doc), run.record(doc)));
@@ -209,6 +211,11 @@ public final class Contents {
           });
     }
     return goesOn[0];
+  }
+
+  /** The next live subscribes in an extent. A page ends once it has so many bytes. */
+  public Pins pins(Extent extent, Pins.Cursor after, int pageBytes) throws IOException {
+    return PinScan.page(runs, extent, after, pageBytes);
   }
 
   /** The nearest live matches, nearest first. */

@@ -15,7 +15,9 @@ enum Key {
   /** The hash of a subscribe's owner. */
   OWNER,
   /** The position of a subscribe. */
-  SUBSCRIBE;
+  SUBSCRIBE,
+  /** The lane and the pin of a subscribe: see {@link PinScan}. */
+  PIN;
 
   static final List<Key> ALL = List.of(values());
 
@@ -30,6 +32,7 @@ enum Key {
       case EXPIRY -> isPost ? PostFacts.expiresAtMillis(record, 0) : NONE;
       case OWNER -> isPost ? NONE : hash(SubscribeFacts.of(record, 0).owner());
       case SUBSCRIBE -> isPost ? NONE : position;
+      case PIN -> isPost ? NONE : PinScan.keyOf(Records.key(record, 0, position));
     };
   }
 

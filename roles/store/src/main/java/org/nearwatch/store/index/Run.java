@@ -21,7 +21,7 @@ abstract sealed class Run permits Tail, Segment {
 
   /** Receives docs, and says whether it wants more. */
   interface Visitor {
-    boolean visit(int doc) throws IOException;
+    boolean visit(long key, int doc) throws IOException;
   }
 
   /** A doc, with its place on the curve. */

@@ -128,7 +128,7 @@ final class Segment extends Run {
           position,
           0,
           position,
-          doc -> {
+          (_, doc) -> {
             found[0] = doc;
             return false;
           });
@@ -158,8 +158,9 @@ final class Segment extends Run {
         high = middle;
       }
     }
-    for (; low < count && in.at(table + KEY_BYTES * low).readLong() <= most; low++) {
-      if (!visitor.visit(in.readInt())) {
+    for (; low < count; low++) {
+      long value = in.at(table + KEY_BYTES * low).readLong();
+      if (value > most || !visitor.visit(value, in.readInt())) {
         return;
       }
     }

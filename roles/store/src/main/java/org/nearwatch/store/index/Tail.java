@@ -109,7 +109,7 @@ final class Tail extends Run {
     }
     docs.sort((a, b) -> values[a] == values[b] ? a - b : Long.compare(values[a], values[b]));
     for (int i = 0; i < docs.size(); i++) {
-      if (!visitor.visit(docs.getInt(i))) {
+      if (!visitor.visit(values[docs.getInt(i)], docs.getInt(i))) {
         return;
       }
     }

@@ -67,7 +67,8 @@ final class ResultPromises {
   }
 
   /**
-   * A resume must leave out the subscriptions that have gained no match since its known position.
+   * A resume must leave out the subscriptions that have gained no match since its known position,
+   * unless a rebuild has hidden that.
    */
   static void resumesSendOnlyNews(Truth truth, Verdict verdict) {
     for (History.Stream stream : truth.history.streams) {
@@ -80,7 +81,9 @@ final class ResultPromises {
             };
         if (id != null && isHeld(truth, stream, id) && truth.knows(id)) {
           verdict.expect(
-              truth.nextChange(id, stream.knownAt()) <= event.position(),
+              truth.nextChange(id, stream.knownAt()) <= event.position()
+                  || truth.history.rebuilds.stream()
+                      .anyMatch(at -> at >= stream.knownAt() && at <= event.position()),
               "sent again, though unchanged since",
               stream.knownAt(),
               event);

@@ -110,6 +110,9 @@ public final class History {
   public final Collection<Removal> removals = new ConcurrentLinkedQueue<>();
   public final Collection<Lookup> lookups = new ConcurrentLinkedQueue<>();
 
+  /** The positions at which the cluster said that it had rebuilt a group from its store. */
+  public final Set<Long> rebuilds = ConcurrentHashMap.newKeySet();
+
   /** The puts and withdrawals of which an answer said that they had removed a post. */
   public final Set<Write> removers = ConcurrentHashMap.newKeySet();
 

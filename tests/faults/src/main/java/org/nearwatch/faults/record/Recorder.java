@@ -110,6 +110,18 @@ public final class Recorder implements AutoCloseable {
     every(0.5, 3, () -> watchAndResume(Kind.COMPACT, recent(WATCHED_TOGETHER)));
     every(0.2, 2, () -> watchAndResume(Kind.LASTING, recent(WATCHED_TOGETHER)));
     every(0.05, 2, () -> surge(surge));
+    every(1, 2, this::noteRebuilds);
+  }
+
+  private void noteRebuilds() throws IOException, InterruptedException {
+    var answer = watcher.gateways().call("GET", "/v1/cluster", "");
+    if (answer.statusCode() == 200) {
+      for (var event : Json.parse(answer.body()).path("events")) {
+        if (event.path("action").asText().startsWith("rebuild group")) {
+          history.rebuilds.add(event.path("position").asLong());
+        }
+      }
+    }
   }
 
   /**

@@ -1,0 +1,315 @@
+package org.nearwatch.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nearwatch.sim.Bazaar.each;
+import static org.nearwatch.sim.Bazaar.lamp;
+import static org.nearwatch.sim.Bazaar.search;
+import static org.nearwatch.sim.Bazaar.withdrawal;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.Step;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.delivery.ReadOutcome;
+import org.nearwatch.feed.Write;
+import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.log.ModelConsensus;
+import org.nearwatch.testkit.SimDisk;
+
+/** How a group comes back from the store when no matcher has it. */
+class RebuildsTest {
+  private final List<Step.Rebuild> rebuilds = new ArrayList<>();
+  private Bazaar bazaar;
+  private Cluster cluster;
+  private Subscription nearest;
+
+  /** The second to the fifth. The first is older than the subscription. */
+  private List<Long> lamps;
+
+  private void begin() {
+    begin(UnaryOperator.identity());
+  }
+
+  /** One subscription and its lamps, which the log has trimmed. */
+  private void begin(UnaryOperator<Settings> changed) {
+    bazaar = new Bazaar(settings -> changed.apply(settings.with(Setting.RETENTION_BYTES, 0)));
+    cluster = bazaar.cluster;
+    bazaar.feed.onStep(
+        step -> {
+          if (step instanceof Step.Rebuild rebuild) {
+            rebuilds.add(rebuild);
+          }
+        });
+    bazaar.write(lamp(1));
+    nearest = bazaar.subscribe(false);
+    lamps = bazaar.write(each(2, 5, Bazaar::lamp));
+    bazaar.awaitTrimmed(lamps.getLast());
+  }
+
+  private Group group() {
+    return bazaar.feed.plan().locate(nearest.key);
+  }
+
+  private List<NodeSpec> matchers() {
+    return cluster.all(Role.MATCHER);
+  }
+
+  private void kill(List<NodeSpec> nodes) {
+    nodes.forEach(node -> cluster.machine(node).kill());
+  }
+
+  private void wipe(List<NodeSpec> nodes) {
+    kill(nodes);
+    nodes.forEach(node -> cluster.machine(node).replaceDisk(new SimDisk()));
+    nodes.forEach(cluster::start);
+  }
+
+  private void awaitRebuild() {
+    int before = group().id();
+    bazaar.await("a rebuild", () -> group().id() != before);
+    assertThat(group().rebuilt()).isTrue();
+  }
+
+  /** Leaves the group just born, on matchers that cannot reach the store. */
+  private void rebuildWithoutTheStore() {
+    bazaar.cut(matchers(), Role.STORE);
+    wipe(matchers());
+    awaitRebuild();
+  }
+
+  private long unsubscribe(Subscription subscription) {
+    return bazaar.write(new Write(Records.unsubscribe(subscription.key), null));
+  }
+
+  @Test
+  void aGroupWhoseHoldersNeverReturnComesBackElsewhere() {
+    begin();
+    Subscription existing = bazaar.subscribe(true);
+    Subscription ended = bazaar.subscribe(false);
+    unsubscribe(ended);
+
+    kill(bazaar.holders(nearest));
+    bazaar.world.runFor(10_000);
+    Subscription meanwhile = bazaar.subscribe(true);
+    bazaar.write(withdrawal(2));
+    bazaar.await("a rebuild", () -> group().rebuilt());
+    bazaar.world.runFor(Recovery.FRESH_MILLIS);
+
+    assertThat(bazaar.result(nearest)).containsExactly(lamps.get(1));
+    assertThat(bazaar.result(existing)).hasSize(1).isEqualTo(bazaar.result(meanwhile));
+    assertThat(bazaar.read(ended, bazaar.feed.end())).isInstanceOf(ReadOutcome.Gone.class);
+  }
+
+  @Test
+  void noGroupIsRebuiltWhileADiskHasIt() {
+    begin();
+
+    wipe(bazaar.holders(nearest).subList(0, 1));
+    bazaar.heal();
+    cluster.all().forEach(node -> cluster.machine(node).cutPower());
+    List<NodeSpec> late = bazaar.holders(nearest);
+    cluster.all().stream().filter(node -> !late.contains(node)).forEach(cluster::start);
+    bazaar.world.runFor(15_000);
+    bazaar.heal();
+
+    assertThat(rebuilds).isEmpty();
+  }
+
+  /** Its reaches differ from the rebuilt ones, so the two must never share a summary. */
+  @Test
+  void trapACopyThatReturnsEndsAtTheRebuild() {
+    begin(settings -> settings.with(Setting.RETENTION_BYTES, 64 << 10));
+    List<NodeSpec> holders = bazaar.holders(nearest);
+    int old = group().id();
+
+    kill(holders);
+    awaitRebuild();
+    bazaar.write(each(2, 3, Bazaar::withdrawal));
+    bazaar.heal();
+
+    holders.forEach(each -> assertThat(cluster.status(each).liveGroups()).doesNotContain(old));
+    assertThat(bazaar.result(nearest)).containsExactly(lamps.get(2));
+  }
+
+  /** The log stamped them with groups that are long gone, and a split by hash cuts no area. */
+  @Test
+  void trapAGroupPicksItsSubscribesByTheirOwnFacts() {
+    begin(settings -> settings.with(Setting.GROUP_SUBSCRIPTIONS, 6));
+    bazaar.write(each(1, 20, north -> search(north * 1_000_000, true)));
+    long end = bazaar.write(each(1, 20, _ -> search(0, true))).getLast();
+    bazaar.world.runFor(20_000);
+    assertThat(group().bornAt()).isGreaterThan(end);
+
+    wipe(matchers());
+    bazaar.heal();
+
+    bazaar.feed.standing().forEach(each -> assertThat(bazaar.result(each)).hasSize(1));
+    assertThat(
+            matchers().stream()
+                .mapToDouble(each -> cluster.status(each).figures().get("subscriptions"))
+                .sum())
+        .isEqualTo(
+            bazaar.feed.standing().stream().mapToInt(each -> bazaar.holders(each).size()).sum());
+  }
+
+  @Test
+  void trapTheStoreIsReadAtOrPastTheRebuild() {
+    begin();
+    wipe(matchers());
+    bazaar.world.runFor(3000);
+
+    bazaar.delay(Role.LOG, Role.STORE, 3000);
+    Subscription last = bazaar.subscribe(true);
+    awaitRebuild();
+    bazaar.world.runFor(3000);
+    bazaar.delay(Role.LOG, Role.STORE, 0);
+    bazaar.heal();
+
+    assertThat(bazaar.result(last)).hasSize(1);
+  }
+
+  /** The store no longer has it, so a copy must not stand at any position at which it was live. */
+  @Test
+  void trapOneThatEndsBeforeTheStoreIsReadIsNotCalledGoneEarlier() {
+    begin();
+    Subscription leaver = bazaar.subscribe(true);
+    rebuildWithoutTheStore();
+    bazaar.world.runFor(500);
+    bazaar.delay(Role.LOG, Role.ROUTER, 3000);
+    Subscription newcomer = bazaar.subscribe(true);
+    unsubscribe(leaver);
+
+    matchers().forEach(this::reconnect);
+
+    // Each answer is held to the brute force.
+    bazaar.read(leaver, 0);
+    bazaar.delay(Role.LOG, Role.ROUTER, 0);
+    bazaar.heal();
+    assertThat(bazaar.read(leaver, 0)).isInstanceOf(ReadOutcome.Gone.class);
+    assertThat(bazaar.result(newcomer)).hasSize(1);
+  }
+
+  private void reconnect(NodeSpec matcher) {
+    for (NodeSpec store : cluster.all(Role.STORE)) {
+      bazaar.world.network().healOneWay(matcher.address(), store.address());
+      bazaar.world.network().healOneWay(store.address(), matcher.address());
+    }
+  }
+
+  /** The second reads the store much later, and must come to the same with the first's fills. */
+  @Test
+  void trapCopiesThatReadTheStoreAtDifferentTimesAgree() {
+    begin();
+    Subscription leaver = bazaar.subscribe(true);
+    rebuildWithoutTheStore();
+    List<NodeSpec> holders = bazaar.holders(nearest);
+    bazaar.world.network().cut(holders.getFirst().address(), holders.getLast().address());
+    reconnect(holders.getFirst());
+    bazaar.await(
+        "fills", () -> cluster.status(holders.getFirst()).figures().get("fills_total") > 1);
+    bazaar.write(each(2, 3, Bazaar::withdrawal));
+    assertThat(bazaar.result(nearest)).containsExactly(lamps.get(2));
+    unsubscribe(leaver);
+    bazaar.world.runFor(1000);
+    long fills = cluster.total("fills_total");
+    int id = group().id();
+
+    kill(holders.subList(0, 1));
+    matchers().forEach(this::reconnect);
+    bazaar.world.runFor(15_000);
+
+    assertThat(bazaar.result(nearest)).containsExactly(lamps.get(2));
+    assertThat(cluster.total("fills_total")).isEqualTo(fills);
+    assertThat(group().id()).isEqualTo(id);
+  }
+
+  @Test
+  void aGroupThatWaitsForTheStoreIsNotRebuiltAgain() {
+    begin();
+    rebuildWithoutTheStore();
+    int id = group().id();
+
+    bazaar.world.runFor(40_000);
+    bazaar.heal();
+
+    assertThat(group().id()).isEqualTo(id);
+    assertThat(bazaar.result(nearest)).containsExactly(lamps.getFirst());
+  }
+
+  @Test
+  void checkpointsThatCannotBeReadAreNotWaitedFor() {
+    begin();
+    List<NodeSpec> holders = bazaar.holders(nearest);
+
+    kill(holders);
+    holders.forEach(cluster::start);
+    holders.forEach(each -> cluster.machine(each).disk().failReads("checkpoint"));
+    awaitRebuild();
+    bazaar.heal();
+
+    assertThat(bazaar.result(nearest)).containsExactly(lamps.getFirst());
+  }
+
+  @Test
+  void theLogKeepsTheFeedForAMatcherOnlyWhileItHasRoom() {
+    begin();
+    kill(matchers());
+    long held = bazaar.write(withdrawal(2));
+    for (int first = 5000; first < 8000; first += 100) {
+      bazaar.write(each(first, first + 99, Bazaar::lamp));
+      bazaar.world.runFor(500);
+    }
+    assertThat(cluster.all(Role.LOG))
+        .allMatch(log -> cluster.log.node(log).oldestPosition() < held);
+
+    for (NodeSpec log : cluster.all(Role.LOG)) {
+      SimDisk disk = cluster.machine(log).disk();
+      disk.setCapacityBytes(disk.usedBytes() + 2 * Cluster.DISK_RESERVE_BYTES - 1);
+    }
+    bazaar.world.runFor(15_000);
+    bazaar.awaitTrimmed(held);
+    bazaar.heal();
+
+    assertThat(bazaar.result(nearest)).containsExactly(lamps.get(1));
+  }
+
+  /** Only the checkpoints saw the withdrawal. They name no lost post, and still lack one. */
+  @Test
+  void trapAForcedRecoveryRebuildsEveryGroup() {
+    begin(settings -> settings.with(Setting.RETENTION_BYTES, 64 << 10));
+    Map<NodeSpec, SimDisk> disks = new HashMap<>();
+    cluster.all(Role.LOG).forEach(log -> disks.put(log, cluster.machine(log).disk().copy()));
+    ModelConsensus.Image entries = cluster.log.consensus().image();
+    int groups = bazaar.feed.plan().groups().size();
+    bazaar.delay(Role.LOG, Role.STORE, 60_000);
+    bazaar.write(withdrawal(2));
+    bazaar.awaitCheckpoints(nearest);
+
+    cluster.log.witness((_, _) -> {});
+    kill(cluster.all());
+    bazaar.delay(Role.LOG, Role.STORE, 0);
+    disks.forEach((log, disk) -> cluster.machine(log).replaceDisk(disk));
+    cluster.log.consensus().goBackTo(entries);
+    cluster.all(Role.LOG).forEach(cluster::start);
+    cluster.log.consensus().leapAt(cluster.log.addresses().getFirst());
+    bazaar.heal();
+
+    GatewayNode gateway = cluster.gateway(cluster.all(Role.GATEWAY).getFirst());
+    assertThat(gateway.view().plan().groups().values()).hasSize(groups).allMatch(Group::rebuilt);
+    List<ReadOutcome> read = new ArrayList<>();
+    gateway.loop().execute(() -> gateway.read(nearest.key, GatewayNode.NEWEST, read::add));
+    bazaar.await("a read", () -> !read.isEmpty());
+    assertThat(((ReadOutcome.Found) read.getFirst()).matches())
+        .map(post -> post.position())
+        .containsExactly(lamps.getFirst());
+  }
+}
