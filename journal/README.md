@@ -116,6 +116,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [words-splitting-and-folding](words-splitting-and-folding.md): The rules for splitting and folding, and their speed.
 - [words-as-sellers-type](words-as-sellers-type.md): Other spellings, without breaking stored subscriptions.
 - [words-definition](words-definition.md): One page defines what a keyword finds, and which keywords are refused.
+- [words-joints](words-joints.md): A post stores its joints once, and the lookup walks them.
 - [long-posts](long-posts.md): Three slow paths that real listings took.
 
 ## Placement

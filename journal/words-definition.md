@@ -49,7 +49,9 @@ A rule sees only the text. Each pair has one shape and two meanings, so a rule t
 
 A missed post is worse than an extra one, so the page says that both are found.
 
-## What is left: hyphens that only the post knows
+## What was left: hyphens that only the post knows
+
+This has since been cured; see [words-joints](words-joints.md).
 
 `tshirt ebike hifi usbc` has no hyphen, so it cannot be refused for leaving out four. The post cannot list its readings either: n hyphens
 within a keyword's reach have 2^n, and n may pass 60. So the page states the cap of three, and the README keeps the miss as a known issue.
