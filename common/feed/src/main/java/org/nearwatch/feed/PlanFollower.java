@@ -47,6 +47,8 @@ public final class PlanFollower {
   private int confirmedChecksum;
   private @Nullable FeedCheck check;
   private BooleanSupplier cutOff = () -> false;
+  private Runs runs = Runs.NONE;
+  private Consumer<History> historyListener = _ -> {};
   private boolean relayed;
   private int turn;
   private long heardAtMillis;
@@ -81,6 +83,13 @@ public final class PlanFollower {
   /** While this holds, every other try goes through a matcher's {@link PlanRelay}. */
   public void relayWhile(BooleanSupplier reachesNoLog) {
     cutOff = reachesNoLog;
+  }
+
+  /**
+   * This listener alone hears the history from now on, a few times a second. Its end never falls.
+   */
+  public void onHistory(Consumer<History> next) {
+    historyListener = next;
   }
 
   /** Whether a log node has answered yet. */
@@ -185,6 +194,9 @@ public final class PlanFollower {
         confirmedAt = feedEnd;
         confirmedChecksum = feedChecksum;
       }
+      if (feedEnd == confirmedAt) {
+        historyListener.accept(new History(runs, gaps, feedEnd));
+      }
     }
   }
 
@@ -258,6 +270,7 @@ public final class PlanFollower {
         case WHOLE -> readWhole(gaps, in);
         case CHANGE -> readChange(gaps, in);
         case SAME -> readSame(gaps, in);
+        case RUNS -> runs = Runs.read(in);
       }
     }
   }

@@ -16,6 +16,7 @@ import org.nearwatch.core.wire.WireWriter;
  *   SAME           there is nothing to send yet, and this node still hears a leader; the
  *                  cluster's key, the plan's version, its checksum, where the feed ends,
  *                  the feed's checksum there
+ *   RUNS           the {@link Runs}, before a link's first SAME and the first after they change
  * </pre>
  *
  * <p>A plan's checksum is that of the feed after the record that made it.
@@ -26,7 +27,8 @@ public final class PlanProtocol {
   public enum Reply {
     WHOLE,
     CHANGE,
-    SAME;
+    SAME,
+    RUNS;
 
     /** Writes what opens this reply. */
     public WireWriter begin(WireWriter out, Plan plan) {

@@ -19,8 +19,8 @@ public enum Message {
   LATER,
 
   /**
-   * {@code position, bytes of state, the snapshot's point}, or a shard's checkpoint: its state
-   * follows.
+   * {@code position, bytes of state, the snapshot's point, the source's last run}, or a shard's
+   * checkpoint: its state follows.
    */
   BEGIN,
 
@@ -45,12 +45,15 @@ public enum Message {
   SAFE,
   /** {@code positions}: asks for single bodies. Another may follow the answer. */
   BORROW,
-  /** The record at each of those positions, or an empty one if the source cannot read it. */
+  /**
+   * The source's last run, then the record at each of those positions, or an empty one if it cannot
+   * read it.
+   */
   LENT,
   /** {@code group, position}: asks for that very checkpoint, and is answered like a fetch. */
   REMNANT;
 
-  public static final Format SERVICE = new Format("nearwatch-copies", 4);
+  public static final Format SERVICE = new Format("nearwatch-copies", 5);
 
   /** Single bodies go this many at a time, which keeps a message of the longest near the window. */
   public static final int SINGLE_BODIES = 64;

@@ -254,7 +254,7 @@ public final class LogNode implements Node {
         // A plan from before a leap that has been applied would contradict its followers.
         boolean leapt = plan.losses().leaptTo() < state.plan().losses().leaptTo();
         if (isReady() && sealKey.length > 0 && !leapt) {
-          plans.confirm(plan, planChecksum, sealKey, end);
+          plans.confirm(plan, planChecksum, sealKey, end, history.runs());
         }
       };
     }

@@ -14,6 +14,7 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.feed.PlanProtocol;
+import org.nearwatch.feed.Runs;
 
 /** Serves {@link PlanFollower}s, as {@link PlanProtocol} lays out. */
 final class PlanServer {
@@ -50,7 +51,9 @@ final class PlanServer {
   private final NavigableMap<Long, WireWriter> changes = new TreeMap<>();
 
   private final WireWriter same = new WireWriter();
+  private final WireWriter runsMessage = new WireWriter();
   private final WireWriter whole = new WireWriter();
+  private Runs runs = Runs.NONE;
   private long version;
   private long changeBytes;
   private long wholeVersion = -1;
@@ -84,7 +87,7 @@ final class PlanServer {
    * Called after each entry while this node is caught up, and only then: a node that starts from an
    * old plan might throw away copies that it holds under the present one.
    */
-  void confirm(Plan plan, int checksum, byte[] sealKey, Tick feedEnd) {
+  void confirm(Plan plan, int checksum, byte[] sealKey, Tick feedEnd, Runs itsRuns) {
     standAt(plan.version());
     long now = loop.nowMillis();
     wholesSentByMillis = Math.max(wholesSentByMillis, now - WHOLE_BURST_MILLIS);
@@ -98,6 +101,8 @@ final class PlanServer {
     }
     if (now - sameAtMillis >= SAME_MILLIS) {
       sameAtMillis = now;
+      runs = itsRuns;
+      runs.write(PlanProtocol.Reply.RUNS.begin(runsMessage.clear(), plan));
       PlanProtocol.Reply.SAME
           .begin(same.clear(), plan)
           .bytes(sealKey)
@@ -155,6 +160,7 @@ final class PlanServer {
   private final class Follower implements LinkHandler {
     final Link link;
     long has;
+    Runs told = Runs.NONE;
     boolean owedWord;
 
     Follower(Link link) {
@@ -187,6 +193,10 @@ final class PlanServer {
         awaitingWhole.add(this);
       }
       if (owedWord && link.isWritable()) {
+        if (!told.equals(runs)) {
+          told = runs;
+          send(runsMessage);
+        }
         send(same);
       }
     }

@@ -20,12 +20,14 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.matcher.store.BodyStore;
+import org.nearwatch.matcher.store.Provenance;
+import org.nearwatch.matcher.store.Storage;
 import org.nearwatch.matcher.transfer.Loan;
 import org.nearwatch.storage.StoreClient;
 
 /**
  * Looks for the missing bodies wherever they may be: on this disk once more, on each other matcher,
- * in the store and in the log's feed. The record at a position is the same everywhere. Each place
+ * in the store and in the log's feed. A position has one record in all that share a run. Each place
  * is gone through at its own pace, so one that is frozen holds up no other.
  */
 final class BodySearch {
@@ -34,6 +36,7 @@ final class BodySearch {
   private final StoreClient shards;
   private final String self;
   private final BodyStore store;
+  private final Provenance provenance;
   private final BooleanSupplier held;
   private final Supplier<LongStream> awaited;
   private final Runnable found;
@@ -56,7 +59,7 @@ final class BodySearch {
       List<Address> logs,
       StoreClient shards,
       String self,
-      BodyStore store,
+      Storage storage,
       BooleanSupplier held,
       Supplier<LongStream> awaited,
       Runnable found) {
@@ -65,7 +68,8 @@ final class BodySearch {
     this.logs = logs;
     this.shards = shards;
     this.self = self;
-    this.store = store;
+    store = storage.bodies();
+    provenance = storage.provenance();
     this.held = held;
     this.found = found;
   }
@@ -221,6 +225,11 @@ final class BodySearch {
         }
       }
       found.run();
+    }
+
+    @Override
+    public long sharedWith(long run) {
+      return provenance.runs().endOf(run);
     }
 
     @Override

@@ -55,12 +55,20 @@ final class DiskMeter {
 
   /** The gap between the two limits keeps the file from being written again and again. */
   void trimBallast() {
-    long size = Math.max(workingBytes, storage.ballast().bytes());
-    if (spareBytes() < size) {
-      storage.ballast().drop();
-    } else if (spareBytes() > 2 * size) {
+    dropBallastIfShort();
+    if (spareBytes() > 2 * fullBallastBytes()) {
       storage.ballast().growTo(workingBytes);
     }
+  }
+
+  void dropBallastIfShort() {
+    if (spareBytes() < fullBallastBytes()) {
+      storage.ballast().drop();
+    }
+  }
+
+  private long fullBallastBytes() {
+    return Math.max(workingBytes, storage.ballast().bytes());
   }
 
   private long ownBytes() {

@@ -4,14 +4,15 @@ import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
-import org.nearwatch.core.plan.Losses;
 import org.nearwatch.feed.FeedCheck;
+import org.nearwatch.feed.PlanFollower;
+import org.nearwatch.feed.Runs;
 import org.nearwatch.matcher.store.BodyStore;
 import org.nearwatch.matcher.store.Checkpoint;
 import org.nearwatch.matcher.store.Claims;
@@ -42,25 +43,32 @@ final class HistoryCheck {
   private final Env env;
   private final List<Address> logs;
   private final BodyStore bodies;
-  private final Supplier<Losses> losses;
-  private final Runnable passed;
+  private final Runs runs;
+  private final PlanFollower plans;
+  private final LongConsumer passed;
   private final long reached;
   private final long seen;
   private final long askedAtMillis;
   private final Deque<FeedMark.Point> marks;
   private boolean differs;
 
-  /** {@code leaptTo} is where the last leap that the folder has seen landed. */
+  /**
+   * Begins to ask.
+   *
+   * @param leaptTo where the last leap that the folder has seen landed
+   * @param passed is given the position through which the folder's bodies are the log's
+   */
   HistoryCheck(
       Env env,
       List<Address> logs,
       Storage storage,
       long leaptTo,
-      Supplier<Losses> losses,
-      Runnable passed) {
+      PlanFollower plans,
+      LongConsumer passed) {
     this.env = env;
     this.logs = logs;
-    this.losses = losses;
+    this.plans = plans;
+    runs = storage.provenance().runs();
     this.passed = passed;
     bodies = storage.bodies();
     marks = new ArrayDeque<>(storage.feedMark().atStart());
@@ -91,7 +99,7 @@ final class HistoryCheck {
   private void askNext(long oldestPosition) {
     FeedMark.Point mark = marks.pollLast();
     if (mark == null || mark.position() < oldestPosition) {
-      checkBodiesAfter(oldestPosition);
+      checkBodiesAfter(oldestPosition, () -> passByRuns(oldestPosition));
       return;
     }
     ask(
@@ -99,7 +107,9 @@ final class HistoryCheck {
         same -> {
           if (same) {
             // A checksum of 0 shows only that 0.1.0 made both feeds this far.
-            checkBodiesAfter(mark.checksum() == 0 ? oldestPosition : mark.position());
+            checkBodiesAfter(
+                mark.checksum() == 0 ? oldestPosition : mark.position(),
+                () -> passed.accept(reached));
           } else {
             LOG.error("the log's feed differs from this folder's at position {}", mark.position());
             differs = true;
@@ -123,10 +133,20 @@ final class HistoryCheck {
     var _ = new FeedCheck(env, logs, point.position(), point.checksum(), listener);
   }
 
-  /** Bodies that are later still are not trusted in any case: see {@link BodyStore}. */
-  private void checkBodiesAfter(long position) {
+  /** Of what the log has trimmed, only its runs can tell whether it is what the folder has seen. */
+  private void passByRuns(long oldestPosition) {
+    plans.onHistory(
+        log -> {
+          plans.onHistory(_ -> {});
+          long shared = runs.equals(Runs.NONE) ? Long.MAX_VALUE : runs.sharedWith(log.runs());
+          boolean parted = shared < oldestPosition && !log.isInGap(shared + 1);
+          passed.accept(parted ? shared : Math.max(reached, oldestPosition));
+        });
+  }
+
+  private void checkBodiesAfter(long position, Runnable agreed) {
     if (position >= reached) {
-      passed.run();
+      agreed.run();
       return;
     }
     new BodyCheck(
@@ -134,11 +154,11 @@ final class HistoryCheck {
         logs,
         bodies,
         new Claims.Span(position, reached),
-        losses.get(),
+        plans.plan().losses(),
         same -> {
           differs = !same;
           if (same) {
-            passed.run();
+            agreed.run();
           }
         });
   }

@@ -70,6 +70,7 @@ public final class MatcherNode implements Node {
     /** Null before the first plan, and again once the log has vouched for the disk. */
     private @Nullable HistoryCheck check;
 
+    private boolean asked;
     private boolean vouched;
 
     Parts(
@@ -89,7 +90,7 @@ public final class MatcherNode implements Node {
       long period = cluster.settings().get(Setting.CHECKPOINT_MILLIS);
       reclaimer = new Reclaimer(env.loop(), storage, disk, copies, reconciler, period);
       matching.onLeap(folders::leapt);
-      matching.holdWhile(reclaimer::isBehind);
+      matching.holdWhile(reclaimer::holdsFeed);
       matching.mender().countClaims(reconciler::claims);
       new Checkpointer(
           env.loop(),
@@ -100,8 +101,7 @@ public final class MatcherNode implements Node {
           reclaimer,
           matching.mender());
       new Stranding(env, cluster.logAddresses(), self, copies, reconciler::plan);
-      new TransferServer(
-          env, storage.bodies(), new Peers(self, copies, matching.mender(), reconciler));
+      new TransferServer(env, storage, new Peers(self, copies, matching.mender(), reconciler));
       plans = new PlanFollower(env, cluster.logAddresses(), this::onPlan);
       PlanRelay.serve(env, logs);
     }
@@ -110,7 +110,6 @@ public final class MatcherNode implements Node {
     private void onPlan(Plan plan) {
       ClusterKey cluster = Objects.requireNonNull(plans.cluster());
       storage.mark().require(cluster);
-      vouched = vouched || Math.max(reached, folders.history()) == 0;
       if (vouched) {
         folders.follow(plan.losses(), Math.max(reached, cluster.restoredAt()));
         if (reconciler.hasPlan()
@@ -119,15 +118,13 @@ public final class MatcherNode implements Node {
         }
         disk.follow(plan);
         reconciler.onPlan(plan);
-      } else if (check == null) {
-        check =
-            new HistoryCheck(
-                env,
-                logs,
-                storage,
-                folders.history(),
-                () -> plans.plan().losses(),
-                this::onVouched);
+      } else if (!asked) {
+        asked = true;
+        if (storage.checkpoints().isEmpty() && Math.max(reached, folders.history()) == 0) {
+          onChecked(0);
+        } else {
+          check = new HistoryCheck(env, logs, storage, folders.history(), plans, this::onChecked);
+        }
       }
     }
 
@@ -153,8 +150,13 @@ public final class MatcherNode implements Node {
       storage.bodies().whenSynced(compare, compare);
     }
 
-    private void onVouched() {
+    private void onChecked(long through) {
       check = null;
+      storage.trustThrough(through, this::onVouched);
+    }
+
+    private void onVouched() {
+      plans.onHistory(storage.provenance()::follow);
       vouched = true;
       onPlan(plans.plan());
     }

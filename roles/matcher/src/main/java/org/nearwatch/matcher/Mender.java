@@ -90,7 +90,7 @@ final class Mender implements Bodies {
     this.copies = copies;
     store = storage.bodies();
     missing = store.missing();
-    search = new BodySearch(env, logs, shards, self, store, held, this::awaited, this::onFound);
+    search = new BodySearch(env, logs, shards, self, storage, held, this::awaited, this::onFound);
     this.held = held;
     loop.every(REVIEW_MILLIS, this::review);
   }

@@ -89,6 +89,12 @@ final class Reclaimer {
         && !isShedding();
   }
 
+  /** Asked between steps, of which a few in a replay can take the space that the ballast holds. */
+  boolean holdsFeed() {
+    disk.dropBallastIfShort();
+    return isBehind();
+  }
+
   boolean isShedding() {
     return storage.bodies().isShedding();
   }

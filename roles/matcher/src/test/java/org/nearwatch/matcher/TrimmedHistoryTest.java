@@ -1,9 +1,12 @@
 package org.nearwatch.matcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.plan.Plan;
@@ -18,6 +21,66 @@ class TrimmedHistoryTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void itsMatcherFetchesTheGroupAndShowsNoLostPost(long seed) {
+    BackEnd cluster = useAgainAndTrim(seed, before -> before.node("m3").kill());
+    cluster.change(new Step.AddCopy(1, "m3", "test"));
+    cluster.start("m3");
+    cluster.awaitCopies();
+
+    cluster.assertExactIfServed("m3");
+    assertThat(cluster.figure("m3", "copies_fetched_total")).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void itLendsOnlyThePostsThatBothHistoriesHave(int starts) {
+    BackEnd cluster = useAgainAndTrim(1, before -> before.node("m3").kill());
+    loseTheHoldersBodies(cluster);
+    cluster.node("m1").setPaused(true);
+    for (int i = 0; i < starts; i++) {
+      cluster.restartOn("m3", cluster.node("m3").disk());
+      cluster.world.runFor(2000);
+    }
+    cluster.node("m1").setPaused(false);
+
+    assertLendsNoLostPost(cluster);
+  }
+
+  @Test
+  void aMatcherThatIsCutOffLendsNoLostPostAndStopsWhenItHearsOfTheOtherHistory() {
+    BackEnd cluster =
+        useAgainAndTrim(
+            1,
+            before -> {
+              before.cutFromLog("m3");
+              for (String router : List.of("r1", "r2")) {
+                before.world.network().cut(BackEnd.address(router), BackEnd.address("m3"));
+              }
+            });
+    loseTheHoldersBodies(cluster);
+    assertLendsNoLostPost(cluster);
+
+    cluster.world.network().heal();
+    assertThatThrownBy(() -> cluster.world.runFor(10_000))
+        .hasStackTraceContaining("has lost acknowledged writes");
+    cluster.restartOn("m3", cluster.node("m3").disk());
+    assertLendsNoLostPost(cluster);
+  }
+
+  private static void loseTheHoldersBodies(BackEnd cluster) {
+    List.of("m1", "m2").forEach(name -> cluster.node(name).kill());
+    cluster.files("m1", "bodies").forEach(cluster.node("m1").disk()::delete);
+    cluster.start("m1");
+    cluster.world.runFor(2000);
+  }
+
+  private static void assertLendsNoLostPost(BackEnd cluster) {
+    cluster.world.runFor(5000);
+    cluster.assertExactIfServed("m1");
+    assertThat(cluster.figure("m1", "bodies_mended_total")).isPositive();
+  }
+
+  /** Only m3 has the lost posts, and it is away from the rollback on. */
+  private static BackEnd useAgainAndTrim(long seed, Consumer<BackEnd> takeAway) {
     var cluster = new BackEnd(seed, BackEnd.FORGETFUL);
     rest(cluster);
     cluster.node("m3").kill();
@@ -31,7 +94,7 @@ class TrimmedHistoryTest {
     List<SimDisk> disks = OTHERS.stream().map(name -> cluster.node(name).disk().copy()).toList();
     post(cluster);
     long lost = cluster.history.position();
-    cluster.node("m3").kill();
+    takeAway.accept(cluster);
     OTHERS.forEach(name -> cluster.node(name).kill());
 
     cluster.consensus().goBackTo(entries);
@@ -44,12 +107,7 @@ class TrimmedHistoryTest {
     cluster.setLoaded(true);
     cluster.awaitTrimmed(lost);
     rest(cluster);
-    cluster.change(new Step.AddCopy(1, "m3", "test"));
-    cluster.start("m3");
-    cluster.awaitCopies();
-
-    cluster.assertExactIfServed("m3");
-    assertThat(cluster.figure("m3", "copies_fetched_total")).isPositive();
+    return cluster;
   }
 
   private static void post(BackEnd cluster) {

@@ -5,9 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Env;
@@ -76,13 +74,7 @@ public final class BodyStore {
 
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
-  /**
-   * Past here, the files that were found at the start may be of a history that the log has lost.
-   */
-  private final long vouchedThrough;
-
-  /** Those files, and the ones that compaction has made of them. */
-  private final Set<Segment> doubted = new HashSet<>();
+  private final Provenance provenance;
 
   /** No file or sealed buffer has a later body, so copies that keep up need look in none. */
   private long sealedThrough;
@@ -113,8 +105,8 @@ public final class BodyStore {
   /** Bodies up to here that no checkpoint names may not be stored. */
   private long shedThrough;
 
-  BodyStore(Env env, FileNames names, List<Segment> found, long vouchedThrough) {
-    this.vouchedThrough = vouchedThrough;
+  BodyStore(Env env, FileNames names, List<Segment> found, Provenance provenance) {
+    this.provenance = provenance;
     this.env = env;
     this.names = names;
     coldReads = new ColdReads(env.loop(), this);
@@ -127,7 +119,14 @@ public final class BodyStore {
   void addFound(List<Segment> found) {
     replace(List.of(), found);
     found.forEach(file -> foundThrough = Math.max(foundThrough, file.lastPosition()));
-    found.stream().filter(file -> file.lastPosition() > vouchedThrough).forEach(doubted::add);
+    applyCuts();
+  }
+
+  /** Hides the bodies that the {@link Provenance} has cut off. */
+  void applyCuts() {
+    replace(segments.stream().filter(provenance::cutsAll).toList(), List.of());
+    segments =
+        segments.stream().map(file -> file.through(provenance.through(file.name()))).toList();
   }
 
   /** No file from before the start has a later body. */
@@ -215,7 +214,7 @@ public final class BodyStore {
 
   private boolean isSealed(long position) {
     for (Segment file : segments) {
-      if (file.isTrustedFor(position) && (position <= vouchedThrough || !doubted.contains(file))) {
+      if (file.isTrustedFor(position)) {
         return true;
       }
     }
@@ -442,10 +441,6 @@ public final class BodyStore {
 
   /** Takes files into the store, and deletes others from it. */
   void replace(List<Segment> removed, List<Segment> added) {
-    if (removed.stream().anyMatch(doubted::contains)) {
-      added.stream().filter(file -> file.lastPosition() > vouchedThrough).forEach(doubted::add);
-      removed.forEach(doubted::remove);
-    }
     added.forEach(file -> sealedThrough = Math.max(sealedThrough, file.lastPosition()));
     List<Segment> changed = new ArrayList<>(segments);
     changed.removeAll(removed);

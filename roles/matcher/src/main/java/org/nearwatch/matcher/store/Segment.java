@@ -1,5 +1,7 @@
 package org.nearwatch.matcher.store;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -82,6 +84,34 @@ public final class Segment implements BodySource {
     filter = new PositionFilter(positions);
     firstPosition = positions[0];
     lastPosition = positions[positions.length - 1];
+  }
+
+  private Segment(Segment whole, long[] positions, int[] offsets) {
+    name = whole.name;
+    file = whole.file;
+    index = new BodyIndex(positions, offsets);
+    fileBytes = whole.fileBytes;
+    recordBytes = offsets[positions.length] - offsets[0];
+    lacksAnIndex = true;
+    filter = new PositionFilter(positions);
+    firstPosition = positions[0];
+    lastPosition = positions[positions.length - 1];
+  }
+
+  /** The file as if it were cut short after a position, which must not be before its first. */
+  Segment through(long position) {
+    if (position >= lastPosition) {
+      return this;
+    }
+    LongArrayList positions = new LongArrayList();
+    IntArrayList offsets = new IntArrayList();
+    BodyIndex.Cursor body = cursor();
+    for (; body.position <= position; body.advance()) {
+      positions.add(body.position);
+      offsets.add(body.offset);
+    }
+    offsets.add(body.offset);
+    return new Segment(this, positions.toLongArray(), offsets.toIntArray());
   }
 
   /**

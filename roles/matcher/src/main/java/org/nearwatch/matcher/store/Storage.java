@@ -44,6 +44,7 @@ public final class Storage {
   private final Env env;
   private final ClusterMark mark;
   private final FeedMark feedMark;
+  private final Provenance provenance;
   private final FileNames names;
   private final BodyStore bodies;
   private final Compactor compactor;
@@ -71,6 +72,7 @@ public final class Storage {
     feedMark = new FeedMark(env);
     names = new FileNames(CHECKPOINTS);
     FileNames segmentNames = new FileNames(BODIES);
+    provenance = new Provenance(env, segmentNames);
     List<Segment> segments = new ArrayList<>();
     // A leap may have lost the group that had an id, so each history has its own newest.
     record Slot(int group, long leaptTo) {}
@@ -111,14 +113,15 @@ public final class Storage {
     segments.sort(Segment.NEWEST_FIRST);
     // A replay brings back whatever it needs of the bodies that no checkpoint names.
     Census census = Census.take(segments, checkpoints(), hasUnknown() ? Claims.ALL : Claims.NONE);
-    for (Segment unnamed : census.unneeded()) {
-      unnamed.delete(disk);
-      segments.remove(unnamed);
+    List<Segment> unnamed = census.unneeded();
+    for (Segment file : List.copyOf(segments)) {
+      if (unnamed.contains(file) || provenance.cutsAll(file)) {
+        file.delete(disk);
+        segments.remove(file);
+      }
     }
 
-    List<FeedMark.Point> seen = feedMark.atStart();
-    bodies =
-        new BodyStore(env, segmentNames, segments, seen.isEmpty() ? 0 : seen.getLast().position());
+    bodies = new BodyStore(env, segmentNames, segments, provenance);
     bodies.missing().addAll(census.absent());
     compactor = new Compactor(env, bodies);
     ballast = new Ballast(env);
@@ -144,6 +147,7 @@ public final class Storage {
   /** Whether a start would go on from this file, so that it belongs to one history of the feed. */
   public static boolean isState(String file) {
     return file.equals(FeedMark.FILE)
+        || file.equals(Provenance.FILE)
         || new FileNames(CHECKPOINTS).claim(file)
         || new FileNames(BODIES).claim(file);
   }
@@ -159,6 +163,25 @@ public final class Storage {
 
   public FeedMark feedMark() {
     return feedMark;
+  }
+
+  public Provenance provenance() {
+    return provenance;
+  }
+
+  /** Gives up the bodies after a position for good. Call it once, before any is stored or lent. */
+  public void trustThrough(long position, Runnable done) {
+    List<String> later = new ArrayList<>(unread);
+    bodies.segments().stream()
+        .filter(file -> file.lastPosition() > position)
+        .forEach(file -> later.add(file.name()));
+    provenance.cut(
+        later,
+        position,
+        () -> {
+          bodies.applyCuts();
+          done.run();
+        });
   }
 
   public Ballast ballast() {

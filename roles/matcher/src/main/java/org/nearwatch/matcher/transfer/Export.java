@@ -13,6 +13,7 @@ import org.nearwatch.matcher.store.BodyStore;
 import org.nearwatch.matcher.store.FeedMark;
 import org.nearwatch.matcher.store.PositionList;
 import org.nearwatch.matcher.store.Snapshot;
+import org.nearwatch.matcher.store.Storage;
 import org.nearwatch.replica.Lender;
 import org.nearwatch.replica.Message;
 
@@ -37,16 +38,18 @@ final class Export implements Lender.Upload {
   Export(
       Loop loop,
       Link link,
-      BodyStore bodies,
+      Storage storage,
       Snapshot snapshot,
       BiConsumer<long[], Consumer<byte[] @Nullable []>> fetch) {
     this.link = link;
-    this.bodies = bodies;
+    bodies = storage.bodies();
     this.snapshot = snapshot;
     this.fetch = fetch;
     bodies.seal();
     WireWriter begin = Message.BEGIN.start().varint(snapshot.position()).varint(snapshot.length());
-    link.send(FeedMark.Point.writeIfKnown(snapshot.point(), begin));
+    link.send(
+        FeedMark.Point.writeIfKnown(snapshot.point(), begin)
+            .i64(storage.provenance().runs().last()));
     loop.offloadChore(
         () -> PositionList.of(snapshot.bodies()).toArray(),
         sorted -> {

@@ -61,6 +61,7 @@ final class Import extends Download implements FeedCheck.Listener {
   /** Until the log has answered. */
   private @Nullable FeedCheck check;
 
+  private long sourcesRun;
   private int stateBytes;
   private int writes;
   private boolean received;
@@ -100,6 +101,7 @@ final class Import extends Download implements FeedCheck.Listener {
         stateBytes = in.varint();
         require(!begun && position >= request.leastPosition(), "a snapshot is too old");
         point = FeedMark.Point.readIfKnown(in);
+        sourcesRun = in.i64();
         if (point != null) {
           check = new FeedCheck(env, request.logs(), point.position(), point.checksum(), this);
         }
@@ -179,7 +181,10 @@ final class Import extends Download implements FeedCheck.Listener {
 
   private void checkOnceWritten() {
     if (received && writes == 0 && check == null) {
-      loop.offloadChore(this::decode, this::install, this::onUnusable);
+      storage
+          .provenance()
+          .awaitNews(
+              sourcesRun, () -> loop.offloadChore(this::decode, this::install, this::onUnusable));
     }
   }
 

@@ -24,6 +24,9 @@ public final class Loan implements LinkHandler {
     /** A record is null if the source could not read it. */
     void onRecords(long[] positions, byte[] @Nullable [] records);
 
+    /** How far a source whose last run is this one is known to have the borrower's feed. */
+    long sharedWith(long run);
+
     /** Called once, when all has been asked for or the link has closed. */
     void onEnd();
   }
@@ -42,11 +45,11 @@ public final class Loan implements LinkHandler {
 
   @Override
   public void onOpen(Link link) {
-    ask(link);
+    ask(link, borrower.next());
   }
 
-  private void ask(Link link) {
-    asked = borrower.next();
+  private void ask(Link link, long[] positions) {
+    asked = positions;
     if (asked.length == 0) {
       link.close();
       borrower.onEnd();
@@ -62,13 +65,17 @@ public final class Loan implements LinkHandler {
     if (Message.read(in) != Message.LENT) {
       throw new MalformedException("a request for bodies got no answer of its kind");
     }
+    long shared = borrower.sharedWith(in.i64());
+    boolean doubted = false;
     byte[] @Nullable [] records = new byte[asked.length][];
     for (int i = 0; i < asked.length; i++) {
       byte[] record = in.bytes();
-      records[i] = record.length == 0 ? null : record;
+      records[i] = record.length == 0 || asked[i] > shared ? null : record;
+      doubted |= record.length > 0 && asked[i] > shared;
     }
     borrower.onRecords(asked, records);
-    ask(link);
+    // The loan is left unfinished, or the source would count as lacking the body.
+    ask(link, doubted ? new long[0] : borrower.next());
   }
 
   @Override

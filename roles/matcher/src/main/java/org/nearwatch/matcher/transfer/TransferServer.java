@@ -8,8 +8,8 @@ import org.nearwatch.core.io.Link;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
-import org.nearwatch.matcher.store.BodyStore;
 import org.nearwatch.matcher.store.Snapshot;
+import org.nearwatch.matcher.store.Storage;
 import org.nearwatch.replica.Lender;
 import org.nearwatch.replica.Message;
 
@@ -33,13 +33,13 @@ public final class TransferServer {
   }
 
   private final Env env;
-  private final BodyStore bodies;
+  private final Storage storage;
   private final Source source;
   private final Lender.Slots slots = new Lender.Slots();
 
-  public TransferServer(Env env, BodyStore bodies, Source source) {
+  public TransferServer(Env env, Storage storage, Source source) {
     this.env = env;
-    this.bodies = bodies;
+    this.storage = storage;
     this.source = source;
     env.network().serve(Message.SERVICE, _ -> new Caller());
   }
@@ -89,7 +89,7 @@ public final class TransferServer {
       return new Export(
           env.loop(),
           link,
-          bodies,
+          storage,
           snapshot,
           (positions, done) -> source.fetch(snapshot.group(), positions, done));
     }
@@ -102,7 +102,7 @@ public final class TransferServer {
       Arrays.setAll(positions, _ -> in.varlong());
       lending = true;
       if (source.isVouchedFor()) {
-        bodies.fetch(positions, records -> lend(link, records));
+        storage.bodies().fetch(positions, records -> lend(link, records));
       } else {
         // An answer would say that it has none of them.
         link.close();
@@ -111,7 +111,7 @@ public final class TransferServer {
 
     private void lend(Link link, byte[] @Nullable [] records) {
       lending = false;
-      WireWriter answer = Message.LENT.start();
+      WireWriter answer = Message.LENT.start().i64(storage.provenance().runs().last());
       for (byte[] record : records) {
         answer.bytes(record == null ? new byte[0] : record);
       }

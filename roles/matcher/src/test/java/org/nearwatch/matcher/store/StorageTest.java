@@ -302,7 +302,10 @@ class StorageTest {
     put(1, 100);
     save(1, 100, range(1, 100));
     restart();
-    put(1, 100);
+    for (long position : range(1, 100)) {
+      storage.bodies().missing().add(position);
+      storage.bodies().mend(position, body(position), 0, body(position).length);
+    }
     save(2, 100, range(1, 100));
     assertThat(storage.bodies().count()).isEqualTo(200);
     compact(100);
@@ -318,9 +321,12 @@ class StorageTest {
     save(1, 50, range(1, 50));
     world.runFor(100);
     restart();
+    storage.trustThrough(90, () -> {});
+    world.runFor(100);
+    assertThat(storage.bodies().count()).isEqualTo(90);
     put(51, 100);
     save(2, 50);
-    assertThat(storage.bodies().count()).isEqualTo(110);
+    assertThat(storage.bodies().count()).isEqualTo(100);
 
     storage.compact(storage.checkpoints(), Claims.after(70), false, 0, () -> {});
     put(51, 90);
@@ -352,16 +358,23 @@ class StorageTest {
   }
 
   @Test
-  void compactionDoesNotVouchForWhatItCopies() {
+  void bodiesThatNothingVouchedForStayGoneThroughRestartsAndCompaction() {
     put(1, 100);
-    save(1, 100, range(1, 10));
+    save(1, 10, range(1, 10));
     restart();
-    compact(100);
-    assertThat(storage.bodies().count()).isEqualTo(10);
-    put(1, 10);
-    save(2, 10);
+    storage.trustThrough(10, () -> {});
+    world.runFor(100);
+    storage.feedMark().saw(100, 7);
+    save(2, 100);
 
-    assertThat(storage.bodies().count()).isEqualTo(20);
+    restart();
+    assertThat(Arrays.asList(fetch(range(11, 100)))).containsOnlyNulls();
+    storage.compact(storage.checkpoints(), Claims.after(0), false, 0, () -> {});
+    world.runFor(100);
+    restart();
+
+    assertThat(storage.bodies().count()).isEqualTo(10);
+    assertStored(range(1, 10));
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.feed.Runs;
 import org.nearwatch.matcher.store.Snapshot;
 import org.nearwatch.matcher.store.Storage;
 import org.nearwatch.replica.Download;
@@ -99,7 +100,8 @@ class ImportTest {
                           .start()
                           .varint(100)
                           .varint(world.random().nextInt(8))
-                          .bool(false));
+                          .bool(false)
+                          .i64(Runs.UNNAMED));
                   WireWriter noise = new WireWriter().u8(world.random().nextInt(12));
                   for (int left = world.random().nextInt(8); left > 0; left--) {
                     noise.u8(world.random().nextInt(1 << world.random().nextInt(9)));
@@ -133,7 +135,7 @@ class ImportTest {
     var _ =
         new TransferServer(
             sourceEnv,
-            sourceStorage.bodies(),
+            sourceStorage,
             new TransferServer.Source() {
               @Override
               public void remnant(int group, long position, Consumer<Snapshot> done) {

@@ -1,0 +1,116 @@
+package org.nearwatch.matcher.store;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.feed.History;
+import org.nearwatch.feed.Runs;
+import org.nearwatch.replica.MarkFile;
+
+/**
+ * Which stored bodies are of the log's history. A body is known only by its position, which a log
+ * that has forgotten writes gives out again. A {@link FeedMark} settles that only up to its
+ * position, and only until the log is trimmed there. The log keeps its {@link Runs} for good.
+ *
+ * <p>A file that has bodies which nothing vouches for is <i>cut</i>: it counts as ending before
+ * them, until compaction has replaced it. See journal/bug-lost-post-is-lent.md.
+ */
+public final class Provenance {
+  static final String FILE = "provenance";
+  private static final Format FORMAT = new Format("nearwatch-provenance", 1);
+
+  private final MarkFile file;
+
+  /** The last position that counts, by file. */
+  private final SortedMap<String, Long> cuts = new TreeMap<>();
+
+  private final List<Runnable> waiting = new ArrayList<>();
+  private Runs runs;
+
+  /** How far the feed of those runs has been seen to go since the start. */
+  private long end;
+
+  /** Reads the disk, and blocks. No name that the file has is given out again. */
+  Provenance(Env env, FileNames names) throws IOException {
+    file = new MarkFile(env, FILE, FORMAT);
+    runs = Objects.requireNonNullElse(file.read(this::read), Runs.NONE);
+    cuts.keySet().forEach(names::claim);
+    cuts.keySet().retainAll(env.disk().list());
+  }
+
+  private Runs read(WireReader in) {
+    for (int left = in.count(2); left > 0; left--) {
+      cuts.put(in.string(), in.varlong());
+    }
+    return Runs.read(in);
+  }
+
+  private void write() {
+    WireWriter out = new WireWriter().varint(cuts.size());
+    cuts.forEach((name, through) -> out.string(name).varint(through));
+    runs.write(out);
+    file.write(out);
+  }
+
+  /** Those that the folder has followed, or {@link Runs#NONE} if it does not say. */
+  public Runs runs() {
+    return runs;
+  }
+
+  /** Call it only once the log has vouched for the folder, and with ends that never fall. */
+  public void follow(History log) {
+    if (!log.runs().equals(runs)) {
+      long shared = runs.sharedWith(log.runs());
+      if (shared < end && !log.isInGap(shared + 1)) {
+        throw new IllegalStateException(
+            ("the log has lost acknowledged writes, and has given out the positions after %d again."
+                    + " Start this node again, on an empty folder if it then serves nothing")
+                .formatted(shared));
+      }
+      runs = log.runs();
+      write();
+    }
+    end = log.end();
+    List<Runnable> due = List.copyOf(waiting);
+    waiting.clear();
+    due.forEach(Runnable::run);
+  }
+
+  /**
+   * Runs a task at once if the folder knows of a run, and else when the log has next been heard. A
+   * folder that has slept through a rollback must take in no state of the new history.
+   */
+  public void awaitNews(long run, Runnable task) {
+    if (runs.equals(Runs.NONE) || runs.endOf(run) >= 0) {
+      task.run();
+    } else {
+      waiting.add(task);
+    }
+  }
+
+  /** Calls back, perhaps at once, when the cut is durable or the disk has refused it. */
+  void cut(Collection<String> files, long through, Runnable done) {
+    if (!files.isEmpty()) {
+      files.forEach(name -> cuts.merge(name, through, Math::min));
+      write();
+    }
+    file.afterWriting(done);
+  }
+
+  boolean cutsAll(Segment bodies) {
+    return bodies.firstPosition() > through(bodies.name());
+  }
+
+  /** The last position that counts in a file. */
+  long through(String name) {
+    return cuts.getOrDefault(name, Long.MAX_VALUE);
+  }
+}
