@@ -146,6 +146,7 @@ final class StoredTicks implements TickSource {
       roundEnds[turn] = series.end();
       return;
     }
+    scrubbed[turn] = Math.max(scrubbed[turn], series.start());
     Segment segment = series.segmentAfter(scrubbed[turn]);
     Hole hole = segment.holeAfter(scrubbed[turn]);
     if (hole != null) {
