@@ -51,8 +51,17 @@ public final class Recorder implements AutoCloseable {
   }
 
   private final History history = new History();
+
+  /** Not digits alone: four words like "q123w1" have more spellings than a keyword may. */
   private final String tag =
-      "q" + Long.toString(ThreadLocalRandom.current().nextLong(1L << 40), 36);
+      "q"
+          + ThreadLocalRandom.current()
+              .longs(0, 1L << 40)
+              .mapToObj(number -> Long.toString(number, 36))
+              .filter(drawn -> !drawn.matches("\\d+"))
+              .findFirst()
+              .orElseThrow();
+
   private final List<Notifier> notifiers = new ArrayList<>();
   private final Inventor inventor;
   private final Writer writer;
