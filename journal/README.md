@@ -276,6 +276,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-lost-history-leftovers](bug-lost-history-leftovers.md): Four ways in which a lost history outlived its leap.
 - [bug-lost-narrowing](bug-lost-narrowing.md): After a forced recovery, a router kept boxes from the lost history.
 - [bug-lost-plan-holds-matcher](bug-lost-plan-holds-matcher.md): After a forced recovery, a matcher could wait for ever for a plan that was lost.
+- [bug-lost-post-is-lent](bug-lost-post-is-lent.md): After a rollback, a matcher lent a lost post for a position that was used again.
 - [bug-lost-split-ends-all](bug-lost-split-ends-all.md): After `--without`, a lost split or merge ended all of a group's old subscriptions.
 - [bug-many-headers](bug-many-headers.md): About 230 connections with no token killed a gateway.
 - [bug-matcher-history-holes](bug-matcher-history-holes.md): A matcher could load a checkpoint from a history that the log had forgotten.

@@ -50,7 +50,7 @@ A forced recovery ends it at once, since the operator has then accepted the loss
 
 ## Matchers
 
-They needed nothing. A checkpoint carries the feed's checksum, which names a history as well as a run does, and one that the log has trimmed cannot be continued. `TrimmedHistoryTest` was written to break that, and passed as it was.
+They needed nothing. A checkpoint carries the feed's checksum, which names a history as well as a run does, and one that the log has trimmed cannot be continued. `TrimmedHistoryTest` was written to break that, and passed as it was. Their [bodies did need runs](bug-lost-post-is-lent.md).
 
 ## Tests
 

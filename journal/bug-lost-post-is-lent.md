@@ -1,0 +1,34 @@
+# After a rollback, a matcher lent a lost post for a position that was used again
+
+**Found by** a model reading the code.
+
+**How it showed.** In a simulation, all folders but one matcher's went back to old images, and the log gave 200 positions out again and trimmed them. The holder then lost its files of bodies. The other matcher returned and lent its own,
+and a subscription to "bike" showed a lost post about a desk. A matcher that ran on, cut off from the log, did the same.
+
+**Cause.** A body is known by its position alone. A folder whose checksums had all been trimmed passed its check, since nothing contradicted it. And by reading: bodies past the last checksum were distrusted only by a replay, and only until the
+next start, while reads and loans took them.
+
+**Fix.** The log keeps its [runs](runs-of-the-log.md) for good, so they now come with the plan, and a matcher notes them in the file `provenance`.
+
+| When | What happens |
+|---|---|
+| At a start | Each file is cut off where the folder stops being vouched for: at its last checksum, or where its runs part from the log's if that is trimmed. The cut is noted, so it outlasts later checksums. The set of doubted files is gone |
+| At a loan | The lender names its last run, and the borrower takes no body from after that run's end |
+| When new runs part from what a running matcher has seen | It stops, and its start makes the cut |
+
+**Wrong guess.** I took the stop to come in time. The test showed the cut-off matcher fetching its group within the 300 ms before it heard the runs. The new checkpoint then vouched for the old bodies. A snapshot now names its
+source's run too, and one of an unknown run waits until the log has been heard.
+
+| Not built | Why |
+|---|---|
+| Lend nothing from a folder that no checksum vouches for | It may have [the last copy of a post](bug-returning-matcher-deletes-last-posts.md), after two ordinary faults |
+| Refuse a folder whose runs have parted | The note trails the feed by up to 400 ms, so a crash just after an election would look the same. A needless cut costs only that moment's bodies, of a copy that is outdated anyway |
+| Truncate or rewrite the files at the start | [Kept folders](kept-folders.md) share them, and the disk may be full |
+
+**What is left,** by reading. A folder of an earlier release notes no runs, and is trusted as before. A running matcher misses a rollback to within its last 400 ms of contact with the log, if that is then trimmed. And one that is given a newborn
+group in the 300 ms before it hears the runs may checkpoint it first.
+
+**Also found.** The new write shifted the simulation's timing, and `FullDiskTest` had 4 writes refused. The ballast counts as free, but was dropped only at a poll every 100 ms, and a replay stored 834 KB on a disk of 2 MB between two polls.
+It is now dropped between steps too. And `MissingHoldersTest` failed in 2 of 12 seeds: with a hole at the very start of the retained feed, a log node found it anew each second, and never trimmed.
+
+**Tests.** `TrimmedHistoryTest`, and `StorageTest.bodiesThatNothingVouchedForStayGone…`.
