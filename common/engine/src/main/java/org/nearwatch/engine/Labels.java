@@ -33,11 +33,18 @@ final class Labels {
   }
 
   /**
-   * Eight bytes of a word, or all that are left, as a number. It may read seven bytes before the
-   * word, where a record has its header and a {@link Dictionary} what came before it.
+   * Eight bytes of a word, or all that are left, as a number. It reads up to seven bytes before the
+   * word, which all but a loose term have.
    */
   static long chunk(byte[] data, int from, int left) {
     int length = Math.min(left, Long.BYTES);
+    if (from + length < Long.BYTES) {
+      long bytes = 0;
+      for (int i = length - 1; i >= 0; i--) {
+        bytes = (bytes << Byte.SIZE) | Byte.toUnsignedLong(data[from + i]);
+      }
+      return bytes;
+    }
     long bytes = Bytes.getLong(data, from + length - Long.BYTES);
     return length == 0 ? 0 : bytes >>> (Long.SIZE - Byte.SIZE * length);
   }

@@ -52,6 +52,18 @@ class EngineTest {
   }
 
   @Test
+  void aShortKeywordInAnotherSpellingMatchesThoughNoHeaderStandsBeforeIt() {
+    var batch = new RecordBatch();
+    batch.add(1, Records.subscribe(0, 0, 1, "ebike".getBytes(UTF_8), new byte[0]));
+    batch.add(2, Records.post(0, 0, "e bike\n1- /".getBytes(UTF_8), new byte[0]));
+    var fresh = new Engine();
+
+    fresh.apply(batch);
+
+    assertThat(fresh.result(1, new long[Records.MAX_K])).isOne();
+  }
+
+  @Test
   void trapWithinATickANewcomerTakesOnlyLaterPostsAndTiesGoByPosition() {
     apply(
         post(1, HOME, "bike"),
