@@ -29,6 +29,7 @@ import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
+import org.nearwatch.storage.StoreProtocol.Word;
 
 /** Gets each ask answered by one copy of its shard, over one link to each store node. */
 final class Asker {
@@ -118,7 +119,7 @@ final class Asker {
 
   private final class Ask<T> {
     final long number = numbers++;
-    final long deadlineMillis = loop.nowMillis() + patienceMillis;
+    long deadlineMillis = loop.nowMillis() + patienceMillis;
     final List<Line> refusedBy = new ArrayList<>(0);
     final int shard;
     final long leastPosition;
@@ -232,8 +233,12 @@ final class Asker {
         probe.greeted(in.i64());
         return;
       }
-      Ask<?> ask = owed.remove(number) ? asks.get(number) : null;
-      if (ask != null && in.bool()) {
+      Word word = in.oneOf(Word.values());
+      boolean isOwed = word == Word.WORKING ? owed.contains(number) : owed.remove(number);
+      Ask<?> ask = isOwed ? asks.get(number) : null;
+      if (ask != null && word == Word.WORKING) {
+        ask.deadlineMillis = loop.nowMillis() + patienceMillis;
+      } else if (ask != null && word == Word.ANSWER) {
         ask.take(in);
       } else if (ask != null) {
         passedOverUntilMillis.put(ask.shard, loop.nowMillis() + PASS_OVER_MILLIS);

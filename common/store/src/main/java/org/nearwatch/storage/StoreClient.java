@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Extent;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.storage.StoreProtocol.Call;
@@ -23,7 +25,8 @@ import org.nearwatch.storage.StoreProtocol.Call;
  * Asks the store. Every call names a least position, and is answered by copies that have come at
  * least that far. A copy that is slow, silent or dead is passed over. Confined to its loop.
  *
- * <p>The caller bounds how many calls it has open. Each ends within the client's patience.
+ * <p>The caller bounds how many calls it has open. Each ends within the client's patience, unless a
+ * node says that it is still searching.
  */
 public final class StoreClient {
   /** Hears one of the two, once, and never from inside the call. */
@@ -64,32 +67,75 @@ public final class StoreClient {
         reply);
   }
 
-  /** For each question, its nearest live matches in all shards, nearest first. */
+  /**
+   * For each question, its nearest live matches in all shards, nearest first. One that is too
+   * costly to keep the others waiting gets no answer, and is for {@link #nearestAtAnyCost}.
+   */
   public void nearest(
-      List<Question> questions, long leastPosition, Reply<List<List<Match>>> reply) {
-    List<List<Match>> nearest = new ArrayList<>(Collections.nCopies(questions.size(), List.of()));
-    Parts<List<List<Match>>> parts = new Parts<>(() -> nearest, leastPosition, reply);
+      List<Question> questions, long leastPosition, Reply<List<Optional<List<Match>>>> reply) {
+    search(questions, /* atAnyCost= */ false, leastPosition, answers -> answers, reply);
+  }
+
+  /**
+   * The same for one question, however long that takes. The matches may include posts that have
+   * come or gone since the answer's position.
+   */
+  public void nearestAtAnyCost(Question question, long leastPosition, Reply<List<Match>> reply) {
+    search(
+        List.of(question),
+        /* atAnyCost= */ true,
+        leastPosition,
+        answers -> answers.getFirst().orElseThrow(),
+        reply);
+  }
+
+  private <T> void search(
+      List<Question> questions,
+      boolean atAnyCost,
+      long leastPosition,
+      Function<List<Optional<List<Match>>>, T> answer,
+      Reply<T> reply) {
+    List<Optional<List<Match>>> nearest =
+        new ArrayList<>(Collections.nCopies(questions.size(), Optional.of(List.of())));
+    Parts<T> parts = new Parts<>(() -> answer.apply(nearest), leastPosition, reply);
     for (int from = 0; from < questions.size(); from += StoreProtocol.MAX_ITEMS) {
       int to = Math.min(questions.size(), from + StoreProtocol.MAX_ITEMS);
       List<Question> some = List.copyOf(questions.subList(from, to));
-      List<List<Match>> theirs = nearest.subList(from, to);
-      WireWriter ask = new WireWriter().u8(Call.NEAREST.ordinal()).list(some, Question::write);
+      List<Optional<List<Match>>> theirs = nearest.subList(from, to);
+      WireWriter ask = new WireWriter().u8(Call.NEAREST.ordinal());
+      ask.list(some, Question::write).bool(atAnyCost);
       for (int shard = 0; shard < asker.shards(); shard++) {
         int asked = shard;
         parts.ask(
             shard,
             ask,
-            in -> some.stream().map(_ -> in.list(_ -> Match.read(asked, in))).toList(),
+            in -> some.stream().map(_ -> readMatches(asked, atAnyCost, in)).toList(),
             found -> merge(some, found, theirs));
       }
     }
   }
 
+  private static Optional<List<Match>> readMatches(int shard, boolean atAnyCost, WireReader in) {
+    boolean answered = in.bool();
+    if (atAnyCost && !answered) {
+      throw new MalformedException("a question was passed over for its cost");
+    }
+    return Optional.of(in.list(_ -> Match.read(shard, in))).filter(_ -> answered);
+  }
+
   private static void merge(
-      List<Question> questions, List<List<Match>> found, List<List<Match>> into) {
+      List<Question> questions,
+      List<Optional<List<Match>>> found,
+      List<Optional<List<Match>>> into) {
     for (int i = 0; i < questions.size(); i++) {
-      Stream<Match> both = Stream.concat(into.get(i).stream(), found.get(i).stream());
-      into.set(i, both.sorted().limit(questions.get(i).count()).toList());
+      boolean answered = into.get(i).isPresent() && found.get(i).isPresent();
+      Stream<Match> both =
+          Stream.concat(into.get(i).stream(), found.get(i).stream()).flatMap(List::stream);
+      into.set(
+          i,
+          answered
+              ? Optional.of(both.sorted().limit(questions.get(i).count()).toList())
+              : Optional.empty());
     }
   }
 

@@ -1,6 +1,7 @@
 package org.nearwatch.storage;
 
 import org.nearwatch.core.wire.Format;
+import org.nearwatch.core.wire.WireWriter;
 
 /**
  * The messages between a {@link StoreClient} and a store node. Answers come in any order.
@@ -8,8 +9,7 @@ import org.nearwatch.core.wire.Format;
  * <pre>
  *   greeting  0  the run:8   a node's first message. Each start of it is another run
  *   ask     number  shard  least position  a {@link Call}  its content
- *   answer  number  true  the position at which it was true  its content
- *           number  false       no copy here is live, or at that position just now
+ *   reply   number  a {@link Word}
  * </pre>
  */
 public final class StoreProtocol {
@@ -24,11 +24,28 @@ public final class StoreProtocol {
   /** The number that no ask has. */
   public static final long GREETING = 0;
 
+  /** What a node says of an ask. */
+  public enum Word {
+    /** No copy here is live, or at that position just now. */
+    REFUSAL,
+    /** The position at which it was true follows, and its content. */
+    ANSWER,
+    /** A long search goes on, and another word will follow. */
+    WORKING;
+
+    public WireWriter on(long ask) {
+      return new WireWriter().varint(ask).u8(ordinal());
+    }
+  }
+
   /** What is asked, and the contents of the ask and of its answer. */
   public enum Call {
     /** An id; a list of {@link Stored}. */
     LOOK_UP,
-    /** A list of {@link Question}; for each, a list of {@link Match}. */
+    /**
+     * A list of {@link Question}, and whether to answer costly ones too; for each, whether it was
+     * answered, and a list of {@link Match}.
+     */
     NEAREST,
     /** A list of positions; a list of {@link Stored}. */
     BODIES,

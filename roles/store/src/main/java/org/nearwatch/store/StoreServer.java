@@ -16,11 +16,11 @@ import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.storage.Listing;
-import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoreProtocol;
 import org.nearwatch.storage.StoreProtocol.Call;
+import org.nearwatch.storage.StoreProtocol.Word;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.store.index.Contents;
 
@@ -48,8 +48,19 @@ final class StoreServer implements LinkHandler {
   /** The one kind of answer whose cost has no small bound. */
   private interface Searching extends Answer {}
 
+  private record Nearest(Questions questions) implements Searching {
+    @Override
+    public void write(Contents contents, WireWriter out) {
+      questions.write(out);
+    }
+  }
+
   private record Ask(
-      Link link, long number, int shard, long leastPosition, Answer answer, long cameAtMillis) {}
+      Link link, long number, int shard, long leastPosition, Answer answer, long cameAtMillis) {
+    boolean mayTakeLong() {
+      return answer instanceof Nearest(Questions questions) && questions.atAnyCost;
+    }
+  }
 
   private final Loop loop;
   private final Map<Integer, ShardCopy> copies;
@@ -59,6 +70,10 @@ final class StoreServer implements LinkHandler {
   /** The searches that wait for the next slice, oldest first. */
   private final ArrayDeque<Ask> queued = new ArrayDeque<>();
 
+  /** Those that may take any time. They take turns, one step to a turn of the loop. */
+  private final ArrayDeque<Ask> lengthy = new ArrayDeque<>();
+
+  private long reassuredAtMillis = Long.MIN_VALUE / 2;
   private long searchedNanos;
   private long answered;
   private long refused;
@@ -87,16 +102,22 @@ final class StoreServer implements LinkHandler {
       waiting = new ArrayList<>();
       asks.forEach(this::serve);
     }
+    if (loop.nowMillis() - reassuredAtMillis >= WAIT_MILLIS) {
+      reassuredAtMillis = loop.nowMillis();
+      lengthy.forEach(ask -> ask.link().send(Word.WORKING.on(ask.number())));
+    }
   }
 
   private void serve(Ask ask) {
     ShardCopy copy = copies.get(ask.shard());
     if (copy == null || !copy.isLive() || !ask.link().isWritable()) {
       refuse(ask);
+    } else if (copy.position() >= ask.leastPosition() && ask.mayTakeLong()) {
+      admit(ask);
     } else if (copy.position() >= ask.leastPosition() && ask.answer() instanceof Searching) {
       search(ask, copy);
     } else if (copy.position() >= ask.leastPosition()) {
-      answer(ask, copy);
+      answer(ask, copy, copy.position());
     } else if (loop.nowMillis() < ask.cameAtMillis() + WAIT_MILLIS
         && waiting.size() < MOST_WAITING) {
       waiting.add(ask);
@@ -111,9 +132,15 @@ final class StoreServer implements LinkHandler {
     } else if (searchedNanos >= SLICE_NANOS) {
       queued.addLast(ask);
     } else {
-      long began = loop.cpuNanos();
-      answer(ask, copy);
-      searchedNanos += loop.cpuNanos() - began;
+      boolean over = false;
+      while (!over && searchedNanos < SLICE_NANOS) {
+        long began = loop.cpuNanos();
+        over = step(ask, copy);
+        searchedNanos += loop.cpuNanos() - began;
+      }
+      if (!over) {
+        queued.addFirst(ask);
+      }
       if (searchedNanos >= SLICE_NANOS) {
         loop.schedule(1, this::beginSlice);
       }
@@ -127,8 +154,46 @@ final class StoreServer implements LinkHandler {
     }
   }
 
-  private void answer(Ask ask, ShardCopy copy) {
-    WireWriter out = new WireWriter().varint(ask.number()).bool(true).varint(copy.position());
+  private void admit(Ask ask) {
+    if (lengthy.size() >= MOST_WAITING) {
+      refuse(ask);
+      return;
+    } else if (lengthy.isEmpty()) {
+      loop.schedule(1, this::takeTurn);
+    }
+    lengthy.addLast(ask);
+  }
+
+  private void takeTurn() {
+    Ask ask = lengthy.removeFirst();
+    ShardCopy copy = copies.get(ask.shard());
+    if (copy == null || !copy.isLive() || !ask.link().isWritable()) {
+      refuse(ask);
+    } else if (!step(ask, copy)) {
+      lengthy.addLast(ask);
+    }
+    if (!lengthy.isEmpty()) {
+      loop.schedule(1, this::takeTurn);
+    }
+  }
+
+  /** Says whether the ask is now answered or refused. */
+  private boolean step(Ask ask, ShardCopy copy) {
+    if (!(ask.answer() instanceof Nearest(Questions questions)) || questions.areAnswered()) {
+      answer(ask, copy, copy.position());
+    } else if (!copy.read(contents -> questions.step(contents, copy.position()))
+        || questions.beganAt() < ask.leastPosition()) {
+      refuse(ask);
+    } else if (questions.areAnswered()) {
+      answer(ask, copy, questions.beganAt());
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private void answer(Ask ask, ShardCopy copy, long position) {
+    WireWriter out = Word.ANSWER.on(ask.number()).varint(position);
     if (copy.read(contents -> ask.answer().write(contents, out))
         && out.size() <= Link.MAX_MESSAGE_BYTES) {
       answered++;
@@ -140,7 +205,7 @@ final class StoreServer implements LinkHandler {
 
   private void refuse(Ask ask) {
     refused++;
-    ask.link().send(new WireWriter().varint(ask.number()).bool(false));
+    ask.link().send(Word.REFUSAL.on(ask.number()));
   }
 
   private static Answer readCall(WireReader in) {
@@ -149,20 +214,16 @@ final class StoreServer implements LinkHandler {
         byte[] id = in.bytes();
         yield (contents, out) -> out.list(contents.lookUp(id), Stored::write);
       }
-      case NEAREST -> nearest(in.list(Question::read));
+      case NEAREST -> nearest(in.list(Question::read), in.bool());
       case BODIES -> bodies(in.longs());
       case LIST -> list(in);
       case PINS -> pins(Extent.read(in), Pins.Cursor.read(in));
     };
   }
 
-  private static Searching nearest(List<Question> questions) {
+  private static Searching nearest(List<Question> questions, boolean atAnyCost) {
     requireFew(questions.size());
-    return (contents, out) -> {
-      for (Question question : questions) {
-        out.list(contents.nearest(question), Match::write);
-      }
-    };
+    return new Nearest(new Questions(questions, atAnyCost));
   }
 
   private static Searching pins(Extent extent, Pins.Cursor after) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -45,7 +46,7 @@ class AnswersTest {
     assertThat(rig.answers()).isTrue();
     rig.cpuNanosPerReading = 50_000_000;
     Truth.Asked asked = rig.truth.question();
-    List<Rig.Heard<List<List<Match>>>> searches = new ArrayList<>();
+    List<Rig.Heard<List<Optional<List<Match>>>>> searches = new ArrayList<>();
     for (int i = 0; i < 100; i++) {
       searches.add(new Rig.Heard<>());
       rig.client.nearest(List.of(asked.question()), rig.end, searches.getLast());
@@ -57,7 +58,8 @@ class AnswersTest {
     assertThat(lookUp.position).isPositive();
     assertThat(searches.getLast().position).as("the last question still waits").isNegative();
     rig.await("all answers", () -> searches.stream().allMatch(each -> each.position > 0));
-    assertThat(searches.getLast().answer).containsExactly(rig.truth.nearest(asked, Rig.SHARDS));
+    assertThat(searches.getLast().answer)
+        .containsExactly(Optional.of(rig.truth.nearest(asked, Rig.SHARDS)));
   }
 
   @Test

@@ -10,15 +10,19 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.Value;
+import org.nearwatch.core.record.Where;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.runtime.NodeRuntime;
 import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
 import org.nearwatch.store.index.BlockCache;
 import org.nearwatch.store.index.Contents;
+import org.nearwatch.store.index.Inquiry;
 import org.nearwatch.store.index.Rewrite;
 import org.nearwatch.store.index.SegmentFile;
 import org.nearwatch.workload.Post;
@@ -56,6 +60,7 @@ public final class ContentsBench {
   private long loopNanos;
   private long choreNanos;
   private int files;
+  private long pauses;
 
   private ContentsBench(Disk disk, String[] args) {
     this.disk = disk;
@@ -124,11 +129,11 @@ public final class ContentsBench {
 
   private void ask() throws IOException {
     Question[] open = new Question[ASKS];
-    Arrays.setAll(open, this::question);
+    Arrays.setAll(open, i -> question(i, new Where(), /* forbidden= */ false));
     Question[] bounded = new Question[ASKS];
     Task nearest =
         i -> {
-          List<Match> found = contents.nearest(open[i]);
+          List<Match> found = nearest(open[i]);
           // One of eight shards has an eighth of the posts in a circle.
           Reach reach =
               found.size() < open[i].count()
@@ -138,26 +143,51 @@ public final class ContentsBench {
         };
     for (int round = 0; round < 2; round++) {
       time("nearest, everywhere", nearest);
-      time("nearest, an eighth of a circle", i -> contents.nearest(bounded[i]));
+      time("nearest, an eighth of a circle", i -> nearest(bounded[i]));
+      for (int passing : new int[] {2000, 10, 1}) {
+        Where where = new Where().between("price", null, new Value("" + (passing - 1)));
+        time(passing + " in 10,000 pass", where, /* forbidden= */ false);
+      }
+      time(
+          "a rare name",
+          new Where().anyOf("size-1", List.of(new Value("1"))),
+          /* forbidden= */ false);
+      time("none passes", new Where(), /* forbidden= */ true);
       time("body", _ -> contents.body(live[random.nextInt(live.length)]));
       time("id", _ -> contents.lookUp(id(live[random.nextInt(live.length)]).getBytes(UTF_8)));
     }
   }
 
-  private static void time(String what, Task task) throws IOException {
-    long[] nanos = new long[ASKS];
-    for (int i = 0; i < ASKS; i++) {
+  private void time(String what, Where where, boolean forbidden) throws IOException {
+    Question[] questions = new Question[ASKS / 20];
+    Arrays.setAll(questions, i -> question(i, where, forbidden));
+    time("nearest, " + what, questions.length, i -> nearest(questions[i]));
+  }
+
+  private void time(String what, Task task) throws IOException {
+    time(what, ASKS, task);
+  }
+
+  private void time(String what, int asks, Task task) throws IOException {
+    long[] nanos = new long[asks];
+    int costly = 0;
+    pauses = 0;
+    for (int i = 0; i < asks; i++) {
+      long paused = pauses;
       long began = System.nanoTime();
       task.run(i);
       nanos[i] = System.nanoTime() - began;
+      costly += pauses > paused ? 1 : 0;
     }
     Arrays.sort(nanos);
     System.out.printf(
         Locale.ROOT,
-        "%s: mean %.1f us, p99 %.1f%n",
+        "%s: mean %.1f us, p99 %.1f; %.1f%% take over one step, %.2f on average%n",
         what,
-        Arrays.stream(nanos).sum() / 1e3 / ASKS,
-        nanos[ASKS * 99 / 100] / 1e3);
+        Arrays.stream(nanos).sum() / 1e3 / asks,
+        nanos[asks * 99 / 100] / 1e3,
+        100.0 * costly / asks,
+        1 + (double) pauses / asks);
   }
 
   private static String id(long position) {
@@ -169,13 +199,39 @@ public final class ContentsBench {
     byte[] words = String.join(" ", Spelling.of(post.words())).getBytes(UTF_8);
     WireWriter body =
         new WireWriter().u8(Records.BODY_HAS_ID).string(id(number)).string(post.text());
-    return Records.post(post.latE7(), post.lonE7(), words, body.toBytes());
+    var attributes =
+        List.of(
+            new PostFacts.Attribute("price", new Value("" + random.nextInt(10_000))),
+            new PostFacts.Attribute("condition", new Value("\"c" + random.nextInt(4) + "\"")),
+            new PostFacts.Attribute(
+                "size-" + random.nextInt(40), new Value("" + random.nextInt(10))));
+    var facts = new PostFacts(false, PostFacts.NEVER, "", attributes);
+    return Records.post(post.latE7(), post.lonE7(), words, facts, body.toBytes());
   }
 
-  private Question question(int number) {
+  private Question question(int number, Where where, boolean forbidden) {
     Subscription made = workload.subscription(number);
-    byte[] words = String.join("\n", made.keywords()).getBytes(UTF_8);
-    byte[] record = Records.subscribe(made.latE7(), made.lonE7(), made.k(), words, new byte[0]);
+    String keywords = String.join("\n", made.keywords());
+    byte[] words = (forbidden ? keywords + "\n" + keywords : keywords).getBytes(UTF_8);
+    var facts =
+        new SubscribeFacts(
+            1,
+            false,
+            Double.POSITIVE_INFINITY,
+            made.keywords().size(),
+            new int[0],
+            new byte[0],
+            where.toBytes());
+    byte[] record =
+        Records.subscribe(made.latE7(), made.lonE7(), made.k(), words, facts, new byte[0]);
     return new Question(record, 0, Reach.EVERYWHERE, made.k() + SubscribeFacts.sparesFor(made.k()));
+  }
+
+  private List<Match> nearest(Question question) throws IOException {
+    Inquiry inquiry = contents.inquire(question);
+    for (long effort = 1 << 20; !inquiry.advance(effort); ) {
+      pauses++;
+    }
+    return inquiry.matches();
   }
 }

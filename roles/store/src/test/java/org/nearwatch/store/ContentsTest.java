@@ -25,6 +25,7 @@ import org.nearwatch.store.index.BlockCache;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.DamageException;
 import org.nearwatch.store.index.Image;
+import org.nearwatch.store.index.Inquiry;
 import org.nearwatch.store.index.Rewrite;
 import org.nearwatch.store.index.SegmentFile;
 import org.nearwatch.testkit.SimDisk;
@@ -37,6 +38,8 @@ class ContentsTest {
   private Contents contents = Contents.empty(0);
   private long position;
   private int files;
+  private long pauses;
+  private int asked;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
@@ -71,6 +74,7 @@ class ContentsTest {
       found += check();
     }
     assertThat(merges).isGreaterThan(3);
+    assertThat(pauses).isGreaterThan(5000);
     assertThat(found).isGreaterThan(5000);
   }
 
@@ -198,12 +202,12 @@ class ContentsTest {
       long size = disk.open(file).size();
       disk.spoilSector(file, (int) (size - 1 - random.nextLong(size / 8)));
       try {
-        contents.nearest(question);
+        nearest(question);
       } catch (DamageException e) {
         failed++;
       }
       disk.spoilSector(file, -1);
-      assertThat(contents.nearest(question)).extracting(Match::position).containsExactly(word + 1L);
+      assertThat(nearest(question)).extracting(Match::position).containsExactly(word + 1L);
     }
     assertThat(failed).isGreaterThan(20);
   }
@@ -238,7 +242,7 @@ class ContentsTest {
     int found = 0;
     for (int i = 0; i < 15; i++) {
       Truth.Asked asked = truth.question();
-      List<Match> matches = contents.nearest(asked.question());
+      List<Match> matches = nearest(asked.question());
       assertThat(matches).as("%s", asked).isEqualTo(truth.nearest(asked, 1));
       found += matches.size();
       String id = truth.anyId();
@@ -261,5 +265,13 @@ class ContentsTest {
 
   private static List<Long> positions(List<Stored> records) {
     return records.stream().map(Stored::position).toList();
+  }
+
+  private List<Match> nearest(Question question) throws IOException {
+    Inquiry inquiry = contents.inquire(question);
+    for (long effort = ++asked % 2 == 0 ? 1 : 1 << 20; !inquiry.advance(effort); ) {
+      pauses++;
+    }
+    return inquiry.matches();
   }
 }

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -52,6 +53,7 @@ import org.nearwatch.log.ModelConsensus;
 import org.nearwatch.log.SimLog;
 import org.nearwatch.planner.PlannerNode;
 import org.nearwatch.storage.Match;
+import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoreClient;
 import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimNode;
@@ -396,7 +398,7 @@ final class Rig {
   /** Asks all shards, and says whether they answered. An answer must be right. */
   boolean answers() {
     List<Truth.Asked> asked = Stream.generate(truth::question).limit(40).toList();
-    Heard<List<List<Match>>> heard =
+    Heard<List<Optional<List<Match>>>> heard =
         call(
             reply ->
                 client.nearest(asked.stream().map(Truth.Asked::question).toList(), end, reply));
@@ -404,8 +406,22 @@ final class Rig {
       return false;
     }
     assertThat(heard.position).isGreaterThanOrEqualTo(end);
-    assertThat(heard.answer)
-        .isEqualTo(asked.stream().map(each -> truth.nearest(each, SHARDS)).toList());
+    assertThat(heard.answer).hasSameSizeAs(asked);
+    for (int i = 0; i < asked.size(); i++) {
+      Question question = asked.get(i).question();
+      List<Match> matches =
+          heard
+              .answer
+              .get(i)
+              .orElseGet(
+                  () ->
+                      this.<List<Match>>call(reply -> client.nearestAtAnyCost(question, end, reply))
+                          .answer);
+      if (matches == null) {
+        return false;
+      }
+      assertThat(matches).isEqualTo(truth.nearest(asked.get(i), SHARDS));
+    }
     return true;
   }
 

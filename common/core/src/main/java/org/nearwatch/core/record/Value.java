@@ -97,7 +97,7 @@ public record Value(String json) {
     return (int) Math.signum(difference);
   }
 
-  private static double part(byte[] data, int at, int part) {
+  static double part(byte[] data, int at, int part) {
     return Double.longBitsToDouble(Bytes.getLong(data, at + 1 + part * Double.BYTES));
   }
 }

@@ -16,8 +16,8 @@ import org.nearwatch.core.wire.WireWriter;
  * </pre>
  */
 public final class Where {
-  private static final int MIN = 1;
-  private static final int MAX = 2;
+  static final int MIN = 1;
+  static final int MAX = 2;
 
   private final WireWriter out = new WireWriter();
 

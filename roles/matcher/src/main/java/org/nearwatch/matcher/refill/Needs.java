@@ -160,6 +160,12 @@ final class Needs {
     return null;
   }
 
+  /** Whether the widen for which a want was taken is still open. */
+  boolean stands(Want taken) {
+    Want want = engine.want(taken.subscription());
+    return want != null && !want.needsWiden() && want.widen() == taken.widen();
+  }
+
   /** The wants of a copy that trails its source have mostly been met already. */
   private boolean mayAsk() {
     return standing.isServed() && (standing.isSource() || standing.isCurrent());

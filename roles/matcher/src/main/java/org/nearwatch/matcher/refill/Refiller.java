@@ -1,10 +1,13 @@
 package org.nearwatch.matcher.refill;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Loop;
@@ -51,6 +54,9 @@ public final class Refiller {
   /** So many subscriptions of one lane may be on their way through the log. */
   private static final int MOST_WRITING = 4096;
 
+  /** The store takes them in turn, so a very long search does not keep back a shorter one. */
+  private static final int MOST_COSTLY_CALLS = 8;
+
   private final Loop loop;
   private final FeedWriter writer;
   private final StoreClient store;
@@ -61,6 +67,9 @@ public final class Refiller {
 
   private final Lane routine = new Lane(List.of(Urgency.ROUTINE), true);
 
+  /** Questions that take the store long. Each is a call of its own, and holds up no lane. */
+  private final Lane costly = new Lane(List.of(), false);
+
   /** Those that wanted anything at the last review, in the order of their next turns. */
   private final List<Needs> wanting = new ArrayList<>();
 
@@ -70,6 +79,7 @@ public final class Refiller {
   private long fills;
   private long shortFills;
   private long questions;
+  private long costlyQuestions;
   private long failures;
 
   public Refiller(Loop loop, FeedWriter writer, StoreClient store) {
@@ -96,6 +106,33 @@ public final class Refiller {
     }
     urgent.advance();
     routine.advance();
+    askCostly();
+  }
+
+  private void askCostly() {
+    askCostly(urgent.passedOver);
+    askCostly(routine.passedOver);
+  }
+
+  private void askCostly(ArrayDeque<Round> rounds) {
+    while (costly.calls < MOST_COSTLY_CALLS && costly.writing < MOST_WRITING && !rounds.isEmpty()) {
+      Round round = rounds.removeFirst();
+      if (round.isWanted(this::isRunning)) {
+        costlyQuestions++;
+        store.nearestAtAnyCost(
+            round.questions().getFirst(),
+            round.leastPosition(),
+            costly.open(round, answer -> List.of(Optional.of(answer))));
+      } else {
+        round.asking().forEach(this::resume);
+      }
+    }
+  }
+
+  private void resume(Needs needs, List<Want> wants) {
+    if (isRunning(needs)) {
+      needs.resume(wants, loop.nowMillis());
+    }
   }
 
   private boolean isRunning(Needs needs) {
@@ -116,6 +153,7 @@ public final class Refiller {
         .figure("fills_total", fills)
         .figure("fills_short_total", shortFills)
         .figure("fill_questions_total", questions)
+        .figure("fill_questions_costly_total", costlyQuestions)
         .figure("refill_failures_total", failures)
         .figure("refills_queued", wanting.stream().mapToLong(Needs::queued).sum())
         .figure("subscriptions_short", waiting)
@@ -138,6 +176,7 @@ public final class Refiller {
     /** It has one call open at a time, and then leaves the store alone for as long as that took. */
     private final boolean isPaced;
 
+    private final ArrayDeque<Round> passedOver = new ArrayDeque<>();
     private int calls;
     private int writing;
     private long restUntilMillis = Long.MIN_VALUE;
@@ -185,28 +224,33 @@ public final class Refiller {
       if (asked.isEmpty()) {
         return;
       }
-      calls++;
       questions += asked.size();
-      long beganMillis = loop.nowMillis();
-      store.nearest(
-          asked,
-          round.leastPosition(),
-          new StoreClient.Reply<>() {
-            @Override
-            public void onAnswer(List<List<Match>> answers, long position) {
-              calls--;
-              restUntilMillis = isPaced ? 2 * loop.nowMillis() - beganMillis : restUntilMillis;
-              round.shareOut(answers).forEach((needs, answered) -> fill(needs, answered, position));
-              advance();
-            }
+      store.nearest(asked, round.leastPosition(), open(round, answers -> answers));
+    }
 
-            @Override
-            public void onUnavailable(int shard) {
-              calls--;
-              String cause = "no copy of its shard " + shard + " answers";
-              round.asking().forEach((needs, wants) -> fail(needs, wants, cause));
-            }
-          });
+    /** Counts a call as open, until the reply hears of it. */
+    <T> StoreClient.Reply<T> open(Round round, Function<T, List<Optional<List<Match>>>> each) {
+      calls++;
+      long beganMillis = loop.nowMillis();
+      return new StoreClient.Reply<>() {
+        @Override
+        public void onAnswer(T answer, long position) {
+          calls--;
+          restUntilMillis = isPaced ? 2 * loop.nowMillis() - beganMillis : restUntilMillis;
+          List<Optional<List<Match>>> answers = each.apply(answer);
+          round.shareOut(answers).forEach((needs, answered) -> fill(needs, answered, position));
+          passedOver.addAll(round.passedOver(answers));
+          advance();
+          askCostly();
+        }
+
+        @Override
+        public void onUnavailable(int shard) {
+          calls--;
+          String cause = "no copy of its shard " + shard + " answers";
+          round.asking().forEach((needs, wants) -> fail(needs, wants, cause));
+        }
+      };
     }
 
     private void fill(Needs needs, Round.Answered answered, long readAt) {

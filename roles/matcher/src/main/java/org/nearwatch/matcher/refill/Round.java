@@ -2,10 +2,13 @@ package org.nearwatch.matcher.refill;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.nearwatch.engine.Want;
 import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
@@ -79,14 +82,34 @@ final class Round {
     return byGroup;
   }
 
-  Map<Needs, Answered> shareOut(List<List<Match>> answers) {
+  /** A round of its own for each question that was too costly to be answered with the others. */
+  Collection<Round> passedOver(List<Optional<List<Match>>> answers) {
+    Map<Integer, Round> rounds = new LinkedHashMap<>();
+    for (Asking each : asking) {
+      if (answers.get(each.question()).isEmpty()) {
+        rounds.computeIfAbsent(each.question(), _ -> new Round()).add(each.needs(), each.want());
+      }
+    }
+    return rounds.values();
+  }
+
+  /** Whether any of its wants still stands, and has not been met by another copy's fill. */
+  boolean isWanted(Predicate<Needs> isRunning) {
+    return asking.stream()
+        .anyMatch(each -> isRunning.test(each.needs()) && each.needs().stands(each.want()));
+  }
+
+  Map<Needs, Answered> shareOut(List<Optional<List<Match>>> answers) {
     Map<Needs, Answered> byGroup = new LinkedHashMap<>();
     for (Asking each : asking) {
+      List<Match> answer = answers.get(each.question()).orElse(null);
+      if (answer == null) {
+        continue;
+      }
       Answered answered =
           byGroup.computeIfAbsent(
               each.needs(), _ -> new Answered(new FillDraft(), new ArrayList<>()));
-      SharedQuestion.Share share =
-          questions.get(each.question()).shareOf(each.want(), answers.get(each.question()));
+      SharedQuestion.Share share = questions.get(each.question()).shareOf(each.want(), answer);
       if (share == null) {
         answered.unserved().add(each.want());
       } else {

@@ -15,7 +15,6 @@ import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.Stored;
@@ -218,14 +217,9 @@ public final class Contents {
     return PinScan.page(runs, extent, after, pageBytes);
   }
 
-  /** The nearest live matches, nearest first. */
-  public List<Match> nearest(Question question) throws IOException {
-    Search search = new Search(question, shard);
-    // The oldest run is the largest, so it narrows the search most.
-    for (Run run : runs) {
-      run.search(search);
-    }
-    return search.matches();
+  /** Begins to search for the nearest live matches. */
+  public Inquiry inquire(Question question) {
+    return new Inquiry(runs, new Search(question, shard));
   }
 
   /** The contents at one moment, on their way to the disk. Only one may be open. */

@@ -41,6 +41,12 @@ abstract sealed class Run permits Tail, Segment {
     }
   }
 
+  /** One search of this run. */
+  interface Probe {
+    /** Goes on until the search is tired, and says whether it has come to the end. */
+    boolean advance() throws IOException;
+  }
+
   /** One pass through all docs, in the order of their entries. It blocks. */
   interface Pass extends Closeable {
     @Nullable Entry next() throws IOException;
@@ -69,8 +75,11 @@ abstract sealed class Run permits Tail, Segment {
   abstract void visit(Key key, long least, long after, long most, Visitor visitor)
       throws IOException;
 
-  /** Offers the search every live post that could improve it. */
-  abstract void search(Search search) throws IOException;
+  /** That of its latest record, or 0. */
+  abstract long lastPosition();
+
+  /** Begins to offer the search every live post that could improve it. */
+  abstract Probe search(Search search) throws IOException;
 
   /** For any thread, once the run takes no more records. */
   abstract Pass pass(Disk disk) throws IOException;

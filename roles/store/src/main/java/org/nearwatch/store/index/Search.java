@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.AttributeCodes;
 import org.nearwatch.core.record.IndexTerms;
 import org.nearwatch.core.record.PostWords;
 import org.nearwatch.core.record.Reach;
@@ -25,6 +26,12 @@ import org.nearwatch.storage.Question;
  * enough is then judged on its record.
  */
 final class Search {
+  /** The effort of looking at a doc and of reading its record. Judging a byte of words is one. */
+  private static final int DOC_EFFORT = 32;
+
+  private static final int HEAP_RECORD_EFFORT = 128;
+  private static final int FILE_RECORD_EFFORT = 1024;
+
   /** Says how many of a run's docs have a term. */
   interface Frequency {
     int of(int term) throws IOException;
@@ -37,6 +44,7 @@ final class Search {
   private final int shard;
   private final double[] pin = new double[3];
   private final byte[] where;
+  private final List<AttributeCodes.Condition> conditions;
 
   /** A match has a spelling of each: the keywords, and then each keyword of {@code all}. */
   private final List<List<Spelling>> required = new ArrayList<>();
@@ -44,6 +52,7 @@ final class Search {
   private final List<Spelling> forbidden;
   private final NavigableSet<Match> found = new TreeSet<>();
   private Reach reach;
+  private long effortLeft;
 
   /** The place that was last ranked, since crowds of posts share one. */
   private long lastPlace = Long.MIN_VALUE;
@@ -57,6 +66,7 @@ final class Search {
     Sphere.unitVector(Records.latE7(subscribe, 0), Records.lonE7(subscribe, 0), pin, 0);
     SubscribeFacts facts = SubscribeFacts.of(subscribe, 0);
     where = facts.where();
+    conditions = AttributeCodes.conditions(where);
     reach = Collections.min(List.of(question.reach(), Reach.through(facts.cap())));
     List<Spelling> spellings = spellings(subscribe);
     int next = facts.keywords();
@@ -85,6 +95,21 @@ final class Search {
 
   long after() {
     return question.after();
+  }
+
+  List<AttributeCodes.Condition> conditions() {
+    return conditions;
+  }
+
+  void allow(long effort) {
+    effortLeft = effort;
+  }
+
+  /** Counts the look at one more doc, unless the search is tired. */
+  boolean mayLookAtAnother() {
+    boolean may = effortLeft > 0;
+    effortLeft -= DOC_EFFORT;
+    return may;
   }
 
   List<Match> matches() {
@@ -158,6 +183,7 @@ final class Search {
       return;
     }
     byte[] post = run.record(doc);
+    effortLeft -= run instanceof Segment ? FILE_RECORD_EFFORT : HEAP_RECORD_EFFORT;
     if (matches(post)) {
       found.add(new Match(rank, position, Records.latE7(post, 0), Records.lonE7(post, 0), shard));
       if (found.size() > question.count()) {
@@ -173,6 +199,7 @@ final class Search {
     if (Records.kind(post, 0) != Records.POST || !Where.passes(where, 0, where.length, post, 0)) {
       return false;
     }
+    effortLeft -= Records.wordsTo(post, 0) - Records.wordsFrom(post, 0);
     PostWords words = new PostWords(post);
     for (List<Spelling> spellings : required) {
       if (!mentionsAny(words, spellings)) {

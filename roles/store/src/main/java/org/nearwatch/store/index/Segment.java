@@ -1,5 +1,6 @@
 package org.nearwatch.store.index;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.lucene.index.PostingsEnum;
@@ -17,7 +18,8 @@ import org.nearwatch.core.wire.WireReader;
  *   each doc:  lat:4  lon:4  position:8  offset of the above:8
  *   for each {@link Key}, each doc that has one, by key and position:  key:8  doc:4
  *   the postings of a {@link WordWriter}, unless the docs are few
- *   format  time  docs  first and last position  offset of the rows  each key's count  boxes  ids
+ *   the {@link Columns}
+ *   format  time  docs  first and last position  offset of rows  keys' counts  columns  boxes  ids
  *   the length of that last line:4
  * </pre>
  */
@@ -50,6 +52,7 @@ final class Segment extends Run {
 
   private final BoxTree boxes;
   private final IdFilter ids;
+  private final Columns columns;
   private final @Nullable WordReader words;
 
   /** So many of the first entries in the table of expiries are known to be of removed docs. */
@@ -75,6 +78,7 @@ final class Segment extends Run {
     for (int key = 0; key < Key.ALL.size(); key++) {
       tables[key + 1] = tables[key] + (long) KEY_BYTES * footer.varint();
     }
+    columns = new Columns(in, size, footer);
     boxes = BoxTree.read(size, footer);
     ids = new IdFilter(footer.longs());
     words = size <= FEW_DOCS ? null : new WordReader(in.at(tables[Key.ALL.size()]), size);
@@ -167,24 +171,22 @@ final class Segment extends Run {
   }
 
   @Override
-  void search(Search search) throws IOException {
-    if (!search.wants(boxes, 1)) {
-      return;
+  long lastPosition() {
+    return lastPosition;
+  }
+
+  @Override
+  Probe search(Search search) throws IOException {
+    Columns.Sieve sieve = search.wants(boxes, 1) ? columns.sieve(search.conditions()) : null;
+    if (sieve != null && words != null) {
+      return new Walk(search, words, sieve);
     }
-    if (words == null) {
-      for (int doc = 0; doc < size; doc++) {
+    for (int doc = 0; sieve != null && doc < size; doc++) {
+      if (sieve.mayPass(doc)) {
         offer(doc, search);
       }
-      return;
     }
-    if (wasCutShort) {
-      words.startAfresh();
-    }
-    wasCutShort = true;
-    for (int term : search.rarestTerms(words::seek)) {
-      new Walk(search, words, term).descend(1, 0, boxes.span());
-    }
-    wasCutShort = false;
+    return () -> true;
   }
 
   private void offer(int doc, Search search) throws IOException {
@@ -199,49 +201,87 @@ final class Segment extends Run {
   }
 
   /**
-   * Goes down the tree, nearer child first, and reads one term's docs under the nodes that count.
+   * For each term, goes down the tree, nearer child first, and reads the term's docs under the
+   * nodes that count.
    */
-  private final class Walk {
+  private final class Walk implements Probe {
     private final Search search;
     private final WordReader reader;
-    private final long scanSpan;
-    private PostingsEnum docs;
+    private final Columns.Sieve sieve;
+    private int @Nullable [] terms;
+    private int term;
 
-    /** The list has been read up to here, and cannot go back. */
-    private int reached;
+    /** Those that are left for this term, the next on top. */
+    private final IntArrayList nodes = IntArrayList.of(1);
 
-    Walk(Search search, WordReader reader, int term) throws IOException {
+    /** Where the scan of the node on top was broken off, or 0. */
+    private int resumeAt;
+
+    Walk(Search search, WordReader reader, Columns.Sieve sieve) {
       this.search = search;
       this.reader = reader;
-      scanSpan = Math.max(BoxTree.LEAF_DOCS, (long) DOCS_A_SCAN * size / reader.seek(term));
-      docs = reader.postings();
+      this.sieve = sieve;
     }
 
-    void descend(int node, int from, int span) throws IOException {
-      if (!search.wants(boxes, node)) {
-        return;
+    @Override
+    public boolean advance() throws IOException {
+      if (wasCutShort) {
+        reader.startAfresh();
       }
-      if (span <= scanSpan) {
-        scan(from, from + span);
-        return;
+      wasCutShort = true;
+      int[] all = terms == null ? search.rarestTerms(reader::seek) : terms;
+      terms = all;
+      while (term < all.length && descend(all[term])) {
+        term++;
+        nodes.push(1);
       }
-      int half = span / 2;
-      int nearer =
-          search.leastRank(boxes, 2 * node + 1) < search.leastRank(boxes, 2 * node) ? 1 : 0;
-      descend(2 * node + nearer, from + nearer * half, half);
-      descend(2 * node + 1 - nearer, from + (1 - nearer) * half, half);
+      wasCutShort = false;
+      return term == all.length;
     }
 
-    private void scan(int from, int to) throws IOException {
-      docs = from < reached ? reader.postings() : docs;
-      reached = to;
+    private boolean descend(int word) throws IOException {
+      long scanSpan = Math.max(BoxTree.LEAF_DOCS, (long) DOCS_A_SCAN * size / reader.seek(word));
+      PostingsEnum docs = reader.postings();
+      // The list has been read up to here, and cannot go back.
+      int reached = 0;
+      while (!nodes.isEmpty()) {
+        int node = nodes.popInt();
+        int span = boxes.span() / Integer.highestOneBit(node);
+        int from = (node - Integer.highestOneBit(node)) * span;
+        int first = Math.max(from, resumeAt);
+        resumeAt = 0;
+        if (!search.wants(boxes, node)) {
+          continue;
+        } else if (span > scanSpan) {
+          int nearer =
+              search.leastRank(boxes, 2 * node + 1) < search.leastRank(boxes, 2 * node) ? 1 : 0;
+          nodes.push(2 * node + 1 - nearer);
+          nodes.push(2 * node + nearer);
+          continue;
+        }
+        docs = from < reached ? reader.postings() : docs;
+        reached = from + span;
+        if (!scan(docs, first, reached)) {
+          nodes.push(node);
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private boolean scan(PostingsEnum docs, int from, int to) throws IOException {
       for (int doc = docs.docID() < from ? docs.advance(from) : docs.docID();
           doc < to;
           doc = docs.nextDoc()) {
-        if (search.wants(boxes, boxes.leafOf(doc))) {
+        if (!search.mayLookAtAnother()) {
+          resumeAt = doc;
+          return false;
+        }
+        if (sieve.mayPass(doc) && search.wants(boxes, boxes.leafOf(doc))) {
           offer(doc, search);
         }
       }
+      return true;
     }
   }
 

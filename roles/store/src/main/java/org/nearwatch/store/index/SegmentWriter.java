@@ -19,6 +19,7 @@ final class SegmentWriter {
   private final long[][] keys;
   private final BoxTree boxes;
   private final @Nullable WordWriter words;
+  private final ColumnWriter columns = new ColumnWriter();
   private final double[] vector = new double[3];
   private int docs;
 
@@ -43,6 +44,7 @@ final class SegmentWriter {
     if (searched) {
       Sphere.unitVector(latE7, lonE7, vector, 0);
       boxes.add(docs, vector, position);
+      columns.add(docs, record);
     }
     if (words != null) {
       words.add(record, searched);
@@ -67,6 +69,7 @@ final class SegmentWriter {
     if (words != null) {
       words.finish(out);
     }
+    columns.finish(size, out, footer);
     boxes.write(footer);
     IdFilter ids = new IdFilter(size);
     Arrays.stream(keys[Key.ID.ordinal()]).forEach(ids::add);

@@ -116,17 +116,35 @@ final class Tail extends Run {
   }
 
   @Override
-  void search(Search search) throws IOException {
-    for (int term :
-        search.rarestTerms(each -> postings.containsKey(each) ? postings.get(each).size() : 0)) {
-      IntArrayList docs = Objects.requireNonNull(postings.get(term));
-      for (int i = 0; i < docs.size(); i++) {
-        int doc = docs.getInt(i);
-        if (states[doc] == LIVE) {
-          search.offer(search.rank(vectors, 3 * doc), position(doc), this, doc);
+  long lastPosition() {
+    return records.isEmpty() ? 0 : position(size() - 1);
+  }
+
+  @Override
+  Probe search(Search search) throws IOException {
+    int[] terms =
+        search.rarestTerms(each -> postings.containsKey(each) ? postings.get(each).size() : 0);
+    return new Probe() {
+      private int term;
+      private int next;
+
+      @Override
+      public boolean advance() throws IOException {
+        for (; term < terms.length; term++, next = 0) {
+          IntArrayList docs = Objects.requireNonNull(postings.get(terms[term]));
+          for (; next < docs.size(); next++) {
+            if (!search.mayLookAtAnother()) {
+              return false;
+            }
+            int doc = docs.getInt(next);
+            if (states[doc] == LIVE) {
+              search.offer(search.rank(vectors, 3 * doc), position(doc), Tail.this, doc);
+            }
+          }
         }
+        return true;
       }
-    }
+    };
   }
 
   @Override
