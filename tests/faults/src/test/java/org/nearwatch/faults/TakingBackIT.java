@@ -17,6 +17,7 @@ class TakingBackIT {
 
   private Path dir;
   private Path file;
+  private String search;
 
   @Test
   void aSubscriptionThatIsOlderThanTheFeedHasItsOldResultAgain() throws Exception {
@@ -50,6 +51,85 @@ class TakingBackIT {
     }
   }
 
+  @Test
+  void theStoreKeepsTheWritesThatARecoveryLosesAndGoesBackWithTheLog() throws Exception {
+    dir = Programs.freshFolder("store-taken-back");
+    Path aside = Programs.freshFolder("store-taken-back-aside");
+    String stores =
+        """
+        "nodes": [
+          {"name": "store-1", "role": "store", "address": "127.0.0.1:%d"},
+          {"name": "store-2", "role": "store", "address": "127.0.0.1:%d"},
+        """
+            .formatted(Cluster.PORT + 6, Cluster.PORT + 7);
+    file =
+        Files.writeString(
+            aside.resolve("cluster.json"),
+            Cluster.description(Cluster.PORT, SETTINGS).replace("\"nodes\": [", stores));
+    try (var cluster = start()) {
+      assertThat(bikes(cluster)).isEmpty();
+      put(cluster, "old", 3);
+      outlive(cluster, put(cluster, "sold", 1));
+    }
+    run("cp", "-a", dir.resolve("log-1"), aside);
+    run("cp", "-a", dir.resolve("store-1"), aside);
+    long lost;
+    try (var cluster = start()) {
+      cluster.insist("DELETE", "/v1/posts/sold", "");
+      lost = put(cluster, "lost", 2);
+      cluster.awaitNode(
+          cluster.node("store-2"),
+          "to save",
+          node -> node.path("durable_position").asLong() > lost);
+      for (NodeProcess store : cluster.withRole("store")) {
+        store.kill();
+      }
+      awaitOnAllLogs(cluster, post(cluster, "unseen bike", 4));
+    }
+
+    Files.move(dir.resolve("log-2"), aside.resolve("log-2"));
+    for (String behind : List.of("log-1", "store-1")) {
+      run("rm", "-r", dir.resolve(behind));
+      Files.move(aside.resolve(behind), dir.resolve(behind));
+    }
+    recover("log-1", "log-2", "log-3");
+    try (var cluster = start()) {
+      assertThat(cluster.insist("GET", "/v1/posts/lost", "").path("position").asLong())
+          .isEqualTo(lost);
+      assertThat(bikes(cluster)).containsExactly("lost bike", "old bike");
+      assertThat(
+              cluster.insist("PUT", "/v1/posts/lost", bike("edited", 2)).path("replaced").asLong())
+          .isEqualTo(lost);
+      outlive(cluster, put(cluster, "new", 1));
+      cluster.node("store-2").kill();
+      assertThat(bikes(cluster)).containsExactly("new bike", "edited bike", "old bike");
+    }
+
+    run("rm", "-r", dir.resolve("log-2"));
+    Files.move(aside.resolve("log-2"), dir.resolve("log-2"));
+    recover("log-2", "log-1", "log-3");
+    try (var cluster = start()) {
+      assertThat(bikes(cluster)).containsExactly("lost bike", "old bike", "unseen bike");
+    }
+  }
+
+  /** The result of one subscription, which the first call makes. */
+  private List<String> bikes(Cluster cluster) throws Exception {
+    if (search == null) {
+      String subscribe = SUBSCRIBE.replace("\"k\":1", "\"k\":5");
+      search = cluster.insist("POST", "/v1/subscriptions", subscribe).path("id").asText();
+    }
+    return cluster.insist("GET", "/v1/subscriptions/" + search, "").findValuesAsText("text");
+  }
+
+  private static long put(Cluster cluster, String id, int lat) throws Exception {
+    return cluster.insist("PUT", "/v1/posts/" + id, bike(id, lat)).required("position").asLong();
+  }
+
+  private static String bike(String kind, int lat) {
+    return "{\"lat\":%d,\"lon\":1,\"text\":\"%s bike\",\"key\":\"%2$s\"}".formatted(lat, kind);
+  }
+
   private Cluster start() throws Exception {
     return Cluster.described(dir, file, Cluster.PORT);
   }
@@ -78,7 +158,10 @@ class TakingBackIT {
               == 410;
         });
     cluster.awaitHealthy();
-    long last = post(cluster, "last", 0);
+    awaitOnAllLogs(cluster, post(cluster, "last", 0));
+  }
+
+  private static void awaitOnAllLogs(Cluster cluster, long last) throws Exception {
     for (NodeProcess log : cluster.withRole("log")) {
       cluster.awaitNode(log, "to have all writes", node -> node.path("position").asLong() >= last);
     }
