@@ -43,7 +43,7 @@ import org.nearwatch.workload.WorkloadOptions;
  * </pre>
  */
 public final class ContentsBench {
-  private static final int ASKS = 20_000;
+  private static final int ASKS = 4000;
 
   private interface Task {
     void run(int i) throws IOException;
@@ -159,7 +159,7 @@ public final class ContentsBench {
   }
 
   private void time(String what, Where where, boolean forbidden) throws IOException {
-    Question[] questions = new Question[ASKS / 20];
+    Question[] questions = new Question[ASKS / 10];
     Arrays.setAll(questions, i -> question(i, where, forbidden));
     time("nearest, " + what, questions.length, i -> nearest(questions[i]));
   }

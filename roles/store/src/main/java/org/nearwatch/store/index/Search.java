@@ -37,6 +37,11 @@ final class Search {
     int of(int term) throws IOException;
   }
 
+  /** Says whether one doc has a term. */
+  interface Presence {
+    boolean has(int term) throws IOException;
+  }
+
   /** For each word, the terms of which a post that has it has one. */
   private record Spelling(String text, List<int[]> words) {}
 
@@ -153,6 +158,33 @@ final class Search {
     }
     terms.addAll(rarest);
     return rarest.isEmpty() ? 0 : fewest;
+  }
+
+  /** Whether a doc has all the words that a match needs, in whatever order. */
+  boolean mayMatch(Presence doc) throws IOException {
+    for (List<Spelling> spellings : required) {
+      boolean any = false;
+      for (Spelling spelling : spellings) {
+        any = any || hasWords(spelling, doc);
+      }
+      if (!any) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean hasWords(Spelling spelling, Presence doc) throws IOException {
+    for (int[] word : spelling.words()) {
+      boolean any = false;
+      for (int term : word) {
+        any = any || doc.has(term);
+      }
+      if (!any) {
+        return false;
+      }
+    }
+    return true;
   }
 
   double leastRank(BoxTree boxes, int node) {

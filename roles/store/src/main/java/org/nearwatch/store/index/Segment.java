@@ -1,9 +1,9 @@
 package org.nearwatch.store.index;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import org.apache.lucene.index.PostingsEnum;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
@@ -208,6 +208,7 @@ final class Segment extends Run {
     private final Search search;
     private final WordReader reader;
     private final Columns.Sieve sieve;
+    private final Int2ObjectOpenHashMap<WordReader.Cursor> cursors = new Int2ObjectOpenHashMap<>();
     private int @Nullable [] terms;
     private int term;
 
@@ -241,9 +242,7 @@ final class Segment extends Run {
 
     private boolean descend(int word) throws IOException {
       long scanSpan = Math.max(BoxTree.LEAF_DOCS, (long) DOCS_A_SCAN * size / reader.seek(word));
-      PostingsEnum docs = reader.postings();
-      // The list has been read up to here, and cannot go back.
-      int reached = 0;
+      boolean isEnough = search.mayMatch(other -> other == word);
       while (!nodes.isEmpty()) {
         int node = nodes.popInt();
         int span = boxes.span() / Integer.highestOneBit(node);
@@ -259,9 +258,7 @@ final class Segment extends Run {
           nodes.push(2 * node + nearer);
           continue;
         }
-        docs = from < reached ? reader.postings() : docs;
-        reached = from + span;
-        if (!scan(docs, first, reached)) {
+        if (!scan(cursor(word), isEnough, first, from + span)) {
           nodes.push(node);
           return false;
         }
@@ -269,15 +266,33 @@ final class Segment extends Run {
       return true;
     }
 
-    private boolean scan(PostingsEnum docs, int from, int to) throws IOException {
-      for (int doc = docs.docID() < from ? docs.advance(from) : docs.docID();
-          doc < to;
-          doc = docs.nextDoc()) {
+    private WordReader.Cursor cursor(int word) throws IOException {
+      WordReader.Cursor cursor = cursors.get(word);
+      if (cursor == null) {
+        cursor = reader.new Cursor(word);
+        cursors.put(word, cursor);
+      }
+      return cursor;
+    }
+
+    private boolean hasAllWords(int doc) throws IOException {
+      return search.mayMatch(
+          word -> {
+            var _ = search.mayLookAtAnother();
+            return cursor(word).from(doc) == doc;
+          });
+    }
+
+    private boolean scan(WordReader.Cursor docs, boolean isEnough, int from, int to)
+        throws IOException {
+      for (int doc = docs.from(from); doc < to; doc = docs.from(doc + 1)) {
         if (!search.mayLookAtAnother()) {
           resumeAt = doc;
           return false;
         }
-        if (sieve.mayPass(doc) && search.wants(boxes, boxes.leafOf(doc))) {
+        if (sieve.mayPass(doc)
+            && search.wants(boxes, boxes.leafOf(doc))
+            && (isEnough || hasAllWords(doc))) {
           offer(doc, search);
         }
       }

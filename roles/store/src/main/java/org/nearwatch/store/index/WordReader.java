@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.TermState;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.store.BaseDirectory;
@@ -22,12 +23,11 @@ import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
-/** Reads what a {@link WordWriter} wrote, one term at a time. It holds nothing but heap. */
+/** Reads what a {@link WordWriter} wrote. It holds nothing but heap. */
 final class WordReader {
   private final BytesRef bytes = new BytesRef(new byte[Integer.BYTES]);
   private final @Nullable Terms field;
   private TermsEnum terms = TermsEnum.EMPTY;
-  private @Nullable PostingsEnum postings;
 
   WordReader(BlockInput in, int docs) throws IOException {
     List<LeafReaderContext> leaves = DirectoryReader.open(new Files(in)).leaves();
@@ -41,18 +41,38 @@ final class WordReader {
   /** Call it after any read has failed, which leaves Lucene's cursors in no known state. */
   void startAfresh() throws IOException {
     terms = field == null ? TermsEnum.EMPTY : field.iterator();
-    postings = null;
   }
 
-  /** Turns to a term, and says how many documents have it. */
+  /** Says how many documents have a term. */
   int seek(int term) throws IOException {
     return terms.seekExact(WordWriter.bytesOf(term, bytes)) ? terms.docFreq() : 0;
   }
 
-  /** The documents of the term that was last found, from the first. It ends any earlier list. */
-  PostingsEnum postings() throws IOException {
-    postings = terms.postings(postings, PostingsEnum.NONE);
-    return postings;
+  /** Tells which documents have one term, soonest if they are asked for in order. */
+  final class Cursor {
+    private final int term;
+    private final @Nullable TermState state;
+    private @Nullable PostingsEnum docs;
+    private int asked;
+
+    Cursor(int term) throws IOException {
+      this.term = term;
+      state = seek(term) == 0 ? null : terms.termState();
+    }
+
+    /** The first document that has the term, from this one on. */
+    int from(int doc) throws IOException {
+      if (state == null) {
+        return PostingsEnum.NO_MORE_DOCS;
+      } else if (docs == null || doc < asked) {
+        terms.seekExact(WordWriter.bytesOf(term, bytes), state);
+        docs = terms.postings(docs, PostingsEnum.NONE);
+      }
+      asked = doc;
+      return docs.docID() >= doc
+          ? docs.docID()
+          : docs.docID() == doc - 1 ? docs.nextDoc() : docs.advance(doc);
+    }
   }
 
   private static final class Files extends BaseDirectory {
