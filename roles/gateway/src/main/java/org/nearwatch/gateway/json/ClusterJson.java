@@ -116,10 +116,12 @@ public final class ClusterJson {
     }
     status.figures().forEach((name, value) -> figure(out, name, value));
     total(out, status, "cpu_seconds");
-    if (node.role() == Role.MATCHER) {
-      out.put("live_groups", status.liveGroups().length);
+    if (node.role() == Role.MATCHER || node.role() == Role.STORE) {
       boolean hasState = status.durablePosition() != Long.MAX_VALUE;
       out.put("durable_position", hasState ? status.durablePosition() : status.position());
+    }
+    if (node.role() == Role.MATCHER) {
+      out.put("live_groups", status.liveGroups().length);
       total(out, status, "posts_received");
       figure(out, "subscriptions", 0);
       figure(out, "expected_load", 0);
