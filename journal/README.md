@@ -74,6 +74,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [matcher-body-store](matcher-body-store.md): Storing post bodies and taking checkpoints off the loop.
 - [store-segments](store-segments.md): The store keeps Lucene's postings in checksummed segments of its own.
 - [store-after-a-leap](store-after-a-leap.md): After a forced recovery, each shard settles on its furthest copy, in two plan records.
+- [store-costly-questions](store-costly-questions.md): Columns make a rare filter 40 times cheaper, and a long search is made in steps.
 - [store-long-posts](store-long-posts.md): Removing long posts, or very many, filled the gateway and silenced the store.
 - [speed-one-core-matcher](speed-one-core-matcher.md): Profiles of a full matcher on one core: narrowing, background work and the collector.
 - [collector](collector.md): The collector's work between pauses, and why the launcher leaves it to the pauses.
