@@ -31,6 +31,7 @@ final class FeedPages {
     this.writer = writer;
   }
 
+  /** If it passes only records that are not shown, it gives a heartbeat at their end. */
   void read(long after, int limit, Consumer<List<Tick>> done, Consumer<Problem> failed) {
     writer.barrier(
         end -> {
@@ -88,7 +89,8 @@ final class FeedPages {
       }
       if (wanted <= 0 || bytes >= PAGE_BYTES || tick.endPosition() >= end) {
         close();
-        done.accept(ticks);
+        Tick reached = Tick.heartbeat(tick.number(), tick.endPosition(), tick.wallMillis());
+        done.accept(ticks.isEmpty() ? List.of(reached) : ticks);
       }
     }
 

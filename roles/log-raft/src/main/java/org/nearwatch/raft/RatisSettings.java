@@ -14,6 +14,7 @@ import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import org.nearwatch.core.cluster.Erasure;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.log.LogHeap;
@@ -23,6 +24,9 @@ final class RatisSettings {
   static final RaftGroupId GROUP =
       RaftGroupId.valueOf(UUID.fromString("6e656172-7761-7463-682d-666565642d31"));
   static final SizeInBytes MAX_ENTRY = SizeInBytes.valueOf("4MB");
+
+  /** The empty entries of an idle leader come to more than this. */
+  private static final long IDLE_BYTES_A_SECOND = 500;
 
   private RatisSettings() {}
 
@@ -51,8 +55,10 @@ final class RatisSettings {
     Log.Appender.setInstallSnapshotEnabled(properties, false);
     Log.setPurgeUptoSnapshotIndex(properties, true);
     Log.setPurgeGap(properties, 1);
-    long segmentBytes =
-        Math.clamp(settings.get(Setting.RETENTION_BYTES) / 8, 16 << 10, LogHeap.RAFT_SEGMENT_BYTES);
+    // Only whole segments are purged, so even an idle log must fill one in each step.
+    long idleBytes = Erasure.of(settings).stepMillis() / 1000 * IDLE_BYTES_A_SECOND;
+    long wantedBytes = Math.min(settings.get(Setting.RETENTION_BYTES) / 8, idleBytes);
+    long segmentBytes = Math.clamp(wantedBytes, 16 << 10, LogHeap.RAFT_SEGMENT_BYTES);
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
     Log.setSegmentCacheNumMax(properties, 1);
     Log.Appender.setBufferByteLimit(properties, MAX_ENTRY);

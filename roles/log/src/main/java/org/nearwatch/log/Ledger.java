@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Erasure;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Disk;
@@ -51,6 +52,7 @@ final class Ledger {
 
   private final Series ticks;
   private final Series keys;
+  private final TickAges ages;
   private final WireWriter scratch = new WireWriter();
   private FeedState state;
   private @Nullable Integer loadedChecksum;
@@ -64,6 +66,7 @@ final class Ledger {
     // These only say where a file ends and the next begins, in which nodes may differ.
     ticks = new Series(disk, Checkpoint.TICKS, segmentBytes(settings.get(Setting.RETENTION_BYTES)));
     keys = new Series(disk, Checkpoint.KEYS, segmentBytes(16L * window));
+    ages = new TickAges(Erasure.of(settings));
     state = new FeedState(Rules.unnamed(settings), salt);
   }
 
@@ -212,6 +215,10 @@ final class Ledger {
           || !ticks.assume(files.get(taken), next.start())) {
         break;
       }
+      ticks
+          .segments()
+          .getLast()
+          .readFirst((start, _, tick) -> ages.note(start, Tick.readStored(tick)));
     }
     return taken;
   }
@@ -222,6 +229,7 @@ final class Ledger {
       throw new MalformedException("the frame after " + start + " holds another tick");
     }
     loadedChecksum = tick.checksumAfter();
+    ages.note(start, tick);
   }
 
   /** Files that were begun here and copied on from elsewhere may be of two feeds. */
@@ -270,10 +278,17 @@ final class Ledger {
     } else {
       tick.writeWithoutChecksums(scratch.clear());
     }
+    boolean apart = state.plan().hasStore() && ages.beginsStep(tick);
+    ages.note(framedPosition, tick);
     // A leap belongs to the frame that follows it, so that frames leave no gap.
-    ticks.add(framedPosition, tick.endPosition(), scratch.array(), scratch.size());
+    ticks.add(framedPosition, tick.endPosition(), scratch.array(), scratch.size(), apart);
     framedPosition = tick.endPosition();
-    keys.add(state.ordinal() - tick.count(), state.ordinal(), keyRows.array(), keyRows.size());
+    keys.add(
+        state.ordinal() - tick.count(),
+        state.ordinal(),
+        keyRows.array(),
+        keyRows.size(),
+        /* apart= */ false);
   }
 
   /** Whether it would trim some ticks if nobody needed them. */
@@ -315,6 +330,11 @@ final class Ledger {
     long forgotten = state.keys().oldest() - 1;
     List<Segment> dropped = new ArrayList<>(keys.trim(forgotten, 0));
     dropped.addAll(ticks.trim(unneededPosition, settings.get(Setting.RETENTION_BYTES)));
+    if (state.plan().hasStore()) {
+      long old = ages.oldThrough(state.heartbeat().wallMillis());
+      dropped.addAll(ticks.trim(Math.min(unneededPosition, old), 0));
+    }
+    ages.forgetBefore(ticks.start());
     List<Segment> grown =
         Stream.concat(
                 ticks.segments().stream().filter(each -> each.end() > synced.position()),

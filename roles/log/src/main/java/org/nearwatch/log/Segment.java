@@ -198,6 +198,11 @@ final class Segment {
     return true;
   }
 
+  /** Passes on the first frame, if it is sound. */
+  void readFirst(Frames frames) throws IOException {
+    parse(readFrame(file(), 0, length), frames);
+  }
+
   boolean isChecked() {
     return checked;
   }

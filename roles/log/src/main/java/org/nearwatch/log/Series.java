@@ -66,9 +66,9 @@ final class Series {
     return segments.stream().mapToLong(Segment::unwrittenBytes).sum();
   }
 
-  /** Adds a frame, with no use of the disk. */
-  void add(long start, long end, byte[] payload, int length) {
-    if (segments.isEmpty() || segments.getLast().length() >= segmentBytes) {
+  /** Adds a frame, with no use of the disk. One that is to be {@code apart} begins a segment. */
+  void add(long start, long end, byte[] payload, int length, boolean apart) {
+    if (apart || segments.isEmpty() || segments.getLast().length() >= segmentBytes) {
       segments.add(new Segment(disk, prefix + Checkpoint.digits(start)));
     }
     segments.getLast().append(start, end, payload, length);

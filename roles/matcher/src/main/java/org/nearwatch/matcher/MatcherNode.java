@@ -4,10 +4,10 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.Erasure;
 import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
-import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
@@ -87,8 +87,16 @@ public final class MatcherNode implements Node {
       matching = new Matching(env, cluster, self, storage, copies, room, this::onChange);
       reconciler = new Reconciler(env, cluster.logAddresses(), spec, storage, copies, matching);
       room.countRebuilds(reconciler.rebuilder()::weight);
-      long period = cluster.settings().get(Setting.CHECKPOINT_MILLIS);
-      reclaimer = new Reclaimer(env.loop(), storage, disk, copies, reconciler, period);
+      long period = Erasure.checkpointMillis(cluster.settings());
+      reclaimer =
+          new Reclaimer(
+              env.loop(),
+              storage,
+              disk,
+              copies,
+              reconciler,
+              period,
+              Erasure.of(cluster.settings()));
       matching.onLeap(folders::leapt);
       matching.holdWhile(reclaimer::holdsFeed);
       matching.mender().countClaims(reconciler::claims);

@@ -1,10 +1,12 @@
 package org.nearwatch.matcher;
 
+import org.nearwatch.core.cluster.Erasure;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.matcher.store.Claims;
 import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.matcher.store.Thoroughness;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +25,8 @@ import org.slf4j.LoggerFactory;
  *       since the checkpoints. It <i>sheds</i> those bodies, and follows the feed without storing
  *       more, so it meets the unsubscribes that free space. Each checkpoint then brings its own.
  * </ol>
+ *
+ * <p>Where posts can be removed, a round now and then leaves no garbage at all.
  */
 final class Reclaimer {
   private static final Logger LOG = LoggerFactory.getLogger(Reclaimer.class);
@@ -45,6 +49,8 @@ final class Reclaimer {
   private final Copies copies;
   private final Reconciler reconciler;
   private final long periodMillis;
+  private final Erasure erasure;
+  private long eraseAtMillis;
 
   /** These two are counts of {@code storedBytes}. */
   private long settledBytes;
@@ -64,17 +70,23 @@ final class Reclaimer {
       DiskMeter disk,
       Copies copies,
       Reconciler reconciler,
-      long periodMillis) {
+      long periodMillis,
+      Erasure erasure) {
     this.loop = loop;
     this.storage = storage;
     this.disk = disk;
     this.copies = copies;
     this.reconciler = reconciler;
     this.periodMillis = periodMillis;
+    this.erasure = erasure;
 
     unstuckAtMillis = loop.nowMillis();
     // Each matcher compacts at its own time, so that the work never comes in a wave.
-    compactedAtMillis = loop.nowMillis() - loop.random().nextLong(periodMillis);
+    long lead = loop.random().nextLong(periodMillis);
+    compactedAtMillis = loop.nowMillis() - lead;
+    // It cannot know when it last erased, so it does so in the second half of its first step.
+    double share = 1 - 0.5 * (double) lead / (double) periodMillis;
+    eraseAtMillis = loop.nowMillis() + (long) (share * (double) erasure.stepMillis());
   }
 
   /** Storing this much ends a period, however little time has passed. */
@@ -152,10 +164,17 @@ final class Reclaimer {
 
     hasNewGarbage = false;
     boolean urgent = isShort();
+    Thoroughness thoroughness = urgent ? Thoroughness.SHORT_OF_SPACE : Thoroughness.USUAL;
+    if (reconciler.plan().hasStore() && loop.nowMillis() >= eraseAtMillis) {
+      thoroughness = Thoroughness.ERASING;
+      eraseAtMillis = loop.nowMillis() + erasure.rewriteMillis();
+      // What a dropped copy left in memory could otherwise be written at any later time.
+      storage.bodies().seal();
+    }
     storage.compact(
         copies.needs(),
         isShedding() ? Claims.NONE : reconciler.claims(),
-        urgent,
+        thoroughness,
         urgent ? 0 : (long) (SPREAD * (double) periodMillis),
         () -> settledBytes = Math.max(settledBytes, settling));
   }

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.Erasure;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceReporter;
@@ -36,6 +37,9 @@ import org.nearwatch.store.index.Contents;
  * Writes the removes of posts that have expired, and of those whose id a later post has taken. Any
  * copy may, however often, since the log removes a post only once. The first live holder does, and
  * each other one steps in if a post stays due for long.
+ *
+ * <p>It also ends a long rest of the feed with a sweep of nothing. The log never trims its last
+ * tick, which may have a removed post's words.
  */
 final class Sweeper {
   /** About how late an expiry is. */
@@ -83,12 +87,16 @@ final class Sweeper {
   private long rosterAtMillis = Long.MIN_VALUE / 2;
   private long otherClockMillis;
   private long sweeps;
+  private final long longestRestMillis;
+  private long restPosition;
+  private long restSinceMillis;
 
   Sweeper(Env env, ClusterSpec cluster, RosterClient rosters, NodeSpec self) {
     this.self = self;
     loop = env.loop();
     writer = new FeedWriter(env, cluster.logAddresses());
     this.rosters = rosters;
+    longestRestMillis = Erasure.of(cluster.settings()).stepMillis();
   }
 
   void review(Plan plan, Collection<ShardCopy> copies) {
@@ -104,11 +112,24 @@ final class Sweeper {
         rounds.remove(copy.shard);
         continue;
       }
+      endLongRest(copy.position());
       Round round = rounds.computeIfAbsent(copy.shard, _ -> new Round());
       if (!round.writing && now >= round.pollAtMillis && copy.position() >= round.sweptAt) {
         round.pollAtMillis = now + POLL_MILLIS;
         var _ = copy.read(contents -> poll(round, copy, contents, turn(plan, shard)));
       }
+    }
+  }
+
+  private void endLongRest(long position) {
+    long now = loop.nowMillis();
+    if (position > restPosition) {
+      restPosition = position;
+      restSinceMillis = now;
+    } else if (now - restSinceMillis >= longestRestMillis) {
+      restSinceMillis = now;
+      byte[] edit = Edit.sweep(position, List.of()).toRecord();
+      var _ = writer.append(List.of(new Write(edit, null)), _ -> {});
     }
   }
 

@@ -17,12 +17,6 @@ final class Upkeep {
 
   private static final long RETRY_MILLIS = 1000;
 
-  /**
-   * A removed record leaves the disk within about this time. No segment is rewritten for that more
-   * often.
-   */
-  private static final long PURGE_MILLIS = 12 * 3_600_000;
-
   /** A pass over all files begins so long after the last has ended. */
   private static final long SCRUB_PAUSE_MILLIS = 600_000;
 
@@ -65,7 +59,7 @@ final class Upkeep {
     saveAtMillis = loop.nowMillis();
     retryAtMillis = saveAtMillis;
     scrubAtMillis = saveAtMillis;
-    ageAtMillis = saveAtMillis + shop.sizes.keepRemovedMillis();
+    ageAtMillis = saveAtMillis + shop.keepRemovedMillis();
     shelf.hold(contents.files());
   }
 
@@ -101,7 +95,7 @@ final class Upkeep {
     if (now >= ageAtMillis) {
       contents.age();
       mergeMayBeDue = true;
-      ageAtMillis = now + shop.sizes.keepRemovedMillis();
+      ageAtMillis = now + shop.keepRemovedMillis();
     }
     boolean due =
         unsavedMerge
@@ -159,7 +153,8 @@ final class Upkeep {
 
   private void merge() {
     Rewrite merge =
-        contents.dueMerge(shop.sizes.largestSegmentBytes(), loop.wallMillis() - PURGE_MILLIS);
+        contents.dueMerge(
+            shop.sizes.largestSegmentBytes(), loop.wallMillis() - shop.erasure.rewriteMillis());
     if (merge == null) {
       mergeMayBeDue = false;
       return;

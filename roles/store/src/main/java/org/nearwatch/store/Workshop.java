@@ -1,5 +1,6 @@
 package org.nearwatch.store;
 
+import org.nearwatch.core.cluster.Erasure;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Setting;
@@ -27,6 +28,7 @@ final class Workshop {
   final BlockCache cache;
   final DiskWork work;
   final long checkpointMillis;
+  final Erasure erasure;
 
   /** A merge takes much of the heap, so a node makes one at a time. */
   boolean merging;
@@ -46,9 +48,14 @@ final class Workshop {
     this.sizes = sizes;
     cache = new BlockCache(sizes.cacheBytes());
     work = new DiskWork(env.loop());
-    checkpointMillis = settings.get(Setting.CHECKPOINT_MILLIS);
+    checkpointMillis = Erasure.checkpointMillis(settings);
+    erasure = Erasure.of(settings);
     reserveBytes = settings.get(Setting.DISK_RESERVE_BYTES);
     env.loop().every(MEASURE_MILLIS, this::measure);
+  }
+
+  long keepRemovedMillis() {
+    return Math.min(sizes.keepRemovedMillis(), erasure.stepMillis());
   }
 
   private void measure() {

@@ -12,6 +12,7 @@ import org.nearwatch.matcher.store.Checkpoint;
 import org.nearwatch.matcher.store.Claims;
 import org.nearwatch.matcher.store.Snapshot;
 import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.matcher.store.Thoroughness;
 import org.nearwatch.testkit.SimWorld;
 
 /** A file of bodies and a checkpoint, with their frames' checksums made good, and a restart. */
@@ -71,7 +72,7 @@ final class MatcherFilesTarget implements Target {
         storage.bodies().readInBulk(positions, 0, 1 << 10, _ -> {});
       }
     }
-    storage.compact(storage.checkpoints(), Claims.after(3), false, 0, () -> {});
+    storage.compact(storage.checkpoints(), Claims.after(3), Thoroughness.USUAL, 0, () -> {});
   }
 
   private static byte[] resealed(byte[] file, int frames) {

@@ -16,6 +16,12 @@ public enum Setting {
   /** After how long a post with no expiry of its own leaves; 0 for never. It needs a store. */
   POST_LIFETIME_SECONDS(0, 0, 1L << 32),
 
+  /**
+   * Within how long a removed post leaves every disk; see {@link Erasure}. The least outlasts the
+   * two minutes for which Raft's entries are kept.
+   */
+  ERASE_SECONDS(4 * 86_400, 300, 1L << 32),
+
   /** How much of the newest feed is kept even when no checkpoint needs it. */
   RETENTION_BYTES(1L << 30, 0, Long.MAX_VALUE),
 

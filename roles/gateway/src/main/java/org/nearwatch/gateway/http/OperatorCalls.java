@@ -140,6 +140,11 @@ final class OperatorCalls {
   private static void answerFeed(
       Exchange exchange, List<Tick> ticks, long after, int limit, Seal seal) {
     byte[] page = RecordJson.feed(ticks, after, limit, seal);
+    if (page.length == 0) {
+      // A reader that stayed before the cluster's own records would get 410 once those are trimmed.
+      exchange.headers.set(
+          "Nearwatch-After", ticks.isEmpty() ? after : ticks.getLast().endPosition());
+    }
     exchange.answerIfRoom(Exchange.NDJSON, page.length, () -> page);
   }
 

@@ -108,6 +108,7 @@ class ApiTest {
             answers.subList(2, 5).stream().map(each -> each.get("id")).toList());
     assertThat(page.get(1).get("key").asText()).isEqualTo("k");
     assertThat(client.get("/v1/feed?after=9999999").expect(200).body()).isEmpty();
+    assertThat(client.get("/v1/feed?after=9999999").header("Nearwatch-After")).isEqualTo("9999999");
   }
 
   @Test
@@ -220,7 +221,7 @@ class ApiTest {
     assertThat(client.post("/v1/nodes/matcher-1/release", "").expect(409).body())
         .contains("still up");
     assertThat(client.post("/v1/nodes/router-9/release", "").expect(409).body())
-        .contains("no matcher");
+        .contains("router-9 holds no copies");
     client.post("/v1/nodes/nobody/release", "").expect(404);
     client.call("DELETE", "/v1/nodes/matcher-1", "").expect(409);
     client.call("DELETE", "/v1/nodes/log-1", "").expect(409);

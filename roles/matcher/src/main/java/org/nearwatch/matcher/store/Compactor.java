@@ -32,12 +32,6 @@ import org.slf4j.LoggerFactory;
 final class Compactor {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
 
-  /** A file is rewritten once less than this share of it is needed. */
-  private static final double LEAST_NEEDED = 0.6;
-
-  /** The same on a disk that is short of space, where a byte freed is worth nine rewritten. */
-  private static final double LEAST_NEEDED_WHEN_SHORT = 0.9;
-
   /** The last new file's victims may not be gone yet, and new bodies need space too. */
   private static final int FREE_PART = 3;
 
@@ -79,14 +73,13 @@ final class Compactor {
   void start(
       List<Checkpoint> checkpoints,
       Claims claims,
-      boolean thorough,
+      Thoroughness thoroughness,
       long spreadMillis,
       Runnable ended) {
     record Survey(Census census, List<PositionList> missed, List<Usage> victims, long freeBytes) {}
     done = ended;
     hurried = spreadMillis == 0;
     bodies.setSpared(claims);
-    double leastNeeded = thorough ? LEAST_NEEDED_WHEN_SHORT : LEAST_NEEDED;
     int fileBytes = bodies.fileBytes();
     List<Segment> segments = bodies.segments();
     long round = rounds++;
@@ -98,7 +91,7 @@ final class Compactor {
                   census,
                   Stream.concat(absent(census, checkpoints), scrub(census, round).stream())
                       .toList(),
-                  choose(census, claims, leastNeeded, fileBytes),
+                  choose(census, claims, thoroughness.leastNeeded, fileBytes),
                   env.disk().freeBytes());
             },
             survey -> {

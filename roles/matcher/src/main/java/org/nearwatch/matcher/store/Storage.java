@@ -387,17 +387,20 @@ public final class Storage {
    * Starts a round of compaction. None may be running.
    *
    * @param needs the checkpoints whose bodies are kept
-   * @param thorough whether files with little garbage are rewritten too
    * @param spreadMillis how long it rests between files, in all
    * @param ended run when it has done what it could
    */
   public void compact(
-      List<Checkpoint> needs, Claims claims, boolean thorough, long spreadMillis, Runnable ended) {
+      List<Checkpoint> needs,
+      Claims claims,
+      Thoroughness thoroughness,
+      long spreadMillis,
+      Runnable ended) {
     if (compactor.isRunning()) {
       throw new IllegalStateException("a round of compaction is under way");
     }
     Claims all = hasUnknown() ? claims.andThrough(bodies.foundThrough()) : claims;
-    compactor.start(needs, all, thorough, spreadMillis, ended);
+    compactor.start(needs, all, thoroughness, spreadMillis, ended);
   }
 
   public void hurryCompaction() {

@@ -141,7 +141,7 @@ class StorageTest {
       save(1, 3000, named.clone());
       restart();
       node.disk().setSlowestMillis(20);
-      storage.compact(storage.checkpoints(), Claims.after(3000), false, 0, () -> {});
+      storage.compact(storage.checkpoints(), Claims.after(3000), Thoroughness.USUAL, 0, () -> {});
       assertStored(named);
       world.runFor(200);
       assertThat(storage.bodies().count()).isEqualTo(1000);
@@ -240,7 +240,7 @@ class StorageTest {
     long[] named = LongStream.rangeClosed(1, 2000).map(half -> 2 * half).toArray();
     save(1, 4000, named.clone());
 
-    storage.compact(storage.checkpoints(), Claims.NONE, false, 10_000, () -> {});
+    storage.compact(storage.checkpoints(), Claims.NONE, Thoroughness.USUAL, 10_000, () -> {});
     world.runFor(5000);
     assertThat(storage.bodies().count()).isBetween(2800L, 3200L);
     storage.hurryCompaction();
@@ -291,7 +291,7 @@ class StorageTest {
     save(1, 10, 3, 11);
     put(20, 30);
     Claims rebuild = new Claims(List.of(), new long[] {11, 25});
-    storage.compact(storage.checkpoints(), rebuild, false, 0, () -> {});
+    storage.compact(storage.checkpoints(), rebuild, Thoroughness.USUAL, 0, () -> {});
     world.await("the round", 1000, () -> !storage.isCompacting());
 
     assertThat(storage.bodies().missing().after(0, 10)).containsExactly(11);
@@ -328,7 +328,7 @@ class StorageTest {
     save(2, 50);
     assertThat(storage.bodies().count()).isEqualTo(100);
 
-    storage.compact(storage.checkpoints(), Claims.after(70), false, 0, () -> {});
+    storage.compact(storage.checkpoints(), Claims.after(70), Thoroughness.USUAL, 0, () -> {});
     put(51, 90);
     world.runFor(100);
     save(3, 90, range(51, 90));
@@ -369,7 +369,7 @@ class StorageTest {
 
     restart();
     assertThat(Arrays.asList(fetch(range(11, 100)))).containsOnlyNulls();
-    storage.compact(storage.checkpoints(), Claims.after(0), false, 0, () -> {});
+    storage.compact(storage.checkpoints(), Claims.after(0), Thoroughness.USUAL, 0, () -> {});
     world.runFor(100);
     restart();
 
@@ -708,7 +708,7 @@ class StorageTest {
   }
 
   private List<Checkpoint> compact(long floor) {
-    storage.compact(storage.checkpoints(), Claims.after(floor), false, 0, () -> {});
+    storage.compact(storage.checkpoints(), Claims.after(floor), Thoroughness.USUAL, 0, () -> {});
     world.runFor(100);
     return incomplete();
   }
