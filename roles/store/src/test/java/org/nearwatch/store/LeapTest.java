@@ -207,6 +207,7 @@ class LeapTest {
     rig.world.runFor(30_000);
 
     assertThat(rig.oldestPosition()).isZero();
+    assertThat(rig.figure("s1", "checkpoints_total")).isZero();
     assertThat(rig.answers()).isFalse();
     rig.start("s0");
     checkEachAndGoOn(rig);
@@ -267,9 +268,12 @@ class LeapTest {
     rig.join("s2", "a");
     rig.drain("s0");
     rig.await("the move", () -> rig.segments("s0").isEmpty());
+    Map<Long, Truth.Draft> before = new TreeMap<>(rig.truth.live);
+    leaveBehind(rig, "s1");
 
     takeBackTo(rig, better);
 
+    expect(rig, before);
     rig.await("an answer", rig::answers);
   }
 
