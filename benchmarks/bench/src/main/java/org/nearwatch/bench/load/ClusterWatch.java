@@ -20,6 +20,7 @@ final class ClusterWatch {
   private final Context context;
   private final BlockingClient client;
   private final Queue<ClusterSample> samples = new ConcurrentLinkedQueue<>();
+  private volatile String worstProblem = "no answer";
 
   ClusterWatch(Context context, BlockingClient client) {
     this.context = context;
@@ -45,6 +46,7 @@ final class ClusterWatch {
     try {
       Thread.sleep(Duration.ofNanos(context.clock().nanosUntil(dueMillis)));
       JsonNode status = status(client, Duration.ofMillis(500));
+      worstProblem = status.path("problems").path(0).asText("no answer");
       boolean detailed =
           (second - context.options().settle) % SECONDS_BETWEEN_NODE_SAMPLES == 0
               || second == context.options().seconds();
@@ -105,7 +107,10 @@ final class ClusterWatch {
     ClusterSample latest = latest();
     return samples.isEmpty()
         ? ""
-        : ", %s, %d moves".formatted(latest.healthy() ? "healthy" : "NOT healthy", latest.moves());
+        : ", %s, %d moves"
+            .formatted(
+                latest.healthy() ? "healthy" : "NOT healthy (" + worstProblem + ")",
+                latest.moves());
   }
 
   List<ClusterSample> samples() {

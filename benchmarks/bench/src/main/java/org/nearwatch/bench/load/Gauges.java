@@ -91,6 +91,10 @@ final class Gauges {
         rate(Counter.READS, nowMillis),
         state,
         seen.refusals().stream().mapToLong(Refusal::count).sum());
+    if (!seen.lastRefusal.isEmpty()) {
+      out.println("       last refusal: " + seen.lastRefusal);
+      seen.lastRefusal = "";
+    }
     seen.violations
         .byPromise()
         .forEach(

@@ -27,6 +27,9 @@ final class Observations {
   /** By the second since the start, and only for the progress lines. */
   final Latencies recentAcks = new Latencies();
 
+  /** What the cluster said when it last refused a write, until a progress line has shown it. */
+  volatile String lastRefusal = "";
+
   private final RunClock clock;
   private final Map<Counter, LongAdder> counters = new EnumMap<>(Counter.class);
   private final Map<Failure, Long> failures = new ConcurrentHashMap<>();

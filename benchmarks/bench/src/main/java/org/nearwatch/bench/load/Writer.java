@@ -184,6 +184,7 @@ final class Writer {
       seen.guard(
           () -> {
             if (Observations.isRefusal(status)) {
+              seen.lastRefusal = Answers.text(body, 0, body.length).strip();
               retry(numbers, String.valueOf(status));
               return;
             }
@@ -304,6 +305,7 @@ final class Writer {
           throw new IllegalStateException(
               "a valid write was rejected: " + acks.get(lines[0]).problem());
         }
+        seen.lastRefusal = acks.get(lines[0]).problem();
         retry(IntStream.of(lines).mapToLong(i -> numbers[i]).toArray(), String.valueOf(status));
       }
     }
