@@ -86,7 +86,7 @@ final class Elections implements PortGuard.Listener {
   private @Nullable Thread canvassing;
   private long waitUntilMillis = nowMillis();
   private long abandonedTerm = -1;
-  private long resignedTerm = -1;
+  private long ledTerm = -1;
 
   Elections(RaftServer.Division division) {
     this.division = division;
@@ -146,9 +146,10 @@ final class Elections implements PortGuard.Listener {
         stand();
       } else if (order >= 0) {
         waitUntilMillis = nowMillis() + RIGHT_OF_WAY_MILLIS;
-      } else if (resignedTerm == info.getCurrentTerm()) {
-        // It hears again, and its log is the longer, so the asker cannot win with its vote.
-        abandonedTerm = resignedTerm;
+      } else if (ledTerm == info.getCurrentTerm() && info.isFollower()) {
+        // It has stepped down, and Ratis would have it sit out. But it hears again, and its log is
+        // the longer, so the asker cannot win with its vote.
+        abandonedTerm = ledTerm;
       }
       return order != 0
           || !info.isCandidate()
@@ -233,6 +234,7 @@ final class Elections implements PortGuard.Listener {
   }
 
   private void lookAtFollowers(Object leader) {
+    ledTerm = info.getCurrentTerm();
     RoleInfoProto role = info.getRoleInfoProto();
     LongSummaryStatistics silences = silences(role);
     if (silences.getCount() == 0 || silences.getMin() < CALM_MILLIS) {
@@ -241,8 +243,8 @@ final class Elections implements PortGuard.Listener {
     if (!shouldGiveUp(role.getRoleElapsedTimeMs(), silences.getMin(), silences.getMax())) {
       // So that Ratis does not look for itself.
       call(keepBusy, leader);
-    } else if (Boolean.FALSE.equals(call(checkLeadership, leader))) {
-      resignedTerm = info.getCurrentTerm();
+    } else {
+      call(checkLeadership, leader);
     }
   }
 
