@@ -11,9 +11,18 @@ import org.nearwatch.log.LogPoint;
  * @param givenUp a feed that it has yet to replace
  * @param lastWrite the last entry after that checkpoint which has writes, or {@link LogPoint#NONE}.
  *     It counts as committed, since the disk cannot know.
+ * @param rehearsed its feed as those entries would leave it, once that has been worked out
  */
-record Holdings(FeedSpan checkpointed, FeedSpan givenUp, LogPoint lastWrite) {
+record Holdings(FeedSpan checkpointed, FeedSpan givenUp, LogPoint lastWrite, FeedSpan rehearsed) {
   static final Holdings NONE = new Holdings(FeedSpan.NONE, FeedSpan.NONE, LogPoint.NONE);
+
+  Holdings(FeedSpan checkpointed, FeedSpan givenUp, LogPoint lastWrite) {
+    this(checkpointed, givenUp, lastWrite, FeedSpan.NONE);
+  }
+
+  Holdings rehearsedAs(FeedSpan span) {
+    return new Holdings(checkpointed, givenUp, lastWrite, span);
+  }
 
   /** The longer of the two. */
   FeedSpan feed() {
@@ -35,6 +44,9 @@ record Holdings(FeedSpan checkpointed, FeedSpan givenUp, LogPoint lastWrite) {
     boolean unrecorded = kept.term() - own.term() >= PeerStore.FORCED_TERMS;
     boolean later = (unrecorded ? LogPoint.NONE : kept).isBefore(lastWrite);
     FeedSpan feed = feed();
+    if (later && !rehearsed.applied().isBefore(lastWrite)) {
+      later = rehearsed.sharedWith(leader.feed()) < rehearsed.end();
+    }
     long shared = feed.sharedWith(leader.feed());
     if (shared < feed.end()) {
       return "the writes after position %d, through %d%s"

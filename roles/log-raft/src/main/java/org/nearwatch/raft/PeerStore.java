@@ -6,6 +6,8 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -19,6 +21,7 @@ import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.wire.Text;
 import org.nearwatch.log.FeedSpan;
 import org.nearwatch.log.LogPoint;
+import org.nearwatch.log.Rehearsal;
 import org.nearwatch.log.Restoration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -211,6 +214,20 @@ final class PeerStore {
   /** What another node lacks of this log, or the first part of that. Not while Ratis runs. */
   synchronized List<LogEntryProto> lend(LogPoint end) throws IOException {
     return ratis.entriesAfter(end, released);
+  }
+
+  /** The same for a {@link Rehearsal}, which takes only the entries that the replica would. */
+  synchronized SortedMap<LogPoint, byte[]> dataAfter(LogPoint point) throws IOException {
+    Packing.load(ratis.root());
+    SortedMap<LogPoint, byte[]> data = new TreeMap<>();
+    LogPoint last = point;
+    for (LogEntryProto entry : lend(point)) {
+      last = new LogPoint(entry.getTerm(), entry.getIndex());
+      if (entry.hasStateMachineLogEntry()) {
+        data.put(last, Packing.unpack(entry.getStateMachineLogEntry().getLogData().toByteArray()));
+      }
+    }
+    return data.isEmpty() && !last.equals(point) ? dataAfter(last) : data;
   }
 
   /** Takes what another node has lent, in place of any entries that the best log lacks. */

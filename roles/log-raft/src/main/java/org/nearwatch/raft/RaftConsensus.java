@@ -84,6 +84,8 @@ final class RaftConsensus implements Consensus {
 
   private @Nullable Standing atGate;
 
+  private Holdings holdings = Holdings.NONE;
+
   /** Why it waits at the gate for an operator. */
   private @Nullable String held;
 
@@ -98,6 +100,8 @@ final class RaftConsensus implements Consensus {
   private long starts;
   private boolean refused;
   private boolean borrowing;
+  private boolean rehearsing;
+  private boolean rehearsed;
   private boolean vouchedAtGate;
 
   RaftConsensus(
@@ -235,6 +239,8 @@ final class RaftConsensus implements Consensus {
           vouchedAtGate = false;
           members.forget();
           entrance.arrive();
+          holdings = store.holdings();
+          rehearsed = false;
           atGate = standing;
           gateSinceMillis = loop.nowMillis();
           complainedAtMillis = gateSinceMillis - COMPLAIN_MILLIS + GONE_AFTER_MILLIS;
@@ -251,7 +257,7 @@ final class RaftConsensus implements Consensus {
   private void poll() {
     // A node that cannot write or start still answers, since no other can start without that.
     refused &= atGate == null || loop.nowMillis() - gateSinceMillis < RETRY_MILLIS;
-    if (atGate != null && couldStart() && !borrowing) {
+    if (atGate != null && couldStart() && !borrowing && !rehearsing) {
       tryGate(atGate);
     }
     if (atGate != null && probe.isFailing() && !vouchedAtGate) {
@@ -289,7 +295,7 @@ final class RaftConsensus implements Consensus {
   private StartGate.Verdict decide(Standing own) {
     return entrance
         .gate()
-        .decide(own, store.cluster(), store.holdings(), members.answers(), store.without());
+        .decide(own, store.cluster(), holdings, members.answers(), store.without());
   }
 
   private boolean couldStart() {
@@ -303,6 +309,12 @@ final class RaftConsensus implements Consensus {
     }
     StartGate.Verdict verdict =
         entrance.next(decide(own), own, members.answers(), loop.nowMillis());
+    if (verdict instanceof StartGate.Hold
+        && !rehearsed
+        && !holdings.lastWrite().equals(LogPoint.NONE)) {
+      rehearse();
+      return;
+    }
     String heldBefore = held;
     held = verdict instanceof StartGate.Hold(String reason) ? reason : null;
     switch (verdict) {
@@ -346,6 +358,20 @@ final class RaftConsensus implements Consensus {
       case StartGate.GoOnAlone(long term, List<Peer> known) ->
           goOnAlone(own, term, Peer.successor(self, known, loop.random().nextLong()));
     }
+  }
+
+  /** Its last entries may give no position, as retries do not, and then need no operator. */
+  private void rehearse() {
+    rehearsing = true;
+    rehearsed = true;
+    vouchedAtGate = false;
+    replica.withhold();
+    replica.rehearse(
+        store::dataAfter,
+        span -> {
+          rehearsing = false;
+          holdings = holdings.rehearsedAs(span);
+        });
   }
 
   private void borrow(NodeSpec lender, LogPoint end) {

@@ -145,8 +145,9 @@ class RecoverTest {
 
       // The writer may have seen the image's later leap, which only another can pass.
       log.stop(A, B, C);
+      // Either may have stopped with one more entry than the other, and that one goes on.
       log.startWithout(B, Set.of("log-0"));
-      log.start(C);
+      log.startWithout(C, Set.of("log-0"));
       log.awaitReady(B, C);
       log.assertNothingLost(0, B, C);
     }

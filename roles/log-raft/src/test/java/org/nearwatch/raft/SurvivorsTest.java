@@ -8,10 +8,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.Write;
 import org.nearwatch.log.Forks;
+import org.nearwatch.log.LogPoint;
 import org.nearwatch.log.Samples;
 import org.nearwatch.testkit.KnownBug;
 
@@ -24,8 +30,8 @@ class SurvivorsTest {
   @Test
   @KnownBug(
       value =
-          "a log node that starts waits for both others, so a restart beside a dead one stops"
-              + " writes",
+          "a log node of three that starts waits for both others, so a restart beside a dead one"
+              + " stops writes",
       failsWith = "[the write after the restart]")
   void aRestartBesideADeadNodeStopsNoWrites() throws IOException {
     try (RealLog log = new RealLog(root)) {
@@ -46,7 +52,7 @@ class SurvivorsTest {
     try (RealLog log = new RealLog(root)) {
       log.start(0, 1, 2);
       log.awaitReady(0, 1, 2);
-      long end = log.writeOnce(100);
+      long end = log.write(100);
       log.await("checkpoints", () -> checkpointed(log, 0) >= end && checkpointed(log, 1) >= end);
       log.stop(0, 1, 2);
       for (Path segment : log.segments(0)) {
@@ -68,6 +74,61 @@ class SurvivorsTest {
       log.assertNothingLost(0, 0, 1);
       assertThat(Files.readAllBytes(damaged)[50]).isEqualTo(original);
     }
+  }
+
+  @Test
+  void aNodeWhoseLastEntriesAreOnlyRetriesRejoinsALogThatLacksThem() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      log.awaitReady(0, 1, 2);
+      List<Write> posts = Samples.posts("twice", 10);
+      log.await("a write", () -> log.tryWrite(posts).stream().allMatch(Outcome::isInFeed));
+      log.read(0, 0, 10);
+      log.stop(0);
+      log.await("a retry", () -> log.tryWrite(posts).stream().allMatch(Outcome::isInFeed));
+      log.stop(1, 2);
+
+      assertThat(troublesOnRejoining(log)).isEmpty();
+      log.assertNothingLost(0, 0, 1);
+    }
+  }
+
+  @Test
+  @KnownBug(
+      value = "a log node keeps a write that was never committed, and waits for an operator",
+      failsWith = "writes in its Raft log")
+  void soDoesOneWhoseLastWriteWasNeverCommitted() throws IOException {
+    try (RealLog log = new RealLog(root)) {
+      log.start(0, 1, 2);
+      log.awaitReady(0, 1, 2);
+      log.assertNothingLost(0, 0, 1);
+      log.stop(0, 1, 2);
+      RatisFiles files = new RatisFiles(log.folder(1).resolve("raft"));
+      LogPoint end = files.mend(LogPoint.NONE, false).end();
+      // A leader's next proposal, which reached no other disk.
+      var data =
+          StateMachineLogEntryProto.newBuilder()
+              .setLogData(ByteString.copyFrom(Samples.entryOf(Samples.post("unheard"))));
+      var entry = LogEntryProto.newBuilder().setTerm(end.term() + 10).setIndex(end.index() + 1);
+      files.append(List.of(entry.setStateMachineLogEntry(data).build()));
+
+      assertThat(troublesOnRejoining(log)).isEmpty();
+    }
+  }
+
+  /** Recovers from node 0 alone, and waits until node 1 is ready or says why it is not. */
+  private static List<String> troublesOnRejoining(RealLog log) throws IOException {
+    log.startWithout(0, Set.of("log-1", "log-2"));
+    log.awaitReady(0);
+    log.start(1);
+    Supplier<List<String>> keeping =
+        () -> log.troubles(1).stream().filter(each -> each.contains("keeps them")).toList();
+    log.await(
+        "the gate's verdict",
+        () ->
+            log.figure(1, "raft_starts_total") > 0
+                || (log.figure(1, "raft_at_gate") == 1 && !keeping.get().isEmpty()));
+    return keeping.get();
   }
 
   @Test

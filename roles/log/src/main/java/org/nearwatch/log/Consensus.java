@@ -60,6 +60,12 @@ public interface Consensus {
      */
     void withhold();
 
+    /**
+     * Gives the span that the disk's feed would have after these entries, or {@link FeedSpan#NONE}
+     * if that cannot be found out. It stores nothing of them. The disk must be withheld.
+     */
+    void rehearse(Rehearsal.Entries entries, Consumer<FeedSpan> done);
+
     /** Whether an operator wants the log node of this name not to lead. */
     boolean isDraining(String node);
 

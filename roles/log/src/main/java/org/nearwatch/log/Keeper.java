@@ -195,6 +195,32 @@ final class Keeper {
     toldWhatIsNeeded = false;
   }
 
+  /** The ledger is closed meanwhile, and then opened anew. */
+  void rehearse(Rehearsal.Entries entries, Consumer<FeedSpan> done) {
+    if (toldWhatIsNeeded || worthless || !resets.isEmpty()) {
+      env.loop().execute(() -> done.accept(FeedSpan.NONE));
+      return;
+    }
+    if (busy || writing) {
+      env.loop().schedule(STEP_MILLIS, () -> rehearse(entries, done));
+      return;
+    }
+    busy = true;
+    closeLedger();
+    Consumer<FeedSpan> end =
+        span -> {
+          busy = false;
+          triedDisk = false;
+          done.accept(span);
+        };
+    long salt = env.loop().random().nextLong();
+    env.loop()
+        .offload(
+            () -> Rehearsal.run(env.disk(), settings, salt, entries),
+            end,
+            _ -> end.accept(FeedSpan.NONE));
+  }
+
   /** Once the disk has been vouched for, checkpoints and fetches make room by themselves. */
   void makeRoom(long trimmedElsewhere) {
     long now = env.loop().nowMillis();

@@ -343,6 +343,11 @@ public final class LogNode implements Node {
     }
 
     @Override
+    public void rehearse(Rehearsal.Entries entries, Consumer<FeedSpan> done) {
+      keeper.rehearse(entries, done);
+    }
+
+    @Override
     public boolean isDraining(String node) {
       Ledger ledger = keeper.ledger();
       Member member = ledger == null ? null : ledger.state().plan().members().get(node);

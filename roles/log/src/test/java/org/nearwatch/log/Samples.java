@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Member;
@@ -14,6 +15,7 @@ import org.nearwatch.core.plan.PlanChange;
 import org.nearwatch.core.plan.Split;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Write;
 
 /** Writes and plans for tests of the log. */
@@ -22,6 +24,18 @@ public final class Samples {
       new NodeSpec("matcher", Role.MATCHER, "matcher", new Address("matcher", 1), 0);
 
   private Samples() {}
+
+  /** An entry of the consensus log with just this write. */
+  public static byte[] entryOf(Write write) {
+    WireWriter entry = Entry.begin(1, 0, Rules.proposed(Settings.DEFAULTS), 0);
+    entry.u8(Entry.Item.WRITES.ordinal()).varint(1);
+    return entry
+        .i64(write.key())
+        .i64(write.check())
+        .i64(write.digest())
+        .bytes(write.record())
+        .toBytes();
+  }
 
   /** Group 1 south of the equator and group 2 north of it, both on {@link #MATCHER}. */
   public static PlanChange firstPlan() {
