@@ -21,6 +21,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [log-forks](log-forks.md): Why two log nodes must agree on a checksum before anything leaves them.
 - [kept-folders](kept-folders.md): A node keeps its folder from before a forced recovery.
 - [log-recover-command](log-recover-command.md): Forced recovery is a command, and no disk gives up a write.
+- [log-five-nodes](log-five-nodes.md): How one of five log nodes starts while another is silent, and how three grow to five.
 - [log-start-gate](log-start-gate.md): Why a log node that starts waits for both others.
 - [runs-of-the-log](runs-of-the-log.md): Knowing a position or an id from a lost history, with no clock and no witness.
 - [undated-tries](undated-tries.md): Why a late try without a date cannot be told from a new write, and the setting that refuses it.
