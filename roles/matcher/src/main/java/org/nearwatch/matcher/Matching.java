@@ -28,6 +28,7 @@ import org.nearwatch.engine.Picks;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.matcher.refill.Borrower;
 import org.nearwatch.matcher.refill.Refiller;
+import org.nearwatch.matcher.refill.Stock;
 import org.nearwatch.matcher.store.BodyStore;
 import org.nearwatch.matcher.store.FeedMark;
 import org.nearwatch.matcher.store.Storage;
@@ -59,6 +60,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private final Mender mender;
   private final StoreClient store;
   private final Borrower borrower;
+  private final Stock stock;
   private final Supplier<Refiller> newRefiller;
   private final Revival revival;
   private final FeedMark feedMark;
@@ -120,7 +122,10 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     routes = new RouteClient(env, cluster, this);
     store = new StoreClient(env, STORE_PATIENCE_MILLIS);
     mender = new Mender(env, cluster.logAddresses(), store, self, storage, copies, this::isHeld);
-    borrower = new Borrower(loop, store, mender, bodies::cache);
+    borrower = new Borrower(loop, store, mender, bodies);
+    stock =
+        new Stock(
+            loop, store, bodies, () -> !isHeld() && !bodies.isShedding() && room.hasDiskLeft());
     newRefiller = () -> new Refiller(loop, new FeedWriter(env, cluster.logAddresses()), store);
     room.countWants(() -> refiller == null ? 0 : refiller.bytes());
     revival = new Revival(env, cluster.logAddresses(), storage, copies, changed);
@@ -154,12 +159,14 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private void refill(Copy copy) {
     if (refiller != null) {
       refiller.add(copy.group, copy.engine(), new Standing(copy, routes));
+      stock.add(copy.group, copy.engine(), () -> copy.durablePosition);
     }
   }
 
   private void reviewWants() {
     if (refiller != null) {
       refiller.review();
+      stock.review();
     }
   }
 
@@ -212,6 +219,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       meter.remove(copy.group);
       if (refiller != null) {
         refiller.remove(copy.group);
+        stock.remove(copy.group);
       }
     }
     copy.offered = false;
@@ -292,6 +300,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       Picks picks = step.picks(i);
       if (picks.size() > 0) {
         engineNanos[i] = apply(running(step.group(i)).engine(), step.batch(), picks);
+        stock.afterApply(step.group(i));
       }
       meter.observe(step.group(i), step.batch(), picks, step.position(), step.wallMillis());
     }
@@ -384,6 +393,10 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   /** Whether the plan, which is older than the feed, still has a group that is no more. */
   boolean hasRetired(int group) {
     return retiredAt.containsKey(group);
+  }
+
+  Stock stock() {
+    return stock;
   }
 
   Mender mender() {
@@ -504,6 +517,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     if (refiller != null) {
       refiller.report(status);
       borrower.report(status);
+      stock.report(status);
     }
     revival.report(status);
     routes.report(status);

@@ -173,7 +173,8 @@ final class Reconciler implements GroupFetcher.Listener, Handover.Listener {
         copies.aheadOfBasis().stream()
             .map(copy -> new Claims.Span(copy.durablePosition, copy.position))
             .toList(),
-        rebuilder.named());
+        rebuilder.named(),
+        matching.stock().claims());
   }
 
   /** Asks for a pass, after the task that is running. */

@@ -123,6 +123,15 @@ final class Bazaar {
         node -> cluster.all(from).forEach(to -> world.network().cut(node.address(), to.address())));
   }
 
+  void join(List<NodeSpec> nodes, Role to) {
+    for (NodeSpec node : nodes) {
+      for (NodeSpec other : cluster.all(to)) {
+        world.network().healOneWay(node.address(), other.address());
+        world.network().healOneWay(other.address(), node.address());
+      }
+    }
+  }
+
   void delay(Role from, Role to, long millis) {
     for (NodeSpec sender : cluster.all(from)) {
       cluster

@@ -188,7 +188,7 @@ class RebuildsTest {
     Subscription newcomer = bazaar.subscribe(true);
     unsubscribe(leaver);
 
-    matchers().forEach(this::reconnect);
+    bazaar.join(matchers(), Role.STORE);
 
     // Each answer is held to the brute force.
     bazaar.read(leaver, 0);
@@ -196,13 +196,6 @@ class RebuildsTest {
     bazaar.heal();
     assertThat(bazaar.read(leaver, 0)).isInstanceOf(ReadOutcome.Gone.class);
     assertThat(bazaar.result(newcomer)).hasSize(1);
-  }
-
-  private void reconnect(NodeSpec matcher) {
-    for (NodeSpec store : cluster.all(Role.STORE)) {
-      bazaar.world.network().healOneWay(matcher.address(), store.address());
-      bazaar.world.network().healOneWay(store.address(), matcher.address());
-    }
   }
 
   /** The second reads the store much later, and must come to the same with the first's fills. */
@@ -213,7 +206,7 @@ class RebuildsTest {
     rebuildWithoutTheStore();
     List<NodeSpec> holders = bazaar.holders(nearest);
     bazaar.world.network().cut(holders.getFirst().address(), holders.getLast().address());
-    reconnect(holders.getFirst());
+    bazaar.join(holders.subList(0, 1), Role.STORE);
     bazaar.await(
         "fills", () -> cluster.status(holders.getFirst()).figures().get("fills_total") > 1);
     bazaar.write(each(2, 3, Bazaar::withdrawal));
@@ -224,7 +217,7 @@ class RebuildsTest {
     int id = group().id();
 
     kill(holders.subList(0, 1));
-    matchers().forEach(this::reconnect);
+    bazaar.join(matchers(), Role.STORE);
     bazaar.world.runFor(15_000);
 
     assertThat(bazaar.result(nearest)).containsExactly(lamps.get(2));

@@ -32,7 +32,8 @@ class RefillsTest {
     bazaar.world.runFor(5000);
     assertThat(bazaar.cluster.total("widens_total")).isEqualTo(1);
     assertThat(bazaar.cluster.total("fills_total")).isEqualTo(1);
-    assertThat(bazaar.cluster.total("bodies_borrowed_total")).isEqualTo(1);
+    assertThat(bazaar.cluster.total("bodies_borrowed_total")).isLessThanOrEqualTo(1);
+    assertThat(bazaar.cluster.total("bodies_stocked_total")).as("one for each copy").isEqualTo(2);
   }
 
   @Test
@@ -167,10 +168,15 @@ class RefillsTest {
     List<Long> lamps = bazaar.write(each(1, 200, Bazaar::lamp));
     Subscription nearest = bazaar.subscribe(true);
     bazaar.world.runFor(1000);
-    long filled = bazaar.feed.end();
+    // The spare moves up while its body cannot be had.
+    List<NodeSpec> matchers = bazaar.cluster.all(Role.MATCHER);
+    bazaar.cut(matchers, Role.STORE);
+    long filled = bazaar.write(withdrawal(1));
+    bazaar.world.runFor(1000);
     bazaar.cut(bazaar.cluster.all(Role.MATCHER), Role.ROUTER);
-    bazaar.write(each(1, 199, Bazaar::withdrawal));
+    bazaar.write(each(2, 199, Bazaar::withdrawal));
     bazaar.world.runFor(3000);
+    bazaar.join(matchers, Role.STORE);
 
     assertThat(bazaar.read(nearest, filled)).isInstanceOf(ReadOutcome.Unavailable.class);
 
@@ -178,6 +184,31 @@ class RefillsTest {
     assertThat(bazaar.cluster.total("bodies_missing")).isZero();
     bazaar.heal();
     assertThat(bazaar.result(nearest)).containsExactly(lamps.getLast());
+  }
+
+  @Test
+  void resultsShowThePostsOfEarlierFillsWhileTheStoreIsDown() {
+    Bazaar bazaar = new Bazaar();
+    long lamp = bazaar.write(lamp(1));
+    Subscription nearest = bazaar.subscribe(true);
+    // Only fetched copies are left, and their files have been compacted.
+    for (NodeSpec holder : bazaar.holders(nearest)) {
+      bazaar.awaitCheckpoints(nearest);
+      bazaar.cluster.machine(holder).kill();
+      bazaar.cluster.machine(holder).replaceDisk(new SimDisk());
+      bazaar.heal();
+    }
+    bazaar.write(lamp(2));
+    bazaar.world.runFor(5000);
+
+    bazaar.cluster.all(Role.STORE).forEach(store -> bazaar.cluster.machine(store).kill());
+    for (NodeSpec holder : bazaar.holders(nearest)) {
+      bazaar.cluster.machine(holder).kill();
+      bazaar.cluster.start(holder);
+    }
+    bazaar.world.runFor(5000);
+
+    assertThat(bazaar.result(nearest)).containsExactly(lamp);
   }
 
   @Test

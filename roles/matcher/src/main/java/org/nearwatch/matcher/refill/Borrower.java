@@ -18,21 +18,17 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.engine.Match;
+import org.nearwatch.matcher.store.BodyStore;
 import org.nearwatch.storage.StoreClient;
 
 /**
- * A matcher's own bodies, and those of the posts that came by fills. Such a post is asked of its
- * shard when a reader needs it, and is kept only in memory. So no checkpoint names it, and neither
- * compaction nor a fetch of the group has anything to do with it.
+ * A matcher's own bodies, and those of the posts that came by fills. One of those that the {@link
+ * Stock} lacks is asked of its shard when a reader needs it.
  *
  * <p>A copy that lags may name a post whose body the store has dropped. That is no damage, and
  * nothing is searched: the reader gets null, and waits until the copy has passed the removal.
  */
 public final class Borrower implements Bodies {
-  /** Keeps a record in memory for a while, where the matcher's own {@code peek} finds it. */
-  public interface Cache {
-    void put(long position, byte[] data, int from, int length);
-  }
 
   /** Half of the 2 s within which a result is promised. */
   private static final long LATE_MILLIS = 1000;
@@ -43,7 +39,7 @@ public final class Borrower implements Bodies {
   private final Loop loop;
   private final StoreClient store;
   private final Bodies own;
-  private final Cache cache;
+  private final BodyStore stored;
 
   /** Those who wait for each post. The callers of {@link #fetch} bound them. */
   private final Long2ObjectMap<List<Consumer<byte @Nullable []>>> awaited =
@@ -58,11 +54,11 @@ public final class Borrower implements Bodies {
   private long borrowed;
   private long gone;
 
-  public Borrower(Loop loop, StoreClient store, Bodies own, Cache cache) {
+  public Borrower(Loop loop, StoreClient store, Bodies own, BodyStore stored) {
     this.loop = loop;
     this.store = store;
     this.own = own;
-    this.cache = cache;
+    this.stored = stored;
   }
 
   @Override
@@ -90,7 +86,7 @@ public final class Borrower implements Bodies {
     for (int i = 0; i < positions.length; i++) {
       int index = i;
       if (shards[i] != Match.NO_SHARD) {
-        borrow(
+        find(
             positions[i],
             shards[i],
             record -> {
@@ -107,6 +103,22 @@ public final class Borrower implements Bodies {
             records[kept[i]] = found[i];
           }
           endPart.run();
+        });
+  }
+
+  private void find(long post, int shard, Consumer<byte @Nullable []> done) {
+    if (!stored.has(post)) {
+      borrow(post, shard, done);
+      return;
+    }
+    stored.fetchPromptly(
+        new long[] {post},
+        found -> {
+          if (found[0] == null) {
+            borrow(post, shard, done);
+          } else {
+            done.accept(found[0]);
+          }
         });
   }
 
@@ -155,14 +167,15 @@ public final class Borrower implements Bodies {
   }
 
   private void give(long post, byte @Nullable [] whole) {
-    byte[] record =
-        whole != null && Records.isLong(whole, 0)
-            ? Records.shortened(whole, 0, whole.length)
-            : whole;
+    byte[] record = whole == null ? null : asKept(whole);
     if (record != null) {
-      cache.put(post, record, 0, record.length);
+      stored.cache(post, record, 0, record.length);
     }
     Objects.requireNonNull(awaited.remove(post)).forEach(waiter -> waiter.accept(record));
+  }
+
+  static byte[] asKept(byte[] post) {
+    return Records.isLong(post, 0) ? Records.shortened(post, 0, post.length) : post;
   }
 
   public void report(NodeStatus.Builder status) {

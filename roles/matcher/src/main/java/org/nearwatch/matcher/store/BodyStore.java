@@ -5,8 +5,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.replica.DiskWork;
@@ -219,6 +221,26 @@ public final class BodyStore {
       }
     }
     return unwritten.stream().anyMatch(buffer -> buffer.has(position));
+  }
+
+  /** Whether a record is stored just now. It does not look at the disk. */
+  public boolean has(long position) {
+    return open.has(position) || isSealed(position);
+  }
+
+  /** Tells, on any one thread, which records the present files have. */
+  public LongPredicate inFiles() {
+    List<Segment> files = new ArrayList<>(segments);
+    return position -> {
+      for (int i = 0; i < files.size(); i++) {
+        if (files.get(i).isTrustedFor(position)) {
+          // The next is mostly of the same group, and so in the same file.
+          Collections.swap(files, 0, i);
+          return true;
+        }
+      }
+      return false;
+    };
   }
 
   /** The record at a position if it is in memory, and otherwise null. */

@@ -29,7 +29,7 @@ record Census(List<Usage> segments, PositionList absent) {
    */
   static Census take(List<Segment> segments, List<Checkpoint> checkpoints, Claims claims) {
     List<PositionList.Cursor> lists =
-        Stream.concat(checkpoints.stream().map(Checkpoint::bodies), Stream.of(claims.named()))
+        Stream.concat(checkpoints.stream().map(Checkpoint::bodies), claims.named())
             .map(PositionList::cursor)
             .toList();
     List<Marker> markers = segments.stream().map(segment -> new Marker(segment, claims)).toList();

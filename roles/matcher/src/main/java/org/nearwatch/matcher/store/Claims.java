@@ -5,13 +5,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The bodies that are needed although no checkpoint may name them. Immutable.
  *
- * <p>A post that has left a result never returns to it. So a copy can name only what its checkpoint
- * names, and records of the span that it has applied since. What lies ahead of it, it will store
- * when it gets there.
+ * <p>But for the posts of fills, a copy can name only what its checkpoint names, and records of the
+ * span that it has applied since. What lies ahead of it, it will store when it gets there.
  */
 public final class Claims {
   public static final Claims NONE = new Claims(List.of(), new long[0]);
@@ -24,9 +24,16 @@ public final class Claims {
   private final long[] edges;
 
   private final long[] named;
+  private final List<PositionList> lists;
 
   /** {@code named} are single positions, for engines that cannot be checkpointed. */
   public Claims(List<Span> spans, long[] named) {
+    this(spans, named, List.of());
+  }
+
+  /** {@code lists} are of bodies that are kept if they are here, and not missed otherwise. */
+  public Claims(List<Span> spans, long[] named, List<PositionList> lists) {
+    this.lists = lists;
     this.named = named;
     LongArrayList merged = new LongArrayList();
     for (Span span : spans.stream().sorted(Comparator.comparingLong(Span::after)).toList()) {
@@ -54,7 +61,7 @@ public final class Claims {
     for (int i = 0; i + 1 < edges.length; i += 2) {
       spans.add(new Span(edges[i], edges[i + 1]));
     }
-    return new Claims(spans, named);
+    return new Claims(spans, named, lists);
   }
 
   /** A position is in a span if an odd number of edges lie below it. */
@@ -67,7 +74,7 @@ public final class Claims {
     return (found >= 0 ? found : -found - 1) % 2 == 1;
   }
 
-  PositionList named() {
-    return PositionList.of(named.clone());
+  Stream<PositionList> named() {
+    return Stream.concat(Stream.of(PositionList.of(named.clone())), lists.stream());
   }
 }

@@ -1,0 +1,233 @@
+package org.nearwatch.matcher.refill;
+
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.engine.Engine;
+import org.nearwatch.matcher.store.BodyStore;
+import org.nearwatch.matcher.store.PositionList;
+import org.nearwatch.storage.StoreClient;
+
+/**
+ * Keeps the bodies of the posts from fills that are in results, so that those results can be shown
+ * while a shard is down. Confined to the loop. See journal/bodies-from-fills.md.
+ *
+ * <p>It is only a cache. No checkpoint names these bodies, and one that is not here is no damage. A
+ * post is asked for when it enters a result. A survey of each copy, at its start and after each
+ * checkpoint, lets go of those that have left, and makes up for any that were missed.
+ */
+public final class Stock {
+  /** A shard answers so many in about a millisecond, or some tens from a cold disk. */
+  private static final int POSTS_A_CALL = 256;
+
+  /** So many of a queue are looked for in the files in one turn of the loop. */
+  private static final int LOOKS_A_TURN = 8 * POSTS_A_CALL;
+
+  /** With so many waiting, the rest is left to a survey, and that waits too. */
+  private static final int MOST_QUEUED = 1 << 16;
+
+  /** The posts from fills that one copy's results may have. */
+  private static final class Shelf {
+    final Engine engine;
+    final LongSupplier durablePosition;
+    final LongArrayList entered = new LongArrayList();
+    PositionList surveyed = PositionList.of();
+
+    /** The copy's durable position at the last survey; negative if one is owed in any case. */
+    long surveyedAt = -1;
+
+    long turn;
+
+    Shelf(Engine engine, LongSupplier durablePosition) {
+      this.engine = engine;
+      this.durablePosition = durablePosition;
+    }
+  }
+
+  private final Loop loop;
+  private final StoreClient store;
+  private final BodyStore bodies;
+  private final BooleanSupplier hasRoom;
+  private final SortedMap<Integer, Shelf> shelves = new TreeMap<>();
+  private final SortedMap<Integer, Supply> supplies = new TreeMap<>();
+  private boolean surveying;
+  private long surveys;
+  private int queued;
+  private long stocked;
+
+  /** Nothing is asked for while {@code hasRoom} says no. */
+  public Stock(Loop loop, StoreClient store, BodyStore bodies, BooleanSupplier hasRoom) {
+    this.loop = loop;
+    this.store = store;
+    this.bodies = bodies;
+    this.hasRoom = hasRoom;
+  }
+
+  public void add(int group, Engine engine, LongSupplier durablePosition) {
+    shelves.put(group, new Shelf(engine, durablePosition));
+  }
+
+  public void remove(int group) {
+    shelves.remove(group);
+  }
+
+  /** Call it each time that a group's engine has applied records. */
+  public void afterApply(int group) {
+    Shelf shelf = shelves.get(group);
+    if (shelf != null) {
+      shelf.engine.drainBorrowed(
+          (post, shard) -> {
+            if (queued < MOST_QUEUED && shelf.entered.size() < MOST_QUEUED) {
+              shelf.entered.add(post);
+              order(post, shard);
+            } else {
+              shelf.surveyedAt = -1;
+            }
+          });
+    }
+  }
+
+  private void order(long post, int shard) {
+    Supply supply = supplies.computeIfAbsent(shard, Supply::new);
+    if (!supply.isDown) {
+      supply.queue.enqueue(post);
+      queued++;
+    }
+  }
+
+  /** Call it often. */
+  public void review() {
+    supplies.values().forEach(Supply::ask);
+    if (!surveying && queued < MOST_QUEUED) {
+      shelves.values().stream()
+          .filter(shelf -> shelf.surveyedAt != shelf.durablePosition.getAsLong())
+          .min(Comparator.comparingLong(shelf -> shelf.turn))
+          .ifPresent(this::survey);
+    }
+  }
+
+  private void survey(Shelf shelf) {
+    surveying = true;
+    shelf.turn = ++surveys;
+    shelf.surveyedAt = shelf.durablePosition.getAsLong();
+    int entered = shelf.entered.size();
+    SortedMap<Integer, LongArrayList> byShard = new TreeMap<>();
+    shelf.engine.forEachBorrowed(
+        (post, shard) -> byShard.computeIfAbsent(shard, _ -> new LongArrayList()).add(post));
+    LongPredicate inFiles = bodies.inFiles();
+    loop.offloadChore(
+        () -> {
+          LongArrayList all = new LongArrayList();
+          byShard.replaceAll(
+              (_, posts) -> {
+                LongArrayList distinct =
+                    LongArrayList.wrap(PositionList.of(posts.toLongArray()).toArray());
+                all.addAll(distinct);
+                distinct.removeIf(inFiles);
+                return distinct;
+              });
+          return PositionList.of(all.toLongArray());
+        },
+        all -> {
+          surveying = false;
+          shelf.surveyed = all;
+          shelf.entered.removeElements(0, entered);
+          shelf.entered.trim();
+          byShard.forEach((shard, lacking) -> lacking.forEach((long post) -> order(post, shard)));
+        },
+        e -> {
+          throw new UncheckedIOException(e);
+        });
+  }
+
+  /** What compaction must keep. */
+  public List<PositionList> claims() {
+    List<PositionList> lists = new ArrayList<>();
+    for (Shelf shelf : shelves.values()) {
+      lists.add(shelf.surveyed);
+      lists.add(PositionList.of(shelf.entered.toLongArray()));
+    }
+    return lists;
+  }
+
+  public void report(NodeStatus.Builder status) {
+    status.figure("bodies_stocked_total", stocked);
+  }
+
+  /** The posts that are wanted of one shard. It has one call open, and then rests for as long. */
+  private final class Supply implements StoreClient.Reply<SortedMap<Long, byte[]>> {
+    final LongArrayFIFOQueue queue = new LongArrayFIFOQueue();
+
+    /** It then queues nothing, and repeats its last call until that is answered. */
+    boolean isDown;
+
+    private final int shard;
+    private final LongSet asked = new LongLinkedOpenHashSet();
+    private long askedAtMillis;
+    private long restUntilMillis = Long.MIN_VALUE;
+
+    Supply(int shard) {
+      this.shard = shard;
+    }
+
+    void ask() {
+      if (queue.isEmpty()
+          || !asked.isEmpty()
+          || loop.nowMillis() < restUntilMillis
+          || !hasRoom.getAsBoolean()) {
+        return;
+      }
+      for (int i = 0; i < LOOKS_A_TURN && asked.size() < POSTS_A_CALL && !queue.isEmpty(); i++) {
+        long post = queue.dequeueLong();
+        queued--;
+        if (!bodies.has(post)) {
+          asked.add(post);
+        }
+      }
+      send();
+    }
+
+    private void send() {
+      if (!asked.isEmpty()) {
+        askedAtMillis = loop.nowMillis();
+        store.bodies(shard, asked.toLongArray(), 0, this);
+      }
+    }
+
+    @Override
+    public void onAnswer(SortedMap<Long, byte[]> answer, long position) {
+      asked.clear();
+      restUntilMillis = 2 * loop.nowMillis() - askedAtMillis;
+      stocked += answer.size();
+      answer.forEach(
+          (post, whole) -> {
+            byte[] record = Borrower.asKept(whole);
+            bodies.put(post, record, 0, record.length);
+          });
+      if (isDown) {
+        isDown = false;
+        shelves.values().forEach(shelf -> shelf.surveyedAt = -1);
+      }
+    }
+
+    @Override
+    public void onUnavailable(int silent) {
+      isDown = true;
+      queued -= queue.size();
+      queue.clear();
+      send();
+    }
+  }
+}
