@@ -1,5 +1,7 @@
 package org.nearwatch.store;
 
+import org.nearwatch.storage.Pins;
+import org.nearwatch.core.plan.Extent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -122,6 +124,45 @@ class ContentsTest {
     String file =
         new String(disk.readAll(contents.files().getFirst().name()), StandardCharsets.ISO_8859_1);
     return file.split(Pattern.quote((char) text.length() + text), -1).length - 1;
+  }
+
+  @Test
+  void pagesGiveEachLiveSubscribeOfAnExtentOnceThoughTheRunsChange() throws IOException {
+    var degrees = new Extent.Range(-10_000_000, 20_000_000);
+    Extent extent = new Extent(1, degrees, degrees, new Extent.Range(100, 29_000));
+    List<Long> inside = new ArrayList<>();
+    while (position < 30_000) {
+      // Few pins, so that pages end among equal keys.
+      int latE7 = random.nextInt(-2, 4) * 10_000_000;
+      int lonE7 = random.nextInt(-2, 4) * 10_000_000;
+      int lane = random.nextInt(3);
+      byte[] record = Records.subscribe(latE7, lonE7, 1, "red".getBytes(UTF_8), new byte[1]);
+      Records.stamp(record, 0, 0, lane, 1);
+      contents.add(++position, record);
+      if (position % 7000 == 0) {
+        checkpoint();
+      }
+      if (position % 10 == 0) {
+        contents.unsubscribe(Records.key(record, 0, position));
+      } else if (lane == 1 && degrees.has(latE7) && degrees.has(lonE7) && extent.positions().has(position)) {
+        inside.add(position);
+      }
+    }
+
+    List<Long> found = new ArrayList<>();
+    int pages = 0;
+    for (Pins.Cursor cursor = Pins.Cursor.START; cursor != null; pages++) {
+      Pins page = contents.pins(extent, cursor, pages % 2 == 0 ? 1 << 20 : 1000);
+      page.subscribes().forEach(each -> found.add(each.position()));
+      cursor = page.next();
+      if (pages == 2) {
+        checkpoint();
+        contents.replace(written(contents.dueMerge(1 << 30, 0)));
+      }
+    }
+
+    assertThat(pages).isGreaterThan(4);
+    assertThat(found.stream().sorted().toList()).isEqualTo(inside);
   }
 
   @Test

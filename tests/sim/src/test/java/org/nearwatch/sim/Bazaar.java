@@ -158,7 +158,7 @@ final class Bazaar {
 
   /** Posts lamps that are far away, until no log node has the feed through a position. */
   void awaitTrimmed(long position) {
-    for (int steps = 100;
+    for (int steps = 100 + 100 * (int) (feed.end() / 100);
         cluster.all(Role.LOG).stream()
             .anyMatch(log -> cluster.log.node(log).oldestPosition() < position);
         steps += 100) {

@@ -1,5 +1,7 @@
 package org.nearwatch.sim;
 
+import org.nearwatch.changes.protocol.Part;
+import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nearwatch.sim.Bazaar.each;
 import static org.nearwatch.sim.Bazaar.lamp;
@@ -223,6 +225,44 @@ class RebuildsTest {
     assertThat(bazaar.result(nearest)).containsExactly(lamps.get(2));
     assertThat(cluster.total("fills_total")).isEqualTo(fills);
     assertThat(group().id()).isEqualTo(id);
+  }
+
+  /** The group's birth is no start for a reader, and its subscriptions are no newcomers. */
+  @Test
+  void trapAllChangesPassNoMatchThatCameWhileTheGroupWasAway() {
+    Simulation simulation = new Simulation(1, Offering.STORE);
+    Notifier notifier = new Notifier(simulation, new Dice(new SplittableRandom(1)), Part.WHOLE);
+    notifier.setFickle(false);
+    cluster = simulation.cluster;
+    simulation.calm();
+    simulation.world.runFor(5000);
+
+    wipe(matchers());
+    simulation.calm();
+    long end = simulation.feed.end();
+    simulation.world.await("progress", Recovery.HEAL_MILLIS, () -> notifier.progress() >= end);
+
+    assertThat(simulation.trace.counts()).containsKey("plan: Rebuild");
+  }
+
+  @Test
+  void aResultThatIsWaitedForIsFilledBeforeTheRest() {
+    begin();
+    for (int first = 0; first < 3000; first += 150) {
+      bazaar.write(each(first, first + 149, north -> search(north * 10_000, true)));
+      bazaar.world.runFor(200);
+    }
+    bazaar.awaitTrimmed(bazaar.feed.end());
+    rebuildWithoutTheStore();
+    long before = cluster.total("fills_total");
+    bazaar.delay(Role.STORE, Role.MATCHER, 150);
+
+    bazaar.join(matchers(), Role.STORE);
+    bazaar.await("the first fills", () -> cluster.total("fills_total") > before);
+    bazaar.result(bazaar.feed.standing().get(1500));
+
+    assertThat(cluster.total("fills_total") - before).isLessThan(1500);
+    bazaar.await("all fills", () -> cluster.total("fills_total") > before + 3000);
   }
 
   @Test
