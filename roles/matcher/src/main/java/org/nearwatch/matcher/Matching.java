@@ -123,9 +123,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     store = new StoreClient(env, STORE_PATIENCE_MILLIS);
     mender = new Mender(env, cluster.logAddresses(), store, self, storage, copies, this::isHeld);
     borrower = new Borrower(loop, store, mender, bodies);
-    stock =
-        new Stock(
-            loop, store, bodies, () -> !isHeld() && !bodies.isShedding() && room.hasDiskLeft());
+    stock = new Stock(loop, store, bodies, this::mayStock);
     newRefiller = () -> new Refiller(loop, new FeedWriter(env, cluster.logAddresses()), store);
     room.countWants(() -> refiller == null ? 0 : refiller.bytes());
     revival = new Revival(env, cluster.logAddresses(), storage, copies, changed);
@@ -161,6 +159,15 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       refiller.add(copy.group, copy.engine(), new Standing(copy, routes));
       stock.add(copy.group, copy.engine(), () -> copy.durablePosition);
     }
+  }
+
+  /** Results that wait for a fill have more need of the store. */
+  private boolean mayStock() {
+    return refiller != null
+        && !refiller.hasBacklog()
+        && !isHeld()
+        && !bodies.isShedding()
+        && room.hasDiskLeft();
   }
 
   private void reviewWants() {

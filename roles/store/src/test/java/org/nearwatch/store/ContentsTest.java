@@ -1,7 +1,5 @@
 package org.nearwatch.store;
 
-import org.nearwatch.storage.Pins;
-import org.nearwatch.core.plan.Extent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,11 +14,13 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.plan.Extent;
 import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.storage.Match;
+import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.store.index.BlockCache;
@@ -144,7 +144,10 @@ class ContentsTest {
       }
       if (position % 10 == 0) {
         contents.unsubscribe(Records.key(record, 0, position));
-      } else if (lane == 1 && degrees.has(latE7) && degrees.has(lonE7) && extent.positions().has(position)) {
+      } else if (lane == 1
+          && degrees.has(latE7)
+          && degrees.has(lonE7)
+          && extent.positions().has(position)) {
         inside.add(position);
       }
     }

@@ -139,6 +139,11 @@ public final class Refiller {
     return needs.equals(byGroup.get(needs.group));
   }
 
+  /** Whether more results wait than it can ask for at once, as after a rebuild. */
+  public boolean hasBacklog() {
+    return wanting.stream().mapToLong(Needs::shortCount).sum() > MOST_WRITING;
+  }
+
   /** The heap that the waiting wants take. */
   public long bytes() {
     return wanting.stream().mapToLong(Needs::bytes).sum();

@@ -59,7 +59,7 @@ public final class Stock {
   private final Loop loop;
   private final StoreClient store;
   private final BodyStore bodies;
-  private final BooleanSupplier hasRoom;
+  private final BooleanSupplier mayAsk;
   private final SortedMap<Integer, Shelf> shelves = new TreeMap<>();
   private final SortedMap<Integer, Supply> supplies = new TreeMap<>();
   private boolean surveying;
@@ -67,12 +67,12 @@ public final class Stock {
   private int queued;
   private long stocked;
 
-  /** Nothing is asked for while {@code hasRoom} says no. */
-  public Stock(Loop loop, StoreClient store, BodyStore bodies, BooleanSupplier hasRoom) {
+  /** Nothing is asked for while {@code mayAsk} says no. */
+  public Stock(Loop loop, StoreClient store, BodyStore bodies, BooleanSupplier mayAsk) {
     this.loop = loop;
     this.store = store;
     this.bodies = bodies;
-    this.hasRoom = hasRoom;
+    this.mayAsk = mayAsk;
   }
 
   public void add(int group, Engine engine, LongSupplier durablePosition) {
@@ -186,7 +186,7 @@ public final class Stock {
       if (queue.isEmpty()
           || !asked.isEmpty()
           || loop.nowMillis() < restUntilMillis
-          || !hasRoom.getAsBoolean()) {
+          || !mayAsk.getAsBoolean()) {
         return;
       }
       for (int i = 0; i < LOOKS_A_TURN && asked.size() < POSTS_A_CALL && !queue.isEmpty(); i++) {
