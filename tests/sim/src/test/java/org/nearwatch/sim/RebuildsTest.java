@@ -248,21 +248,27 @@ class RebuildsTest {
   @Test
   void aResultThatIsWaitedForIsFilledBeforeTheRest() {
     begin();
-    for (int first = 0; first < 3000; first += 150) {
-      bazaar.write(each(first, first + 149, north -> search(north * 10_000, true)));
+    for (int first = 0; first < 6000; first += 150) {
+      bazaar.write(each(first, first + 149, north -> search(north * 100, true)));
       bazaar.world.runFor(200);
     }
     bazaar.awaitTrimmed(bazaar.feed.end());
     rebuildWithoutTheStore();
     long before = cluster.total("fills_total");
-    bazaar.delay(Role.STORE, Role.MATCHER, 150);
-
+    bazaar.cut(matchers(), Role.ROUTER);
     bazaar.join(matchers(), Role.STORE);
-    bazaar.await("the first fills", () -> cluster.total("fills_total") > before);
-    bazaar.result(bazaar.feed.standing().get(1500));
+    bazaar.await(
+        "copies",
+        () ->
+            matchers().stream()
+                .allMatch(each -> cluster.status(each).figures().get("copies_lacking") == 0));
+    bazaar.delay(Role.STORE, Role.MATCHER, 400);
 
-    assertThat(cluster.total("fills_total") - before).isLessThan(1500);
-    bazaar.await("all fills", () -> cluster.total("fills_total") > before + 3000);
+    bazaar.join(matchers(), Role.ROUTER);
+    bazaar.await("the first fills", () -> cluster.total("fills_total") > before);
+    bazaar.result(bazaar.feed.standing().get(3000));
+
+    assertThat(cluster.total("fills_total") - before).isLessThan(2000);
   }
 
   @Test
