@@ -343,7 +343,10 @@ class RebuildsTest {
     bazaar.heal();
 
     GatewayNode gateway = cluster.gateway(cluster.all(Role.GATEWAY).getFirst());
-    assertThat(gateway.view().plan().groups().values()).hasSize(groups).allMatch(Group::rebuilt);
+    assertThat(gateway.view().plan().groups().values())
+        .hasSize(groups)
+        .allMatch(
+            group -> group.rebuilt() && group.bornAt() == gateway.view().plan().losses().leaptTo());
     List<ReadOutcome> read = new ArrayList<>();
     gateway.loop().execute(() -> gateway.read(nearest.key, GatewayNode.NEWEST, read::add));
     bazaar.await("a read", () -> !read.isEmpty());
