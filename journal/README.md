@@ -67,7 +67,9 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [engine-against-rivals](engine-against-rivals.md): The method of comparing the engine with a flat list and Lucene. **Partly superseded** by [engine-lean-probes](engine-lean-probes.md), for the figures.
 - [engine-lean-probes](engine-lean-probes.md): Fewer cache lines and instructions for each look-up.
 - [engine-spares](engine-spares.md): Where spares, reaches and filters lie in the engine, and what they cost.
-- [refill-pacing](refill-pacing.md): Which copy asks for widens and fills, how they are shared and paced, and why borrowed bodies stay in the store.
+- [refill-pacing](refill-pacing.md): Which copy asks for widens and fills, and how they are shared and paced.
+- [rebuilding-from-the-store](rebuilding-from-the-store.md): How a group with no copy left is made again from a store that knows only its present, and how long that takes.
+- [bodies-from-fills](bodies-from-fills.md): Why matchers keep the bodies of filled posts, as a cache that no checkpoint names.
 - [cold-vector-code](cold-vector-code.md): Why vector code is warmed up before a node takes work.
 - [matcher-floor](matcher-floor.md): A matcher's cost against its roofline. **Partly superseded** by [matcher-cold-blocks](matcher-cold-blocks.md), for the engine's floor.
 - [matcher-cold-blocks](matcher-cold-blocks.md): Where a full matcher's engine waits for memory, and work that was repeated for each copy.

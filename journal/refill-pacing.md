@@ -62,6 +62,8 @@ So it slows down when the store does, and one matcher's routine work keeps a sto
 
 ## Borrowed bodies stay in the store
 
+**Superseded** by [bodies-from-fills](bodies-from-fills.md).
+
 A fill names posts that the matcher never got. Two ways were weighed, on paper:
 
 | | copy each to the matcher's disk | **read it when needed, and cache it in memory** |
@@ -74,6 +76,8 @@ A fill names posts that the matcher never got. Two ways were weighed, on paper:
 The last row is the price. Such an outage already stops all fills, and the edits of that shard's ids.
 
 ## What a lost group does
+
+**Superseded** by [rebuilding-from-the-store](rebuilding-from-the-store.md).
 
 A group whose feed is whole is rebuilt exactly. Its engine must take every widen and fill, whichever group they name, since that is an ancestor; taking only its own gave right results but other reaches than a
 copy that returns. Otherwise the group is lost as without a store, and giving it up keeps only the subscriptions that are still in the feed. Remnants are refused: a checkpoint that has seen a lost *removal*
