@@ -28,7 +28,7 @@ pids() {
 
 planners=()
 taskset -c "$other_cpus" "$nearwatch" up --dir "$dir/data" --port "${PORT:-7700}" \
-  --matchers "$matchers" --routers "${ROUTERS:-2}" >"$dir/up.txt" &
+  --matchers "$matchers" --routers "${ROUTERS:-2}" --stores 0 >"$dir/up.txt" &
 up=$!
 trap 'kill -CONT "$up" "${planners[@]}"; kill "$up"; wait' EXIT
 await "$up" '^ready' "$dir/up.txt"

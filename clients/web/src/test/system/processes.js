@@ -50,7 +50,8 @@ export function whenReady(running) {
 
 export async function startCluster(t, ...options) {
   const dir = scratchPath("cluster");
-  await whenReady(nearwatch(t, "up", "--dir", dir, "--port", `${PORT}`, "--routers", "1", ...options));
+  const stores = options.includes("--stores") ? [] : ["--stores", "0"];
+  await whenReady(nearwatch(t, "up", "--dir", dir, "--port", `${PORT}`, "--routers", "1", ...stores, ...options));
   const { gateways, nodes } = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8"));
   const node = (name) => nodes.find((each) => each.name === name);
   return {

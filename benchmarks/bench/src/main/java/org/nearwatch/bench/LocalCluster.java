@@ -33,8 +33,8 @@ final class LocalCluster implements AutoCloseable {
 
     @Option(
         names = "--stores",
-        description = "Its store nodes (3 for market and catalogue, or else as for up).")
-    @Nullable Integer stores;
+        description = "Its store nodes (3 for market and catalogue, or else none).")
+    int stores;
 
     @Option(names = "--port", description = "Its first port (as for up).")
     @Nullable Integer port;
@@ -64,7 +64,7 @@ final class LocalCluster implements AutoCloseable {
             List.of(launcher, "up", "--dir=" + directory, "--matchers=" + options.matchers));
     addIfGiven(command, "--routers", options.routers);
     addIfGiven(command, "--gateways", options.gateways);
-    addIfGiven(command, "--stores", options.stores);
+    command.add("--stores=" + options.stores);
     addIfGiven(command, "--port", options.port);
     process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     Runtime.getRuntime().addShutdownHook(stopOnExit);

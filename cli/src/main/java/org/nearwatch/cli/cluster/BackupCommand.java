@@ -1,7 +1,6 @@
 package org.nearwatch.cli.cluster;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,7 +17,6 @@ import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Env;
-import org.nearwatch.core.plan.Group;
 import org.nearwatch.raft.Seed;
 import org.nearwatch.runtime.Durably;
 import org.nearwatch.runtime.NodeRuntime;
@@ -76,9 +74,9 @@ public final class BackupCommand implements Callable<Integer> {
       logFiles.add(Seed.FILE);
       logs.forEach(log -> nodes.put(log.name(), logFiles));
     }
-    for (Group group : copied.extent().plan().groups().values()) {
-      List<String> files = Objects.requireNonNull(copied.groups().get(group.id())).files();
-      for (String holder : group.matchers()) {
+    for (var part : copied.parts().holders(copied.extent().plan()).entrySet()) {
+      List<String> files = Objects.requireNonNull(copied.snapshots().get(part.getKey())).files();
+      for (String holder : part.getValue()) {
         nodes.computeIfAbsent(holder, _ -> new ArrayList<>()).addAll(files);
       }
     }
@@ -87,18 +85,17 @@ public final class BackupCommand implements Callable<Integer> {
             BackupManifest.VERSION, end, copied.extent().wallMillis(), nodes, tidy(nodes))
         .write(backup);
     System.out.printf(
-        "backed up %d groups through position %d into %s%n", copied.groups().size(), end, backup);
+        "backed up %d %s through position %d into %s%n",
+        copied.snapshots().size(), copied.parts().name(), end, backup);
     return 0;
   }
 
   /** Deletes the files that no node needs, and gives the checksums of the others. */
   private SortedMap<String, Long> tidy(SortedMap<String, List<String>> nodes) throws IOException {
     Path folder = backup.resolve(BackupManifest.FILES);
-    SortedMap<String, Long> checksums = new TreeMap<>();
-    for (String name : nodes.values().stream().flatMap(List::stream).distinct().toList()) {
-      checksums.put(
-          name, BackupManifest.copy(folder.resolve(name), OutputStream.nullOutputStream()));
-    }
+    SortedMap<String, Long> checksums =
+        BackupManifest.checksums(
+            folder, nodes.values().stream().flatMap(List::stream).distinct().toList());
     try (Stream<Path> present = Files.list(folder)) {
       for (Path file : present.toList()) {
         if (!checksums.containsKey(file.getFileName().toString())) {

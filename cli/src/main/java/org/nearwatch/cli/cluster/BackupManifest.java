@@ -10,17 +10,23 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import org.nearwatch.raft.Seed;
 
 /**
  * The file {@code backup.json}. It is written last, so a folder without it is no backup.
  *
  * @param position the last that the backup holds
  * @param takenAtMillis the log leader's time of day at that position
- * @param nodes the files with which each log node and matcher starts, by its name
+ * @param nodes the files of each log node, and of each holder of a shard or else of a group, by its
+ *     name
  * @param checksums each file's CRC-32C
  */
 record BackupManifest(
@@ -54,7 +60,7 @@ record BackupManifest(
                 .formatted(version, VERSION));
       }
       BackupManifest manifest = JSON.treeToValue(tree, BackupManifest.class);
-      manifest.nodes.forEach(manifest::check);
+      manifest.check();
       return manifest;
     } catch (JsonProcessingException | IllegalArgumentException e) {
       throw new IOException(file + " is damaged", e);
@@ -62,12 +68,46 @@ record BackupManifest(
   }
 
   /** No name may lead out of its folder. */
-  private void check(String node, List<String> files) {
-    String plain = "\\w[\\w.-]*";
-    if (!node.matches(plain)
-        || !files.stream().allMatch(file -> file.matches(plain) && checksums.containsKey(file))) {
+  private void check() {
+    if (!Stream.concat(nodes.keySet().stream(), checksums.keySet().stream())
+            .allMatch(name -> name.matches("\\w[\\w.-]*"))
+        || !nodes.values().stream().allMatch(checksums.keySet()::containsAll)
+        || logFiles().isEmpty()) {
       throw new IllegalArgumentException();
     }
+  }
+
+  /** They are the same for all log nodes. */
+  List<String> logFiles() {
+    return nodes.values().stream()
+        .filter(files -> files.contains(Seed.FILE))
+        .findAny()
+        .orElse(List.of());
+  }
+
+  /** Throws unless these files, in this folder, are as they were written. */
+  void verify(Path folder, Collection<String> files) throws IOException {
+    for (String file : files) {
+      if (!Objects.equals(checksums.get(file), checksum(folder.resolve(file)))) {
+        throw damaged(folder.resolve(file));
+      }
+    }
+  }
+
+  static IOException damaged(Path file) {
+    return new IOException(file + " is damaged, so nothing was restored");
+  }
+
+  static SortedMap<String, Long> checksums(Path folder, List<String> files) throws IOException {
+    SortedMap<String, Long> checksums = new TreeMap<>();
+    for (String file : files) {
+      checksums.put(file, checksum(folder.resolve(file)));
+    }
+    return checksums;
+  }
+
+  static long checksum(Path file) throws IOException {
+    return copy(file, OutputStream.nullOutputStream());
   }
 
   void write(Path backup) throws IOException {

@@ -10,43 +10,49 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
-import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.Plan;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.log.FeedBackup;
-import org.nearwatch.matcher.transfer.GroupBackup;
 
 /**
- * Copies a running cluster to this disk. It takes a snapshot of each group, each at its own
- * position, and follows the feed meanwhile. It is done once that feed leads on from a snapshot of
- * every group in its last plan, so groups may split and move as they like. Confined to its loop.
+ * Copies a running cluster to this disk. It takes a snapshot of each of its {@link BackupParts
+ * parts}, each at its own position, and follows the feed meanwhile. It is done once that feed leads
+ * on from a snapshot of every part in its last plan, so they may split and move as they like.
+ * Confined to its loop.
  */
 final class BackupRun {
   /** Each round costs a log node one encoding of its state. */
   private static final long ROUND_MILLIS = 200;
 
-  /** A matcher serves three fetches at a time, and repairs must not wait for a backup. */
+  /** A node serves three fetches at a time, and repairs must not wait for a backup. */
   private static final int MOST_FETCHES = 2;
 
   /** All that was copied. The disk may hold other files, of tries that failed. */
-  record Result(FeedBackup feed, FeedBackup.Extent extent, Map<Integer, GroupBackup> groups) {}
+  record Result(
+      FeedBackup feed,
+      FeedBackup.Extent extent,
+      BackupParts parts,
+      Map<Integer, BackupParts.Snapshot> snapshots) {}
 
   private final Env env;
-  private final List<Address> logs;
+  private final BackupParts groups;
+  private final BackupParts shards;
   private final long patienceMillis;
   private final CompletableFuture<Result> result;
   private final FeedBackup feed;
-  private final Map<Integer, GroupBackup> groups = new HashMap<>();
+  private final Map<Integer, BackupParts.Snapshot> snapshots = new HashMap<>();
   private final Map<Integer, Integer> failures = new HashMap<>();
   private final Set<Integer> fetching = new HashSet<>();
   private final Set<Integer> triedThisRound = new HashSet<>();
   private long leastEnd = FeedWriter.NO_ANSWER;
-  private int tries;
+
   private int mostCovered = -1;
   private long advancedAtMillis;
 
   BackupRun(Env env, List<Address> logs, long patienceMillis, CompletableFuture<Result> result) {
     this.env = env;
-    this.logs = logs;
+    groups = new BackupParts.Groups(env, logs);
+    shards = new BackupParts.Shards(env);
     this.patienceMillis = patienceMillis;
     this.result = result;
     feed = new FeedBackup(env, logs);
@@ -72,33 +78,44 @@ final class BackupRun {
       goOn("the log has no leader, or cannot be reached with this cluster file and these keys");
       return;
     }
-    if (extent.plan().hasStore()) {
-      result.completeExceptionally(
-          new IOException(
-              "no backup was made: this cluster has a store, which a backup cannot hold yet, and"
-                  + " without it a restored cluster would lack its live posts"));
+    Plan plan = extent.plan();
+    if (plan.lanes().isEmpty()) {
+      goOn("the cluster has yet to start; see `nearwatch status`");
       return;
     }
-    groups.keySet().retainAll(extent.plan().groups().keySet());
-    groups
-        .values()
-        .removeIf(each -> each.position() <= extent.end() && !extent.leadsOnFrom(each.position()));
+    BackupParts parts = partsOf(plan);
+    Set<Integer> all = parts.holders(plan).keySet();
+    snapshots.keySet().retainAll(all);
+    snapshots
+        .entrySet()
+        .removeIf(each -> isOutdated(each.getKey(), each.getValue().position(), extent));
     List<Integer> lacking =
-        extent.plan().groups().keySet().stream()
-            .filter(id -> !groups.containsKey(id) || groups.get(id).position() > extent.end())
+        all.stream()
+            .filter(id -> !snapshots.containsKey(id) || snapshots.get(id).position() > extent.end())
             .toList();
     if (lacking.isEmpty() && fetching.isEmpty()) {
-      result.complete(new Result(feed, extent, Map.copyOf(groups)));
+      result.complete(new Result(feed, extent, parts, Map.copyOf(snapshots)));
       return;
     }
-    int covered = extent.plan().groups().size() - lacking.size();
-    if (covered > mostCovered) {
-      mostCovered = covered;
+    int covered = all.size() - lacking.size();
+    if (covered > mostCovered || parts.isReceiving()) {
+      mostCovered = Math.max(mostCovered, covered);
       advancedAtMillis = env.loop().nowMillis();
     }
     triedThisRound.clear();
     fetchMore();
-    goOn("no matcher gave a copy of the groups " + lacking + "; see `nearwatch status`");
+    goOn(
+        "no node gave a copy of the %s %s; see `nearwatch status`"
+            .formatted(parts.name(), lacking));
+  }
+
+  private BackupParts partsOf(Plan plan) {
+    return plan.hasStore() ? shards : groups;
+  }
+
+  private boolean isOutdated(int id, long position, FeedBackup.Extent extent) {
+    return position < partsOf(extent.plan()).leastPosition(extent.plan(), id)
+        || (position <= extent.end() && !extent.leadsOnFrom(position));
   }
 
   private void goOn(String obstacle) {
@@ -111,36 +128,34 @@ final class BackupRun {
 
   private void fetchMore() {
     FeedBackup.Extent extent = Objects.requireNonNull(feed.extent());
-    for (Group group : extent.plan().groups().values()) {
-      int id = group.id();
+    for (var part : partsOf(extent.plan()).holders(extent.plan()).entrySet()) {
+      int id = part.getKey();
       if (fetching.size() < MOST_FETCHES
-          && !groups.containsKey(id)
+          && !snapshots.containsKey(id)
           && !fetching.contains(id)
           && triedThisRound.add(id)) {
-        fetch(group, extent);
+        fetch(id, part.getValue(), extent);
       }
     }
   }
 
-  private void fetch(Group group, FeedBackup.Extent extent) {
-    int id = group.id();
-    List<String> holders = group.matchers();
+  private void fetch(int id, List<String> holders, FeedBackup.Extent extent) {
+    Plan plan = extent.plan();
+    BackupParts parts = partsOf(plan);
     String holder = holders.get((id + failures.getOrDefault(id, 0)) % holders.size());
-    Address source = Objects.requireNonNull(extent.plan().members().get(holder)).node().address();
+    Address source = Objects.requireNonNull(plan.members().get(holder)).node().address();
     fetching.add(id);
-    GroupBackup.take(
-        env,
-        logs,
-        ++tries,
-        source,
+    parts.take(
+        plan,
         id,
-        extent.start(),
+        source,
+        Math.max(extent.start(), parts.leastPosition(plan, id)),
         taken -> {
           fetching.remove(id);
           if (taken == null) {
             failures.merge(id, 1, Integer::sum);
           } else {
-            groups.put(id, taken);
+            snapshots.put(id, taken);
           }
           fetchMore();
         });

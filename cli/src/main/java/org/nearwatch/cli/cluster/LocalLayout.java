@@ -1,9 +1,12 @@
 package org.nearwatch.cli.cluster;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Role;
 import picocli.CommandLine.Option;
@@ -32,7 +35,9 @@ final class LocalLayout {
   @Option(names = "--gateways", description = "How many gateways (2).")
   @Nullable Integer gateways;
 
-  @Option(names = "--stores", description = "How many store nodes, which keep every live post (0).")
+  @Option(
+      names = "--stores",
+      description = "How many store nodes, which let posts leave; 0 for none (2).")
   @Nullable Integer stores;
 
   @Option(names = "--set", paramLabel = "NAME=N", description = "Change a setting.")
@@ -96,15 +101,49 @@ final class LocalLayout {
     return count(Role.LOG, logs, 3, LOG_OFFSETS.size(), last);
   }
 
-  /** A store must have seen every post, so a cluster has one from its start or never. */
+  /** A store must have seen every post, so a folder has one from its start or never. */
   private int storeCount(@Nullable ClusterFile last) {
-    boolean lacksStore = last != null && last.toSpec().withRole(Role.STORE).isEmpty();
-    if (lacksStore && stores != null && stores > 0) {
+    if (last != null && last.toSpec().withRole(Role.STORE).isEmpty()) {
+      keepWithoutStore();
+    }
+    return count(Role.STORE, stores, 2, 30, last);
+  }
+
+  private void keepWithoutStore() {
+    stores = Objects.requireNonNullElse(stores, 0);
+    if (stores > 0) {
       throw new IllegalArgumentException(
-          "the cluster in this folder was made without a store, so it has not kept its posts, got --stores %d; use another --dir"
+          "the cluster in this folder was made without a store, got --stores %d; back it up, and give that option to `restore` with another --dir"
               .formatted(stores));
     }
-    return count(Role.STORE, stores, 0, 30, last);
+  }
+
+  /** Takes the counts that are not given from the nodes' folders, as a restore leaves them. */
+  void fitTo(Path dir) {
+    String[] filled =
+        dir.toFile()
+            .list((_, name) -> Files.isDirectory(dir.resolve(name).resolve(BackupManifest.FILES)));
+    List<String> names = filled == null ? List.of() : List.of(filled);
+    int hasLogs = highest(Role.LOG, names);
+    if (hasLogs == 0) {
+      return;
+    }
+    logs = Objects.requireNonNullElse(logs, hasLogs > 3 ? 5 : 3);
+    if (matchers == null && highest(Role.MATCHER, names) > 0) {
+      matchers = highest(Role.MATCHER, names);
+    }
+    if (highest(Role.STORE, names) == 0) {
+      keepWithoutStore();
+    }
+    stores = Objects.requireNonNullElse(stores, highest(Role.STORE, names));
+  }
+
+  private static int highest(Role role, List<String> names) {
+    return names.stream()
+        .filter(name -> name.matches(role.label() + "-\\d{1,3}"))
+        .mapToInt(name -> Integer.parseInt(name.substring(role.label().length() + 1)))
+        .max()
+        .orElse(0);
   }
 
   private static int count(

@@ -40,8 +40,11 @@ final class Machine {
   static List<String> startLocal(Path dir, LocalLayout layout, @Nullable Path keys)
       throws IOException, InterruptedException {
     Path description = dir.resolve("description.json");
-    ClusterFile file =
-        layout.describe(Files.exists(description) ? ClusterFile.read(description) : null);
+    ClusterFile last = Files.exists(description) ? ClusterFile.read(description) : null;
+    if (last == null) {
+      layout.fitTo(dir);
+    }
+    ClusterFile file = layout.describe(last);
     ClusterSpec cluster = file.toSpec();
     check(cluster.nodes(), keys);
     Durably.createDirectories(dir);

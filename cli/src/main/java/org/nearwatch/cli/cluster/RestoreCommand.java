@@ -1,26 +1,37 @@
 package org.nearwatch.cli.cluster;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
-import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Rehousing;
+import org.nearwatch.core.plan.Shard;
+import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.log.FeedBackup;
 import org.nearwatch.matcher.store.FeedMark;
-import org.nearwatch.raft.Seed;
-import org.nearwatch.runtime.Durably;
+import org.nearwatch.replica.ClusterMark;
+import org.nearwatch.runtime.FolderDisk;
+import org.nearwatch.store.ShardDraft;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,12 +41,15 @@ import picocli.CommandLine.Parameters;
     name = "restore",
     sortOptions = false,
     description = {
-      "Fill the empty folders of log nodes and matchers from a backup. Then start them as usual.",
-      "Writes after the backup are lost. Positions leap, so that none is used again."
+      "Fill the empty folders of a new cluster's nodes from a backup. Then start them as usual.",
+      "Writes after the backup are lost. Positions leap, so that none is used again.",
+      "A cluster that had no store gets one if the new cluster has store nodes."
     })
 public final class RestoreCommand implements Callable<Integer> {
-  /** The files get their real folders only once all nodes' are there. */
-  private static final String DRAFT = "restoring";
+  /** Where a new store is made. No node can have this name. */
+  private static final String WORKSHOP = ".founding";
+
+  private static final List<Role> KEEPING_DATA = List.of(Role.LOG, Role.MATCHER, Role.STORE);
 
   @Parameters(paramLabel = "BACKUP", description = "A folder that `backup` made.")
   Path backup;
@@ -53,6 +67,25 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Restore only the nodes of --cluster that have this host.")
   @Nullable String host;
 
+  @Option(names = "--stores", description = "On loopback, how many store nodes (as in the backup).")
+  @Nullable Integer stores;
+
+  @Option(names = "--matchers", description = "On loopback, how many matchers (as in the backup).")
+  @Nullable Integer matchers;
+
+  @Option(
+      names = "--logs",
+      description = "On loopback, how many log nodes, 3 or 5 (as in the backup).")
+  @Nullable Integer logs;
+
+  @Option(
+      names = "--lifetime",
+      paramLabel = "SECONDS",
+      description =
+          "When the cluster gets its store, let the old posts expire so long after the backup,"
+              + " or with 0 never (the setting post_lifetime_seconds).")
+  @Nullable Integer lifetimeSeconds;
+
   @Override
   public Integer call() throws IOException {
     BackupManifest manifest = BackupManifest.read(backup);
@@ -61,152 +94,203 @@ public final class RestoreCommand implements Callable<Integer> {
           "the backup was taken at %s, which is later than this machine's clock; set the clock"
               .formatted(Instant.ofEpochMilli(manifest.takenAtMillis())));
     }
-    List<String> names = chosen(manifest);
-    FeedBackup.Origin origin = origin();
-    boolean again = names.stream().anyMatch(name -> Files.exists(dir.resolve(name).resolve(DRAFT)));
-    List<String> left = new ArrayList<>();
-    for (String name : names) {
-      if (!again || !isUntouched(dir.resolve(name), name, manifest, origin)) {
-        requireEmpty(dir.resolve(name));
-        left.add(name);
-      }
+    try {
+      new Run(manifest).restore();
+    } finally {
+      FileUtils.deleteQuietly(dir.resolve(WORKSHOP).toFile());
     }
-    for (String name : left) {
-      Durably.createDirectories(dir.resolve(name).resolve(DRAFT));
-    }
-    for (String name : left) {
-      fill(dir.resolve(name).resolve(DRAFT), name, manifest, origin);
-    }
-    for (String name : left) {
-      finish(dir.resolve(name), name);
-    }
-    System.out.printf(
-        "restored %s through position %d into %s%n",
-        names.isEmpty() ? "no node, since none here keeps data," : String.join(", ", names),
-        manifest.position(),
-        dir);
     return 0;
   }
 
   /** A node must not take a folder whose restore was cut short for an empty one. */
   static void requireFinished(Path folder) throws IOException {
-    if (Files.exists(folder.resolve(DRAFT))) {
+    if (RestoredFolder.isUnfinished(folder)) {
       throw new IOException(
           "the restore into %s did not finish; run `nearwatch restore` again".formatted(folder));
     }
   }
 
-  private FeedBackup.Origin origin() throws IOException {
-    Path file = backup.resolve(BackupManifest.FILES).resolve(FeedBackup.Origin.FILE);
-    try {
-      return FeedBackup.Origin.decode(Files.readAllBytes(file));
-    } catch (MalformedException e) {
-      throw new IOException(file + " is damaged, so nothing was restored", e);
-    }
-  }
+  /** Where the shards' files are, and their checksums. */
+  private record Stock(Path folder, SortedMap<String, Long> checksums) {}
 
-  private List<String> chosen(BackupManifest manifest) throws IOException {
-    List<String> all = List.copyOf(manifest.nodes().keySet());
-    if (clusterFile == null && host == null) {
-      return all;
-    }
-    if (clusterFile == null || host == null) {
-      throw new IllegalArgumentException("--cluster and --host go together");
-    }
-    List<NodeSpec> nodes = ClusterFile.read(clusterFile).toSpec().nodes();
-    if (nodes.stream().anyMatch(node -> node.role() == Role.STORE)) {
-      throw new IllegalArgumentException(
-          clusterFile + " has store nodes, but the backup is of a cluster without a store");
-    }
-    List<String> absent =
-        all.stream().filter(name -> nodes.stream().noneMatch(n -> n.name().equals(name))).toList();
-    if (!absent.isEmpty()) {
-      throw new IllegalArgumentException(
-          "%s lacks %s, whose data is in the backup; add them, at any address"
-              .formatted(clusterFile, String.join(", ", absent)));
-    }
-    List<String> here =
-        nodes.stream().filter(node -> node.host().equals(host)).map(NodeSpec::name).toList();
-    if (here.isEmpty()) {
-      throw new IllegalArgumentException(clusterFile + " has no node on the host " + host);
-    }
-    return all.stream().filter(here::contains).toList();
-  }
+  private final class Run {
+    private final Path files = backup.resolve(BackupManifest.FILES);
+    private final BackupManifest manifest;
+    private final byte[] logState;
+    private final FeedBackup.Origin origin;
+    private final ClusterSpec cluster;
 
-  /** Whether a run that was cut short has finished this folder, and no node has changed it. */
-  private static boolean isUntouched(
-      Path folder, String node, BackupManifest manifest, FeedBackup.Origin origin)
-      throws IOException {
-    Path files = folder.resolve(BackupManifest.FILES);
-    List<String> copied = Objects.requireNonNull(manifest.nodes().get(node));
-    Map<String, byte[]> marks = copied.contains(Seed.FILE) ? Map.of() : marks(origin);
-    String[] present = files.toFile().list();
-    if (present == null || present.length != copied.size() + marks.size()) {
-      return false;
-    }
-    for (String name : present) {
-      Path file = files.resolve(name);
-      boolean same =
-          copied.contains(name)
-              ? Objects.equals(
-                  manifest.checksums().get(name),
-                  BackupManifest.copy(file, OutputStream.nullOutputStream()))
-              : Arrays.equals(marks.get(name), Files.readAllBytes(file));
-      if (!same) {
-        return false;
+    /** The plan with which the new cluster starts. */
+    private final Plan plan;
+
+    private @Nullable Stock stock;
+
+    Run(BackupManifest manifest) throws IOException {
+      this.manifest = manifest;
+      manifest.verify(files, List.of(FeedBackup.Origin.FILE));
+      logState = Files.readAllBytes(files.resolve(FeedBackup.Origin.FILE));
+      origin = FeedBackup.Origin.decode(logState);
+      cluster = newCluster(manifest, origin.plan());
+      boolean hasStore = !cluster.withRole(Role.STORE).isEmpty();
+      if (lifetimeSeconds != null && (origin.plan().hasStore() || !hasStore)) {
+        throw new IllegalArgumentException(
+            "--lifetime is only for a backup without a store that is restored onto store nodes");
+      } else if (lifetimeSeconds != null && lifetimeSeconds < 0) {
+        throw new IllegalArgumentException("--lifetime must be 0 or more, got " + lifetimeSeconds);
+      } else if (origin.plan().hasStore() && !hasStore) {
+        throw new IllegalArgumentException(
+            "the backup has a store, so the new cluster needs store nodes");
+      } else if (hasStore && origin.plan().lanes().isEmpty()) {
+        throw new IllegalArgumentException(
+            "the backup is of a cluster that never started, so start a new one instead");
+      } else if (hasStore && cluster.withRole(Role.MATCHER).isEmpty()) {
+        throw new IllegalArgumentException("the new cluster needs a matcher");
       }
+      plan = hasStore ? Rehousing.onto(cluster, origin.plan()) : origin.plan();
     }
-    return true;
-  }
 
-  private static void requireEmpty(Path folder) throws IOException {
-    if (Files.exists(folder)) {
-      try (Stream<Path> present = Files.list(folder)) {
-        if (present.anyMatch(entry -> !entry.endsWith(DRAFT) && !entry.endsWith("lost+found"))) {
-          throw new IOException(folder + " is not empty; move it aside, or give another --dir");
+    void restore() throws IOException {
+      requireHolders();
+      List<NodeSpec> nodes =
+          cluster.nodes().stream()
+              .filter(
+                  node ->
+                      KEEPING_DATA.contains(node.role())
+                          && (host == null || node.host().equals(host)))
+              .sorted(Comparator.comparing(NodeSpec::name))
+              .toList();
+      boolean again =
+          nodes.stream().anyMatch(node -> RestoredFolder.isUnfinished(dir.resolve(node.name())));
+      List<NodeSpec> left = new ArrayList<>();
+      for (NodeSpec node : nodes) {
+        if (!again || !folderOf(node).isUntouched()) {
+          RestoredFolder.requireEmpty(dir.resolve(node.name()));
+          left.add(node);
         }
       }
+      for (NodeSpec node : left) {
+        RestoredFolder.begin(dir.resolve(node.name()));
+      }
+      for (NodeSpec node : left) {
+        folderOf(node).fill();
+      }
+      for (NodeSpec node : left) {
+        folderOf(node).finish();
+      }
+      System.out.printf(
+          "restored %s through position %d into %s%n",
+          nodes.isEmpty()
+              ? "no node, since none here keeps data,"
+              : String.join(", ", nodes.stream().map(NodeSpec::name).toList()),
+          manifest.position(),
+          dir);
     }
-  }
 
-  private void fill(Path draft, String node, BackupManifest manifest, FeedBackup.Origin origin)
-      throws IOException {
-    try (Stream<Path> leftOver = Files.list(draft)) {
-      for (Path file : leftOver.toList()) {
-        Files.delete(file);
+    /** Without a store, a group has no other source than its holders' files. */
+    private void requireHolders() {
+      SortedSet<String> absent = new TreeSet<>();
+      plan.groups().values().forEach(group -> absent.addAll(group.matchers()));
+      cluster.withRole(Role.MATCHER).forEach(node -> absent.remove(node.name()));
+      if (!absent.isEmpty()) {
+        throw new IllegalArgumentException(
+            "%s lacks %s, whose data is in the backup; add them, at any address"
+                .formatted(
+                    Objects.toString(clusterFile, "the new cluster"), String.join(", ", absent)));
       }
     }
-    for (String name : Objects.requireNonNull(manifest.nodes().get(node))) {
-      Path source = backup.resolve(BackupManifest.FILES).resolve(name);
-      try (OutputStream out = Files.newOutputStream(draft.resolve(name))) {
-        if (!Objects.equals(manifest.checksums().get(name), BackupManifest.copy(source, out))) {
-          throw new IOException("%s is damaged, so %s was not restored".formatted(source, node));
-        }
+
+    private RestoredFolder folderOf(NodeSpec node) throws IOException {
+      Stock source = node.role() == Role.STORE ? stock() : new Stock(files, manifest.checksums());
+      SortedMap<String, Long> copied = new TreeMap<>(source.checksums());
+      Map<String, byte[]> made = Map.ofEntries(ClusterMark.ofBackup(origin.cluster()));
+      if (node.role() == Role.LOG) {
+        copied.keySet().retainAll(Set.copyOf(manifest.logFiles()));
+        copied.remove(FeedBackup.Origin.FILE);
+        made =
+            Map.of(
+                FeedBackup.Origin.FILE,
+                plan.hasStore() ? FeedBackup.withPlan(logState, plan) : logState);
+      } else if (plan.hasStore()) {
+        List<Shard> held =
+            plan.shards().stream().filter(shard -> shard.holder(node.name()) != null).toList();
+        copied
+            .keySet()
+            .removeIf(
+                file -> held.stream().noneMatch(shard -> ShardDraft.owns(shard.number(), file)));
+      } else {
+        copied
+            .keySet()
+            .retainAll(Set.copyOf(manifest.nodes().getOrDefault(node.name(), List.of())));
+        made =
+            FeedMark.ofBackup(
+                origin.cluster(), new FeedMark.Point(origin.end(), origin.checksum()));
       }
-      Durably.sync(draft.resolve(name));
+      return new RestoredFolder(dir.resolve(node.name()), source.folder(), copied, made);
     }
-    if (Files.notExists(draft.resolve(Seed.FILE))) {
-      markMatcher(draft, origin);
+
+    private Stock stock() throws IOException {
+      if (stock == null) {
+        stock = origin.plan().hasStore() ? new Stock(files, manifest.checksums()) : found();
+      }
+      return stock;
     }
-    Durably.sync(draft);
+
+    private Stock found() throws IOException {
+      SortedSet<String> names = new TreeSet<>(manifest.checksums().keySet());
+      manifest.verify(files, names);
+      long seconds =
+          lifetimeSeconds != null
+              ? lifetimeSeconds
+              : cluster.settings().get(Setting.POST_LIFETIME_SECONDS);
+      long expiry = seconds == 0 ? PostFacts.NEVER : manifest.takenAtMillis() + 1000 * seconds;
+      if (expiry < System.currentTimeMillis()) {
+        throw new IllegalArgumentException(
+            "with a lifetime of %d s all posts would have expired at %s; give a longer --lifetime, or 0 for none"
+                .formatted(seconds, Instant.ofEpochMilli(expiry)));
+      }
+      try (var disk = new FolderDisk(dir.resolve(WORKSHOP))) {
+        StoreFounding.Tally tally =
+            new StoreFounding(
+                    FolderDisk.reading(backup), names, origin, plan.shards().size(), expiry)
+                .write(disk);
+        System.out.printf(
+            "made a store of %d subscriptions and the %d posts in their results, of which %d keep"
+                + " matches that today's words would change%n",
+            tally.subscriptions(), tally.posts(), tally.amended());
+        System.out.println(
+            seconds == 0
+                ? "these posts stay until they are withdrawn; to let them expire, restore into"
+                    + " empty folders with --lifetime SECONDS"
+                : "these posts expire from " + Instant.ofEpochMilli(expiry) + " on, oldest first");
+        Path folder = dir.resolve(WORKSHOP).resolve(BackupManifest.FILES);
+        return new Stock(folder, BackupManifest.checksums(folder, disk.list()));
+      }
+    }
   }
 
-  private static Map<String, byte[]> marks(FeedBackup.Origin origin) {
-    return FeedMark.ofBackup(origin.cluster(), new FeedMark.Point(origin.end(), origin.checksum()));
-  }
-
-  private static void markMatcher(Path draft, FeedBackup.Origin origin) throws IOException {
-    for (var mark : marks(origin).entrySet()) {
-      Durably.sync(Files.write(draft.resolve(mark.getKey()), mark.getValue()));
+  private ClusterSpec newCluster(BackupManifest manifest, Plan old) throws IOException {
+    boolean counted = stores != null || matchers != null || logs != null;
+    if (clusterFile != null && host != null && !counted) {
+      ClusterSpec cluster = ClusterFile.read(clusterFile).toSpec();
+      if (cluster.nodes().stream().noneMatch(node -> node.host().equals(host))) {
+        throw new IllegalArgumentException(clusterFile + " has no node on the host " + host);
+      }
+      return cluster;
+    } else if (clusterFile != null || host != null) {
+      throw new IllegalArgumentException(
+          "--cluster and --host go together, and with no counts of nodes");
+    } else if (!counted && !old.hasStore()) {
+      List<NodeSpec> same = new ArrayList<>();
+      for (var node : manifest.nodes().entrySet()) {
+        Role role = node.getValue().equals(manifest.logFiles()) ? Role.LOG : Role.MATCHER;
+        same.add(new NodeSpec(node.getKey(), role, "", Address.NOWHERE, 0));
+      }
+      return new ClusterSpec(same, Settings.DEFAULTS);
     }
-  }
-
-  private static void finish(Path folder, String node) throws IOException {
-    Files.move(
-        folder.resolve(DRAFT),
-        folder.resolve(BackupManifest.FILES),
-        StandardCopyOption.ATOMIC_MOVE);
-    FolderOwner.claim(folder, node);
-    Durably.sync(folder);
+    var layout = new LocalLayout();
+    layout.logs = Objects.requireNonNullElse(logs, old.withRole(Role.LOG).size() > 3 ? 5 : 3);
+    layout.stores = Objects.requireNonNullElse(stores, old.withRole(Role.STORE).size());
+    layout.matchers = Objects.requireNonNullElse(matchers, old.withRole(Role.MATCHER).size());
+    return layout.describe(null).toSpec();
   }
 }

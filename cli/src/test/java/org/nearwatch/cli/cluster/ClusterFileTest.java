@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Address;
@@ -97,8 +98,32 @@ class ClusterFileTest {
 
     assertThat(new LocalLayout().describe(with).toSpec().withRole(Role.STORE)).hasSize(2);
     assertThat(none.describe(without)).isEqualTo(without);
+    assertThat(new LocalLayout().describe(without)).isEqualTo(without);
     assertThatThrownBy(() -> two.describe(without)).hasMessageContaining("made without a store");
     assertThatThrownBy(() -> none.describe(with)).hasMessageContaining("has 2 stores");
+  }
+
+  @Test
+  void aRestoredFolderGetsTheNodesThatItHasDataFor(@TempDir Path restored) throws IOException {
+    assertThat(fittedTo(restored).withRole(Role.STORE)).hasSize(2);
+    Files.createDirectories(restored.resolve("log-1/files"));
+    Files.createDirectories(restored.resolve("matcher-7/files"));
+    assertThat(fittedTo(restored).withRole(Role.STORE)).isEmpty();
+    assertThat(fittedTo(restored).withRole(Role.MATCHER)).hasSize(7);
+    LocalLayout two = new LocalLayout();
+    two.stores = 2;
+    assertThatThrownBy(() -> two.fitTo(restored)).hasMessageContaining("made without a store");
+
+    Files.createDirectories(restored.resolve("store-3/files"));
+    Files.createDirectories(restored.resolve("log-4/files"));
+    assertThat(fittedTo(restored).withRole(Role.STORE)).hasSize(3);
+    assertThat(fittedTo(restored).withRole(Role.LOG)).hasSize(5);
+  }
+
+  private static ClusterSpec fittedTo(Path dir) {
+    LocalLayout layout = new LocalLayout();
+    layout.fitTo(dir);
+    return layout.describe(null).toSpec();
   }
 
   private ClusterFile read(String json) throws IOException {

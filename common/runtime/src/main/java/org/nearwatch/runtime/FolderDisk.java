@@ -17,20 +17,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 
 /** A {@link Disk} in the {@code files} folder of a node's own, which it locks. */
-final class FolderDisk implements Disk, Closeable {
+public final class FolderDisk implements Disk, Closeable {
   /** The JDK copies through a direct buffer as large as each call, and keeps it for the thread. */
   private static final int SLICE_BYTES = 1 << 20;
 
   private final Path folder;
   private final FileStore store;
-  private final FileChannel lock;
 
-  FolderDisk(Path nodeFolder) throws IOException {
+  /** Null if it only reads. */
+  private final @Nullable FileChannel lock;
+
+  public FolderDisk(Path nodeFolder) throws IOException {
     folder = Durably.createDirectories(nodeFolder.toAbsolutePath().resolve("files"));
     store = Files.getFileStore(folder);
     lock = FileChannel.open(nodeFolder.resolve("lock"), CREATE, WRITE);
@@ -42,6 +46,17 @@ final class FolderDisk implements Disk, Closeable {
     syncFolder(nodeFolder.resolve(".."));
   }
 
+  private FolderDisk(Path folder, FileStore store) {
+    this.folder = folder;
+    this.store = store;
+    lock = null;
+  }
+
+  /** A disk that takes no lock, and opens files only to read them. */
+  public static Disk reading(Path nodeFolder) throws IOException {
+    return new FolderDisk(nodeFolder.resolve("files"), Files.getFileStore(nodeFolder));
+  }
+
   @Override
   public List<String> list() throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
@@ -51,7 +66,9 @@ final class FolderDisk implements Disk, Closeable {
 
   @Override
   public DiskFile open(String name) throws IOException {
-    return new ChannelFile(FileChannel.open(folder.resolve(name), CREATE, READ, WRITE));
+    return new ChannelFile(
+        FileChannel.open(
+            folder.resolve(name), lock == null ? Set.of(READ) : Set.of(CREATE, READ, WRITE)));
   }
 
   @Override
@@ -94,7 +111,9 @@ final class FolderDisk implements Disk, Closeable {
 
   @Override
   public void close() throws IOException {
-    lock.close();
+    if (lock != null) {
+      lock.close();
+    }
   }
 
   /** Open to a test, which has no other way to make a sync fail. */

@@ -6,12 +6,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.ClusterKey;
@@ -33,15 +36,23 @@ public final class FeedBackup {
     }
   }
 
-  /** The cluster that a backup is of, and the end of its feed. */
-  public record Origin(ClusterKey cluster, long end, int checksum) {
+  /**
+   * The cluster that a backup is of, and the end of its feed, with the time of day and the plan
+   * there.
+   */
+  public record Origin(ClusterKey cluster, long end, int checksum, long wallMillis, Plan plan) {
     /** The file of a backup that says so. */
     public static final String FILE = Checkpoint.FILE;
 
     /** Throws {@link MalformedException} if the file is damaged. */
     public static Origin decode(byte[] file) {
       FeedState state = Checkpoint.decode(file).readState(Settings.DEFAULTS, 0);
-      return new Origin(new ClusterKey(state.sealKey()), state.position(), state.checksum());
+      return new Origin(
+          new ClusterKey(state.sealKey()),
+          state.position(),
+          state.checksum(),
+          state.heartbeat().wallMillis(),
+          state.plan());
     }
   }
 
@@ -60,6 +71,43 @@ public final class FeedBackup {
   public FeedBackup(Env env, List<Address> logs) {
     this.env = env;
     this.logs = logs;
+  }
+
+  /** A backup's {@link Origin#FILE} with another plan. */
+  public static byte[] withPlan(byte[] file, Plan plan) {
+    Checkpoint old = Checkpoint.decode(file);
+    FeedState state = old.readState(Settings.DEFAULTS, 0);
+    state.replacePlan(plan);
+    return withState(old, state).encode();
+  }
+
+  private static Checkpoint withState(Checkpoint old, FeedState state) {
+    WireWriter out = new WireWriter();
+    state.write(out);
+    return new Checkpoint(old.files(), out.toBytes());
+  }
+
+  /** Gives a finished backup's ticks that end after a position. It blocks. */
+  public static void readTicks(Disk disk, long after, Consumer<Tick> sink) throws IOException {
+    List<Listed> files = ticksOf(Checkpoint.decode(disk.readAll(Checkpoint.FILE)));
+    long begun = files.stream().filter(file -> file.start() <= after).count();
+    for (Listed file : files.stream().skip(Math.max(0, begun - 1)).toList()) {
+      Segment segment = new Segment(disk, file.name());
+      try {
+        segment.load(
+            file.length(),
+            (_, end, payload) -> {
+              if (end > after) {
+                sink.accept(Tick.readStored(payload));
+              }
+            });
+      } finally {
+        segment.close();
+      }
+      if (segment.length() < file.length()) {
+        throw new Segment.DamagedException(file.name(), segment.length());
+      }
+    }
   }
 
   /** Null until a round has succeeded. */
@@ -131,10 +179,7 @@ public final class FeedBackup {
     Checkpoint last = Objects.requireNonNull(kept);
     FeedState state = last.readState(Settings.DEFAULTS, 0);
     state.detach();
-    WireWriter detached = new WireWriter();
-    state.write(detached);
-    Ledger.open(env.disk(), Settings.DEFAULTS, 0, new Checkpoint(last.files(), detached.toBytes()))
-        .close();
+    Ledger.open(env.disk(), Settings.DEFAULTS, 0, withState(last, state)).close();
     List<String> names = new ArrayList<>(List.of(Checkpoint.FILE));
     last.files().forEach(file -> names.add(file.name()));
     return names;

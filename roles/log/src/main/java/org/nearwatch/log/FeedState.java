@@ -176,6 +176,14 @@ final class FeedState {
     applied = Restoration.POINT;
   }
 
+  /** Gives a backup's state another plan. Nodes that were given different ones do not agree. */
+  void replacePlan(Plan other) {
+    plan = other;
+    WireWriter out = new WireWriter();
+    plan.write(out);
+    trail = Terms.mix(trail ^ Bytes.checksum(out.array(), 0, out.size()));
+  }
+
   /** Applies the next entry, and returns its id. */
   long apply(LogPoint point, byte[] entry, Effects effects) {
     WireReader in = new WireReader(entry);

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
-import org.nearwatch.core.io.Address;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
@@ -21,16 +20,16 @@ public final class Restoration {
 
   /**
    * Takes all addresses out of the plan, since the cluster that was backed up may still run there.
-   * The planner admits the new nodes as they report. Matchers keep their names, which hold copies.
+   * The planner admits the new nodes as they report. Matchers and store nodes keep their names,
+   * which hold copies.
    */
   static List<Step> steps(Plan plan) {
     List<Step> steps = new ArrayList<>();
     for (Member member : plan.members().values()) {
       NodeSpec node = member.node();
-      NodeSpec unplaced = new NodeSpec(node.name(), node.role(), node.host(), Address.NOWHERE, 0);
       steps.add(
-          node.role() == Role.MATCHER
-              ? new Step.PutMember(new Member(unplaced, false))
+          node.role() == Role.MATCHER || node.role() == Role.STORE
+              ? new Step.PutMember(Member.unplaced(node))
               : new Step.RemoveMember(node.name()));
     }
     return steps;

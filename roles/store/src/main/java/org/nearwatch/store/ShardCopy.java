@@ -175,6 +175,13 @@ final class ShardCopy {
         : null;
   }
 
+  /** Makes a checkpoint soon, if that would be at or past a position. */
+  void saveIfAt(long wanted) {
+    if (open != null && position >= wanted) {
+      open.upkeep().saveSoon();
+    }
+  }
+
   boolean waitsForDisk() {
     return open != null
         && open.contents().unwrittenBytes() >= StoreSizes.WAITING_TAILS * shop.sizes.tailBytes();

@@ -48,17 +48,22 @@ final class ShardDownload extends Download {
   /** The segment that is being written. Only one piece of work has it at a time. */
   private @Nullable DiskFile handle;
 
-  ShardDownload(Workshop shop, ShardCopy copy, Address source, Consumer<Outcome> done) {
+  ShardDownload(
+      Workshop shop, ShardCopy copy, Address source, long leastPosition, Consumer<Outcome> done) {
     super(
         shop.env,
         source,
         "shard " + copy.shard,
-        Message.FETCH.start().varint(copy.shard).varint(copy.leastPosition()),
+        Message.FETCH.start().varint(copy.shard).varint(leastPosition),
         done);
     this.shop = shop;
     this.copy = copy;
     disk = shop.env.disk();
-    leastPosition = copy.leastPosition();
+    this.leastPosition = leastPosition;
+  }
+
+  boolean hasCheckpoint() {
+    return checkpoint != null;
   }
 
   @Override

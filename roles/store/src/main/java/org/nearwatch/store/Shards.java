@@ -149,7 +149,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   @Override
   public Download download(
       int shard, boolean half, Address source, Consumer<Download.Outcome> done) {
-    return new ShardDownload(shop, copy(shard), source, done);
+    return new ShardDownload(shop, copy(shard), source, copy(shard).leastPosition(), done);
   }
 
   @Override
@@ -271,9 +271,13 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     protected @Nullable Upload upload(Link link, int shard, long leastPosition) {
       ShardCopy copy = copies.get(shard);
       Checkpoint sound = copy == null ? null : copy.soundCheckpoint();
-      return copy == null || sound == null || sound.position() < leastPosition
-          ? null
-          : new ShardUpload(env, link, copy, sound);
+      if (copy == null || sound == null) {
+        return null;
+      } else if (sound.position() < leastPosition) {
+        copy.saveIfAt(leastPosition);
+        return null;
+      }
+      return new ShardUpload(env, link, copy, sound);
     }
   }
 }

@@ -45,7 +45,7 @@ final class Shelf {
     this.env = env;
     this.work = work;
     this.shard = shard;
-    checkpointName = "shard-" + shard;
+    checkpointName = checkpointName(shard);
     hasCheckpoint = files.contains(checkpointName);
     files.stream()
         .filter(name -> name.startsWith(checkpointName + "-"))
@@ -56,6 +56,14 @@ final class Shelf {
   /** Whether a file is a checkpoint or a segment of any shard. */
   static boolean isState(String file) {
     return file.matches("shard-\\d+(-.*)?");
+  }
+
+  static String checkpointName(int shard) {
+    return "shard-" + shard;
+  }
+
+  static String segmentName(int shard, long number) {
+    return "%s-%016x".formatted(checkpointName(shard), number);
   }
 
   boolean hasCheckpoint() {
@@ -72,7 +80,7 @@ final class Shelf {
 
   /** A name for a new segment, which the caller holds. */
   String newName() {
-    String name = "%s-%016x".formatted(checkpointName, env.loop().random().nextLong());
+    String name = segmentName(shard, env.loop().random().nextLong());
     holds.put(name, 1);
     return name;
   }

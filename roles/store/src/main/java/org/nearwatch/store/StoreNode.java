@@ -91,7 +91,7 @@ public final class StoreNode implements Node {
     if (plan.barsStores()) {
       throw new IllegalStateException(
           "this cluster was made without a store, so it has not kept its posts, and takes no store"
-              + " nodes; start a new cluster that lists them");
+              + " nodes; restore its backup into a cluster that lists them");
     }
     ClusterKey key = Objects.requireNonNull(follower.cluster());
     found.mark().require(key);

@@ -89,6 +89,10 @@ final class Upkeep {
     scrubAtMillis = Math.min(scrubAtMillis, loop.nowMillis() + RETRY_MILLIS);
   }
 
+  void saveSoon() {
+    saveAtMillis = loop.nowMillis();
+  }
+
   /** Starts what is due. Call it between ticks, once the log has vouched for the position. */
   void run(long position, int checksum, Trail trail) {
     long now = loop.nowMillis();

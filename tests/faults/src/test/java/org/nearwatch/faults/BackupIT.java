@@ -6,6 +6,7 @@ import static org.nearwatch.faults.Programs.nearwatch;
 import static org.nearwatch.faults.Programs.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,7 +35,7 @@ class BackupIT {
       }
       long before = ledger.position();
       backUpUnderLoad(first, ledger, phrases, backup);
-      end = Json.parse(Files.readString(backup.resolve("backup.json"))).path("position").asLong();
+      end = end(backup);
       List<Ledger.Entry> lost = ledger.write(first, phrases.subscribes(5));
       assertThat(end).isGreaterThan(before).isLessThan(ledger.position());
       assertDamageIsFound(backup);
@@ -141,7 +142,11 @@ class BackupIT {
     assertThat(refusal(command)).contains("no finished backup");
   }
 
-  private static String refusal(List<String> command) throws Exception {
+  static long end(Path backup) throws IOException {
+    return Json.parse(Files.readString(backup.resolve("backup.json"))).path("position").asLong();
+  }
+
+  static String refusal(List<String> command) throws Exception {
     Process process = nearwatch(command).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isEqualTo(1);

@@ -50,6 +50,21 @@ final class Cluster implements AutoCloseable {
     return new Cluster(Programs.freshFolder(name), PORT, options, 256, null);
   }
 
+  /** All others have a store only if their options ask for one. */
+  static Cluster withDefaultStores(String name, String options) throws Exception {
+    return new Cluster(
+        Programs.freshFolder(name),
+        PORT,
+        layout(PORT, options),
+        "ready http",
+        "-Xms64m -Xmx256m",
+        null);
+  }
+
+  private static List<String> layout(int port, String options) {
+    return List.of(("--port=" + port + " " + options).split(" "));
+  }
+
   /** The cluster file of eight nodes on the 80 ports from this one. */
   static String description(int port, String settings) {
     return """
@@ -68,6 +83,19 @@ final class Cluster implements AutoCloseable {
             port + 60);
   }
 
+  /** Such a file at {@link #PORT}, with two store nodes on the next ports. */
+  static String withStores(String description) {
+    JsonNode file = Json.parse(description);
+    for (int i = 1; i <= 2; i++) {
+      file.withArrayProperty("nodes")
+          .addObject()
+          .put("name", "store-" + i)
+          .put("role", "store")
+          .put("address", "127.0.0.1:" + (PORT + 79 + i));
+    }
+    return file.toString();
+  }
+
   /** Starts the nodes of a cluster file, whose first port is given, and does not wait for them. */
   static Cluster described(Path dir, Path file, int port) throws Exception {
     List<String> layout = List.of("--cluster=" + file, "--host=127.0.0.1");
@@ -80,7 +108,12 @@ final class Cluster implements AutoCloseable {
 
   Cluster(Path dir, int port, String options, String jvm, Path keys) throws Exception {
     this(
-        dir, port, List.of(("--port=" + port + " " + options).split(" ")), "ready http", jvm, keys);
+        dir,
+        port,
+        layout(port, options.contains("--stores") ? options : options + " --stores 0"),
+        "ready http",
+        jvm,
+        keys);
   }
 
   /** Waits for any other build on this machine that has the same ports. */

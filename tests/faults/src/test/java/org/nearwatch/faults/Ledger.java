@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,6 +33,10 @@ final class Ledger {
       return phrases.stream().anyMatch(phrase -> keywords.stream().anyMatch(phrase::contains));
     }
 
+    boolean expiresSoon() {
+      return !write.path("expires_at").asText(FAR_FUTURE).equals(FAR_FUTURE);
+    }
+
     boolean is(String op) {
       return write.path("op").asText().equals(op);
     }
@@ -39,7 +45,13 @@ final class Ledger {
   /** The most that the API takes in one batch. A ledger may be longer. */
   private static final int BATCH_LINES = 10_000;
 
+  /** Any other expiry is so near that the checks wait for it. */
+  static final String FAR_FUTURE = "2999-01-01T00:00:00Z";
+
   private final List<Entry> entries = new ArrayList<>();
+
+  /** The positions of the posts that left when the cluster got its store. */
+  private final Set<Long> dropped = new HashSet<>();
 
   static Ledger read(Path file) throws IOException {
     var ledger = new Ledger();
@@ -87,10 +99,83 @@ final class Ledger {
     return all("subscribe").stream().filter(entry -> !ended.contains(entry.id)).toList();
   }
 
+  /** Those that stay, oldest first. */
+  List<Entry> livePosts() {
+    Set<String> edited = new HashSet<>();
+    List<Entry> posts = new ArrayList<>();
+    for (Entry entry : entries.reversed()) {
+      if ((entry.is("post") || entry.is("put"))
+          && !edited.contains(entry.id)
+          && !entry.expiresSoon()
+          && !dropped.contains(entry.position)) {
+        posts.add(entry);
+      }
+      if (entry.is("put") || entry.is("withdraw")) {
+        edited.add(entry.id);
+      }
+    }
+    return posts.reversed();
+  }
+
+  void dropPostsOutsideResults() {
+    Set<Long> held = results().values().stream().flatMap(List::stream).collect(toSet());
+    livePosts().stream()
+        .map(Entry::position)
+        .filter(at -> !held.contains(at))
+        .forEach(dropped::add);
+  }
+
+  /**
+   * Waits for the near expiries. Then it reads every post, the list of subscriptions, and the
+   * results.
+   */
+  void assertStore(Cluster cluster) throws Exception {
+    Set<Long> live = livePosts().stream().map(Entry::position).collect(toSet());
+    Map<String, Entry> last = new HashMap<>();
+    entries.stream()
+        .filter(e -> !e.is("subscribe") && !e.is("unsubscribe"))
+        .forEach(e -> last.put(e.id, e));
+    var _ =
+        Programs.sideBySide(
+            last.values(), entry -> assertPost(cluster, entry, live.contains(entry.position)));
+    assertThat(listed(cluster)).isEqualTo(live().stream().map(Entry::id).toList());
+    assertResults(
+        cluster, cluster.insist("DELETE", "/v1/posts/nothing", "").path("position").asLong());
+  }
+
+  private static Entry assertPost(Cluster cluster, Entry entry, boolean live) throws Exception {
+    String path = "/v1/posts/" + entry.id;
+    if (entry.expiresSoon()) {
+      Programs.await(
+          "the expiry of " + entry, () -> cluster.answer("GET", path, "").statusCode() == 404);
+    }
+    var answer = cluster.answer("GET", path, "");
+    assertThat(answer.statusCode()).as("%s", entry).isEqualTo(live ? 200 : 404);
+    if (live) {
+      assertThat(Json.parse(answer.body()).path("position").asLong()).isEqualTo(entry.position);
+      assertShows(Json.parse(answer.body()), entry, "op", "key");
+    }
+    return entry;
+  }
+
+  private static List<String> listed(Cluster cluster) throws Exception {
+    List<String> ids = new ArrayList<>();
+    for (String query = ""; query != null; ) {
+      JsonNode page = cluster.insist("GET", "/v1/subscriptions" + query, "");
+      ids.addAll(page.findValuesAsText("id"));
+      query = page.has("cursor") ? "?cursor=" + page.path("cursor").asText() : null;
+    }
+    return ids;
+  }
+
   /** Reads every id that was ever issued. */
   void assertResults(Cluster cluster) throws Exception {
-    String query = "?min_position=" + position();
-    List<Entry> posts = all("post");
+    assertResults(cluster, position());
+  }
+
+  private void assertResults(Cluster cluster, long leastPosition) throws Exception {
+    String query = "?min_position=" + leastPosition;
+    List<Entry> posts = livePosts();
     for (Entry subscribe : live()) {
       var answer = cluster.answer("GET", "/v1/subscriptions/" + subscribe.id + query, "");
       assertThat(answer.statusCode()).as("%s: %s", subscribe, answer.body()).isEqualTo(200);
@@ -102,7 +187,7 @@ final class Ledger {
           .as("the result of %s", subscribe)
           .isEqualTo(nearest.stream().map(Entry::position).toList());
       for (int i = 0; i < nearest.size(); i++) {
-        assertShows(result.path("matches").get(i), nearest.get(i), "op");
+        assertShows(result.path("matches").get(i), nearest.get(i), "op", "key");
       }
     }
     for (Entry ended : all("unsubscribe")) {
@@ -113,7 +198,7 @@ final class Ledger {
 
   /** The positions of the posts in each live subscription's result, by its id. */
   Map<String, List<Long>> results() {
-    List<Entry> posts = all("post");
+    List<Entry> posts = livePosts();
     return live().stream()
         .collect(
             toMap(Entry::id, each -> nearest(each, posts).stream().map(Entry::position).toList()));
@@ -149,8 +234,9 @@ final class Ledger {
   }
 
   private static List<Entry> nearest(Entry subscribe, List<Entry> posts) {
+    long after = subscribe.write.path("existing").asBoolean() ? 0 : subscribe.position;
     return posts.stream()
-        .filter(post -> post.position > subscribe.position && post.mentionsAny(subscribe.phrases))
+        .filter(post -> post.position > after && post.mentionsAny(subscribe.phrases))
         .sorted(comparingDouble(post -> haversine(subscribe.write, post.write)))
         .limit(subscribe.write.path("k").asInt())
         .toList();
@@ -190,10 +276,20 @@ final class Ledger {
     List<JsonNode> answers = new ArrayList<>();
     for (List<JsonNode> some :
         writes.stream().gather(Gatherers.windowFixed(BATCH_LINES)).toList()) {
-      String lines = some.stream().map(JsonNode::toString).collect(joining("\n"));
-      var answer = cluster.answer("POST", "/v1/batch", lines);
-      assertThat(answer.body()).hasLineCount(some.size()).doesNotContain("\"error\"");
-      answer.body().lines().map(Json::parse).forEach(answers::add);
+      // A batch of edits takes a trip to the log for each id that it repeats, and may run out of
+      // time.
+      boolean edits =
+          some.stream().anyMatch(write -> write.path("op").asText().matches("put|withdraw"));
+      for (List<JsonNode> rest = some; !rest.isEmpty(); ) {
+        String lines = rest.stream().map(JsonNode::toString).collect(joining("\n"));
+        String body = cluster.answer("POST", "/v1/batch", lines).body();
+        assertThat(body).hasLineCount(rest.size());
+        List<String> settled =
+            body.lines().takeWhile(line -> !(edits && line.contains("\"status\":503"))).toList();
+        assertThat(settled).as(body).isNotEmpty().noneMatch(line -> line.contains("\"error\""));
+        settled.stream().map(Json::parse).forEach(answers::add);
+        rest = rest.subList(settled.size(), rest.size());
+      }
     }
     return answers;
   }

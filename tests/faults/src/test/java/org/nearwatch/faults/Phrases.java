@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -61,6 +62,33 @@ final class Phrases {
 
   List<JsonNode> subscribes(int subscribes) {
     return Stream.generate(() -> subscribe(anywhere(), KEYWORDS)).limit(subscribes).toList();
+  }
+
+  List<JsonNode> subscribesToExisting(int subscribes) {
+    return Stream.generate(() -> subscribe(anywhere().put("existing", true), KEYWORDS))
+        .limit(subscribes)
+        .toList();
+  }
+
+  /** Trades in so few ids that most find a live post, whoever put it. */
+  List<JsonNode> trades(int trades) {
+    return Stream.generate(() -> trade("listing-" + random.nextInt(400))).limit(trades).toList();
+  }
+
+  /** Withdraws or puts a post. Some expire within seconds, and some in a far future. */
+  JsonNode trade(String id) {
+    ObjectNode put =
+        ((ObjectNode) post()).put("op", "put").put("id", id).put("key", prefix + count++);
+    return switch (random.nextInt(8)) {
+      case 0, 1 -> withdrawal(id);
+      case 2 -> put.put("expires_at", Instant.now().plusMillis(random.nextInt(3000)).toString());
+      case 3 -> put.put("expires_at", Ledger.FAR_FUTURE);
+      default -> put;
+    };
+  }
+
+  JsonNode withdrawal(String id) {
+    return object().put("op", "withdraw").put("id", id).put("key", prefix + count++);
   }
 
   List<JsonNode> subscribesAt(double lat, double lon, List<String> keywords, int subscribes) {

@@ -8,9 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Runs the packaged product and a few standard tools, and waits for conditions. */
@@ -73,6 +76,24 @@ final class Programs {
       }
       Thread.sleep(100);
     }
+  }
+
+  /** A call that may block, and fail. */
+  interface Call<T, R> {
+    R apply(T argument) throws Exception;
+  }
+
+  /** For many reads, each of which waits for a tick of the log. */
+  static <T, R> List<R> sideBySide(Collection<T> arguments, Call<T, R> call) {
+    Function<T, R> unchecked =
+        argument -> {
+          try {
+            return call.apply(argument);
+          } catch (Exception e) {
+            throw new IllegalStateException(e);
+          }
+        };
+    return arguments.stream().gather(Gatherers.mapConcurrent(32, unchecked)).toList();
   }
 
   private static Path unpack() {

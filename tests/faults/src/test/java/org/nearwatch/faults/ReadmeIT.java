@@ -23,13 +23,16 @@ class ReadmeIT {
     List<String> blocks = blocks(section);
     assertThat(blocks).as("subscribe; post and read; watch").hasSize(3);
 
-    try (var cluster = Cluster.start("read me", "--matchers 2")) {
+    try (var cluster = Cluster.withDefaultStores("read me", "--matchers 2")) {
       String printed = Programs.run(shell("exec 2>/dev/null\n" + blocks.get(0) + blocks.get(1)));
-      JsonNode result =
-          Json.parse(
-              printed.substring(printed.lastIndexOf("{\"id\"", printed.indexOf("\"since\""))));
-      assertThat(result.path("matches").findValuesAsText("text"))
-          .containsExactly("Red BIKE.Call me!", "Oak coffee-table, must go");
+      List<JsonNode> reads =
+          printed.lines().filter(line -> line.contains("\"since\"")).map(Json::parse).toList();
+      assertThat(reads)
+          .map(read -> read.path("matches").findValuesAsText("text"))
+          .containsExactly(
+              List.of("Red BIKE.Call me!", "Oak coffee-table, must go"),
+              List.of("Oak coffee-table, must go", "Racing bike, hardly used"));
+      JsonNode result = reads.getFirst();
       assertThat(section).contains(result.at("/matches/0/distance_m").asText() + " m");
 
       for (String watch : blocks.get(2).lines().toList()) {
@@ -38,7 +41,7 @@ class ReadmeIT {
         command.environment().put("ID", result.path("id").asText());
         Process watching = command.start();
         try {
-          await(watch + " to start", () -> Files.readString(output).contains("Red BIKE"));
+          await(watch + " to start", () -> Files.readString(output).contains("Oak coffee"));
           String text = "bike " + watching.pid();
           double lat = watch.startsWith("curl") ? 52.52 : 52.524;
           cluster.insist(
@@ -51,19 +54,6 @@ class ReadmeIT {
         }
       }
       assertThat(Programs.run(shell("bin/nearwatch status"))).contains("matcher-2");
-    }
-  }
-
-  @Test
-  void theNextBikeTakesThePlaceOfTheOneThatIsSold() throws Exception {
-    String section = section("Posts that leave");
-    assertThat(section).contains("up --stores 2");
-
-    try (var _ = Cluster.start("read me too", "--matchers 2 --stores 2")) {
-      String printed = Programs.run(shell("exec 2>/dev/null\n" + blocks(section).getFirst()));
-      assertThat(printed.lines().filter(line -> line.contains("\"since\"")))
-          .map(line -> Json.parse(line).path("matches").findValuesAsText("id"))
-          .containsExactly(List.of("red"), List.of("old"));
     }
   }
 

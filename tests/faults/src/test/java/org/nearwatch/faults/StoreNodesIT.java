@@ -68,8 +68,8 @@ class StoreNodesIT {
                       "backup", dir.resolve("backup").toString(), description, "--keys=" + keys))
               .start();
       assertThat(new String(backup.getInputStream().readAllBytes(), UTF_8))
-          .contains("this cluster has a store");
-      assertThat(backup.waitFor()).isOne();
+          .contains("backed up 8 shards");
+      assertThat(backup.waitFor()).isZero();
     }
   }
 

@@ -1,6 +1,7 @@
 package org.nearwatch.core.plan;
 
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -10,6 +11,12 @@ import org.nearwatch.core.wire.WireWriter;
  * @param draining an operator wants its work moved elsewhere
  */
 public record Member(NodeSpec node, boolean draining) {
+  /** A node of a restored cluster that has yet to say where it is. */
+  public static Member unplaced(NodeSpec node) {
+    return new Member(
+        new NodeSpec(node.name(), node.role(), node.host(), Address.NOWHERE, 0), false);
+  }
+
   public String name() {
     return node.name();
   }

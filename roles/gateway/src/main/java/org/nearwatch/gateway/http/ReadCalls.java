@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.ReadOutcome;
@@ -106,8 +105,7 @@ final class ReadCalls {
     shared.node().keeping().requireStore("listing subscriptions");
     Consumer<Listing> answer =
         page -> {
-          Losses losses = shared.node().view().plan().losses();
-          byte[] json = RecordJson.listing(page, losses, shared.node().seal());
+          byte[] json = RecordJson.listing(page, shared.node().seal());
           exchange.answerIfRoom(Exchange.JSON, json.length, () -> json);
         };
     exchange.onNode(

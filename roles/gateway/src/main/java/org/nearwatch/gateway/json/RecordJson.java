@@ -3,7 +3,6 @@ package org.nearwatch.gateway.json;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
@@ -67,19 +66,14 @@ public final class RecordJson {
     out.raw("}\n");
   }
 
-  /**
-   * A page of subscriptions, each as a read shows it but for its position and matches. The store
-   * still has those that were given up, and they are left out.
-   */
-  public static byte[] listing(Listing page, Losses losses, Seal seal) {
+  /** A page of subscriptions, each as a read shows it but for its position and matches. */
+  public static byte[] listing(Listing page, Seal seal) {
     var out = new JsonOut().raw("{\"subscriptions\":[");
     String gap = "";
     for (Stored each : page.subscribes()) {
       byte[] record = each.record();
       SubscriptionKey key = Records.key(record, 0, each.position());
-      if (losses.lostAt(key) > 0) {
-        continue;
-      }
+
       out.raw(gap).raw("{\"id\":\"").raw(seal.idOf(key));
       out.raw("\",\"since\":").number(each.position());
       subscription(out, record, 0, new RecordBody(record, 0, record.length));

@@ -169,6 +169,10 @@ public final class Segment implements BodySource {
     disk.delete(name);
   }
 
+  void close() throws IOException {
+    file.close();
+  }
+
   String name() {
     return name;
   }

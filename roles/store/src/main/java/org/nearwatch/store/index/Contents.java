@@ -94,6 +94,11 @@ public final class Contents {
     if (id.length > 0) {
       lookUp(id).forEach(older -> superseded.add(older.position()));
     }
+    addBeside(position, record);
+  }
+
+  /** The same, but older posts with its id stay live. */
+  public void addBeside(long position, byte[] record) {
     tail.add(position, record);
     count(Records.kind(record, 0), 1);
   }

@@ -1,0 +1,99 @@
+package org.nearwatch.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.testkit.SimNode;
+
+class ShardBackupTest {
+  private final Rig rig = Rig.trimmed("a", "b");
+  private final SimNode machine = rig.world.node(new Address("backup", 1));
+  private final ShardBackup backup = new ShardBackup(machine.boot());
+  private final List<ShardBackup.Taken> outcomes = new ArrayList<>();
+
+  @BeforeEach
+  void letItReadItsDisk() {
+    rig.world.runFor(100);
+  }
+
+  @Test
+  void itGetsTheSegmentsThatItsSourceMergesMeanwhile() {
+    beginSlowly();
+    List<String> offered = rig.segments("s0");
+    while (outcomes.isEmpty()) {
+      rig.churn(30);
+    }
+    rig.world.runFor(100);
+    assertThat(offered)
+        .anyMatch(file -> ShardDraft.owns(0, file) && !rig.segments("s0").contains(file));
+    machine.disk().setSlowestMillis(1);
+
+    List<String> files = new ArrayList<>(outcomes.getFirst().files());
+    for (int shard = 1; shard < Rig.SHARDS; shard++) {
+      files.addAll(take(shard, "s0", 0).files());
+    }
+
+    assertThat(machine.disk().list()).hasSameElementsAs(files);
+  }
+
+  @Test
+  void afterItsSourceHasDiedAnotherGivesTheDiskOfAStoreNode() {
+    beginSlowly();
+    rig.machine("s0").cutPower();
+    rig.await("the try to end", () -> !outcomes.isEmpty());
+    assertThat(outcomes).containsOnlyNulls();
+
+    for (int shard = 0; shard < Rig.SHARDS; shard++) {
+      assertThat(take(shard, "s1", 0)).isNotNull();
+    }
+    rig.machine("s1").kill();
+    rig.restartOn("s0", machine.disk().copy());
+
+    rig.await("answers", rig::answers);
+  }
+
+  @Test
+  void aSourceWhoseCheckpointIsTooOldMakesAnother() {
+    for (int round = 0; round < 3; round++) {
+      rig.churn(3);
+      rig.world.runFor(100);
+      take(0, "s0", rig.end);
+      rig.world.runFor(200);
+
+      assertThat(take(0, "s0", rig.end)).isNotNull();
+    }
+  }
+
+  @Test
+  void aFullDiskStopsIt() {
+    machine.disk().setCapacityBytes(100);
+
+    assertThatThrownBy(() -> take(0, "s0", 0)).hasStackTraceContaining("takes no more");
+  }
+
+  /** Of a shard so large that its source must wait for credit. */
+  private void beginSlowly() {
+    for (int i = 0; i < 50; i++) {
+      rig.churn(500);
+    }
+    machine.disk().setSlowestMillis(1000);
+    begin(0, "s0", 0);
+    rig.world.await("the first bytes", 1000, backup::isReceiving);
+  }
+
+  private void begin(int shard, String store, long leastPosition) {
+    outcomes.clear();
+    backup.take(rig.plan(), shard, rig.machine(store).address(), leastPosition, outcomes::add);
+  }
+
+  private ShardBackup.Taken take(int shard, String store, long leastPosition) {
+    begin(shard, store, leastPosition);
+    rig.await("the try to end", () -> !outcomes.isEmpty());
+    return outcomes.getFirst();
+  }
+}

@@ -1,0 +1,129 @@
+package org.nearwatch.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nearwatch.faults.Programs.await;
+import static org.nearwatch.faults.Programs.nearwatch;
+import static org.nearwatch.faults.Programs.run;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.faults.record.Json;
+
+/** The backups of releases that had no store, restored onto store nodes. */
+class StoreFoundingIT {
+  @ParameterizedTest
+  @ValueSource(strings = {"0.2.0", "0.3.0"})
+  void noResultChangesAndItsPostsCanLeave(String release) throws Exception {
+    Path dir = unpack("backup-" + release);
+    Ledger ledger = Ledger.read(dir.resolve(StoredClusterIT.LEDGER));
+    assertThat(run(nearwatch(restore(dir)))).contains("--lifetime");
+    // As if that had been cut short before its last folder.
+    Files.move(dir.resolve("store-2/files"), dir.resolve("store-2/restoring"));
+    Files.delete(dir.resolve("store-2/owner-store-2"));
+    run(nearwatch(restore(dir)));
+
+    try (var cluster = start(dir)) {
+      ledger.assertResults(cluster);
+      ledger.assertRetries(cluster);
+      ledger.dropPostsOutsideResults();
+      ledger.assertStore(cluster);
+      var phrases = new Phrases("new");
+      ledger.write(cluster, phrases.subscribesToExisting(100));
+      ledger.write(
+          cluster, ledger.livePosts().stream().map(post -> phrases.trade(post.id())).toList());
+      ledger.assertStore(cluster);
+    }
+  }
+
+  /**
+   * The fixture has a batch, {@code writes.ndjson}, that release 0.3.0 was sent, what that then
+   * answered for each subscription, and its backup. Later rules split many of its posts otherwise,
+   * and one id has two posts, since its retry window was 1,000 positions.
+   */
+  @Test
+  void postsKeepTheirMatchesUnderNewerRulesAndBesideOthersWithTheirId() throws Exception {
+    Path dir = unpack("backup-words-0.3.0");
+    List<JsonNode> results = results(dir);
+    assertThat(run(nearwatch(restore(dir)))).containsPattern("of which [1-9]");
+    try (var cluster = start(dir)) {
+      List<JsonNode> before = results.stream().map(result -> result.required("matches")).toList();
+      assertThat(matches(cluster, results, 0)).containsExactlyElementsOf(before);
+      List<String> ids =
+          before.stream().flatMap(each -> each.findValuesAsText("id").stream()).distinct().toList();
+      assertThat(cluster.insist("GET", "/v1/posts/twice", "").path("text").asText())
+          .isEqualTo("second unicycle");
+      var ledger = new Ledger();
+      ledger.write(cluster, ids.stream().map(new Phrases("gone")::withdrawal).toList());
+      assertThat(matches(cluster, results, ledger.position())).allMatch(JsonNode::isEmpty);
+    }
+  }
+
+  @Test
+  void theOldPostsCanBeGivenAnExpiryThatHasNotPassed() throws Exception {
+    Path dir = unpack("backup-words-0.3.0");
+    assertThat(BackupIT.refusal(restore(dir, "--lifetime=1"))).contains("would have expired");
+    long takenAt =
+        Json.parse(Files.readString(dir.resolve("backup/backup.json")))
+            .required("taken_at_millis")
+            .asLong();
+    long expiry;
+    String printed;
+    int seconds = 4;
+    do {
+      long lifetime = (System.currentTimeMillis() - takenAt) / 1000 + (seconds *= 2);
+      expiry = takenAt + 1000 * lifetime;
+      printed =
+          nearwatch(restore(dir, "--lifetime=" + lifetime)).start().inputReader().readAllAsString();
+    } while (printed.contains("would have expired"));
+    assertThat(printed).contains("expire from " + Instant.ofEpochMilli(expiry), "restored ");
+    try (var cluster = start(dir)) {
+      await(
+          "the expiries",
+          () -> matches(cluster, results(dir), 0).stream().allMatch(JsonNode::isEmpty));
+    }
+  }
+
+  private static List<JsonNode> results(Path dir) throws IOException {
+    return Files.readAllLines(dir.resolve("results.ndjson")).stream().map(Json::parse).toList();
+  }
+
+  private static List<JsonNode> matches(Cluster cluster, List<JsonNode> results, long position) {
+    return Programs.sideBySide(
+        results,
+        result -> {
+          String path =
+              "/v1/subscriptions/" + result.required("id").asText() + "?min_position=" + position;
+          return Json.parse(cluster.answer("GET", path, "").body()).required("matches");
+        });
+  }
+
+  private static Path unpack(String fixture) throws Exception {
+    Path dir = Programs.freshFolder("founding-" + fixture);
+    run("tar", "-xzf", "src/test/fixtures/" + fixture + ".tar.gz", "-C", dir);
+    Files.writeString(
+        dir.resolve(StoredClusterIT.DESCRIPTION),
+        Cluster.withStores(Cluster.description(Cluster.PORT, "")));
+    return dir;
+  }
+
+  private static List<String> restore(Path dir, String... options) {
+    String backup = dir.resolve(StoredClusterIT.BACKUP).toString();
+    String file = "--cluster=" + dir.resolve(StoredClusterIT.DESCRIPTION);
+    return Stream.concat(
+            Stream.of("restore", backup, "--dir=" + dir, file, "--host=127.0.0.1"),
+            Stream.of(options))
+        .toList();
+  }
+
+  private static Cluster start(Path dir) throws Exception {
+    return Cluster.described(dir, dir.resolve(StoredClusterIT.DESCRIPTION), Cluster.PORT);
+  }
+}
