@@ -40,6 +40,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [log-tick-length](log-tick-length.md): What the length of a tick costs the log alone. **Partly superseded** by [log-roofline](log-roofline.md), for the default.
 - [store-lookups-in-the-log](store-lookups-in-the-log.md): How the log knows that the store's answer is still true, and the records of edits and filters.
 - [log-backup](log-backup.md): Backup of a running cluster, and how a restore keeps positions unique.
+- [store-backup](store-backup.md): Backing up a store, restoring it onto other nodes, and giving an old cluster one with no result changed.
 
 ## Routing
 
