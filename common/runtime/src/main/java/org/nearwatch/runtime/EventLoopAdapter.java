@@ -88,13 +88,15 @@ final class EventLoopAdapter implements Loop {
 
   @Override
   public Timer schedule(long delayMillis, Runnable task) {
-    return timer(loop.schedule(guarded(task), delayMillis, MILLISECONDS));
+    Future<?> pending = loop.schedule(guarded(task), delayMillis, MILLISECONDS);
+    return () -> pending.cancel(false);
   }
 
   @Override
   public Timer every(long periodMillis, Runnable task) {
-    return timer(
-        loop.scheduleWithFixedDelay(guarded(task), periodMillis, periodMillis, MILLISECONDS));
+    Beat beat = new Beat(loop, this::nowNanos, periodMillis, guarded(task));
+    beat.arm();
+    return beat;
   }
 
   @Override
@@ -125,10 +127,6 @@ final class EventLoopAdapter implements Loop {
     loop.parent().shutdownGracefully(0, 1000, MILLISECONDS).syncUninterruptibly();
     diskThreads.close();
     choreThreads.close();
-  }
-
-  private static Timer timer(Future<?> future) {
-    return () -> future.cancel(false);
   }
 
   /** Netty would log an exception and carry on, on top of a broken invariant. */

@@ -15,8 +15,8 @@ public final class ProcessFigures implements Node {
   /** The system property with the machine's cores, for a JVM that is told to count fewer. */
   public static final String MACHINE_CORES = "nearwatch.machineCores";
 
-  /** Under half of {@link #STALL_MILLIS}, so that only a stall close to that length is missed. */
-  private static final long PROBE_MILLIS = 20;
+  /** It shares the wakeups of the roles' own timers, and misses no stall of over 100 ms. */
+  private static final long PROBE_MILLIS = 50;
 
   /** Well over the 20 ms at which the collector aims, so that its usual pauses do not count. */
   private static final long STALL_MILLIS = 50;

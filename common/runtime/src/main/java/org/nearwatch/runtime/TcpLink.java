@@ -35,6 +35,9 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   /** A name or a refusal fits, and a stranger cannot make this node allocate more. */
   private static final int GREETING_BYTES = 512;
 
+  /** One record of TLS. Beyond it, waiting for more messages saves little. */
+  private static final int GATHERED_BYTES = 16 << 10;
+
   private static final Logger LOG = LoggerFactory.getLogger(TcpLink.class);
   private static final String STRANGER = "it is of another cluster";
   private static final LinkHandler DEAF = (_, _) -> {};
@@ -55,6 +58,8 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
   private boolean open;
   private boolean closed;
   private boolean sentSincePulse;
+  private boolean gathering;
+  private int gatheredBytes;
 
   /** Silence is counted in pulses, not time, so that this node's own stall closes nothing. */
   private int silentPulses;
@@ -128,16 +133,40 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     write(frame.array(), 0, frame.size());
   }
 
+  /**
+   * The first message in a turn of the loop leaves at once, since long work may follow it. The rest
+   * share a system call at the turn's end.
+   */
   private void write(byte[] data, int from, int length) {
     if (channel == null) {
       return;
     }
     ByteBuf frame = channel.alloc().ioBuffer(Integer.BYTES + length);
-    channel.writeAndFlush(frame.writeIntLE(length).writeBytes(data, from, length));
+    channel.write(frame.writeIntLE(length).writeBytes(data, from, length));
+    gatheredBytes += Integer.BYTES + length;
+    if (!gathering || gatheredBytes >= GATHERED_BYTES) {
+      flush();
+    }
+    if (!gathering) {
+      gathering = true;
+      loop.execute(this::endTurn);
+    }
     sentSincePulse = true;
     if (channel.isActive() && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
       LOG.warn("closing the link to {}: too much is unsent", channel.remoteAddress());
       fail();
+    }
+  }
+
+  private void endTurn() {
+    gathering = false;
+    flush();
+  }
+
+  private void flush() {
+    if (channel != null && gatheredBytes > 0) {
+      gatheredBytes = 0;
+      channel.flush();
     }
   }
 

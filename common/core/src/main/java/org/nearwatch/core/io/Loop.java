@@ -43,7 +43,10 @@ public interface Loop extends Executor {
   /** Runs the task after a delay. With 0, links are served first: use that to slice long work. */
   Timer schedule(long delayMillis, Runnable task);
 
-  /** Runs the task again and again, a period after each run ends. */
+  /**
+   * Runs the task again and again, about a period after each run ends. So that timers share
+   * wakeups, a run may be moved by up to half a period, and never by over 50 ms.
+   */
   Timer every(long periodMillis, Runnable task);
 
   /** Runs work on another thread, in no set order with other work, then calls back on the loop. */
