@@ -18,6 +18,10 @@
       <source>../benchmarks/lab/target/nearwatch-bench.jar</source>
       <outputDirectory>lib</outputDirectory>
     </file>
+    <file>
+      <source>../build/classes.txt</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
   </files>
   <fileSets>
     <fileSet>

@@ -45,31 +45,32 @@ import picocli.CommandLine.UnmatchedArgumentException;
     footer = "To measure a cluster, see `nearwatch bench --help` and `nearwatch generate --help`.",
     mixinStandardHelpOptions = true,
     versionProvider = Main.Version.class,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      DemoCommand.class,
-      UpCommand.class,
-      NodeCommand.class,
-      KeysCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      RecoverCommand.class,
-      WriteCommand.SubscribeCommand.class,
-      WriteCommand.PostCommand.class,
-      WatchCommand.class,
-      WithdrawCommand.class,
-      SubscriptionsCommand.class,
-      UnsubscribeCommand.class,
-      StatusCommand.class,
-      OperatorCommand.Drain.class,
-      OperatorCommand.Undrain.class,
-      OperatorCommand.Release.class,
-      OperatorCommand.Forget.class,
-      GiveUpCommand.class,
-      OperatorCommand.Planner.class,
-      HelpCommand.class,
-    })
+    scope = ScopeType.INHERIT)
 public final class Main {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          UpCommand.class,
+          NodeCommand.class,
+          KeysCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
+          RecoverCommand.class,
+          WriteCommand.SubscribeCommand.class,
+          WriteCommand.PostCommand.class,
+          WatchCommand.class,
+          WithdrawCommand.class,
+          SubscriptionsCommand.class,
+          UnsubscribeCommand.class,
+          StatusCommand.class,
+          OperatorCommand.Drain.class,
+          OperatorCommand.Undrain.class,
+          OperatorCommand.Release.class,
+          OperatorCommand.Forget.class,
+          GiveUpCommand.class,
+          OperatorCommand.Planner.class,
+          HelpCommand.class);
+
   private Main() {}
 
   public static void main(String[] args) {
@@ -80,13 +81,20 @@ public final class Main {
   public static void run(String[] args, List<CommandLine> more) {
     // System.out would hide a full disk or a closed pipe from checkError.
     var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
-    int status = commandLine(more).setOut(out).execute(args);
+    int status = commandLine(args, more).setOut(out).execute(args);
     out.flush();
     System.exit(status);
   }
 
-  static CommandLine commandLine(List<CommandLine> more) {
+  /** Reading every command's options would be a fifth of a short run, so a named one is alone. */
+  static CommandLine commandLine(String[] args, List<CommandLine> more) {
     CommandLine main = new CommandLine(new Main());
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(each -> args.length > 0 && each != HelpCommand.class)
+            .filter(each -> each.getAnnotation(Command.class).name().equals(args[0]))
+            .toList();
+    (named.isEmpty() ? COMMANDS : named).forEach(main::addSubcommand);
     more.forEach(main::addSubcommand);
     return main.setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)

@@ -37,7 +37,7 @@ class MainTest {
     for (int i = 0; i < args.length; i++) {
       args[i] = args[i].replace("DIR", folder.toString());
     }
-    assertThat(Main.commandLine(List.of()).setErr(new PrintWriter(err)).execute(args))
+    assertThat(Main.commandLine(args, List.of()).setErr(new PrintWriter(err)).execute(args))
         .isEqualTo(status);
     assertThat(err.toString()).startsWith("nearwatch: ").contains(message);
     assertThat(err.toString().lines()).hasSizeLessThan(4);

@@ -83,6 +83,8 @@ final class NodeProcesses {
       }
       command.add("-D" + ProcessFigures.MACHINE_CORES + "=" + cores);
       command.add("-XX:ActiveProcessorCount=" + shares.cores(role));
+    } else {
+      command.add("-XX:MaxRAMPercentage=65");
     }
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     // Not in the launcher, where the JVM's warning about it would be the first thing a user sees.
