@@ -16,13 +16,15 @@ import org.nearwatch.store.index.Image;
  * A durable state of one shard: the result of the feed up to a position.
  *
  * @param checksum the feed's, at that position, which tells the history that it is of
+ * @param ancestry tells that too, once the log has leapt over the position
  */
-record Checkpoint(int shard, long position, int checksum, Trail trail, Image image) {
+record Checkpoint(
+    int shard, long position, int checksum, Trail trail, Ancestry ancestry, Image image) {
   private static final Format FORMAT = new Format("nearwatch-shard", 1);
 
   /** Of a copy that has crossed no leap. */
   Checkpoint(int shard, long position, int checksum, Image image) {
-    this(shard, position, checksum, Trail.NONE, image);
+    this(shard, position, checksum, Trail.NONE, Ancestry.UNKNOWN, image);
   }
 
   static Checkpoint atStart(int shard) {
@@ -31,6 +33,7 @@ record Checkpoint(int shard, long position, int checksum, Trail trail, Image ima
 
   WireWriter write(WireWriter out) {
     trail.write(out.varint(shard).varint(position).i32(checksum));
+    ancestry.write(out);
     image.write(out);
     return out;
   }
@@ -39,7 +42,8 @@ record Checkpoint(int shard, long position, int checksum, Trail trail, Image ima
     if (in.varint() != shard) {
       throw new MalformedException("a checkpoint is of another shard than " + shard);
     }
-    return new Checkpoint(shard, in.varlong(), in.i32(), Trail.read(in), Image.read(in));
+    return new Checkpoint(
+        shard, in.varlong(), in.i32(), Trail.read(in), Ancestry.read(in), Image.read(in));
   }
 
   /** Replaces the file, after making the names of its segments durable. It blocks. */

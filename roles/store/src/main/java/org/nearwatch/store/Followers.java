@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
@@ -46,9 +47,83 @@ final class Followers {
     }
   }
 
+  /** Says whether the feed between two positions changes some shard, or cannot be read. */
+  void seekChange(long after, long through, Consumer<Boolean> found) {
+    var _ = new Scout(after, through, found);
+  }
+
   /** Lets those go on whose copies no longer wait for the disk. */
   void resume() {
     all.stream().filter(each -> !each.waitsForDisk()).forEach(each -> each.reader.resume());
+  }
+
+  private interface Changes {
+    void change(int shard, ShardCopy.Reading change);
+  }
+
+  private void forEachChange(Tick tick, Changes changes) {
+    if (!tick.isPlan()) {
+      tick.forEach((position, data, at, length) -> read(position, data, at, length, changes));
+    }
+  }
+
+  private void read(long position, byte[] data, int at, int length, Changes changes) {
+    int count = shards.getAsInt();
+    switch (Records.kind(data, at)) {
+      case Records.POST ->
+          changes.change(
+              Sharding.ofPost(Records.id(data, at, length), position, count),
+              contents -> contents.add(position, Arrays.copyOfRange(data, at, at + length)));
+      case Records.SUBSCRIBE ->
+          changes.change(
+              Sharding.ofSubscribe(position, count),
+              contents -> contents.add(position, Arrays.copyOfRange(data, at, at + length)));
+      case Records.REMOVE ->
+          changes.change(
+              Sharding.ofPost(Records.id(data, at, length), Removal.post(data, at), count),
+              contents -> contents.removePost(Removal.post(data, at)));
+      case Records.UNSUBSCRIBE ->
+          changes.change(
+              Sharding.ofSubscribe(Records.target(data, at), count),
+              contents -> contents.unsubscribe(Records.key(data, at, position)));
+      default -> {}
+    }
+  }
+
+  private final class Scout implements FeedReader.Listener {
+    private final FeedReader reader;
+    private final long through;
+    private final Consumer<Boolean> done;
+    private boolean found;
+
+    Scout(long after, long through, Consumer<Boolean> done) {
+      this.through = through;
+      this.done = done;
+      reader = new FeedReader(env, logs, after, this);
+    }
+
+    @Override
+    public void onTick(Tick tick) {
+      forEachChange(tick, (_, _) -> found = true);
+      if (found || tick.endPosition() >= through) {
+        end(found);
+      }
+    }
+
+    @Override
+    public void onTrimmed(long oldestPosition) {
+      end(true);
+    }
+
+    @Override
+    public void onHole() {
+      end(true);
+    }
+
+    private void end(boolean mayChange) {
+      reader.close();
+      done.accept(mayChange);
+    }
   }
 
   private final class Follower implements FeedReader.Listener {
@@ -76,9 +151,7 @@ final class Followers {
     public void onTick(Tick tick) {
       List<ShardCopy> accepting =
           List.copyOf(copies.values()).stream().filter(copy -> copy.accepts(tick)).toList();
-      if (!tick.isPlan()) {
-        tick.forEach(this::apply);
-      }
+      forEachChange(tick, this::change);
       accepting.forEach(copy -> copy.endTick(tick));
       hasTicked = true;
       if (waitsForDisk()) {
@@ -87,29 +160,6 @@ final class Followers {
         absorbEquals();
       }
       progress.run();
-    }
-
-    private void apply(long position, byte[] data, int at, int length) {
-      int count = shards.getAsInt();
-      switch (Records.kind(data, at)) {
-        case Records.POST ->
-            change(
-                Sharding.ofPost(Records.id(data, at, length), position, count),
-                contents -> contents.add(position, Arrays.copyOfRange(data, at, at + length)));
-        case Records.SUBSCRIBE ->
-            change(
-                Sharding.ofSubscribe(position, count),
-                contents -> contents.add(position, Arrays.copyOfRange(data, at, at + length)));
-        case Records.REMOVE ->
-            change(
-                Sharding.ofPost(Records.id(data, at, length), Removal.post(data, at), count),
-                contents -> contents.removePost(Removal.post(data, at)));
-        case Records.UNSUBSCRIBE ->
-            change(
-                Sharding.ofSubscribe(Records.target(data, at), count),
-                contents -> contents.unsubscribe(Records.key(data, at, position)));
-        default -> {}
-      }
     }
 
     private void change(int shard, ShardCopy.Reading change) {

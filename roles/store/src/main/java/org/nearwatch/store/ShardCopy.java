@@ -9,6 +9,7 @@ import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.feed.History;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.SegmentFile;
 import org.slf4j.Logger;
@@ -35,6 +36,8 @@ final class ShardCopy {
   /** Files that could not be read are tried again so often, in case no other copy is left. */
   private static final long RELOAD_MILLIS = 10_000;
 
+  private static final String OTHER_FEED = "its folder has seen another feed than the log's";
+
   /** Reads the contents. */
   interface Reading {
     void read(Contents contents) throws IOException;
@@ -51,7 +54,12 @@ final class ShardCopy {
   private long position;
   private int checksum;
   private Trail trail = Trail.NONE;
+  private Ancestry ancestry = Ancestry.UNKNOWN;
   private Plan plan;
+  private History log = History.UNKNOWN;
+
+  /** The gap that it last found itself in. */
+  private Losses.@Nullable Gap met;
 
   /** The end of the gap that it stands in, until a tick has taken it across; otherwise 0. */
   private long landing;
@@ -197,7 +205,7 @@ final class ShardCopy {
     meetLeaps();
     if (open != null && vouched) {
       live = position >= (live ? oldEnd : end) && mayAnswer();
-      open.upkeep().run(position, checksum, trail);
+      open.upkeep().run(position, checksum, trail, ancestry);
     }
     loadIfDue();
   }
@@ -213,6 +221,10 @@ final class ShardCopy {
     loadIfDue();
   }
 
+  void onHistory(History latest) {
+    log = latest;
+  }
+
   private boolean mayAnswer() {
     return isSettled() && trail.nameBy(Long.MAX_VALUE) == choice().trail();
   }
@@ -223,12 +235,42 @@ final class ShardCopy {
     }
     open.contents().hideLostSubscribes(plan.losses());
     for (Losses.Gap gap : plan.losses().gaps()) {
-      if (gap.covers(position) && landing != gap.before() - 1) {
-        landing = gap.before() - 1;
+      if (gap.covers(position) && !gap.equals(met)) {
         followers.remove(this);
-        followers.add(this);
+        if (log.gaps().contains(gap)) {
+          meet(gap);
+        }
       }
     }
+  }
+
+  /** It must not leap over writes that a log which was rolled back took before the gap. */
+  private void meet(Losses.Gap gap) {
+    met = gap;
+    long shared = ancestry.sharedWith(log);
+    if (shared >= gap.after()) {
+      cross(gap);
+      return;
+    }
+    int began = generation;
+    followers.seekChange(
+        shared,
+        gap.after(),
+        found -> {
+          if (began != generation || !gap.equals(met)) {
+            return;
+          }
+          if (found) {
+            strand(OTHER_FEED, 0);
+          } else {
+            cross(gap);
+          }
+        });
+  }
+
+  private void cross(Losses.Gap gap) {
+    landing = gap.before() - 1;
+    followers.add(this);
   }
 
   private void loadIfDue() {
@@ -285,6 +327,7 @@ final class ShardCopy {
     leastPosition = 0;
     checksum = from.checksum();
     trail = from.trail();
+    ancestry = from.ancestry();
     followers.add(this);
     meetLeaps();
   }
@@ -301,6 +344,7 @@ final class ShardCopy {
     live = false;
     position = 0;
     landing = 0;
+    met = null;
     trail = Trail.NONE;
     reloadAtMillis = Long.MAX_VALUE;
   }
@@ -343,7 +387,7 @@ final class ShardCopy {
   boolean accepts(Tick tick) {
     boolean comparable = position > 0 && landing == 0;
     if (tick.startPosition() < position || (comparable && tick.checksumBefore() != checksum)) {
-      strand("its folder has seen another feed than the log's", 0);
+      strand(OTHER_FEED, 0);
       return false;
     }
     if (tick.startPosition() > position) {
@@ -352,6 +396,7 @@ final class ShardCopy {
           trail.with(new Trail.Skip(checksum, new Losses.Gap(position, tick.startPosition() + 1)));
       live = false;
     }
+    ancestry = ancestry.following(log);
     landing = 0;
     vouched = true;
     hasFailed = false;
@@ -373,7 +418,7 @@ final class ShardCopy {
       position = tick.endPosition();
       checksum = tick.checksumAfter();
       feedMillis = tick.wallMillis();
-      open.upkeep().run(position, checksum, trail);
+      open.upkeep().run(position, checksum, trail, ancestry);
     }
   }
 

@@ -103,7 +103,13 @@ final class ShardDownload extends Download {
     }
     Image image = theirs.image().renamed(copy.shelf::newName);
     checkpoint =
-        new Checkpoint(copy.shard, theirs.position(), theirs.checksum(), theirs.trail(), image);
+        new Checkpoint(
+            copy.shard,
+            theirs.position(),
+            theirs.checksum(),
+            theirs.trail(),
+            theirs.ancestry(),
+            image);
     files = image.files();
     if (!shop.hasRoomFor(files.stream().mapToLong(SegmentFile::diskBytes).sum())) {
       onFailure(new IOException("it would not fit"));

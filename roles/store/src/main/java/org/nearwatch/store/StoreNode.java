@@ -133,6 +133,7 @@ public final class StoreNode implements Node {
       shards =
           new Shards(
               shop, cluster.logAddresses(), rosters, self, found.files(), copies, server::review);
+      follower.onHistory(log -> copies.values().forEach(copy -> copy.onHistory(log)));
       sweeper = new Sweeper(env, cluster, rosters, self);
       probe = FeedReader.ofOutlines(env, cluster.logAddresses(), FeedReader.NEWEST, this);
       env.loop().every(REVIEW_MILLIS, this::review);

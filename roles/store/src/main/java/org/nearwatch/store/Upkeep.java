@@ -94,7 +94,7 @@ final class Upkeep {
   }
 
   /** Starts what is due. Call it between ticks, once the log has vouched for the position. */
-  void run(long position, int checksum, Trail trail) {
+  void run(long position, int checksum, Trail trail, Ancestry ancestry) {
     long now = loop.nowMillis();
     if (now >= ageAtMillis) {
       contents.age();
@@ -107,7 +107,7 @@ final class Upkeep {
             || (position > savedPosition && now >= saveAtMillis)
             || contents.unwrittenBytes() >= shop.sizes.tailBytes();
     if (due && !saving && now >= retryAtMillis) {
-      save(position, checksum, trail);
+      save(position, checksum, trail, ancestry);
     }
     if (mergeMayBeDue && !shop.merging && !damaged && now >= retryAtMillis) {
       merge();
@@ -117,7 +117,7 @@ final class Upkeep {
     }
   }
 
-  private void save(long position, int checksum, Trail trail) {
+  private void save(long position, int checksum, Trail trail, Ancestry ancestry) {
     Contents.Snapshot snapshot = contents.snapshot();
     List<SegmentFile> named = contents.files();
     String name = shelf.newName();
@@ -134,7 +134,7 @@ final class Upkeep {
     shelf.save(
         () -> {
           snapshot.rewrite().write(shop.env.disk(), name, salt, loop.wallMillis(), shop.cache);
-          return new Checkpoint(shard, position, checksum, trail, snapshot.image());
+          return new Checkpoint(shard, position, checksum, trail, ancestry, snapshot.image());
         },
         _ -> {
           savedPosition = position;

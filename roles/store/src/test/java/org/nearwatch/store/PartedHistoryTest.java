@@ -1,0 +1,93 @@
+package org.nearwatch.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The log is rolled back and goes on while every store node is away. It is then forced on. */
+class PartedHistoryTest {
+  private final Rig rig = Rig.trimmed("a", "b");
+  private final Rig.LogImage old = rig.imageOfLog();
+  private final Map<Long, Truth.Draft> oldPosts = new TreeMap<>(rig.truth.live);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noCopyAnswersWithoutWritesThatTheLogHas(boolean storesRestart) {
+    rollBackUnseen(storesRestart);
+    rig.churn(60);
+    rig.forceRecoveryFrom(rig.imageOfLog());
+    bringStoresBack();
+
+    rig.world.runFor(30_000);
+
+    assertThat(rig.answers()).isFalse();
+    assertThat(rig.problems()).anyMatch(line -> line.contains("has seen another feed"));
+  }
+
+  @Test
+  void aRecoveryFromTheOldDisksBringsTheStoresHistoryBack() {
+    Map<Long, Truth.Draft> stored = rollBackUnseen(true);
+    rig.churn(60);
+    bringStoresBack();
+    rig.forceRecoveryFrom(rig.imageOfLog());
+    rig.world.runFor(30_000);
+
+    rig.stores.keySet().forEach(store -> rig.machine(store).kill());
+    rig.forceRecoveryFrom(old);
+    bringStoresBack();
+
+    expect(stored);
+    rig.await("an answer", rig::answers);
+  }
+
+  @Test
+  void recordsThatChangeNoShardDoNotPartTheHistories() {
+    expect(rollBackUnseen(true));
+    long plans = rig.plan().position();
+    rig.drain("s1");
+    assertThat(rig.plan().position()).isGreaterThan(plans);
+    bringStoresBack();
+    rig.forceRecoveryFrom(rig.imageOfLog());
+
+    rig.await("an answer", rig::answers);
+  }
+
+  /** Gives the posts that the store has. */
+  private Map<Long, Truth.Draft> rollBackUnseen(boolean storesStop) {
+    rig.churn(200);
+    rig.world.runFor(1000);
+    rig.pad();
+    rig.world.runFor(5000);
+    for (String store : rig.stores.keySet()) {
+      if (storesStop) {
+        rig.machine(store).kill();
+      } else {
+        rig.machine(store).setPaused(true);
+      }
+    }
+    Map<Long, Truth.Draft> stored = new TreeMap<>(rig.truth.live);
+    rig.rollBackTo(old);
+    rig.log.awaitReady();
+    expect(oldPosts);
+    return stored;
+  }
+
+  private void bringStoresBack() {
+    for (String store : rig.stores.keySet()) {
+      if (rig.machine(store).isRunning()) {
+        rig.machine(store).setPaused(false);
+      } else {
+        rig.start(store);
+      }
+    }
+  }
+
+  private void expect(Map<Long, Truth.Draft> posts) {
+    rig.truth.live.clear();
+    rig.truth.live.putAll(posts);
+  }
+}
