@@ -49,6 +49,7 @@ public final class PlanFollower {
   private BooleanSupplier cutOff = () -> false;
   private Runs runs = Runs.NONE;
   private Consumer<History> historyListener = _ -> {};
+  private boolean historyIsCurrent;
   private boolean relayed;
   private int turn;
   private long heardAtMillis;
@@ -90,6 +91,11 @@ public final class PlanFollower {
    */
   public void onHistory(Consumer<History> next) {
     historyListener = next;
+  }
+
+  /** Whether the present link has told the history. A new one may lead to a rolled-back log. */
+  public boolean isHistoryCurrent() {
+    return historyIsCurrent;
   }
 
   /** Whether a log node has answered yet. */
@@ -195,6 +201,7 @@ public final class PlanFollower {
         confirmedChecksum = feedChecksum;
       }
       if (feedEnd == confirmedAt) {
+        historyIsCurrent = true;
         historyListener.accept(new History(runs, gaps, feedEnd));
       }
     }
@@ -257,6 +264,7 @@ public final class PlanFollower {
     @Override
     public void onOpen(Link opened) {
       opened.send(new WireWriter().varint(plan.version() > 0 ? plan.version() + 1 : 0));
+      historyIsCurrent = false;
       checkFeed();
     }
 

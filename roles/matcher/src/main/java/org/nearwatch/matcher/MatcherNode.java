@@ -73,6 +73,9 @@ public final class MatcherNode implements Node {
     private boolean asked;
     private boolean vouched;
 
+    /** The latest plan waits until its log has shown that it has the folder's history. */
+    private boolean planWaits;
+
     Parts(
         KeptFolders folders, ClusterSpec cluster, NodeSpec spec, HeapShares heap, Storage storage) {
       this.self = spec.name();
@@ -120,6 +123,10 @@ public final class MatcherNode implements Node {
       storage.mark().require(cluster);
       if (vouched) {
         folders.follow(plan.losses(), Math.max(reached, cluster.restoredAt()));
+        planWaits = reconciler.hasPlan() && !plans.isHistoryCurrent();
+        if (planWaits) {
+          return;
+        }
         if (reconciler.hasPlan()
             && plan.losses().leaptTo() > reconciler.plan().losses().leaptTo()) {
           checkBodiesAtLeap(plan.losses());
@@ -164,7 +171,13 @@ public final class MatcherNode implements Node {
     }
 
     private void onVouched() {
-      plans.onHistory(storage.provenance()::follow);
+      plans.onHistory(
+          log -> {
+            storage.provenance().follow(log);
+            if (planWaits) {
+              onPlan(plans.plan());
+            }
+          });
       vouched = true;
       onPlan(plans.plan());
     }

@@ -1,7 +1,9 @@
 package org.nearwatch.matcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
 import java.util.function.Consumer;
@@ -9,9 +11,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.log.ModelConsensus;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** A folder of a lost history returns when the log has trimmed all that could be compared. */
@@ -47,15 +51,7 @@ class TrimmedHistoryTest {
 
   @Test
   void aMatcherThatIsCutOffLendsNoLostPostAndStopsWhenItHearsOfTheOtherHistory() {
-    BackEnd cluster =
-        useAgainAndTrim(
-            1,
-            before -> {
-              before.cutFromLog("m3");
-              for (String router : List.of("r1", "r2")) {
-                before.world.network().cut(BackEnd.address(router), BackEnd.address("m3"));
-              }
-            });
+    BackEnd cluster = useAgainAndTrim(1, TrimmedHistoryTest::cutOff);
     loseTheHoldersBodies(cluster);
     assertLendsNoLostPost(cluster);
 
@@ -64,6 +60,48 @@ class TrimmedHistoryTest {
         .hasStackTraceContaining("has lost acknowledged writes");
     cluster.restartOn("m3", cluster.node("m3").disk());
     assertLendsNoLostPost(cluster);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aMatcherThatWasCutOffSavesNoNewGroupBeforeItHearsOfTheOtherHistory(long seed) {
+    BackEnd cluster = useAgainAndTrim(seed, TrimmedHistoryTest::cutOff);
+    Branch newborn = new Branch.Leaf(cluster.plan().nextGroupId());
+    cluster.change(new Step.AddLane(newborn, List.of(List.of("m3"))));
+    List<String> saved = cluster.files("m3", "checkpoint");
+
+    cluster.world.network().heal();
+
+    assertThatThrownBy(() -> cluster.world.runFor(10_000))
+        .hasStackTraceContaining("has lost acknowledged writes");
+    assertThat(cluster.files("m3", "checkpoint")).isEqualTo(saved);
+  }
+
+  @Test
+  @KnownBug(
+      value = "ticks do not name their run, so the last ones are taken for the new history's",
+      failsWith = "the posts that it lent")
+  void aMatcherLendsNoLostPostThatItHeardOfOnlyFromRouters() {
+    BackEnd cluster =
+        useAgainAndTrim(1, before -> before.cutFromLog("m3"), TrimmedHistoryTest::cutOff);
+    loseTheHoldersBodies(cluster);
+
+    cluster.world.network().heal();
+    if (catchThrowable(() -> cluster.world.runFor(15_000)) != null) {
+      cluster.restartOn("m3", cluster.node("m3").disk());
+      cluster.world.runFor(5000);
+    }
+
+    assertThatCode(() -> cluster.assertExactIfServed("m1"))
+        .as("the posts that it lent")
+        .doesNotThrowAnyException();
+  }
+
+  private static void cutOff(BackEnd cluster) {
+    cluster.cutFromLog("m3");
+    for (String router : List.of("r1", "r2")) {
+      cluster.world.network().cut(BackEnd.address(router), BackEnd.address("m3"));
+    }
   }
 
   private static void loseTheHoldersBodies(BackEnd cluster) {
@@ -81,6 +119,11 @@ class TrimmedHistoryTest {
 
   /** Only m3 has the lost posts, and it is away from the rollback on. */
   private static BackEnd useAgainAndTrim(long seed, Consumer<BackEnd> takeAway) {
+    return useAgainAndTrim(seed, _ -> {}, takeAway);
+  }
+
+  private static BackEnd useAgainAndTrim(
+      long seed, Consumer<BackEnd> beforeThePosts, Consumer<BackEnd> takeAway) {
     var cluster = new BackEnd(seed, BackEnd.FORGETFUL);
     rest(cluster);
     cluster.node("m3").kill();
@@ -92,6 +135,7 @@ class TrimmedHistoryTest {
     ModelConsensus.Image entries = cluster.consensus().image();
     List<SimDisk> logs = cluster.logDisks();
     List<SimDisk> disks = OTHERS.stream().map(name -> cluster.node(name).disk().copy()).toList();
+    beforeThePosts.accept(cluster);
     post(cluster);
     long lost = cluster.history.position();
     takeAway.accept(cluster);
