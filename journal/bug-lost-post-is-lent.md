@@ -25,8 +25,11 @@ source's run too, and one of an unknown run waits until the log has been heard.
 | Refuse a folder whose runs have parted | The note trails the feed by up to 400 ms, so a crash just after an election would look the same. A needless cut costs only that moment's bodies, of a copy that is outdated anyway |
 | Truncate or rewrite the files at the start | [Kept folders](kept-folders.md) share them, and the disk may be full |
 
-**What is left,** by reading. A folder of an earlier release notes no runs, and is trusted as before. A running matcher misses a rollback to within its last 400 ms of contact with the log, if that is then trimmed. And one that is given a newborn
-group in the 300 ms before it hears the runs may checkpoint it first.
+**The plan had the same 300 ms.** In 3 of 4 seeds, a matcher that came back in reach deleted its checkpoints or saved a newborn group before it stopped. It now takes no plan from a new link until that link has told its history.
+
+**What is left.** A folder of an earlier release notes no runs, and is trusted as before. And a running matcher misses a rollback to after the last end of the feed that the log told it, if that is then trimmed: routers bring it
+ticks up to 400 ms past that, or any number while only the log is out of reach. It then lends lost posts (4 of 6 seeds). To stop whenever a new run begins before its last tick would stop it at ordinary elections.
+The cure is for routes to name their run.
 
 **Also found.** The new write shifted the simulation's timing, and `FullDiskTest` had 4 writes refused. The ballast counts as free, but was dropped only at a poll every 100 ms, and a replay stored 834 KB on a disk of 2 MB between two polls.
 It is now dropped between steps too. And `MissingHoldersTest` failed in 2 of 12 seeds: with a hole at the very start of the retained feed, a log node found it anew each second, and never trimmed.

@@ -47,3 +47,14 @@ ranks below the chosen ones at the next leap. It does win there if no other is l
 The better log has records that the chosen copy may have skipped. To merge them in would put records out of order in the segments, so the copy goes back to its files from before the leap.
 I first built that into the shard's files, as one kept checkpoint for each trail, in about 150 lines. The matchers needed the same, so both now keep whole folders by hard links, and mine was deleted.
 The trail guards fetches: a node takes no copy that skipped records which its own feed has.
+
+## A rollback before the leap
+
+A copy in a gap has no checksum to compare. So if the log was rolled back, took writes while the store was away, and was then forced on, the copy leapt over those writes and answered without them.
+A checkpoint now has the log's runs. If they part from the log's before the gap, the copy reads that stretch of the feed, and crosses only if it changes no shard.
+
+| Not built | Why |
+|---|---|
+| Refuse whenever the runs part | One plan record, written before the store nodes had started, would cost the whole store |
+| Refuse only the shards that the stretch changes | Another shard would keep a lost post under a position that was given out again, and bodies are known by position |
+| Refuse where the runs may merely be out of date | They trail the feed, so an election just before the loss would cost a sound store |
