@@ -28,3 +28,8 @@ The danger is a price such as `79,90 €` that silently becomes text, which no r
 A column with several types gets a note, since sizes such as `42` and `M` are honest, and postcodes such as `10115` and `01067` are not.
 
 Other columns do not become attributes by themselves. A post has at most 32, of 128 bytes each, and matchers are sent them with every post.
+
+## Speed
+
+500,000 short rows took 10 to 13 s on two cores of a busy machine, and 17 to 21 s of processor time. The compilers had 30% of that, a gateway's check of each row 10%, the pattern that escapes output 8%, and the patterns for degrees 8%.
+Shortcuts round both kinds of pattern gave 15.9 and 17.9 s against 20.8 and 17.0, in turn. That is within the noise, so they were not kept. No one part is large, so 100,000 rows a second needs a row that is written as JSON once, where today it is three times.

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -83,8 +84,10 @@ public final class SimLog {
   /**
    * Gives each tick at the moment of its commit, from a state machine that no fault can reach. Call
    * it before the world first runs.
+   *
+   * @return the latest time of day in any committed entry, also one with no writes and so no tick
    */
-  public void witness(BiConsumer<Tick, Plan> listener) {
+  public LongSupplier witness(BiConsumer<Tick, Plan> listener) {
     FeedState state = new FeedState(Rules.unnamed(spec.settings()), 0);
     FeedState.Effects effects =
         new FeedState.Effects() {
@@ -98,7 +101,13 @@ public final class SimLog {
             listener.accept(tick, plan);
           }
         };
-    consensus.witness((point, entry) -> state.apply(point, entry, effects));
+    long[] latestMillis = {0};
+    consensus.witness(
+        (point, entry) -> {
+          state.apply(point, entry, effects);
+          latestMillis[0] = Math.max(latestMillis[0], state.heartbeat().wallMillis());
+        });
+    return () -> latestMillis[0];
   }
 
   /** Starts a node that is down, on whatever disk it has. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import org.nearwatch.core.cluster.Remnant;
 import org.nearwatch.core.plan.Plan;
@@ -46,7 +47,7 @@ final class Feed {
   private Plan plan = Plan.EMPTY;
   private long shown;
   private long wallMillis;
-  private long latestWallMillis;
+  private final LongSupplier latestWallMillis;
 
   Feed(SimLog log, Trace trace) {
     this(log, trace, Offering.PLAIN);
@@ -55,7 +56,7 @@ final class Feed {
   Feed(SimLog log, Trace trace, Offering offering) {
     hasStore = offering == Offering.STORE;
     this.trace = trace;
-    log.witness(this::committed);
+    latestWallMillis = log.witness(this::committed);
   }
 
   void onStep(Consumer<Step> listener) {
@@ -71,7 +72,6 @@ final class Feed {
     Plan before = plan;
     plan = next;
     wallMillis = tick.wallMillis();
-    latestWallMillis = Math.max(latestWallMillis, wallMillis);
     tick.forEach((at, data, from, size) -> add(at, Arrays.copyOfRange(data, from, from + size)));
     if (tick.isPlan()) {
       for (Step step : PlanChange.of(tick).steps()) {
@@ -163,7 +163,7 @@ final class Feed {
         () -> "the remove at " + position + " is of no live post");
     POSTS_COME_AND_GO.require(
         reason != Removal.Reason.EXPIRED
-            || post.expiresAtMillis <= latestWallMillis
+            || post.expiresAtMillis <= latestWallMillis.getAsLong()
             || liveAt(post.id(), position).getLast().position > post.position,
         () -> "post " + post.position + " expired early, at " + position);
     post.removedAt = position;
