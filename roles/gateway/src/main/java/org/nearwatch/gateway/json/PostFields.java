@@ -1,8 +1,9 @@
 package org.nearwatch.gateway.json;
 
 import java.io.IOException;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
+import java.time.DateTimeException;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,8 +18,10 @@ final class PostFields {
   /** RFC 3339, which allows a space for the T, any number of decimals, and a leap second. */
   private static final Pattern TIME =
       Pattern.compile(
-          "(\\d{4}-\\d\\d-\\d\\d)[Tt"
-              + " ](\\d\\d:\\d\\d):([0-5]\\d|60)(?:\\.(\\d{1,3})(\\d{0,27}))?([Zz]|[+-]\\d\\d:\\d\\d)");
+          "\\d{4}-\\d\\d-\\d\\d[Tt"
+              + " ]\\d\\d:\\d\\d:(?:[0-5]\\d|60)(?:\\.\\d{1,30})?([Zz]|[+-]\\d\\d:\\d\\d)");
+
+  private static final int DECIMALS_AT = 20;
 
   private static final String TIME_RULE =
       "an RFC 3339 time with its offset, such as 2030-01-31T18:00:00Z";
@@ -49,18 +52,35 @@ final class PostFields {
     if (!time.matches()) {
       throw value.broken(TIME_RULE);
     }
+    int zone = time.start(1);
     try {
-      String minute = time.group(1) + "T" + time.group(2) + time.group(6);
-      expiresAtMillis =
-          1000 * (OffsetDateTime.parse(minute).toEpochSecond() + Long.parseLong(time.group(3)));
-    } catch (DateTimeParseException _) {
+      int sign = expiresAt.charAt(zone) == '-' ? -1 : 1;
+      ZoneOffset offset =
+          zone + 1 == expiresAt.length()
+              ? ZoneOffset.UTC
+              : ZoneOffset.ofHoursMinutes(sign * pair(zone + 1), sign * pair(zone + 4));
+      var minute = LocalDateTime.of(100 * pair(0) + pair(2), pair(5), pair(8), pair(11), pair(14));
+      expiresAtMillis = minute.toEpochSecond(offset) + pair(17);
+    } catch (DateTimeException _) {
       throw value.broken(TIME_RULE);
     }
-    if (time.group(4) != null) {
-      // Upward, since a post must never leave early.
-      expiresAtMillis += Long.parseLong((time.group(4) + "00").substring(0, 3));
-      expiresAtMillis += time.group(5).matches("0*") ? 0 : 1;
+    for (int at = DECIMALS_AT; at < DECIMALS_AT + 3; at++) {
+      expiresAtMillis = 10 * expiresAtMillis + (at < zone ? digit(at) : 0);
     }
+    // Upward, since a post must never leave early.
+    int beyond = 0;
+    for (int at = DECIMALS_AT + 3; at < zone; at++) {
+      beyond |= digit(at);
+    }
+    expiresAtMillis += Integer.signum(beyond);
+  }
+
+  private int pair(int at) {
+    return 10 * digit(at) + digit(at + 1);
+  }
+
+  private int digit(int at) {
+    return expiresAt.charAt(at) - '0';
   }
 
   /** With an expiry for a post that has none of its own, which may be {@link PostFacts#NEVER}. */
