@@ -1,8 +1,6 @@
 package org.nearwatch.storage;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,7 +22,6 @@ import org.nearwatch.core.io.Probe;
 import org.nearwatch.core.io.Redial;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
-import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.record.Terms;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -46,7 +43,10 @@ final class Asker {
   private final long patienceMillis;
   private final SortedMap<String, Line> lines = new TreeMap<>();
   private final Map<Long, Ask<?>> asks = new LinkedHashMap<>();
-  private List<Shard> shards = List.of();
+
+  /** The holders of each. */
+  private List<List<Line>> shards = List.of();
+
   private Loop.@Nullable Timer review;
   private long numbers = StoreProtocol.GREETING + 1;
 
@@ -67,7 +67,6 @@ final class Asker {
     if (!plan.hasStore()) {
       return;
     }
-    shards = plan.shards();
     for (String name : List.copyOf(lines.keySet())) {
       Member member = plan.members().get(name);
       if (member == null || !member.node().address().equals(line(name).address)) {
@@ -78,6 +77,10 @@ final class Asker {
     for (Member store : plan.withRole(Role.STORE)) {
       lines.computeIfAbsent(store.name(), _ -> new Line(store.node().address()));
     }
+    shards =
+        plan.shards().stream()
+            .map(each -> each.stores().stream().map(this::line).toList())
+            .toList();
   }
 
   <T> void ask(
@@ -142,22 +145,23 @@ final class Asker {
 
     /** Asks one more copy, unless a node that is still heard from has yet to answer. */
     void advance() {
-      List<Line> holders = shards.get(shard).stores().stream().map(Asker.this::line).toList();
-      if (holders.stream().anyMatch(line -> line.owed.contains(number) && !line.isSilent())) {
-        return;
+      List<Line> holders = shards.get(shard);
+      Line best = null;
+      for (int i = 0; i < holders.size(); i++) {
+        Line line = holders.get(Math.floorMod(Terms.mix(number) / 2 + i, holders.size()));
+        boolean owes = line.owed.contains(number);
+        if (owes && !line.isSilent()) {
+          return;
+        } else if (!owes
+            && line.link.isWritable()
+            && !refusedBy.contains(line)
+            && (best == null || line.goesBefore(best, shard))) {
+          best = line;
+        }
       }
-      List<Line> unasked =
-          new ArrayList<>(
-              holders.stream()
-                  .filter(line -> line.link.isWritable())
-                  .filter(line -> !line.owed.contains(number) && !refusedBy.contains(line))
-                  .toList());
-      Collections.rotate(unasked, (int) Terms.mix(number));
-      unasked.stream()
-          .min(
-              Comparator.comparing((Line line) -> line.isPassedOver(shard))
-                  .thenComparingInt(line -> line.owed.size()))
-          .ifPresent(line -> line.send(this));
+      if (best != null) {
+        best.send(this);
+      }
     }
 
     void take(WireReader in) {
@@ -211,7 +215,14 @@ final class Asker {
       return !owed.isEmpty() && loop.nowMillis() - heardAtMillis >= SILENCE_MILLIS;
     }
 
-    boolean isPassedOver(int shard) {
+    boolean goesBefore(Line other, int shard) {
+      boolean isPassedOver = isPassedOver(shard);
+      return isPassedOver == other.isPassedOver(shard)
+          ? owed.size() < other.owed.size()
+          : !isPassedOver;
+    }
+
+    private boolean isPassedOver(int shard) {
       return isSilent()
           || loop.nowMillis() < passedOverUntilMillis.getOrDefault(shard, Long.MIN_VALUE);
     }

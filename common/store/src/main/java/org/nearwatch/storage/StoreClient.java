@@ -1,8 +1,6 @@
 package org.nearwatch.storage;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -10,7 +8,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
@@ -95,22 +93,48 @@ public final class StoreClient {
       long leastPosition,
       Function<List<Optional<List<Match>>>, T> answer,
       Reply<T> reply) {
-    List<Optional<List<Match>>> nearest =
-        new ArrayList<>(Collections.nCopies(questions.size(), Optional.of(List.of())));
-    Parts<T> parts = new Parts<>(() -> answer.apply(nearest), leastPosition, reply);
-    for (int from = 0; from < questions.size(); from += StoreProtocol.MAX_ITEMS) {
-      int to = Math.min(questions.size(), from + StoreProtocol.MAX_ITEMS);
-      List<Question> some = List.copyOf(questions.subList(from, to));
-      List<Optional<List<Match>>> theirs = nearest.subList(from, to);
+    List<Gathering> all =
+        questions.stream()
+            .map(each -> new Gathering(each, atAnyCost ? 1 : asker.shards()))
+            .toList();
+    Supplier<T> whole = () -> answer.apply(all.stream().map(Gathering::nearest).toList());
+    Reply<List<Gathering>> shares =
+        new Reply<>() {
+          @Override
+          public void onAnswer(List<Gathering> unsure, long position) {
+            if (unsure.isEmpty()) {
+              reply.onAnswer(whole.get(), position);
+              return;
+            }
+            unsure.forEach(Gathering::askInFull);
+            Parts<T> again = new Parts<>(whole, leastPosition, reply);
+            again.position = position;
+            gather(unsure, atAnyCost, again);
+          }
+
+          @Override
+          public void onUnavailable(int shard) {
+            reply.onUnavailable(shard);
+          }
+        };
+    Supplier<List<Gathering>> unsure = () -> all.stream().filter(Gathering::mayLackOne).toList();
+    gather(all, atAnyCost, new Parts<>(unsure, leastPosition, shares));
+  }
+
+  private void gather(List<Gathering> all, boolean atAnyCost, Parts<?> parts) {
+    for (int from = 0; from < all.size(); from += StoreProtocol.MAX_ITEMS) {
+      List<Gathering> some =
+          all.subList(from, Math.min(all.size(), from + StoreProtocol.MAX_ITEMS));
       WireWriter ask = new WireWriter().u8(Call.NEAREST.ordinal());
-      ask.list(some, Question::write).bool(atAnyCost);
+      ask.list(some.stream().map(Gathering::forEachShard).toList(), Question::write)
+          .bool(atAnyCost);
       for (int shard = 0; shard < asker.shards(); shard++) {
         int asked = shard;
         parts.ask(
             shard,
             ask,
             in -> some.stream().map(_ -> readMatches(asked, atAnyCost, in)).toList(),
-            found -> merge(some, found, theirs));
+            found -> IntStream.range(0, some.size()).forEach(i -> some.get(i).add(found.get(i))));
       }
     }
   }
@@ -121,22 +145,6 @@ public final class StoreClient {
       throw new MalformedException("a question was passed over for its cost");
     }
     return Optional.of(in.list(_ -> Match.read(shard, in))).filter(_ -> answered);
-  }
-
-  private static void merge(
-      List<Question> questions,
-      List<Optional<List<Match>>> found,
-      List<Optional<List<Match>>> into) {
-    for (int i = 0; i < questions.size(); i++) {
-      boolean answered = into.get(i).isPresent() && found.get(i).isPresent();
-      Stream<Match> both =
-          Stream.concat(into.get(i).stream(), found.get(i).stream()).flatMap(List::stream);
-      into.set(
-          i,
-          answered
-              ? Optional.of(both.sorted().limit(questions.get(i).count()).toList())
-              : Optional.empty());
-    }
   }
 
   /**

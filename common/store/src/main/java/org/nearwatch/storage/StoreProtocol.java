@@ -15,10 +15,7 @@ import org.nearwatch.core.wire.WireWriter;
 public final class StoreProtocol {
   public static final Format SERVICE = new Format("nearwatch-store", 1);
 
-  /**
-   * The most questions or positions in one ask. The feed waits while it is answered, and the
-   * longest records must fit in a message.
-   */
+  /** The most questions or positions in one ask. The longest records must fit in a message. */
   public static final int MAX_ITEMS = 32;
 
   /** The number that no ask has. */

@@ -54,6 +54,9 @@ public final class Refiller {
   /** So many subscriptions of one lane may be on their way through the log. */
   private static final int MOST_WRITING = 4096;
 
+  /** A surge may fall to one matcher, which must then keep all the store's threads busy. */
+  private static final int MOST_URGENT_CALLS = 6;
+
   /** The store takes them in turn, so a very long search does not keep back a shorter one. */
   private static final int MOST_COSTLY_CALLS = 8;
 
@@ -193,7 +196,7 @@ public final class Refiller {
 
     void advance() {
       while (!wanting.isEmpty()
-          && calls < (isPaced ? 1 : 2)
+          && calls < (isPaced ? 1 : MOST_URGENT_CALLS)
           && writing < MOST_WRITING
           && loop.nowMillis() >= restUntilMillis) {
         Round round = gather();
