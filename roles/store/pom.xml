@@ -12,10 +12,6 @@
 
   <dependencies>
     <dependency>
-      <groupId>org.apache.lucene</groupId>
-      <artifactId>lucene-core</artifactId>
-    </dependency>
-    <dependency>
       <groupId>org.nearwatch</groupId>
       <artifactId>nearwatch-storage</artifactId>
       <version>${project.version}</version>

@@ -37,6 +37,7 @@ import org.nearwatch.store.ShardDraft;
 import org.nearwatch.store.StoreSizes;
 import org.nearwatch.store.index.BlockCache;
 import org.nearwatch.store.index.Inquiry;
+import org.nearwatch.store.index.View;
 
 /**
  * Makes a store of a backup that has none. It gets the subscriptions, and the posts that are in
@@ -242,10 +243,10 @@ final class StoreFounding {
 
   private static List<List<Match>> ask(ShardDraft shard, List<Result> batch) {
     List<List<Match>> answers = new ArrayList<>();
-    try {
+    try (View view = shard.contents().view()) {
       for (Result result : batch) {
-        Inquiry inquiry = shard.contents().inquire(result.question());
-        var _ = inquiry.advance(Long.MAX_VALUE);
+        Inquiry inquiry = new Inquiry(result.question(), view);
+        var _ = inquiry.advance(view, Long.MAX_VALUE);
         answers.add(inquiry.matches());
       }
     } catch (IOException e) {

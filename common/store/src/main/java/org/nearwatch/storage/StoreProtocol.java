@@ -27,7 +27,7 @@ public final class StoreProtocol {
     REFUSAL,
     /** The position at which it was true follows, and its content. */
     ANSWER,
-    /** A long search goes on, and another word will follow. */
+    /** A search goes on, or waits in a queue that moves. */
     WORKING;
 
     public WireWriter on(long ask) {

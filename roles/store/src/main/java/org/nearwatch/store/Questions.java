@@ -9,8 +9,9 @@ import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.Inquiry;
+import org.nearwatch.store.index.View;
 
-/** The questions of one ask, which are answered a step at a time. */
+/** The questions of one ask, which are answered off the loop, a turn at a time. */
 final class Questions {
   /** One or two milliseconds. A question that needs more than one such step is costly. */
   private static final long STEP_EFFORT = 1 << 20;
@@ -38,14 +39,26 @@ final class Questions {
     return beganAt;
   }
 
-  void step(Contents contents, long position) throws IOException {
+  /** On the loop: what the next turn will search, which is to be closed after it. */
+  View view(Contents contents, long position) {
     beganAt = Math.min(beganAt, position);
-    if (inquiry == null || !contents.equals(searched)) {
-      inquiry = contents.inquire(left.getFirst());
-      searched = contents;
-    }
-    boolean done = inquiry.advance(STEP_EFFORT);
-    if (done || !atAnyCost) {
+    inquiry = searches(contents) ? inquiry : null;
+    searched = contents;
+    return contents.view();
+  }
+
+  boolean searches(Contents contents) {
+    return contents.equals(searched);
+  }
+
+  /** On any thread: a step for each question, up to one that needs more and may have it. */
+  void takeTurn(View view) throws IOException {
+    while (!left.isEmpty()) {
+      inquiry = inquiry == null ? new Inquiry(left.getFirst(), view) : inquiry;
+      boolean done = inquiry.advance(view, STEP_EFFORT);
+      if (!done && atAnyCost) {
+        return;
+      }
       answers.bool(done).list(done ? inquiry.matches() : List.of(), Match::write);
       left.removeFirst();
       inquiry = null;

@@ -3,6 +3,7 @@ package org.nearwatch.store;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ShardState;
 import org.nearwatch.core.plan.Losses;
@@ -420,6 +421,10 @@ final class ShardCopy {
       feedMillis = tick.wallMillis();
       open.upkeep().run(position, checksum, trail, ancestry);
     }
+  }
+
+  boolean has(Predicate<Contents> test) {
+    return open != null && test.test(open.contents());
   }
 
   /** Gives false if it has no contents, or the reading met damage. */

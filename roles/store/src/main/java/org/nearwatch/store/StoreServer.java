@@ -3,9 +3,12 @@ package org.nearwatch.store;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
@@ -23,8 +26,12 @@ import org.nearwatch.storage.StoreProtocol.Call;
 import org.nearwatch.storage.StoreProtocol.Word;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.store.index.Contents;
+import org.nearwatch.store.index.View;
 
-/** Answers the {@code StoreClient}s, between ticks, and only from copies that are live. */
+/**
+ * Answers the {@code StoreClient}s, only from copies that are live. Searches run on other threads,
+ * so that the feed and the lookups never wait for them. All else is answered between ticks.
+ */
 final class StoreServer implements LinkHandler {
   /** An ask waits so long for its position. A few ticks: a copy that needs more is slow. */
   private static final long WAIT_MILLIS = 100;
@@ -32,49 +39,38 @@ final class StoreServer implements LinkHandler {
   /** The asks beyond so many that wait are refused. */
   private static final int MOST_WAITING = 10_000;
 
-  /** After so much searching, the feed, heartbeats and all other asks get a turn. */
-  private static final long SLICE_NANOS = 20_000_000;
+  /** So many asks are searched for at once, and one more of those that may take any time. */
+  private static final int SEARCHERS = 4;
 
-  /** A search that has queued for longer is refused, since its asker is about to give it up. */
-  private static final long QUEUE_MILLIS = 1000;
+  /** A turn that takes longer is stuck, as on a disk that hangs. */
+  private static final long TURN_MILLIS = 1000;
 
   /** A shard's page of subscribes ends once it has so much. */
   private static final int PAGE_BYTES = 256 << 10;
 
-  private interface Answer {
+  private sealed interface Task permits Answer, Nearest, Page {}
+
+  private non-sealed interface Answer extends Task {
     void write(Contents contents, WireWriter out) throws IOException;
   }
 
-  /** The one kind of answer whose cost has no small bound. */
-  private interface Searching extends Answer {}
+  private record Nearest(Questions questions) implements Task {}
 
-  private record Nearest(Questions questions) implements Searching {
-    @Override
-    public void write(Contents contents, WireWriter out) {
-      questions.write(out);
-    }
-  }
+  /** An answer that takes the loop some milliseconds. */
+  private record Page(Answer answer) implements Task {}
 
   private record Ask(
-      Link link, long number, int shard, long leastPosition, Answer answer, long cameAtMillis) {
-    boolean mayTakeLong() {
-      return answer instanceof Nearest(Questions questions) && questions.atAnyCost;
-    }
-  }
+      Link link, long number, int shard, long leastPosition, Task task, long cameAtMillis) {}
 
   private final Loop loop;
   private final Map<Integer, ShardCopy> copies;
   private final long run;
   private List<Ask> waiting = new ArrayList<>();
 
-  /** The searches that wait for the next slice, oldest first. */
-  private final ArrayDeque<Ask> queued = new ArrayDeque<>();
-
-  /** Those that may take any time. They take turns, one step to a turn of the loop. */
-  private final ArrayDeque<Ask> lengthy = new ArrayDeque<>();
-
+  private final Lane brief = new Lane(SEARCHERS, TURN_MILLIS);
+  private final Lane lengthy = new Lane(1, 10 * TURN_MILLIS);
+  private final Lane pages = new Lane(1, TURN_MILLIS);
   private long reassuredAtMillis = Long.MIN_VALUE / 2;
-  private long searchedNanos;
   private long answered;
   private long refused;
 
@@ -104,20 +100,26 @@ final class StoreServer implements LinkHandler {
     }
     if (loop.nowMillis() - reassuredAtMillis >= WAIT_MILLIS) {
       reassuredAtMillis = loop.nowMillis();
-      lengthy.forEach(ask -> ask.link().send(Word.WORKING.on(ask.number())));
+      List.of(brief, lengthy, pages).forEach(Lane::reassure);
     }
   }
 
-  private void serve(Ask ask) {
+  /** The copy that may answer, if there is one and the asker can be told. */
+  private @Nullable ShardCopy copyFor(Ask ask) {
     ShardCopy copy = copies.get(ask.shard());
-    if (copy == null || !copy.isLive() || !ask.link().isWritable()) {
+    return copy != null && copy.isLive() && ask.link().isWritable() ? copy : null;
+  }
+
+  private void serve(Ask ask) {
+    ShardCopy copy = copyFor(ask);
+    if (copy == null) {
       refuse(ask);
-    } else if (copy.position() >= ask.leastPosition() && ask.mayTakeLong()) {
-      admit(ask);
-    } else if (copy.position() >= ask.leastPosition() && ask.answer() instanceof Searching) {
-      search(ask, copy);
     } else if (copy.position() >= ask.leastPosition()) {
-      answer(ask, copy, copy.position());
+      switch (ask.task()) {
+        case Answer answer -> answer(ask, copy, copy.position(), answer);
+        case Nearest(Questions questions) -> (questions.atAnyCost ? lengthy : brief).add(ask);
+        case Page _ -> pages.add(ask);
+      }
     } else if (loop.nowMillis() < ask.cameAtMillis() + WAIT_MILLIS
         && waiting.size() < MOST_WAITING) {
       waiting.add(ask);
@@ -126,75 +128,106 @@ final class StoreServer implements LinkHandler {
     }
   }
 
-  private void search(Ask ask, ShardCopy copy) {
-    if (loop.nowMillis() > ask.cameAtMillis() + QUEUE_MILLIS || queued.size() >= MOST_WAITING) {
-      refuse(ask);
-    } else if (searchedNanos >= SLICE_NANOS) {
-      queued.addLast(ask);
-    } else {
-      boolean over = false;
-      while (!over && searchedNanos < SLICE_NANOS) {
-        long began = loop.cpuNanos();
-        over = step(ask, copy);
-        searchedNanos += loop.cpuNanos() - began;
+  /**
+   * Asks that take turns, oldest first. One that needs another turn goes to the back. None is
+   * refused while the queue moves: askers bound their calls, and one refusal would waste the work
+   * of all shards.
+   */
+  private final class Lane {
+    private final ArrayDeque<Ask> queued = new ArrayDeque<>();
+
+    /** With the time at which each is stuck. */
+    private final Map<Ask, Long> running = new LinkedHashMap<>();
+
+    private final int width;
+    private final long turnMillis;
+
+    Lane(int width, long turnMillis) {
+      this.width = width;
+      this.turnMillis = turnMillis;
+    }
+
+    void add(Ask ask) {
+      if (queued.size() >= MOST_WAITING) {
+        refuse(ask);
+      } else {
+        queued.addLast(ask);
+        advance();
       }
-      if (!over) {
-        queued.addFirst(ask);
+    }
+
+    void reassure() {
+      long now = loop.nowMillis();
+      List<Ask> moving =
+          running.entrySet().stream()
+              .filter(each -> now < each.getValue())
+              .map(Map.Entry::getKey)
+              .toList();
+      while (moving.isEmpty() && !queued.isEmpty()) {
+        refuse(queued.removeFirst());
       }
-      if (searchedNanos >= SLICE_NANOS) {
-        loop.schedule(1, this::beginSlice);
+      Stream.concat(moving.stream(), queued.stream())
+          .filter(ask -> now - ask.cameAtMillis() >= WAIT_MILLIS / 2)
+          .forEach(ask -> ask.link().send(Word.WORKING.on(ask.number())));
+    }
+
+    private void advance() {
+      while (running.size() < width && !queued.isEmpty()) {
+        Ask ask = queued.removeFirst();
+        ShardCopy copy = copyFor(ask);
+        if (copy == null
+            || copy.position() < ask.leastPosition()
+            || !copy.read(contents -> beginTurn(ask, copy, contents))) {
+          refuse(ask);
+        }
       }
     }
-  }
 
-  private void beginSlice() {
-    searchedNanos = 0;
-    while (searchedNanos < SLICE_NANOS && !queued.isEmpty()) {
-      serve(queued.removeFirst());
+    private void beginTurn(Ask ask, ShardCopy copy, Contents contents) {
+      running.put(ask, loop.nowMillis() + turnMillis);
+      if (ask.task() instanceof Nearest(Questions questions)) {
+        search(ask, questions, questions.view(contents, copy.position()));
+      } else if (ask.task() instanceof Page(Answer page)) {
+        answer(ask, copy, copy.position(), page);
+        loop.schedule(0, () -> endTurn(ask));
+      }
+    }
+
+    private void search(Ask ask, Questions questions, View view) {
+      loop.offload(
+          () -> {
+            questions.takeTurn(view);
+            return questions;
+          },
+          _ -> onSearched(ask, questions, view, null),
+          damage -> onSearched(ask, questions, view, damage));
+    }
+
+    private void onSearched(Ask ask, Questions questions, View view, @Nullable IOException damage) {
+      view.close();
+      ShardCopy copy = copyFor(ask);
+      if (copy == null || !copy.has(questions::searches)) {
+        refuse(ask);
+      } else if (damage != null) {
+        copy.onDamage(damage);
+        refuse(ask);
+      } else if (questions.areAnswered()) {
+        answer(ask, copy, questions.beganAt(), (_, out) -> questions.write(out));
+      } else {
+        queued.addLast(ask);
+      }
+      endTurn(ask);
+    }
+
+    private void endTurn(Ask ask) {
+      running.remove(ask);
+      advance();
     }
   }
 
-  private void admit(Ask ask) {
-    if (lengthy.size() >= MOST_WAITING) {
-      refuse(ask);
-      return;
-    } else if (lengthy.isEmpty()) {
-      loop.schedule(1, this::takeTurn);
-    }
-    lengthy.addLast(ask);
-  }
-
-  private void takeTurn() {
-    Ask ask = lengthy.removeFirst();
-    ShardCopy copy = copies.get(ask.shard());
-    if (copy == null || !copy.isLive() || !ask.link().isWritable()) {
-      refuse(ask);
-    } else if (!step(ask, copy)) {
-      lengthy.addLast(ask);
-    }
-    if (!lengthy.isEmpty()) {
-      loop.schedule(1, this::takeTurn);
-    }
-  }
-
-  /** Says whether the ask is now answered or refused. */
-  private boolean step(Ask ask, ShardCopy copy) {
-    if (!(ask.answer() instanceof Nearest(Questions questions)) || questions.areAnswered()) {
-      answer(ask, copy, copy.position());
-    } else if (!copy.read(contents -> questions.step(contents, copy.position()))
-        || questions.beganAt() < ask.leastPosition()) {
-      refuse(ask);
-    } else if (questions.areAnswered()) {
-      answer(ask, copy, questions.beganAt());
-    } else {
-      return false;
-    }
-    return true;
-  }
-
-  private void answer(Ask ask, ShardCopy copy, long position) {
+  private void answer(Ask ask, ShardCopy copy, long position, Answer answer) {
     WireWriter out = Word.ANSWER.on(ask.number()).varint(position);
-    if (copy.read(contents -> ask.answer().write(contents, out))
+    if (copy.read(contents -> answer.write(contents, out))
         && out.size() <= Link.MAX_MESSAGE_BYTES) {
       answered++;
       ask.link().send(out);
@@ -208,12 +241,9 @@ final class StoreServer implements LinkHandler {
     ask.link().send(Word.REFUSAL.on(ask.number()));
   }
 
-  private static Answer readCall(WireReader in) {
+  private static Task readCall(WireReader in) {
     return switch (in.oneOf(Call.values())) {
-      case LOOK_UP -> {
-        byte[] id = in.bytes();
-        yield (contents, out) -> out.list(contents.lookUp(id), Stored::write);
-      }
+      case LOOK_UP -> lookUp(in.bytes());
       case NEAREST -> nearest(in.list(Question::read), in.bool());
       case BODIES -> bodies(in.longs());
       case LIST -> list(in);
@@ -221,13 +251,17 @@ final class StoreServer implements LinkHandler {
     };
   }
 
-  private static Searching nearest(List<Question> questions, boolean atAnyCost) {
+  private static Answer lookUp(byte[] id) {
+    return (contents, out) -> out.list(contents.lookUp(id), Stored::write);
+  }
+
+  private static Task nearest(List<Question> questions, boolean atAnyCost) {
     requireFew(questions.size());
     return new Nearest(new Questions(questions, atAnyCost));
   }
 
-  private static Searching pins(Extent extent, Pins.Cursor after) {
-    return (contents, out) -> contents.pins(extent, after, PAGE_BYTES).write(out);
+  private static Task pins(Extent extent, Pins.Cursor after) {
+    return new Page((contents, out) -> contents.pins(extent, after, PAGE_BYTES).write(out));
   }
 
   private static Answer bodies(long[] positions) {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Erasure;
@@ -42,8 +43,8 @@ import org.nearwatch.store.index.Contents;
  * tick, which may have a removed post's words.
  */
 final class Sweeper {
-  /** About how late an expiry is. */
-  private static final long POLL_MILLIS = 100;
+  /** The other holders and clocks are looked at so often. */
+  private static final long ROSTER_MILLIS = 100;
 
   /** For each live holder that is before this one. */
   private static final long DEFER_MILLIS = 600;
@@ -58,7 +59,6 @@ final class Sweeper {
 
   /** The sweeping of one shard. */
   private final class Round {
-    long pollAtMillis = Long.MIN_VALUE;
     boolean writing;
 
     /** Where the last sweep ended. Until the copy is there, it would find the same posts. */
@@ -101,7 +101,7 @@ final class Sweeper {
 
   void review(Plan plan, Collection<ShardCopy> copies) {
     long now = loop.nowMillis();
-    if (now - rosterAtMillis >= POLL_MILLIS) {
+    if (now - rosterAtMillis >= ROSTER_MILLIS) {
       roster = rosters.roster();
       rosterAtMillis = now;
       otherClockMillis = otherClockMillis(plan);
@@ -114,9 +114,8 @@ final class Sweeper {
       }
       endLongRest(copy.position());
       Round round = rounds.computeIfAbsent(copy.shard, _ -> new Round());
-      if (!round.writing && now >= round.pollAtMillis && copy.position() >= round.sweptAt) {
-        round.pollAtMillis = now + POLL_MILLIS;
-        var _ = copy.read(contents -> poll(round, copy, contents, turn(plan, shard)));
+      if (!round.writing && copy.position() >= round.sweptAt) {
+        var _ = copy.read(contents -> poll(round, copy, contents, () -> turn(plan, shard)));
       }
     }
   }
@@ -161,7 +160,8 @@ final class Sweeper {
     return Math.max(0, live.indexOf(self.name()));
   }
 
-  private void poll(Round round, ShardCopy copy, Contents contents, int turn) throws IOException {
+  private void poll(Round round, ShardCopy copy, Contents contents, IntSupplier turn)
+      throws IOException {
     long now = loop.nowMillis();
     long time = Math.min(copy.feedMillis(), Math.min(loop.wallMillis(), otherClockMillis));
     long head = due(contents, time, 1).keySet().stream().findFirst().orElse(0L);
@@ -170,7 +170,7 @@ final class Sweeper {
     if (head == 0) {
       round.backlogSinceMillis = null;
     } else if (round.backlogSinceMillis != null
-        || now - round.headSinceMillis >= turn * DEFER_MILLIS) {
+        || now - round.headSinceMillis >= turn.getAsInt() * DEFER_MILLIS) {
       sweep(round, copy.position(), due(contents, time, MOST_POSTS));
     }
   }
@@ -205,7 +205,6 @@ final class Sweeper {
               if (outcomes.getFirst().isInFeed()) {
                 sweeps++;
                 round.sweptAt = outcomes.getFirst().position();
-                round.pollAtMillis = full ? loop.nowMillis() : round.pollAtMillis;
               }
             });
   }

@@ -12,11 +12,14 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.feed.Write;
 import org.nearwatch.storage.Listing;
 import org.nearwatch.storage.Match;
+import org.nearwatch.storage.Question;
 import org.nearwatch.storage.Sharding;
 import org.nearwatch.storage.Stored;
 
@@ -44,7 +47,7 @@ class AnswersTest {
   void aLookUpPassesCostlyQuestionsWhichAreAnsweredToo() {
     Rig rig = Rig.trimmed("a");
     assertThat(rig.answers()).isTrue();
-    rig.cpuNanosPerReading = 50_000_000;
+    rig.machine("s0").disk().setSlowestMillis(5);
     Truth.Asked asked = rig.truth.question();
     List<Rig.Heard<List<Optional<List<Match>>>>> searches = new ArrayList<>();
     for (int i = 0; i < 100; i++) {
@@ -60,6 +63,36 @@ class AnswersTest {
     rig.await("all answers", () -> searches.stream().allMatch(each -> each.position > 0));
     assertThat(searches.getLast().answer)
         .containsExactly(Optional.of(rig.truth.nearest(asked, Rig.SHARDS)));
+  }
+
+  @Test
+  void aQueueThatMovesIsWaitedForBeyondTheClientsPatience() {
+    Rig rig = Rig.trimmed("a");
+    assertThat(rig.answers()).isTrue();
+    rig.machine("s0").disk().setSlowestMillis(200);
+    long began = rig.world.nowMillis();
+    List<Rig.Heard<List<Optional<List<Match>>>>> searches = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      searches.add(new Rig.Heard<>());
+      rig.client.nearest(List.of(rig.truth.question().question()), rig.end, searches.getLast());
+    }
+
+    rig.await(
+        "all ends",
+        () -> searches.stream().allMatch(each -> each.position > 0 || each.unavailable >= 0));
+
+    assertThat(searches).allMatch(each -> each.position > 0);
+    assertThat(rig.world.nowMillis() - began).isGreaterThan(4000);
+  }
+
+  @Test
+  void aCopyWhoseSearchesAreStuckIsPassedOver() {
+    Rig rig = Rig.trimmed("a", "b");
+    rig.machine("s0").disk().setSlowestMillis(600_000);
+
+    for (int round = 0; round < 5; round++) {
+      assertThat(rig.answers()).isTrue();
+    }
   }
 
   @Test
@@ -82,6 +115,33 @@ class AnswersTest {
     Rig.Heard<SortedMap<Long, byte[]>> bodies =
         rig.call(reply -> rig.client.bodies(shard, positions, 0, reply));
     assertThat(bodies.answer.get(position)).isEqualTo(post.record());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1", "300"})
+  void oneShardMayHaveAllTheNearest(int fartherInOtherShards) {
+    Rig rig = Rig.trimmed("a");
+    List<Write> near = new ArrayList<>();
+    List<Write> far = new ArrayList<>();
+    for (int i = 0; near.size() < 120 || far.size() < fartherInOtherShards; i++) {
+      byte[] id = ("oboe-" + i).getBytes(UTF_8);
+      boolean isNear = Sharding.ofId(id, Rig.SHARDS) == 0;
+      byte[] body = new WireWriter().u8(Records.BODY_HAS_ID).bytes(id).toBytes();
+      byte[] post = Records.post(isNear ? i : 1_000_000, 0, "oboe".getBytes(UTF_8), body);
+      (isNear ? near : far).add(new Write(post, null));
+    }
+    near.addAll(far.subList(0, fartherInOtherShards));
+    List<Long> positions = rig.log.append(near).stream().map(each -> each.position()).toList();
+    var facts = SubscribeFacts.plain(4, false, 1);
+    byte[] subscribe = Records.subscribe(0, 0, 1, "oboe".getBytes(UTF_8), facts, new byte[1]);
+    Question question = new Question(subscribe, 0, Reach.EVERYWHERE, 100);
+
+    Rig.Heard<List<Optional<List<Match>>>> heard =
+        rig.call(reply -> rig.client.nearest(List.of(question), positions.getLast(), reply));
+
+    assertThat(heard.answer.getFirst().orElseThrow())
+        .extracting(Match::position)
+        .isEqualTo(positions.subList(0, 100));
   }
 
   @Test

@@ -22,7 +22,6 @@ import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
 import org.nearwatch.store.index.BlockCache;
 import org.nearwatch.store.index.Contents;
-import org.nearwatch.store.index.Inquiry;
 import org.nearwatch.store.index.Rewrite;
 import org.nearwatch.store.index.SegmentFile;
 import org.nearwatch.workload.Post;
@@ -228,7 +227,7 @@ public final class ContentsBench {
   }
 
   private List<Match> nearest(Question question) throws IOException {
-    Inquiry inquiry = contents.inquire(question);
+    Steps inquiry = new Steps(contents, question);
     for (long effort = 1 << 20; !inquiry.advance(effort); ) {
       pauses++;
     }

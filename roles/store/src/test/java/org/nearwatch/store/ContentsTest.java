@@ -27,7 +27,6 @@ import org.nearwatch.store.index.BlockCache;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.DamageException;
 import org.nearwatch.store.index.Image;
-import org.nearwatch.store.index.Inquiry;
 import org.nearwatch.store.index.Rewrite;
 import org.nearwatch.store.index.SegmentFile;
 import org.nearwatch.testkit.SimDisk;
@@ -312,7 +311,7 @@ class ContentsTest {
   }
 
   private List<Match> nearest(Question question) throws IOException {
-    Inquiry inquiry = contents.inquire(question);
+    Steps inquiry = new Steps(contents, question);
     for (long effort = ++asked % 2 == 0 ? 1 : 1 << 20; !inquiry.advance(effort); ) {
       pauses++;
     }

@@ -13,7 +13,11 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +37,7 @@ import org.nearwatch.store.index.BlockCache;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.Inquiry;
 import org.nearwatch.store.index.Rewrite;
+import org.nearwatch.store.index.View;
 import org.nearwatch.testkit.SimDisk;
 
 /** Questions whose filters few posts pass. */
@@ -90,7 +95,7 @@ class CostlyQuestionsTest {
                 : filter.between(name, anyEnd(), anyEnd());
       }
       byte[] where = filter.toBytes();
-      Inquiry inquiry = contents.inquire(question("bike", where, Question.MAX_COUNT));
+      Steps inquiry = new Steps(contents, question("bike", where, Question.MAX_COUNT));
       assertThat(inquiry.advance(Long.MAX_VALUE)).isTrue();
 
       assertThat(inquiry.matches().stream().map(Match::position).sorted().toList())
@@ -117,7 +122,7 @@ class CostlyQuestionsTest {
     }
     byte[] where = new Where().between("price", new Value("0.25"), new Value("0.75")).toBytes();
 
-    Inquiry inquiry = contents.inquire(question("bike", where, 20));
+    Steps inquiry = new Steps(contents, question("bike", where, 20));
 
     assertThat(inquiry.advance(1 << 20)).isTrue();
     assertThat(inquiry.matches()).isEmpty();
@@ -132,7 +137,8 @@ class CostlyQuestionsTest {
       }
       List<Long> lasting = new ArrayList<>(live.keySet());
       lasting.removeIf(each -> new String(live.get(each), UTF_8).contains("broken"));
-      Inquiry inquiry = contents.inquire(question("bike\nbroken", new byte[0], Question.MAX_COUNT));
+      Steps inquiry =
+          new Steps(contents, question("bike\nbroken", new byte[0], Question.MAX_COUNT));
       while (!inquiry.advance(20_000)) {
         Long gone = random.nextLong(1, position);
         contents.removePost(gone);
@@ -148,6 +154,51 @@ class CostlyQuestionsTest {
           .doesNotHaveDuplicates();
     }
     assertThat(merges).isGreaterThan(10);
+  }
+
+  @Test
+  void aViewOutlivesTheMergeOfItsSegments() throws IOException {
+    add(post("bike", List.of()));
+    checkpoint();
+    try (View view = contents.view()) {
+      do {
+        add(post("sofa", List.of()));
+      } while (checkpoint() == 0);
+      Inquiry inquiry = new Inquiry(question("bike", new byte[0], 20), view);
+
+      assertThat(inquiry.advance(view, Long.MAX_VALUE)).isTrue();
+      assertThat(inquiry.matches()).extracting(Match::position).containsExactly(1L);
+    }
+  }
+
+  @Test
+  void searchesOnOtherThreadsMissNothingWhileTheTailGrows() throws Exception {
+    SortedMap<Long, Future<List<Match>>> answers = new TreeMap<>();
+    Question question = question("bike", new byte[0], Question.MAX_COUNT);
+    try (ExecutorService threads = Executors.newFixedThreadPool(3)) {
+      while (position < 50_000) {
+        add(post(position % 100 == 0 ? "bike" : "sofa" + position, List.of()));
+        if (position % 20 == 0) {
+          View view = contents.view();
+          Inquiry inquiry = new Inquiry(question, view);
+          answers.put(
+              position,
+              threads.submit(
+                  () -> inquiry.advance(view, Long.MAX_VALUE) ? inquiry.matches() : List.of()));
+        }
+      }
+    }
+
+    for (var answer : answers.entrySet()) {
+      long end = answer.getKey();
+      assertThat(
+              answer.getValue().get().stream()
+                  .map(Match::position)
+                  .filter(at -> at <= end)
+                  .sorted()
+                  .toList())
+          .isEqualTo(LongStream.iterate(1, at -> at <= end, at -> at + 100).boxed().toList());
+    }
   }
 
   @Test

@@ -2,8 +2,6 @@ package org.nearwatch.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -29,7 +27,6 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
-import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.io.Network;
 import org.nearwatch.core.plan.Draining;
 import org.nearwatch.core.plan.Health;
@@ -96,8 +93,6 @@ final class Rig {
 
   /** Whether the store nodes that start from now on reach the log with their sweeps. */
   boolean storesCanWrite = true;
-
-  long cpuNanosPerReading;
 
   /** The feed's end, and the reason of each remove that the test did not write. */
   long committed;
@@ -232,21 +227,8 @@ final class Rig {
 
   void start(String store) {
     Env env = storesCanWrite ? machine(store).boot() : muted(machine(store).boot());
-    nodes.put(store, new StoreNode(dawdling(env), spec, stores.get(store), _ -> SMALL));
+    nodes.put(store, new StoreNode(env, spec, stores.get(store), _ -> SMALL));
     PresenceReporter.start(env, spec, stores.get(store), nodes.get(store));
-  }
-
-  /** Simulated work takes no time, so this lets the processor's clock run at each reading. */
-  private Env dawdling(Env env) {
-    long[] cpuNanos = {0};
-    InvocationHandler handler =
-        (_, method, arguments) ->
-            method.getName().equals("cpuNanos")
-                ? (cpuNanos[0] += cpuNanosPerReading)
-                : method.invoke(env.loop(), arguments);
-    Object loop =
-        Proxy.newProxyInstance(Loop.class.getClassLoader(), new Class<?>[] {Loop.class}, handler);
-    return new Env((Loop) loop, env.network(), env.disk());
   }
 
   private static Env muted(Env env) {

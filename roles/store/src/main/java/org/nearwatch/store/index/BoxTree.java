@@ -31,9 +31,16 @@ final class BoxTree {
     }
   }
 
-  /** How many docs the root could have. */
-  int span() {
-    return leaves * LEAF_DOCS;
+  /** The lowest node that has both docs. */
+  int over(int first, int last) {
+    int levels = Integer.SIZE - Integer.numberOfLeadingZeros(leafOf(first) ^ leafOf(last));
+    return leafOf(first) >> levels;
+  }
+
+  /** The first doc of that node's second child, or 0 if it is a leaf. */
+  static int border(int first, int last) {
+    int half = Integer.highestOneBit(first ^ last);
+    return half < LEAF_DOCS ? 0 : last & -half;
   }
 
   int leafOf(int doc) {

@@ -57,7 +57,7 @@ final class Columns {
 
   private @Nullable Sieve sieve(Condition condition) throws IOException {
     // A cursor of its own stays in its block while other parts of the file are read.
-    BlockInput in = file.slice("a column", 0, file.length());
+    BlockInput in = file.another();
     int name = condition.name();
     if (common.contains(name)) {
       long column = column(common.indexOf(name));

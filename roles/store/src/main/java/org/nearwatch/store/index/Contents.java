@@ -16,7 +16,6 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.storage.Pins;
-import org.nearwatch.storage.Question;
 import org.nearwatch.storage.Stored;
 
 /**
@@ -111,7 +110,7 @@ public final class Contents {
   private void remove(byte kind, long position) throws IOException {
     for (Run run : runs) {
       int doc = run.find(position);
-      if (doc >= 0 && run.states[doc] == Run.LIVE && Records.kind(run.record(doc), 0) == kind) {
+      if (doc >= 0 && run.states[doc] == Run.LIVE && run.kind(doc) == kind) {
         run.states[doc] = Run.REMOVED;
         superseded.remove(position);
         count(kind, -1);
@@ -222,9 +221,9 @@ public final class Contents {
     return PinScan.page(runs, extent, after, pageBytes);
   }
 
-  /** Begins to search for the nearest live matches. */
-  public Inquiry inquire(Question question) {
-    return new Inquiry(runs, new Search(question, shard));
+  /** For the steps of an {@link Inquiry}. */
+  public View view() {
+    return new View(shard, runs);
   }
 
   /** The contents at one moment, on their way to the disk. Only one may be open. */
@@ -322,8 +321,14 @@ public final class Contents {
     return segments(runs).stream().map(segment -> segment.file).toList();
   }
 
-  private static List<Segment> segments(List<Run> runs) {
-    return runs.stream().filter(Segment.class::isInstance).map(Segment.class::cast).toList();
+  static List<Segment> segments(List<Run> runs) {
+    List<Segment> segments = new ArrayList<>(runs.size());
+    for (Run run : runs) {
+      if (run instanceof Segment segment) {
+        segments.add(segment);
+      }
+    }
+    return segments;
   }
 
   /** The heap taken by the records that no segment has yet. */

@@ -4,44 +4,40 @@ import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.storage.Match;
+import org.nearwatch.storage.Question;
 
 /**
- * A search that is made in steps, between which the contents may change. No post that was live from
- * its first step to its last is missing from its matches, which may also have some that have come
- * or gone meanwhile.
+ * A search that is made in steps, on any thread, while the contents change. No post that was live
+ * from its first view to its last step is missing from its matches, which may also have some that
+ * have come or gone meanwhile.
  */
 public final class Inquiry {
-  private record Visit(Run run, long lastPosition, Run.Probe probe) {}
-
-  /** The contents' own list. */
-  private final List<Run> runs;
+  private record Visit(List<? extends Run> runs, long lastPosition, Run.Probe probe) {}
 
   private final Search search;
   private final long end;
   private long searchedThrough;
   private @Nullable Visit visit;
 
-  Inquiry(List<Run> runs, Search search) {
-    this.runs = runs;
-    this.search = search;
-    end = runs.stream().mapToLong(Run::lastPosition).max().orElse(0);
+  public Inquiry(Question question, View first) {
+    search = new Search(question, first.shard);
+    end = first.end;
   }
 
   /**
    * Says whether it is done. After an exception it is of no use.
    *
+   * @param view the first, or a later one of the same contents
    * @param effort about how many bytes of posts it may judge, or do the like of
    */
-  public boolean advance(long effort) throws IOException {
+  public boolean advance(View view, long effort) throws IOException {
     search.allow(effort);
-    // The oldest run is the largest, so it narrows the search most.
-    for (Run run : runs) {
+    for (Run run : view.runs) {
       if (searchedThrough >= end || run.lastPosition() <= searchedThrough) {
         continue;
       }
-      // A run that has been rewritten meanwhile is begun again.
-      if (visit == null || !visit.run().equals(run)) {
-        visit = new Visit(run, run.lastPosition(), run.search(search));
+      if (visit == null || !visit.runs().contains(run) || !view.runs.containsAll(visit.runs())) {
+        visit = begin(run, view);
       }
       if (!visit.probe().advance()) {
         return false;
@@ -49,6 +45,18 @@ public final class Inquiry {
       searchedThrough = visit.lastPosition();
     }
     return true;
+  }
+
+  /**
+   * All segments are walked together. A rewrite ends that walk, and the search then takes one at a
+   * time, since some small segment is always about to be merged.
+   */
+  private Visit begin(Run run, View view) throws IOException {
+    if (run instanceof Tail tail) {
+      return new Visit(List.of(tail), tail.lastPosition(), tail.search(search));
+    }
+    List<Segment> segments = Contents.segments(visit == null ? view.runs : List.of(run));
+    return new Visit(segments, segments.getLast().lastPosition(), new Walk(search, segments));
   }
 
   /** Nearest first. */

@@ -3,7 +3,6 @@ package org.nearwatch.store.index;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Comparator;
-import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.record.Records;
@@ -27,21 +26,34 @@ abstract sealed class Run permits Tail, Segment {
   /** A doc, with its place on the curve. */
   record Entry(long place, long position, int doc, byte[] record) {
     static final Comparator<Entry> ORDER =
-        Comparator.comparingLong(Entry::place).thenComparingLong(Entry::position);
+        (a, b) ->
+            a.place == b.place
+                ? Long.compare(a.position, b.position)
+                : Long.compare(a.place, b.place);
 
     Entry(long position, int doc, byte[] record) {
       this(placeOf(record), position, doc, record);
     }
 
-    /** Z-order. Only the speed of a search depends on it. */
+    /** Hilbert's, which has no jumps to widen a box. Only the speed of a search depends on it. */
     private static long placeOf(byte[] record) {
-      int north = Records.latE7(record, 0) ^ Integer.MIN_VALUE;
-      int east = Records.lonE7(record, 0) ^ Integer.MIN_VALUE;
-      return BitUtil.interleave(north, east);
+      int x = Records.lonE7(record, 0) ^ Integer.MIN_VALUE;
+      int y = Records.latE7(record, 0) ^ Integer.MIN_VALUE;
+      long place = 0;
+      for (int bit = Integer.SIZE - 1; bit >= 0; bit--) {
+        int right = (x >>> bit) & 1;
+        int up = (y >>> bit) & 1;
+        place = (place << 2) | ((3 * right) ^ up);
+        // The two lower quarters are mirrored, each in one of the diagonals.
+        int change = (x ^ y ^ -right) & (up - 1);
+        x ^= change;
+        y ^= change;
+      }
+      return place ^ Long.MIN_VALUE;
     }
   }
 
-  /** One search of this run. */
+  /** A search of some runs, which offers it every live post that could improve it. */
   interface Probe {
     /** Goes on until the search is tired, and says whether it has come to the end. */
     boolean advance() throws IOException;
@@ -64,6 +76,8 @@ abstract sealed class Run permits Tail, Segment {
 
   abstract byte[] record(int doc) throws IOException;
 
+  abstract byte kind(int doc);
+
   /** The doc at a position, in whatever state, or -1. */
   abstract int find(long position) throws IOException;
 
@@ -75,11 +89,8 @@ abstract sealed class Run permits Tail, Segment {
   abstract void visit(Key key, long least, long after, long most, Visitor visitor)
       throws IOException;
 
-  /** That of its latest record, or 0. */
+  /** That of its latest record, or 0. Any thread may call. */
   abstract long lastPosition();
-
-  /** Begins to offer the search every live post that could improve it. */
-  abstract Probe search(Search search) throws IOException;
 
   /** For any thread, once the run takes no more records. */
   abstract Pass pass(Disk disk) throws IOException;

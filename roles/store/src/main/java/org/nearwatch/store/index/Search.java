@@ -29,8 +29,8 @@ final class Search {
   /** The effort of looking at a doc and of reading its record. Judging a byte of words is one. */
   private static final int DOC_EFFORT = 32;
 
-  private static final int HEAP_RECORD_EFFORT = 128;
-  private static final int FILE_RECORD_EFFORT = 1024;
+  static final int HEAP_RECORD_EFFORT = 128;
+  static final int FILE_RECORD_EFFORT = 1024;
 
   /** Says how many of a run's docs have a term. */
   interface Frequency {
@@ -191,9 +191,13 @@ final class Search {
     return boxes.leastRank(node, pin, question.after());
   }
 
-  /** Whether a post under the node could be among the nearest. */
-  boolean wants(BoxTree boxes, int node) {
-    return leastRank(boxes, node) <= reach.rank();
+  /** Whether a post of this rank could be among the nearest. Never for NaN. */
+  boolean wants(double rank) {
+    return rank <= reach.rank();
+  }
+
+  boolean wants(double rank, long position) {
+    return position > question.after() && reach.includes(rank, position);
   }
 
   double rank(double[] vectors, int at) {
@@ -209,13 +213,9 @@ final class Search {
     return rank(lastVector, 0);
   }
 
-  /** Considers a live doc, which may have been offered before. */
-  void offer(double rank, long position, Run run, int doc) throws IOException {
-    if (position <= question.after() || !reach.includes(rank, position)) {
-      return;
-    }
-    byte[] post = run.record(doc);
-    effortLeft -= run instanceof Segment ? FILE_RECORD_EFFORT : HEAP_RECORD_EFFORT;
+  /** Considers a live post that it wants, which it may have judged before. */
+  void judge(double rank, long position, byte[] post, int effort) {
+    effortLeft -= effort;
     if (matches(post)) {
       found.add(new Match(rank, position, Records.latE7(post, 0), Records.lonE7(post, 0), shard));
       if (found.size() > question.count()) {

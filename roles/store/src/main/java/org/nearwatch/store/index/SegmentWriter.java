@@ -3,9 +3,9 @@ package org.nearwatch.store.index;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.wire.WireWriter;
@@ -18,17 +18,17 @@ final class SegmentWriter {
   private final WireWriter rows = new WireWriter();
   private final long[][] keys;
   private final BoxTree boxes;
-  private final @Nullable WordWriter words;
+  private final WordWriter words = new WordWriter();
+  private final BitSet subscribes = new BitSet();
   private final ColumnWriter columns = new ColumnWriter();
   private final double[] vector = new double[3];
   private int docs;
 
-  SegmentWriter(BlockWriter out, int size) throws IOException {
+  SegmentWriter(BlockWriter out, int size) {
     this.out = out;
     this.size = size;
     keys = new long[Key.ALL.size()][size];
     boxes = new BoxTree(size);
-    words = size <= Segment.FEW_DOCS ? null : new WordWriter();
   }
 
   /** Gives the doc's number. One that is not live can be found by its position alone. */
@@ -46,8 +46,9 @@ final class SegmentWriter {
       boxes.add(docs, vector, position);
       columns.add(docs, record);
     }
-    if (words != null) {
-      words.add(record, searched);
+    words.add(record, searched);
+    if (Records.kind(record, 0) == Records.SUBSCRIBE) {
+      subscribes.set(docs);
     }
     return docs++;
   }
@@ -61,19 +62,16 @@ final class SegmentWriter {
     for (long[] values : keys) {
       int[] order = IntStream.range(0, size).filter(doc -> values[doc] != Key.NONE).toArray();
       LongArrays.radixSortIndirect(order, values, positions, 0, order.length, /* stable= */ false);
-      for (int doc : order) {
-        out.drain(buffer.i64(values[doc]).i32(doc));
-      }
-      footer.varint(order.length);
+      KeyTable.write(order.length, i -> values[order[i]], i -> order[i], out, footer);
     }
-    if (words != null) {
-      words.finish(out);
-    }
+    words.finish(out, footer);
     columns.finish(size, out, footer);
     boxes.write(footer);
     IdFilter ids = new IdFilter(size);
     Arrays.stream(keys[Key.ID.ordinal()]).forEach(ids::add);
     footer.longs(ids.cells(), ids.cells().length);
+    long[] kinds = subscribes.toLongArray();
+    footer.longs(kinds, kinds.length);
     out.drain(footer.i32(footer.size()));
     out.finish();
   }

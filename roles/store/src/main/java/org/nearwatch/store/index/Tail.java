@@ -1,38 +1,35 @@
 package org.nearwatch.store.index;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.record.IndexTerms;
 import org.nearwatch.core.record.Records;
 
-/** The newest records, on the heap, in the feed's order. */
+/**
+ * The newest records, on the heap, in the feed's order. A search on another thread holds the lock
+ * only to learn how far the arrays are filled, since all that is in them stays.
+ */
 final class Tail extends Run {
   /** What a record takes beside its bytes: its array, keys and vector, and the lists' slack. */
   private static final int DOC_BYTES = 128;
 
-  private static final int POSTING_BYTES = 6;
-  private static final int TERM_BYTES = 96;
-
-  private final List<byte[]> records = new ArrayList<>();
+  private final ObjectArrayList<byte[]> records = ObjectArrayList.wrap(new byte[0][]);
   private final List<LongArrayList> keys = Key.ALL.stream().map(_ -> new LongArrayList()).toList();
-  private final Int2ObjectOpenHashMap<IntArrayList> postings = new Int2ObjectOpenHashMap<>();
-  private final LongSet ids = new LongOpenHashSet();
+  private final Chains postings = new Chains();
+  private final Chains ids = new Chains();
   private double[] vectors = {};
+  private long firstExpiry = Key.NONE;
   private long bytes;
 
-  void add(long position, byte[] record) {
+  synchronized void add(long position, byte[] record) {
     int doc = records.size();
     if (doc == states.length) {
       states = Arrays.copyOf(states, 2 * doc + 1);
@@ -43,27 +40,15 @@ final class Tail extends Run {
     Key.ALL.forEach(key -> keys(key).add(key.of(position, record)));
     if (Records.kind(record, 0) == Records.POST) {
       Sphere.unitVector(Records.latE7(record, 0), Records.lonE7(record, 0), vectors, 3 * doc);
-      ids.add(keys(Key.ID).getLong(doc));
-      IndexTerms.ofPost(record, term -> post(term, doc));
-    }
-  }
-
-  private void post(int term, int doc) {
-    IntArrayList docs = postings.get(term);
-    if (docs == null) {
-      docs = new IntArrayList(2);
-      postings.put(term, docs);
-      bytes += TERM_BYTES;
-    }
-    if (docs.isEmpty() || docs.topInt() != doc) {
-      docs.add(doc);
-      bytes += POSTING_BYTES;
+      ids.add(Long.hashCode(keys(Key.ID).getLong(doc)), doc);
+      firstExpiry = Math.min(firstExpiry, keys(Key.EXPIRY).getLong(doc));
+      IndexTerms.ofPost(record, term -> postings.add(term, doc));
     }
   }
 
   /** The heap that it takes. */
   long bytes() {
-    return bytes;
+    return bytes + postings.bytes() + ids.bytes();
   }
 
   private LongArrayList keys(Key key) {
@@ -86,16 +71,30 @@ final class Tail extends Run {
   }
 
   @Override
+  byte kind(int doc) {
+    return Records.kind(record(doc), 0);
+  }
+
+  @Override
   int find(long position) {
     return Math.max(-1, Arrays.binarySearch(keys(Key.POSITION).elements(), 0, size(), position));
   }
 
   @Override
   void visit(Key key, long least, long after, long most, Visitor visitor) throws IOException {
-    if (key == Key.ID && !ids.contains(least)) {
+    if (key == Key.EXPIRY && most < firstExpiry) {
       return;
     }
     long[] values = keys(key).elements();
+    if (key == Key.ID) {
+      for (Chains.Cursor docs = ids.of(Long.hashCode(least)); docs.hasNext(); ) {
+        int doc = docs.next();
+        if (values[doc] == least && !visitor.visit(least, doc)) {
+          break;
+        }
+      }
+      return;
+    }
     IntArrayList docs = new IntArrayList();
     for (int doc = 0, size = size(); doc < size; doc++) {
       long value = values[doc];
@@ -116,35 +115,43 @@ final class Tail extends Run {
   }
 
   @Override
-  long lastPosition() {
+  synchronized long lastPosition() {
     return records.isEmpty() ? 0 : position(size() - 1);
   }
 
-  @Override
-  Probe search(Search search) throws IOException {
-    int[] terms =
-        search.rarestTerms(each -> postings.containsKey(each) ? postings.get(each).size() : 0);
-    return new Probe() {
-      private int term;
-      private int next;
+  /** For any thread. */
+  synchronized Probe search(Search search) throws IOException {
+    int[] terms = search.rarestTerms(postings::size);
+    Chains.Cursor[] cursors = new Chains.Cursor[terms.length];
+    Arrays.setAll(cursors, term -> postings.of(terms[term]));
+    return new Scan(
+        search, cursors, states, vectors, keys(Key.POSITION).elements(), records.elements());
+  }
 
-      @Override
-      public boolean advance() throws IOException {
-        for (; term < terms.length; term++, next = 0) {
-          IntArrayList docs = Objects.requireNonNull(postings.get(terms[term]));
-          for (; next < docs.size(); next++) {
-            if (!search.mayLookAtAnother()) {
-              return false;
-            }
-            int doc = docs.getInt(next);
-            if (states[doc] == LIVE) {
-              search.offer(search.rank(vectors, 3 * doc), position(doc), Tail.this, doc);
-            }
+  private record Scan(
+      Search search,
+      Chains.Cursor[] cursors,
+      byte[] states,
+      double[] vectors,
+      long[] positions,
+      byte[][] records)
+      implements Probe {
+    @Override
+    public boolean advance() {
+      for (Chains.Cursor docs : cursors) {
+        while (docs.hasNext()) {
+          if (!search.mayLookAtAnother()) {
+            return false;
+          }
+          int doc = docs.next();
+          double rank = search.rank(vectors, 3 * doc);
+          if (search.wants(rank) && states[doc] == LIVE && search.wants(rank, positions[doc])) {
+            search.judge(rank, positions[doc], records[doc], Search.HEAP_RECORD_EFFORT);
           }
         }
-        return true;
       }
-    };
+      return true;
+    }
   }
 
   @Override

@@ -1,111 +1,85 @@
 package org.nearwatch.store.index;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.IOException;
-import java.util.List;
-import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.analysis.tokenattributes.BytesTermAttribute;
-import org.apache.lucene.document.Field;
-import org.apache.lucene.document.FieldType;
-import org.apache.lucene.index.IndexOptions;
-import org.apache.lucene.index.IndexWriter;
-import org.apache.lucene.index.IndexWriterConfig;
-import org.apache.lucene.index.LogDocMergePolicy;
-import org.apache.lucene.index.SerialMergeScheduler;
-import org.apache.lucene.store.ByteBuffersDirectory;
-import org.apache.lucene.store.IOContext;
-import org.apache.lucene.store.IndexInput;
-import org.apache.lucene.util.BytesRef;
 import org.nearwatch.core.record.IndexTerms;
-import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireWriter;
 
-/**
- * Builds, on the heap, a Lucene index of one segment, whose documents are numbered as they are
- * added. They have only terms, so it is a small part of the segment.
- *
- * <pre>
- *   count:4, then each of Lucene's files:  name's length:4  name  length:8  bytes
- * </pre>
- */
+/** Gathers a segment's {@link Words} on the heap. Docs are numbered as they are added. */
 final class WordWriter {
-  static final String FIELD = "word";
+  /** Terms are numbered as they are first met. */
+  private final Int2IntOpenHashMap numbers = new Int2IntOpenHashMap();
 
-  private static final int BUFFER_MEGABYTES = 32;
+  /** For each term's number, how many docs have it, and then the last of them. */
+  private final IntArrayList tallies = new IntArrayList();
 
-  /** So many that nothing is merged before the end. */
-  private static final int MERGE_FACTOR = 1000;
+  /** For each doc, the numbers of its terms, and then -1. */
+  private final IntArrayList uses = new IntArrayList();
 
-  private final ByteBuffersDirectory files = new ByteBuffersDirectory();
-  private final Tokens tokens = new Tokens();
-  private final List<Field> document;
-  private final IndexWriter writer;
+  private int docs;
 
-  WordWriter() throws IOException {
-    // This policy merges only neighbours, and so keeps the documents' numbers.
-    LogDocMergePolicy inOrder = new LogDocMergePolicy();
-    inOrder.setMergeFactor(MERGE_FACTOR);
-    inOrder.setNoCFSRatio(0);
-    IndexWriterConfig config =
-        new IndexWriterConfig()
-            .setRAMBufferSizeMB(BUFFER_MEGABYTES)
-            .setUseCompoundFile(false)
-            .setMergePolicy(inOrder)
-            .setMergeScheduler(new SerialMergeScheduler());
-    writer = new IndexWriter(files, config);
-    FieldType type = new FieldType();
-    type.setIndexOptions(IndexOptions.DOCS);
-    type.setOmitNorms(true);
-    document = List.of(new Field(FIELD, tokens, type));
-  }
-
-  static BytesRef bytesOf(int term, BytesRef reused) {
-    Bytes.setInt(reused.bytes, 0, term);
-    return reused;
-  }
-
-  /** Adds the next document. It can be found by its words only if it is searched. */
-  void add(byte[] record, boolean searched) throws IOException {
-    tokens.terms.clear();
+  /** Adds the next doc. It can be found by its words only if it is searched. */
+  void add(byte[] record, boolean searched) {
     if (searched) {
-      IndexTerms.ofPost(record, tokens.terms::add);
+      IndexTerms.ofPost(record, this::use);
     }
-    writer.addDocument(document);
+    uses.add(-1);
+    docs++;
   }
 
-  void finish(BlockWriter out) throws IOException {
-    writer.forceMerge(1);
-    writer.close();
-    WireWriter head = new WireWriter().i32(files.listAll().length);
-    byte[] buffer = new byte[SegmentFile.BLOCK_BYTES];
-    for (String name : files.listAll()) {
-      try (IndexInput in = files.openInput(name, IOContext.DEFAULT)) {
-        out.drain(
-            head.i32(name.length()).raw(name.getBytes(UTF_8), 0, name.length()).i64(in.length()));
-        for (long left = in.length(); left > 0; left -= buffer.length) {
-          int part = (int) Math.min(left, buffer.length);
-          in.readBytes(buffer, 0, part);
-          out.write(buffer, part);
-        }
-      }
+  private void use(int term) {
+    int number = numbers.getOrDefault(term, -1);
+    if (number < 0) {
+      number = numbers.size();
+      numbers.put(term, number);
+      tallies.add(0);
+      tallies.add(-1);
+    }
+    if (tallies.set(2 * number + 1, docs) != docs) {
+      tallies.elements()[2 * number]++;
+      uses.add(number);
     }
   }
 
-  private static final class Tokens extends TokenStream {
-    final IntArrayList terms = new IntArrayList();
-    private final BytesTermAttribute attribute = addAttribute(BytesTermAttribute.class);
-    private final BytesRef bytes = new BytesRef(new byte[Integer.BYTES]);
-
-    @Override
-    public boolean incrementToken() {
-      if (terms.isEmpty()) {
-        return false;
-      }
-      clearAttributes();
-      attribute.setBytesRef(bytesOf(terms.popInt(), bytes));
-      return true;
+  void finish(BlockWriter out, WireWriter footer) throws IOException {
+    int[] terms = numbers.keySet().toIntArray();
+    IntArrays.radixSort(terms);
+    int[] starts = new int[terms.length + 1];
+    int[] next = new int[terms.length];
+    for (int i = 0; i < terms.length; i++) {
+      int number = numbers.get(terms[i]);
+      next[number] = starts[i];
+      starts[i + 1] = starts[i] + tallies.getInt(2 * number);
     }
+    KeyTable.write(
+        starts.length,
+        i -> i < terms.length ? terms[i] : Long.MAX_VALUE,
+        i -> starts[i],
+        out,
+        footer);
+    footer.varint(out.length());
+    WireWriter some = new WireWriter();
+    for (int doc : postings(next)) {
+      if (some.i32(doc).size() >= SegmentFile.BLOCK_BYTES) {
+        out.drain(some);
+      }
+    }
+    out.drain(some);
+  }
+
+  /** Given where the postings of each term's number begin. */
+  private int[] postings(int[] next) {
+    int[] postings = new int[uses.size() - docs];
+    for (int i = 0, doc = 0; i < uses.size(); i++) {
+      int number = uses.getInt(i);
+      if (number < 0) {
+        doc++;
+      } else {
+        postings[next[number]++] = doc;
+      }
+    }
+    return postings;
   }
 }
