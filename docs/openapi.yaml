@@ -338,7 +338,7 @@ paths:
         - { $ref: "#/components/parameters/Limit" }
       responses:
         "200":
-          description: One line for each write. A page may be short; only an empty one is the end. Go on from its header Nearwatch-After.
+          description: One line for each write. Go on from the last one. A page may be short; only an empty one is the end, and has the header Nearwatch-After to go on from.
           content: { application/x-ndjson: { schema: { $ref: "#/components/schemas/FeedLine" } } }
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/NoCredential" }
