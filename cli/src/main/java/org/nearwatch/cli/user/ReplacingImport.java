@@ -89,11 +89,15 @@ final class ReplacingImport extends Import {
     } else if (unknownLine != 0) {
       throw notWithdrawn("line " + unknownLine + " shows no id, so it could be any post");
     }
+    var withdrawals = new Withdrawals();
     try {
-      previous.reader().read(previous.file(), new Withdrawals());
+      previous.reader().read(previous.file(), withdrawals);
     } catch (Refusal e) {
       err.println(e.getMessage());
       throw notWithdrawn(previous.file() + " is refused");
+    }
+    if (withdrawals.hasRows && !withdrawals.hasIds) {
+      throw notWithdrawn("no row of " + previous.file() + " has an id");
     }
   }
 
@@ -115,8 +119,12 @@ final class ReplacingImport extends Import {
 
   /** Takes the previous export. Even a bad row's post may be live, from an earlier load. */
   private final class Withdrawals implements Rows.Sink {
+    boolean hasRows;
+    boolean hasIds;
+
     @Override
     public void accept(Rows.Row row) throws IOException, InterruptedException {
+      hasRows = true;
       if (row.fields().has("id")) {
         withdrawIfGone(row.line(), row.fields().get("id").asText());
       }
@@ -134,6 +142,7 @@ final class ReplacingImport extends Import {
     }
 
     private void withdrawIfGone(long line, String id) throws IOException, InterruptedException {
+      hasIds = true;
       if (!seen.containsKey(hash(id))) {
         seen.put(hash(id), 0);
         outcomes.addWithdrawal(line, id, destination.withdraw(id));

@@ -67,6 +67,12 @@ class ReplacingImportTest {
     assertThat(out.toString()).doesNotContain("car");
   }
 
+  @Test
+  void aPreviousExportWithoutIdsIsAnError() throws IOException {
+    assertThat(load(PREVIOUS.replace("id,", "sku,"), HEADER + "a,1,2,bike,\n")).isOne();
+    assertThat(err.toString()).contains("nothing was withdrawn, since no row of");
+  }
+
   private int load(String previous, String tonight) throws IOException {
     return new CommandLine(new WriteCommand.PostCommand())
         .setOut(new PrintWriter(out))
