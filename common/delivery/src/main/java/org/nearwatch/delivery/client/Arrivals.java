@@ -1,31 +1,29 @@
 package org.nearwatch.delivery.client;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
+import org.nearwatch.delivery.WarmedMap;
 
 /**
- * Hands a frame's results to their watches, a few at a time. Finding a watch misses the processor's
- * cache three times. A loop that does nothing else lets those misses overlap.
+ * Hands a frame's results to their watches, a few at a time, so that their cache misses overlap.
  */
 final class Arrivals {
-  /** About as many misses as a processor keeps under way. */
-  private static final int AT_A_TIME = 16;
+  private record Arrival(Cut cut, Version version) {}
 
-  private record Arrival(long id, Cut cut, Version version) {}
-
-  private final Long2ObjectMap<Interest> asked;
+  private final WarmedMap<Interest> asked;
+  private final long[] ids = new long[WarmedMap.AT_A_TIME];
   private final ClientTally tally;
   private final List<Arrival> waiting = new ArrayList<>();
 
-  Arrivals(Long2ObjectMap<Interest> asked, ClientTally tally) {
+  Arrivals(WarmedMap<Interest> asked, ClientTally tally) {
     this.asked = asked;
     this.tally = tally;
   }
 
   void add(long id, Cut cut, Version version) {
-    waiting.add(new Arrival(id, cut, version));
-    if (waiting.size() == AT_A_TIME) {
+    ids[waiting.size()] = id;
+    waiting.add(new Arrival(cut, version));
+    if (waiting.size() == ids.length) {
       handOver();
     }
   }
@@ -35,12 +33,14 @@ final class Arrivals {
     if (waiting.isEmpty()) {
       return;
     }
-    for (Arrival arrival : waiting) {
-      tally.touched += asked.get(arrival.id()) instanceof Watch watch ? watch.touch() : 0;
+    asked.warm(ids, waiting.size());
+    for (int i = 0; i < waiting.size(); i++) {
+      tally.touched += asked.get(ids[i]) instanceof Watch watch ? watch.touchFurther() : 0;
     }
-    for (Arrival arrival : waiting) {
+    for (int i = 0; i < waiting.size(); i++) {
+      Arrival arrival = waiting.get(i);
       // Looked up again, since one result may have ended another's watch.
-      Interest interest = asked.get(arrival.id());
+      Interest interest = asked.get(ids[i]);
       if (interest != null) {
         interest.result(arrival.cut(), null, arrival.version());
       }

@@ -22,7 +22,7 @@ final class ClientTally {
   long switches;
   long sheddings;
 
-  /** Means nothing, but keeps the compiler from leaving out the loads of {@link Arrivals}. */
+  /** Means nothing, but keeps the compiler from leaving out loads that warm the cache. */
   long touched;
 
   ClientTally(Limits limits, AtomicInteger watches) {

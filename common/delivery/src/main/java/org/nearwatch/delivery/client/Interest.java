@@ -3,9 +3,10 @@ package org.nearwatch.delivery.client;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.MalformedException;
+import org.nearwatch.delivery.WarmedMap;
 
 /** A gateway's read or watch of one subscription. It follows its group from copy to copy. */
-abstract class Interest {
+abstract class Interest implements WarmedMap.Value {
   final SubscriptionKey key;
   @Nullable Source source;
 
@@ -25,6 +26,11 @@ abstract class Interest {
 
   Interest(SubscriptionKey key) {
     this.key = key;
+  }
+
+  @Override
+  public long touch() {
+    return id;
   }
 
   /** Sends the request to a copy. */

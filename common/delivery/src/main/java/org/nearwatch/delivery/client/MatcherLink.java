@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -23,6 +22,7 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.Protocol;
+import org.nearwatch.delivery.WarmedMap;
 
 /** One thread's end of its channel to one matcher: it writes requests and reads frames. */
 final class MatcherLink implements LinkHandler {
@@ -45,7 +45,7 @@ final class MatcherLink implements LinkHandler {
   private final ClientTally tally;
   private final Redial redial;
   private final WireWriter out = new WireWriter();
-  private final Long2ObjectOpenHashMap<Interest> asked = new Long2ObjectOpenHashMap<>();
+  private final WarmedMap<Interest> asked = new WarmedMap<>();
   private final List<Post> frameBodies = new ArrayList<>();
 
   /** Listed, but not offered to their sources until their positions are known. */

@@ -49,6 +49,9 @@ final class Slots {
   /** The stream stands at the first. Others are lined up only behind a group that stays late. */
   private final List<Stop> stops = new ArrayList<>(0);
 
+  /** The first one's tick, or the greatest long. Each result asks, so it is kept at hand. */
+  private long firstTick = Long.MAX_VALUE;
+
   boolean isEmpty() {
     return !hasDue() && laterBefore() == Long.MAX_VALUE;
   }
@@ -96,12 +99,15 @@ final class Slots {
     return least;
   }
 
-  void beginPass() {
+  void beginPass(ClientTally tally) {
     List<Watch> done = pass;
     done.clear();
     pass = waiting;
     waiting = done;
     cursor = 0;
+    for (int i = 0; i < pass.size(); i++) {
+      tally.touched += pass.get(i).touchDue();
+    }
     pass.sort(OLDEST_FIRST);
   }
 
@@ -164,6 +170,7 @@ final class Slots {
   void standAt(long tick, long position, long nowMillis) {
     if (stops.isEmpty() || tick > stops.getLast().tick) {
       stops.add(new Stop(tick, position, nowMillis));
+      firstTick = stops.getFirst().tick;
     }
   }
 
@@ -178,7 +185,7 @@ final class Slots {
   }
 
   boolean isBeyondCut(Version version) {
-    return standsAtCut() && version.tick > stops.getFirst().tick;
+    return version.tick > firstTick;
   }
 
   /** Whether a copy has passed over a position, so that some result there will never be known. */
@@ -189,11 +196,12 @@ final class Slots {
   /** Goes on to the next cut, and adds to {@code asleep} the watches that had dropped versions. */
   void leaveCut(List<Watch> asleep) {
     Stop left = stops.removeFirst();
+    firstTick = stops.isEmpty() ? Long.MAX_VALUE : stops.getFirst().tick;
     for (Watch watch : left.later) {
       if (watch.later == null) {
         asleep.add(watch);
       }
-      watch.promote(stops.isEmpty() ? Long.MAX_VALUE : stops.getFirst().tick);
+      watch.promote(firstTick);
     }
   }
 

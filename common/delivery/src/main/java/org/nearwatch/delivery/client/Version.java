@@ -74,6 +74,11 @@ final class Version {
     return new Version(NO_POSTS, new Post[0], ending, tick, position, /* isDated= */ false);
   }
 
+  /** Loads it into the processor's cache. The value means nothing. */
+  long touch() {
+    return from + before + posts.length + (order.length == 0 ? 0 : order[order.length / 2]);
+  }
+
   /**
    * Takes the bodies that it lacks from the version before it, and says whether each of its posts
    * now has one or is the reader's already.

@@ -103,9 +103,20 @@ final class Watch extends Interest {
     return state;
   }
 
-  /** Loads what the next result will need into the processor's cache. The value means nothing. */
-  long touch() {
-    return id + exactThrough + owner.position() + (due == null ? 0 : due.from);
+  @Override
+  public long touch() {
+    return id + exactThrough + (kept == null ? 0 : 1);
+  }
+
+  /** The same for what it refers to, and the next result will need. */
+  long touchFurther() {
+    Version unsent = later != null ? later : due;
+    return owner.position() + (unsent == null ? 0 : unsent.touch());
+  }
+
+  /** The same for what {@link #take} will need. */
+  long touchDue() {
+    return (due == null ? 0 : due.touch()) + (shown == null ? 0 : shown.length);
   }
 
   /** The last position at which the reader's result is known to be exact, or 0 if it has none. */

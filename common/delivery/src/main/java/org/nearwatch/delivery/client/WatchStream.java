@@ -238,7 +238,7 @@ public final class WatchStream {
     while (true) {
       if (!slots.isInPass()) {
         sendProgress();
-        slots.beginPass();
+        slots.beginPass(tally);
       }
       while (slots.isInPass() && mayGoOn()) {
         Watch watch = slots.next(position);

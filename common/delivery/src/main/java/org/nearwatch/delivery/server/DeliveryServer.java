@@ -40,6 +40,7 @@ public final class DeliveryServer {
   private final Int2ObjectMap<ServedCopy> byGroup = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<ServedCopy> bySerial = new Int2ObjectOpenHashMap<>();
   private final List<GatewayTrunk> gateways = new ArrayList<>();
+  private final List<GatewayLink> changedLinks = new ArrayList<>();
   private final ServerTally tally = new ServerTally();
   private final Slicer answers;
   private final Loop.Timer patrol;
@@ -85,7 +86,14 @@ public final class DeliveryServer {
     if (copy != null && copy.position != position) {
       copy.advance(tick, position);
       steps++;
+      changedLinks.forEach(link -> link.advanced(copy, loop.nowMillis()));
+      changedLinks.clear();
     }
+  }
+
+  /** Notes, once for each, the channels for which the advancing copy has changes. */
+  void hasChanges(GatewayLink link) {
+    changedLinks.add(link);
   }
 
   /**

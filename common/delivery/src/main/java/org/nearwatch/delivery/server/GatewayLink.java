@@ -8,12 +8,13 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -53,6 +54,9 @@ final class GatewayLink {
 
   /** Owed too, and known to need the disk. */
   private final Owed cold = new Owed();
+
+  /** Those of the copy that is advancing, once it has had a change here. */
+  private @Nullable Changes stepping;
 
   private int fetches;
   private int quietMillis = Protocol.QUIET_MILLIS;
@@ -115,11 +119,24 @@ final class GatewayLink {
 
   /** Notes a watch that has turned dirty, while its copy still shows where the step began. */
   void changed(Request watch) {
-    dirty
-        .computeIfAbsent(
-            watch.copy, copy -> new Changes(copy.tick, copy.position, new ArrayList<>()))
-        .watches()
-        .add(watch);
+    if (stepping == null) {
+      stepping =
+          dirty.computeIfAbsent(
+              watch.copy, copy -> new Changes(copy.tick, copy.position, new ArrayList<>()));
+      server.hasChanges(this);
+    }
+    stepping.watches().add(watch);
+  }
+
+  /**
+   * Writes the changes of a copy that has just advanced, if they are due, while the processor's
+   * cache still has its results.
+   */
+  void advanced(ServedCopy copy, long nowMillis) {
+    if (writeIfDue(copy, Objects.requireNonNull(stepping), stride(nowMillis, 1))) {
+      dirty.remove(copy);
+    }
+    stepping = null;
   }
 
   /** Takes up the next request that is owed, if there is credit, and says whether there was one. */
@@ -148,7 +165,8 @@ final class GatewayLink {
   long flush(
       Collection<ServedCopy> copies, int version, long steps, long nowMillis, boolean early) {
     int share = early ? 2 : 1;
-    sendChanges(nowMillis, nowMillis - sentMillis >= quietMillis / share);
+    int stride = stride(nowMillis, share);
+    dirty.entrySet().removeIf(each -> writeIfDue(each.getKey(), each.getValue(), stride));
     boolean news = !dirty.isEmpty() || (steps != sentSteps && !requests.isEmpty());
     long due = sentMillis + (news ? quietMillis : Protocol.HEARTBEAT_MILLIS) / share;
     if (!unreported && frame.isEmpty() && version == copiesVersion && nowMillis < due) {
@@ -172,19 +190,21 @@ final class GatewayLink {
   }
 
   /** A gateway that asks for few frames gets its changes at every second cut. */
-  private void sendChanges(long nowMillis, boolean hasWaited) {
+  private int stride(long nowMillis, int share) {
+    boolean hasWaited = nowMillis - sentMillis >= quietMillis / share;
     boolean mayWait = quietMillis > Protocol.QUIET_MILLIS && !hasWaited;
-    int stride = Math.max(credit.stride(nowMillis), mayWait ? 2 : 1);
-    for (Iterator<Map.Entry<ServedCopy, Changes>> all = dirty.entrySet().iterator();
-        all.hasNext(); ) {
-      Map.Entry<ServedCopy, Changes> entry = all.next();
-      Changes changes = entry.getValue();
-      if (stride == 1 || entry.getKey().tick / stride != changes.tick() / stride) {
-        all.remove();
-        changes.watches().forEach(watch -> sendChange(watch, changes.before()));
-        unreported = true;
-      }
+    return Math.max(credit.stride(nowMillis), mayWait ? 2 : 1);
+  }
+
+  private boolean writeIfDue(ServedCopy copy, Changes changes, int stride) {
+    if (stride > 1 && copy.tick / stride == changes.tick() / stride) {
+      return false;
     }
+    for (Request watch : changes.watches()) {
+      sendChange(watch, changes.before());
+    }
+    unreported = true;
+    return true;
   }
 
   private void sendChange(Request watch, long before) {

@@ -3,6 +3,7 @@ package org.nearwatch.delivery.server;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.delivery.Protocol;
+import org.nearwatch.delivery.WarmedMap;
 
 /**
  * A gateway's watch or read, as the matcher keeps it.
@@ -21,7 +22,7 @@ import org.nearwatch.delivery.Protocol;
  * any      → DONE       the gateway forgets it, or the copy or the link goes
  * </pre>
  */
-final class Request {
+final class Request implements WarmedMap.Value {
   static final Comparator<Request> BY_FLOOR =
       Comparator.<Request>comparingLong(request -> request.floor)
           .thenComparingInt(request -> request.gateway.number)
@@ -78,6 +79,11 @@ final class Request {
     this.subscription = subscription;
     this.check = check;
     this.floor = floor;
+  }
+
+  @Override
+  public long touch() {
+    return known + (next == null ? 0 : 1);
   }
 
   boolean has(int flag) {

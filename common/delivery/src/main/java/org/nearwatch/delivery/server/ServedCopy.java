@@ -1,12 +1,12 @@
 package org.nearwatch.delivery.server;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import org.nearwatch.delivery.WarmedMap;
 import org.nearwatch.delivery.server.Request.State;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.SubscriptionView;
@@ -22,7 +22,7 @@ final class ServedCopy {
 
   long position;
 
-  private final Long2ObjectOpenHashMap<Request> watched = new Long2ObjectOpenHashMap<>();
+  private final WarmedMap<Request> watched = new WarmedMap<>();
   private final TreeSet<Request> early = new TreeSet<>(Request.BY_FLOOR);
 
   /** Those that are OWED or FETCHING. */
@@ -31,7 +31,9 @@ final class ServedCopy {
   /** The SHORT requests whose wait the step that is being reported has ended. */
   private final List<Request> relieved = new ArrayList<>(0);
 
-  private final LongConsumer noteChange = this::noteChange;
+  private final LongConsumer collect = this::collect;
+  private final long[] changed = new long[WarmedMap.AT_A_TIME];
+  private int changedCount;
   private int watchers;
 
   ServedCopy(int serial, int group, Engine engine, long position) {
@@ -75,7 +77,8 @@ final class ServedCopy {
       throw new IllegalStateException(
           "group %d went back from %d to %d".formatted(group, position, toPosition));
     }
-    engine.drainChanged(noteChange);
+    engine.drainChanged(collect);
+    noteChanges();
     position = toPosition;
     tick = toTick;
     for (Request request : relieved) {
@@ -117,6 +120,21 @@ final class ServedCopy {
       case OWED, FETCHING -> unanswered.remove(request);
       case DONE -> {}
     }
+  }
+
+  private void collect(long subscription) {
+    changed[changedCount++] = subscription;
+    if (changedCount == WarmedMap.AT_A_TIME) {
+      noteChanges();
+    }
+  }
+
+  private void noteChanges() {
+    watched.warm(changed, changedCount);
+    for (int i = 0; i < changedCount; i++) {
+      noteChange(changed[i]);
+    }
+    changedCount = 0;
   }
 
   private void noteChange(long subscription) {
