@@ -69,6 +69,10 @@ final class CheckedSink implements EventSink {
                     .anyMatch(post -> shown.getValue().stream().allMatch(had -> had < post)));
   }
 
+  boolean hasEveryResult() {
+    return latest.size() == keys.size();
+  }
+
   CheckedSink resumed() {
     CheckedSink next = new CheckedSink(world, feed, keys, position, delta);
     next.compact = compact;

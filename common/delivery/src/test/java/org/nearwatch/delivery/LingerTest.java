@@ -53,6 +53,44 @@ class LingerTest {
   }
 
   @Test
+  void aFirstResultThatWasOvertakenDoesNotLingerEither() {
+    open(100, 1);
+    for (int n = 0; n < 30; n++) {
+      rig.world.runFor(n % Rig.TICK_MILLIS);
+      CheckedSink newcomer = rig.watch(keys);
+      rig.world.await("first results", 75, () -> newcomer.hasEveryResult());
+    }
+  }
+
+  @Test
+  void aThreadWithTimeToSpareLingersBrieflyHoweverManyItsStreams() {
+    CheckedSink sink = open(500, 0.3);
+    assertThat(rig.client.lingerMillis()).isEqualTo(30);
+    assertThat(writesInASecond(sink)).isBetween(20, 45);
+  }
+
+  @Test
+  void newsThatComesSeldomDoesNotLinger() {
+    CheckedSink quiet = rig.watch(List.of(rig.subscribe(2, 2)));
+    long alone = meanWaitMillis(quiet);
+    open(500, 0.3);
+    assertThat(meanWaitMillis(quiet)).isLessThan(alone + 10);
+  }
+
+  private long meanWaitMillis(CheckedSink quiet) {
+    long all = 0;
+    for (int n = 0; n < 10; n++) {
+      rig.world.runFor(100);
+      int before = quiet.results;
+      long start = rig.world.nowMillis();
+      rig.postNearer(2);
+      rig.world.await("the result", 1000, () -> quiet.results > before);
+      all += rig.world.nowMillis() - start;
+    }
+    return all / 10;
+  }
+
+  @Test
   void whatLingersIsNotServed() {
     CheckedSink sink = open(100, 1);
     for (int n = 0; n < 100; n++) {

@@ -6,7 +6,7 @@ package org.nearwatch.delivery.client;
  * <p>A write costs ten times what a result in it does, and as much again in the network's stack. So
  * the time is in proportion to what the writes take of the thread, over what the thread has to
  * spare. It is nothing while streams are few, and it grows as the machine fills, which makes the
- * writes fewer until they fit. See journal/gateway-linger.md.
+ * writes fewer until they fit. See journal/gateway-linger.md and journal/delivery-surge-wait.md.
  */
 final class Linger {
   /** One write with TLS and the turn that makes it, as measured in journal/gateway-floor.md. */
@@ -14,6 +14,12 @@ final class Linger {
 
   /** The time when the writes take as much of the thread as it has to spare. */
   private static final int EVEN_MILLIS = 150;
+
+  /**
+   * As long as news waits only to save work: two ticks then share a write. More takes a full
+   * thread.
+   */
+  private static final int THRIFTY_MILLIS = 30;
 
   /** Leaves most of the 2 s that a result may be behind to the other stages. */
   static final int MOST_MILLIS = 300;
@@ -39,6 +45,11 @@ final class Linger {
     return millis;
   }
 
+  /** Whether a stream that had no news for so long is likely to have more within the linger. */
+  boolean paysAfter(long quietMillis) {
+    return quietMillis < 2L * millis;
+  }
+
   void loopWasBusy(double share) {
     lastBusy = share;
   }
@@ -49,6 +60,7 @@ final class Linger {
     busy += WEIGHT * (lastBusy - busy);
     writesBefore = allWrites;
     reviewedMillis = nowMillis;
-    millis = (int) Math.min(MOST_MILLIS, EVEN_MILLIS * writing / Math.max(LEAST_SPARE, 1 - busy));
+    double wanted = EVEN_MILLIS * writing / Math.max(LEAST_SPARE, 1 - busy);
+    millis = (int) Math.min(wanted, Math.clamp(wanted * busy * busy, THRIFTY_MILLIS, MOST_MILLIS));
   }
 }

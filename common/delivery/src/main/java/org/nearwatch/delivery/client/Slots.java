@@ -60,6 +60,11 @@ final class Slots {
     return isInPass() || !waiting.isEmpty();
   }
 
+  /** Whether a watch waits to send the first that its reader hears of it. */
+  boolean hasFirstResult() {
+    return waiting.stream().anyMatch(watch -> watch.servedThrough() == 0);
+  }
+
   boolean isInPass() {
     return cursor < pass.size();
   }

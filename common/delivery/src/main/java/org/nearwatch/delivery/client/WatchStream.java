@@ -84,6 +84,9 @@ public final class WatchStream {
   private int unflushed;
   private long wroteMillis;
 
+  /** When it last began to send results. */
+  private long newsMillis;
+
   /** In this turn the reader has taken all of a pass, and so can be given more watches. */
   private boolean passEnded;
 
@@ -111,6 +114,7 @@ public final class WatchStream {
     knownAt = request.knownAt();
     position = Math.max(1, Math.max(request.minPosition(), knownAt));
     wroteMillis = now() - Linger.MOST_MILLIS;
+    newsMillis = now();
     excuse();
     tally.watches.addAndGet(places());
     streams.opened(this);
@@ -125,7 +129,12 @@ public final class WatchStream {
   }
 
   private void wakeAfterLastWrite() {
-    lingerFrom(wroteMillis);
+    // A first result that was overtaken waits for its group, and for nothing else.
+    if (!progress.hasBegun() && slots.hasFirstResult()) {
+      wake();
+    } else {
+      lingerFrom(wroteMillis);
+    }
   }
 
   private void lingerFrom(long sinceMillis) {
@@ -239,6 +248,7 @@ public final class WatchStream {
       if (!slots.isInPass()) {
         sendProgress();
         slots.beginPass(tally);
+        newsMillis = slots.isInPass() ? now() : newsMillis;
       }
       while (slots.isInPass() && mayGoOn()) {
         Watch watch = slots.next(position);
@@ -558,7 +568,9 @@ public final class WatchStream {
       if (answered && !progress.hasBegun()) {
         wake();
       } else if (!queued && !lingering.isSet()) {
-        lingerFrom(now());
+        long now = now();
+        boolean pays = streams.scheduler.linger.paysAfter(now - newsMillis);
+        lingerFrom(pays ? now : newsMillis);
       }
     }
 
