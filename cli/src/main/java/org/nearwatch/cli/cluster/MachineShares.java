@@ -1,5 +1,6 @@
 package org.nearwatch.cli.cluster;
 
+import java.util.Collections;
 import java.util.List;
 import org.nearwatch.core.cluster.Role;
 
@@ -18,10 +19,12 @@ record MachineShares(List<Role> sharers, long memoryMib, int cores) {
 
   /**
    * What a node sizes its threads by: twice its even share, since nodes are seldom busy together. A
-   * gateway gets two loops and its own, as it must take on a lost gateway's clients at once.
+   * gateway gets two loops and its own, as it must take on a lost gateway's clients at once. A
+   * surge falls on the gateways' loops, so together they count on half of the machine.
    */
   int cores(Role role) {
-    int least = role == Role.GATEWAY ? 3 : 1;
+    int least =
+        role == Role.GATEWAY ? Math.max(3, cores / 2 / Collections.frequency(sharers, role)) : 1;
     return Math.min(cores, Math.max(least, 2 * cores / sharers.size()));
   }
 

@@ -7,6 +7,8 @@ import static org.nearwatch.core.cluster.Role.MATCHER;
 import static org.nearwatch.core.cluster.Role.PLANNER;
 import static org.nearwatch.core.cluster.Role.ROUTER;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +22,15 @@ class MachineSharesTest {
     assertThat(machine.heapMib(ROUTER)).as("twice its table").isGreaterThan(1400);
     assertThat(machine.heapMib(LOG)).as("twice its retry window").isGreaterThan(960);
     assertThat(machine.heapMib(PLANNER)).isEqualTo(512);
+  }
+
+  @Test
+  void theGatewaysOfALargeMachineCountOnHalfOfItHoweverManyNodesItHas() {
+    var roles = new ArrayList<>(Collections.nCopies(15, MATCHER));
+    roles.addAll(List.of(GATEWAY, GATEWAY));
+    var machine = new MachineShares(roles, 128 << 10, 32);
+    assertThat(machine.cores(GATEWAY)).isEqualTo(8);
+    assertThat(machine.cores(MATCHER)).isEqualTo(3);
   }
 
   @Test
