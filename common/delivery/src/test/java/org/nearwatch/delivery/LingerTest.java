@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.core.io.Address;
 import org.nearwatch.core.record.SubscriptionKey;
 
 /** Every stream here has a change at every tick, from each of two matchers. */
@@ -54,12 +55,18 @@ class LingerTest {
 
   @Test
   void aFirstResultThatWasOvertakenDoesNotLingerEither() {
-    open(100, 1);
-    for (int n = 0; n < 30; n++) {
-      rig.world.runFor(n % Rig.TICK_MILLIS);
-      CheckedSink newcomer = rig.watch(keys);
-      rig.world.await("first results", 75, () -> newcomer.hasEveryResult());
-    }
+    open(500, 1);
+    List<Address> serving =
+        rig.matchers.stream()
+            .filter(each -> each.watchers() > 0)
+            .map(each -> each.spec.address())
+            .toList();
+    // One answer is made late and comes at once. The other is made at once, and comes later still.
+    rig.world.network().delayOneWay(Rig.GATEWAY.address(), serving.get(0), 35);
+    rig.world.network().delayOneWay(serving.get(1), Rig.GATEWAY.address(), 45);
+    assertThat(rig.client.lingerMillis()).isGreaterThan(150);
+    CheckedSink newcomer = rig.watch(keys);
+    rig.world.await("first results", 150, newcomer::hasEveryResult);
   }
 
   @Test
