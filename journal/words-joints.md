@@ -45,7 +45,21 @@ A post with any joint has all its words laid out as slots, which is why one hyph
 Plain posts had seemed up to 20% slower to split than in 0.3.0. In five more alternating runs they took 0.61 and 5.07 µs, and 0.3.0 took 0.60 and 5.14, so that was within the noise.
 A table in place of the three tests for a word's byte did not help: 0.63 and 7.40.
 
-## What is left
+## Many phrases with the same letters
 
-The walk is bounded by the post alone, but the passes are one for each subscribed phrase with a run's letters. A thousand spacings of ninety a's, against 16 KB of "a-a-a" with a space in every 51, took 210 ms.
+The walk is bounded by the post alone, but the passes were one for each subscribed phrase with a run's letters. A thousand spacings of ninety a's, against 16 KB of "a-a-a" with a space in every 51, took 210 ms.
 Which of many patterns of gaps fit any of many places is a partial-match query, for which I know no method much better than trying them. Trying 64 places at once might gain a factor of some tens. Scalars in place of arrays for the state gained a third.
+
+So a router now lays the post out once as rows of bits (`LetterBits`), and tries each phrase at 56 places at a time. The walk ends after 16 letters that no phrase begins with. A word of over 32 bytes counts as a phrase,
+so joined words are looked up only to that length. These are medians of `RecordBatch.add` in ms of one thread, from one run each on busy cores.
+
+| 16 KB of "a-a-a" against | a pass for each | rows of bits |
+|---|--:|--:|
+| 1,000 spacings that fit | 179 | 9.3 |
+| 1,000 that nearly fit everywhere, and fit nowhere | 312 | 30 |
+| the same, if a slot has two ways | 264 | 64 |
+| two ordinary keywords | 10.1 | 1.9 |
+| Instead, a listing of 200 words with nine hyphens, against two phrases that it has | 0.022 | **0.025** |
+
+The work still grows with the phrases. A subset test on masks for each place is 8 million tests, and wrong where a slot's gaps depend on each other. A trie of the spacings shares only their first ten letters or so.
+Testing a block's letters once for all its phrases might gain another factor of five. None of those was built.

@@ -17,11 +17,11 @@ final class JointWalk {
    * A run over n joints has 2^n spellings, but they have the same letters. So runs are extended and
    * looked up by their letters alone, which takes at most a probe for each character of the longest
    * keyword, from each place where a word may begin. Each phrase that has the letters of some run is
-   * then put to one KeywordScan, however often those letters come.
+   * then tried once, however often those letters come, on LetterBits that all phrases share.
    */
 
   private final Respelling post;
-  private final KeywordScan scan;
+  private final LetterBits bits;
   private final Phrases phrases;
   private final Long2ObjectOpenHashMap<byte[]> wordsByHash = new Long2ObjectOpenHashMap<>();
 
@@ -32,9 +32,9 @@ final class JointWalk {
 
   private final Int2IntOpenHashMap candidatesByTerm = new Int2IntOpenHashMap();
 
-  JointWalk(Respelling post, KeywordScan scan, Phrases phrases) {
+  JointWalk(Respelling post, Phrases phrases) {
     this.post = post;
-    this.scan = scan;
+    bits = new LetterBits(post);
     this.phrases = phrases;
     candidatesByTerm.defaultReturnValue(-1);
   }
@@ -47,10 +47,11 @@ final class JointWalk {
   void find(IntPredicate opens, Consumer<byte[]> keywords) {
     post.forEachJoined(
         (hash, from, to, _) -> {
-          if (phrases.mayHaveWord(Terms.shorten(hash))) {
+          boolean isShort = to - from <= Phrases.LONGEST_PLAIN_WORD;
+          if (isShort && phrases.mayHaveWord(Terms.shorten(hash))) {
             addWord(hash, from, to, keywords);
           }
-          return true;
+          return isShort;
         });
     wordsByHash.clear();
     wordsByHash.trim(Hash.DEFAULT_INITIAL_SIZE);
@@ -97,7 +98,7 @@ final class JointWalk {
       state = Terms.extend(state, post.letters[to - 1]);
       characters += Respelling.charactersBegunBy(post.letters[to - 1]);
       byte cut = post.cuts[to];
-      if (characters > Respelling.REACH) {
+      if (characters > Respelling.REACH || !phrases.mayBeginWith(state, to - from)) {
         return;
       } else if (cut == Respelling.NO_CUT) {
         continue;
@@ -133,13 +134,17 @@ final class JointWalk {
   }
 
   private void judgeCandidates(Consumer<byte[]> keywords) {
+    if (candidates.isEmpty()) {
+      return;
+    }
+    bits.layOut();
     for (int i = 0; i < candidates.size(); i += 3) {
       int firstSlot = candidates.getInt(i + 1);
       int slotLimit = candidates.getInt(i + 2);
       phrases.forEachWithLetters(
           candidates.getInt(i),
           phrase -> {
-            if (scan.finds(phrase, 0, phrase.length, firstSlot, slotLimit)) {
+            if (bits.finds(phrase, firstSlot, slotLimit)) {
               keywords.accept(phrase);
             }
           });

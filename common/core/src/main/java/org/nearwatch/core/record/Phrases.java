@@ -14,6 +14,15 @@ import org.jspecify.annotations.Nullable;
  * waits for.
  */
 public final class Phrases {
+  /**
+   * A word of more bytes counts as a phrase. Shorter ones may be known by their terms alone, so
+   * each that closed joints can make has to be looked up.
+   */
+  static final int LONGEST_PLAIN_WORD = 32;
+
+  /** A phrase's letters are marked after each so many, which ends a walk that meets no gap. */
+  private static final int LETTERS_A_MARK = 16;
+
   /** A phrase's array, its links, and its places in two maps while those double. */
   private static final int PHRASE_BYTES = 24 + 32 + 64;
 
@@ -60,9 +69,9 @@ public final class Phrases {
     otherWords = words;
   }
 
-  /** Whether a keyword has more than one word. */
+  /** Whether a keyword has more than one word, or is a very long one. */
   public static boolean isPhrase(byte[] data, int from, int to) {
-    return Terms.wordEnd(data, from, to) < to;
+    return to - from > LONGEST_PLAIN_WORD || Terms.wordEnd(data, from, to) < to;
   }
 
   /** Adds a keyword, unless it is here. The array is kept. */
@@ -137,8 +146,9 @@ public final class Phrases {
     for (byte b : phrase) {
       gaps += Terms.isGap(b) ? 1 : 0;
     }
-    marks += (long) sign * gaps;
-    stale += sign < 0 ? gaps : 0;
+    int own = Math.max(1, gaps) + (phrase.length - gaps) / LETTERS_A_MARK;
+    marks += (long) sign * own;
+    stale += sign < 0 ? own : 0;
     phraseBytes += (long) sign * (PHRASE_BYTES + phrase.length);
   }
 
@@ -154,6 +164,27 @@ public final class Phrases {
         letterRuns.mark(Terms.mix(letters), end == phrase.length);
       }
     }
+    letterRuns.mark(Terms.mix(letters), /* isWhole= */ true);
+    markBeginnings(phrase);
+  }
+
+  private void markBeginnings(byte[] phrase) {
+    long state = Terms.START;
+    int letters = 0;
+    for (byte b : phrase) {
+      if (Respelling.isLetter(b)) {
+        state = Terms.extend(state, b);
+        if (++letters % LETTERS_A_MARK == 0) {
+          letterRuns.mark(Terms.mix(state), /* isWhole= */ false);
+        }
+      }
+    }
+  }
+
+  /** Whether a phrase may begin with so many letters, whose hash has this state. */
+  boolean mayBeginWith(long state, int letters) {
+    return letters % LETTERS_A_MARK != 0
+        || (letterRuns.look(Terms.mix(state)) & RunFilter.GOES_ON) != 0;
   }
 
   /**

@@ -59,7 +59,7 @@ final class TermFinder {
   TermFinder(RecordBatch batch, Phrases phrases) {
     this.batch = batch;
     this.phrases = phrases;
-    jointWalk = new JointWalk(respelling, scan, phrases);
+    jointWalk = new JointWalk(respelling, phrases);
   }
 
   /**

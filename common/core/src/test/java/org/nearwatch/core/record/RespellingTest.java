@@ -99,6 +99,33 @@ class RespellingTest {
   }
 
   @Test
+  void manySpacingsOfTheSameLettersAreFoundJustWhereAScanForEachFindsThem() {
+    Set<String> wanted = new TreeSet<>();
+    while (wanted.size() < 300) {
+      wanted.add(some(List.of("a", "aaa", "aaaaaaa", "a "), random.nextInt(30)) + "a");
+    }
+    wanted.forEach(one -> phrases.add(one.getBytes(UTF_8)));
+    int found = 0;
+    for (int round = 0; round < 100; round++) {
+      var entries = new StringBuilder();
+      for (int word = 1, step = 1; word < 300; word++, step++) {
+        if (random.nextInt(2 + round / 4) > 0) {
+          entries.append(step).append(round % 2 == 0 || word % 9 > 0 ? "- " : "= a_aa|-aa_!a ");
+          step = 0;
+        }
+      }
+      String post = "a ".repeat(299) + "a\n" + entries + "/";
+      List<String> expected =
+          wanted.stream().filter(new PostWords(record(post))::mentions).toList();
+      assertThat(wanted.stream().filter(termsOf(post)::contains).filter(one -> one.contains(" ")))
+          .isEqualTo(expected.stream().filter(one -> one.contains(" ")).toList());
+      assertThat(termsOf(post)).containsAll(round % 2 == 0 ? expected : List.of("a"));
+      found += expected.size();
+    }
+    assertThat(found).isBetween(3_000, 27_000);
+  }
+
+  @Test
   void aFieldThatMakesNoSenseLeavesTheWordsAsTyped() {
     List<String> pieces = List.of("a b 1 0 9999999999 - = : | _ ! , /".split(" "));
     Stream.of("a b", "ab", "b a 1").forEach(one -> phrases.add(one.getBytes(UTF_8)));
