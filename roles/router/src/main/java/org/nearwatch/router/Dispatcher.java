@@ -56,7 +56,7 @@ final class Dispatcher implements TickFetcher.Listener {
   private final NavigableMap<Long, List<Ask>> waiting = new TreeMap<>();
   private final LongSet fetching = new LongOpenHashSet();
   private final NavigableMap<Long, Tick> fetched = new TreeMap<>();
-  private final NavigableMap<Long, RoutedTick> kept = new TreeMap<>();
+  private final KeptTicks kept;
 
   /** For ticks of the front, how often each has been routed for just a few asks. */
   private final NavigableMap<Long, Integer> narrowRoutings = new TreeMap<>();
@@ -64,7 +64,6 @@ final class Dispatcher implements TickFetcher.Listener {
   /** The newest ticks that it has left to a stand-in. */
   private final NavigableSet<Long> passed = new TreeSet<>();
 
-  private long keptBytes;
   private long tableBytes;
   private long ticksWhole;
   private long highestRouted;
@@ -86,6 +85,7 @@ final class Dispatcher implements TickFetcher.Listener {
     this.outline = outline;
     this.coverage = coverage;
     this.maxKeptBytes = maxKeptBytes;
+    kept = new KeptTicks(roomToKeep(), RouterHeap.OWN.chunkBytes());
     loop = env.loop();
     fetcher = new TickFetcher(env, logs, this);
   }
@@ -109,7 +109,7 @@ final class Dispatcher implements TickFetcher.Listener {
    * and were the others to wait on here it would be routed twice, just when time is short.
    */
   void pass(long tick) {
-    if (tick <= outline.newestTick() && tick >= frontStart() && !kept.containsKey(tick)) {
+    if (tick <= outline.newestTick() && tick >= frontStart() && !kept.has(tick)) {
       refuseAll(tick, Reply.DECLINED);
       passed.add(tick);
       passed.headSet(tick - RouteProtocol.LIVE_TICKS).clear();
@@ -118,7 +118,7 @@ final class Dispatcher implements TickFetcher.Listener {
 
   /** Whether the ask should follow the others to a stand-in. It is taken if it comes back. */
   boolean hasPassed(Ask ask) {
-    return !ask.standsIn() && passed.contains(ask.tick()) && !kept.containsKey(ask.tick());
+    return !ask.standsIn() && passed.contains(ask.tick()) && !kept.has(ask.tick());
   }
 
   /** Notes that the outline has a new tick. */
@@ -182,8 +182,8 @@ final class Dispatcher implements TickFetcher.Listener {
         tick != null && tick < to;
         tick = waiting.higherKey(tick)) {
       long number = tick;
-      RoutedTick routed = kept.get(number);
-      boolean needed = routed == null ? isWanted(number) : answer(routed, /* fresh= */ false);
+      boolean needed =
+          isWanted(number) && (!kept.has(number) || answer(kept.get(number), /* fresh= */ false));
       if (needed && inHand++ < TICKS_IN_HAND && !fetched.containsKey(number)) {
         fetch(number);
       }
@@ -233,7 +233,7 @@ final class Dispatcher implements TickFetcher.Listener {
     IntArrayList wanted = new IntArrayList();
     long number = tick.number();
     ticksRouted++;
-    boolean isFront = number >= frontStart() && !kept.containsKey(number);
+    boolean isFront = number >= frontStart() && !kept.has(number);
     if (!isFront || isAskedByFew(number, asks)) {
       ticksReplayed++;
       asks.forEach(ask -> wanted.addElements(wanted.size(), ask.groups()));
@@ -246,7 +246,7 @@ final class Dispatcher implements TickFetcher.Listener {
     highestRouted = Math.max(highestRouted, number);
     postsRouted += routed.posts;
     var _ = answer(routed, /* fresh= */ true);
-    keep(routed);
+    kept.add(routed);
   }
 
   /** Among hundreds of matchers, one or two often turn to a stand-in while the others do not. */
@@ -290,22 +290,14 @@ final class Dispatcher implements TickFetcher.Listener {
     return needed;
   }
 
-  private void keep(RoutedTick routed) {
-    kept.put(routed.tick.number(), routed);
-    keptBytes += routed.bytes();
-    dropKept();
-  }
-
   /** Weighs the table, which goes through every group, and makes room for it. */
   void weighTable() {
     tableBytes = table.bytes();
-    dropKept();
+    kept.limitTo(roomToKeep());
   }
 
-  private void dropKept() {
-    while (keptBytes > Math.min(maxKeptBytes, RouterHeap.OWN.keptTickBytes(tableBytes))) {
-      keptBytes -= kept.pollFirstEntry().getValue().bytes();
-    }
+  private long roomToKeep() {
+    return Math.min(maxKeptBytes, RouterHeap.OWN.keptTickBytes(tableBytes));
   }
 
   void report(NodeStatus.Builder status) {
@@ -319,6 +311,6 @@ final class Dispatcher implements TickFetcher.Listener {
         .figure("deliveries_total", deliveries)
         .figure("route_bytes_total", bytesSent)
         .figure("ticks_waiting", waiting.headMap(outline.newestTick(), true).size())
-        .figure("ring_bytes", keptBytes);
+        .figure("ring_bytes", kept.bytes());
   }
 }

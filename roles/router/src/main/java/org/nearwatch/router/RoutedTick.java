@@ -1,12 +1,16 @@
 package org.nearwatch.router;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.core.record.WholeTick;
+import org.nearwatch.core.wire.WireReader;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.engine.Picks;
 
 /**
@@ -16,8 +20,6 @@ import org.nearwatch.engine.Picks;
  * numbered in the order of the tick, and only those that some group needs are kept.
  */
 public final class RoutedTick {
-  /** An estimate of what a group's entry takes of the heap. */
-  private static final int SHARE_BYTES = 48;
 
   /** The rising items from {@code items[from]} up to {@code to}, and the summary's exactAt. */
   record Share(int[] items, int from, int to, long stamp) {
@@ -48,7 +50,6 @@ public final class RoutedTick {
   private final List<byte[]> loose;
 
   private final Int2ObjectMap<Share> shares;
-  private final long bytes;
 
   RoutedTick(
       Tick tick,
@@ -82,16 +83,6 @@ public final class RoutedTick {
     this.items = items;
     this.loose = loose;
     this.shares = shares;
-    long ints = (long) records.length + items.length;
-    for (Share share : shares.values()) {
-      ints += share.to() - share.from();
-    }
-    bytes =
-        tick.data().length
-            + (whole == null ? 0 : whole.extraBytes())
-            + loose.stream().mapToInt(WholeTick::bytesOfLoose).sum()
-            + Integer.BYTES * ints
-            + (long) SHARE_BYTES * (1 + shares.size());
   }
 
   /** Whether the tick was routed for the group. */
@@ -167,8 +158,60 @@ public final class RoutedTick {
     return records[2 * record + 1];
   }
 
-  /** About how much of the heap it holds. */
-  long bytes() {
-    return bytes;
+  /** Packs it for {@link KeptTicks}. The bytes never leave this process. */
+  void write(WireWriter out) {
+    out.varint(posts).varint(shares.size());
+    for (Int2ObjectMap.Entry<Share> entry : Int2ObjectMaps.fastIterable(shares)) {
+      Share share = entry.getValue();
+      writeInts(out.varint(entry.getIntKey()), share.items, share.from, share.to);
+      out.varint(share.stamp);
+    }
+    out.bool(whole != null);
+    if (whole != null) {
+      whole.write(out);
+      return;
+    }
+    tick.write(out);
+    out.varint(tick.from());
+    writeInts(out, records, 0, records.length);
+    writeInts(out, items, 0, items.length);
+    out.list(loose, (term, to) -> to.bytes(term)).list(steps, Step::write);
+  }
+
+  /** It shares the reader's array. */
+  static RoutedTick read(WireReader in) {
+    int posts = in.varint();
+    int groups = in.varint();
+    Int2ObjectMap<Share> shares = new Int2ObjectOpenHashMap<>(groups);
+    for (int i = 0; i < groups; i++) {
+      int group = in.varint();
+      int[] picked = in.ints();
+      shares.put(group, new Share(picked, 0, picked.length, in.varlong()));
+    }
+    if (in.bool()) {
+      return new RoutedTick(WholeTick.read(in), posts, shares);
+    }
+    Tick tick = Tick.read(in);
+    int moved = tick.from() - in.varint();
+    int[] records = in.ints();
+    int[] items = in.ints();
+    for (int at = 0; at < records.length; at += 2) {
+      records[at] += moved;
+    }
+    for (int at = 0; at < items.length; at += 3) {
+      if (items[at + 2] > 0) {
+        items[at + 1] += moved;
+        items[at + 2] += moved;
+      }
+    }
+    List<byte[]> loose = in.list(WireReader::bytes);
+    return new RoutedTick(tick, in.list(Step::read), posts, records, items, loose, shares);
+  }
+
+  private static void writeInts(WireWriter out, int[] values, int from, int to) {
+    out.varint(to - from)
+        .view(Integer.BYTES * (to - from))
+        .asIntBuffer()
+        .put(values, from, to - from);
   }
 }

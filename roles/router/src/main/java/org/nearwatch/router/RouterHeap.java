@@ -17,6 +17,8 @@ record RouterHeap(long bytes) {
   /** So many picks, at two bytes each, leave a message room for the largest tick. */
   private static final int PICKS_IN_A_MESSAGE = 8 << 20;
 
+  private static final int ARRAY_HEAD_BYTES = 64;
+
   /** A sixteenth of the heap, at 16 bytes for each pair of an item and a group. */
   int mostPicks() {
     return (int) Math.min(PICKS_IN_A_MESSAGE, bytes / 16 / 16);
@@ -35,6 +37,11 @@ record RouterHeap(long bytes) {
   /** Unsent messages lie outside the heap, where the JVM allows as much again. */
   long unsentBytes() {
     return Math.min(64 << 20, bytes / 4);
+  }
+
+  /** An array of this length fills one or two of the collector's regions, and so is never moved. */
+  int chunkBytes() {
+    return Math.clamp(Long.highestOneBit(bytes / 1024), 1 << 20, 32 << 20) - ARRAY_HEAD_BYTES;
   }
 
   long keptTickBytes(long tableBytes) {

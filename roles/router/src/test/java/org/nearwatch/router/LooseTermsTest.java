@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.engine.Engine;
 
 /** Keywords whose bytes stand nowhere in the post that mentions them reach an engine. */
@@ -55,7 +56,9 @@ class LooseTermsTest {
     long post = feed.post(0, 0, String.join(" ", parts) + "\n" + "1- ".repeat(1499) + "/");
 
     RoutedTick routed = deliver(table);
-    assertThat(routed.bytes() - routed.tick.data().length).isLessThan(1000);
+    var packed = new WireWriter();
+    routed.write(packed);
+    assertThat(packed.size() - routed.tick.length()).isLessThan(1000);
     assertThat(subscriptions).allMatch(one -> Arrays.equals(result(one), new long[] {post}));
   }
 
