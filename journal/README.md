@@ -81,6 +81,8 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [store-costly-questions](store-costly-questions.md): Columns make a rare filter 40 times cheaper, and a long search is made in steps.
 - [store-long-posts](store-long-posts.md): Removing long posts, or very many, filled the gateway and silenced the store.
 - [erasing-removed-posts](erasing-removed-posts.md): One setting bounds how long any disk keeps a removed post, also while nobody writes.
+- [engine-gates](engine-gates.md): Subscriptions whose filters few posts pass get leaves of their own, and a gate.
+- [routing-kept-ticks](routing-kept-ticks.md): A router's kept ticks lie where the collector does not copy them.
 - [speed-one-core-matcher](speed-one-core-matcher.md): Profiles of a full matcher on one core: narrowing, background work and the collector.
 - [collector](collector.md): The collector's work between pauses, and why the launcher leaves it to the pauses.
 - [aged-state](aged-state.md): What changes when subscriptions are old.

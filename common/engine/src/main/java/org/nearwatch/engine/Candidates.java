@@ -1,5 +1,6 @@
 package org.nearwatch.engine;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.nearwatch.core.record.RecordBatch;
 
 /**
@@ -23,10 +24,13 @@ final class Candidates {
   private final Arena records;
   private final Judge judge;
   private final Summaries summaries;
-  private final FilterIndex filters;
   private final boolean removing;
-  private final boolean hasFilterTerms;
   private final boolean hasSpares;
+  private final boolean hasFiltered;
+  private final Store store;
+
+  /** Pairs of a record that is due for a gate, and the last post that it refused. */
+  private final IntArrayList refusers = new IntArrayList(0);
 
   Candidates(
       Queues queues,
@@ -36,9 +40,9 @@ final class Candidates {
       Summaries summaries,
       boolean removing) {
     this.removing = removing;
-    this.filters = store.filters;
-    this.hasFilterTerms = !filters.isEmpty();
     this.hasSpares = store.subscriptions.hasSpared();
+    this.hasFiltered = store.subscriptions.hasFiltered();
+    this.store = store;
     this.q = queues;
     this.batch = batch;
     this.index = store.index;
@@ -52,19 +56,64 @@ final class Candidates {
     int count = q.candidates.take(q.visit, q.cell);
     findRecords(count);
     records.warm(q.record, count, Subscriptions.PLACING_BYTES);
-    if (hasSpares) {
+    if (hasSpares || hasFiltered) {
       warmSpares(count);
     }
-    refit(offer(count));
+    if (hasSpares && hasFiltered && !removing) {
+      warmFilters(count);
+    }
+    refit(judgeAll(count));
   }
 
-  /** They lie past the list, whose length is known only once the head is here. */
+  /** They, or else any filters, lie past the list, whose length only the head tells. */
   private void warmSpares(int count) {
     for (int i = 0; i < count; i++) {
       int at = Arena.at(q.record[i]);
       q.spares[i] = q.record[i] + (Subscriptions.termsEnd(records.page(q.record[i]), at) - at) / 4;
     }
     records.warm(q.spares, count, Spares.USUAL_BYTES);
+  }
+
+  private void warmFilters(int count) {
+    for (int i = 0; i < count; i++) {
+      int at = Arena.at(q.record[i]);
+      q.spares[i] = q.record[i] + (Subscriptions.sparesEnd(records.page(q.record[i]), at) - at) / 4;
+    }
+    records.warm(q.spares, count, Filters.USUAL_BYTES);
+  }
+
+  /** Gives gates to those who have refused enough. No visit may be under way. */
+  void setGates() {
+    for (int i = 0; i < refusers.size(); i += 2) {
+      int record = refusers.getInt(i);
+      long gate =
+          Picky.chooseGate(
+              records.page(record), Arena.at(record), q.gates, batch, refusers.getInt(i + 1));
+      store.setGate(record, gate, summaries);
+    }
+  }
+
+  /** Offers a post to a record, and returns the {@link Judge}'s verdict. */
+  int offer(byte[] page, int record, int post, boolean hasListWord) {
+    int verdict = judge.offer(page, Arena.at(record), batch, post, hasListWord);
+    if (verdict == Judge.UNFIT_AGAIN) {
+      refusers.add(record);
+      refusers.add(post);
+    }
+    return verdict;
+  }
+
+  /**
+   * Hears that one ball of a record has shrunk. Its others follow, if few posts or none meet them.
+   */
+  void follow(int record, int old, int code) {
+    if (old / Summaries.HALF_AREA != code / Summaries.HALF_AREA
+        && Subscriptions.has(records.page(record), Arena.at(record), Subscriptions.FILTERED)) {
+      store.filters.resize(record, summaries);
+      if (Picky.gate(records.page(record), Arena.at(record)) != Gates.NONE) {
+        store.tighten(record, summaries);
+      }
+    }
   }
 
   private void findRecords(int count) {
@@ -74,7 +123,7 @@ final class Candidates {
   }
 
   /** Leaves the visits whose leaves have shrunk at the front of the queue, and counts them. */
-  private int offer(int count) {
+  private int judgeAll(int count) {
     int shrunk = 0;
     for (int i = 0; i < count; i++) {
       int visit = q.visit[i];
@@ -84,13 +133,13 @@ final class Candidates {
       if (removing) {
         judge.remove(page, at, batch, q.post[probe]);
       } else {
-        judge.offer(page, at, batch, q.post[probe], q.hasListWord[probe]);
+        offer(page, q.record[i], q.post[probe], q.hasListWord[probe]);
       }
       int code = Subscriptions.code(page, at);
       int old = index.leaves.swapCode(q.cell[i], code);
       summaries.noteShrunk(index, q.term[probe], q.list[probe], old, code);
-      if (hasFilterTerms) {
-        filters.follow(q.record[i], old, code, summaries);
+      if (hasFiltered) {
+        follow(q.record[i], old, code);
       }
       q.visit[shrunk] = visit;
       shrunk += -((old ^ code) >> REFIT_BITS) >>> 31;

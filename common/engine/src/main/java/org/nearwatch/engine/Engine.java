@@ -611,6 +611,16 @@ public final class Engine {
     return judge.candidates;
   }
 
+  /** Those of the candidates that were near enough to be put to a subscription's filters. */
+  public long filterTests() {
+    return judge.filterTests;
+  }
+
+  /** Pairs that were put to a gate, which spares most of them the exact test. */
+  public long gated() {
+    return judge.gated;
+  }
+
   /** Times that a remove took a match or a spare away. */
   public long removals() {
     return judge.removals;

@@ -10,6 +10,9 @@ final class Entries {
   /** For each entry: x, y, z and the record. */
   private int[] cells;
 
+  /** Empty until an entry has one of the {@link Gates}. */
+  private long[] gates = {};
+
   private int size;
 
   Entries(int capacity) {
@@ -33,26 +36,54 @@ final class Entries {
     return cells[4 * i + 3];
   }
 
-  void add(int x, int y, int z, int record) {
-    add(0, x, y, z, record);
+  long gate(int i) {
+    return i < gates.length ? gates[i] : Gates.NONE;
+  }
+
+  boolean hasGates(int from, int to) {
+    for (int i = from; i < Math.min(to, gates.length); i++) {
+      if (gates[i] != Gates.NONE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void add(int x, int y, int z, int record, long gate) {
+    add(0, x, y, z, record, gate);
   }
 
   /** Adds a subscription's ball, with the given code for its radius. */
-  void add(byte[] page, int record, int code) {
+  void add(byte[] page, int record, int code, long gate) {
     int at = Arena.at(record);
     int z = Balls.withCode(Subscriptions.coordinate(page, at, 2), code);
-    add(Subscriptions.coordinate(page, at, 0), Subscriptions.coordinate(page, at, 1), z, record);
+    add(
+        Subscriptions.coordinate(page, at, 0),
+        Subscriptions.coordinate(page, at, 1),
+        z,
+        record,
+        gate);
   }
 
   void addFrom(Entries source, int i) {
     int[] from = source.cells;
-    add(source.keys[i], from[4 * i], from[4 * i + 1], from[4 * i + 2], from[4 * i + 3]);
+    add(
+        source.keys[i],
+        from[4 * i],
+        from[4 * i + 1],
+        from[4 * i + 2],
+        from[4 * i + 3],
+        source.gate(i));
   }
 
-  private void add(long key, int x, int y, int z, int record) {
+  private void add(long key, int x, int y, int z, int record, long gate) {
     if (size == keys.length) {
       keys = Arrays.copyOf(keys, 2 * size);
       cells = Arrays.copyOf(cells, 8 * size);
+    }
+    if (gate != gate(size)) {
+      gates = size < gates.length ? gates : Arrays.copyOf(gates, keys.length);
+      gates[size] = gate;
     }
     cells[4 * size] = x;
     cells[4 * size + 1] = y;
@@ -65,7 +96,7 @@ final class Entries {
   int[] order() {
     int[] order = new int[size];
     for (int i = 0; i < size; i++) {
-      keys[i] = Curve.key(coordinate(i, 0), coordinate(i, 1), coordinate(i, 2), record(i));
+      keys[i] = Curve.key(coordinate(i, 0), coordinate(i, 1), coordinate(i, 2), record(i), gate(i));
       order[i] = i;
     }
     LongArrays.radixSortIndirect(order, keys, 0, size, false);

@@ -27,13 +27,7 @@ final class FilterIndex {
       if (index.lists.get(term) == Blocks.NONE) {
         index.open(term, page, at, 0, new Entries(0));
       }
-      index.add(
-          term,
-          Subscriptions.curveKey(page, record),
-          Subscriptions.coordinate(page, at, 0),
-          Subscriptions.coordinate(page, at, 1),
-          Balls.withCode(Subscriptions.coordinate(page, at, 2), Subscriptions.code(page, at)),
-          record);
+      index.add(term, Subscriptions.curveKey(page, record), page, record);
     }
   }
 
@@ -44,17 +38,7 @@ final class FilterIndex {
     }
   }
 
-  /**
-   * Hears that a ball of one of the record's keywords has shrunk, since no post meets those here.
-   * They follow about each time that the area halves, which is when a narrowing becomes due.
-   */
-  void follow(int record, int old, int code, Summaries summaries) {
-    if (old / Summaries.HALF_AREA != code / Summaries.HALF_AREA) {
-      resize(record, summaries);
-    }
-  }
-
-  /** Fits a record's balls to its reach. */
+  /** Fits a record's balls to its reach. No post meets them here, so nothing else would. */
   void resize(int record, Summaries summaries) {
     byte[] page = records.page(record);
     int code = Subscriptions.code(page, Arena.at(record));

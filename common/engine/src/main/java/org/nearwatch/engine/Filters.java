@@ -25,6 +25,9 @@ import org.nearwatch.core.wire.WireWriter;
 final class Filters {
   static final byte[] NONE = {};
 
+  /** With the {@link Picky} part, a condition or two. */
+  static final int USUAL_BYTES = 64;
+
   private static final int[] NO_TERMS = {};
   private static final int COUNT = 1;
   private static final int SIZES = 2;
@@ -99,7 +102,14 @@ final class Filters {
         length == 0 || page[from] == 0 ? fields : page[from],
         all,
         NONE,
-        length == 0 ? NONE : Arrays.copyOfRange(page, from + SIZES + all.length, from + length));
+        length == 0 ? NONE : where(page, at));
+  }
+
+  /** A copy of the {@link Where} of a filtered record. */
+  static byte[] where(byte[] page, int at) {
+    int from = Subscriptions.filtersFrom(page, at);
+    return Arrays.copyOfRange(
+        page, from + SIZES + page[from + COUNT], from + Subscriptions.filtersLength(page, at));
   }
 
   /**

@@ -18,9 +18,11 @@ final class Judge {
   /** It is in the result already, is older than the subscription, or does not match. */
   static final int UNFIT = 2;
 
-  /** A record with none of these takes whatever has its list's word, straight into its result. */
-  private static final int SPECIAL =
-      Subscriptions.SPELLED | Subscriptions.FILTERED | Subscriptions.SPARED;
+  /** The same, and the filters have refused so many that it is time for a {@link Picky} gate. */
+  static final int UNFIT_AGAIN = 3;
+
+  /** A record with none of these takes whatever has its list's word. */
+  private static final int SPECIAL = Subscriptions.SPELLED | Subscriptions.FILTERED;
 
   final Changes changes = new Changes();
   final Reaches reaches = new Reaches(this);
@@ -28,6 +30,8 @@ final class Judge {
   long candidates;
   long insertions;
   long removals;
+  long filterTests;
+  long gated;
 
   /**
    * Offers a post to the subscription at {@code page[at]}. With {@link Subscriptions#EXISTING}, the
@@ -42,9 +46,18 @@ final class Judge {
     if (Subscriptions.compareWorst(page, at, key, position) <= 0) {
       return TOO_FAR;
     }
+    if (position < Subscriptions.position(page, at)) {
+      return UNFIT;
+    }
     boolean special = Subscriptions.has(page, at, SPECIAL);
-    if (position < Subscriptions.position(page, at)
-        || !(special ? Filters.pass(page, at, batch, post, hasListWord) : hasListWord)) {
+    boolean passes = special ? Filters.pass(page, at, batch, post, hasListWord) : hasListWord;
+    if (special && Subscriptions.has(page, at, Subscriptions.FILTERED)) {
+      filterTests++;
+      if (Picky.score(page, at, passes)) {
+        return UNFIT_AGAIN;
+      }
+    }
+    if (!passes) {
       return UNFIT;
     }
     boolean isNew =

@@ -7,8 +7,8 @@ import java.util.Arrays;
  * of them in about three cache lines.
  *
  * <pre>
- *  0 origin x, y, z    3 | code of the step | capacity | count |, a byte each
- *  4 cell[capacity]  record[capacity]
+ *  0 origin x, y, z    3 | code of the step | capacity | count | gated |, a byte each
+ *  4 cell[capacity]  record[capacity]  and if any entry has one of the {@link Gates}: gate[capacity]
  *
  * cell: | code of the radius | x | y | z |, a byte each
  * </pre>
@@ -28,6 +28,7 @@ final class Leaves {
   private static final int SHAPE = 3;
   private static final int CELLS = 4;
   private static final int ONE_ENTRY = 1 << 16;
+  private static final int GATED = 1 << 24;
 
   /** What a scan may read. */
   static final int SCANNED_BYTES = 4 * (CELLS + MOST);
@@ -48,8 +49,12 @@ final class Leaves {
   }
 
   /** The ints that a leaf takes. */
-  static int units(int capacity) {
-    return CELLS + 2 * capacity;
+  static int units(int capacity, boolean gated) {
+    return CELLS + (gated ? 4 : 2) * capacity;
+  }
+
+  int unitsOf(int leaf) {
+    return units(capacity(leaf), isGated(leaf));
   }
 
   /** The address of an entry's cell. */
@@ -58,7 +63,26 @@ final class Leaves {
   }
 
   int count(int leaf) {
-    return slab.ints[leaf + SHAPE] >>> 16;
+    return slab.ints[leaf + SHAPE] >> 16 & 0xff;
+  }
+
+  boolean isGated(int leaf) {
+    return slab.ints[leaf + SHAPE] >= GATED;
+  }
+
+  /** The address of the first gate of a leaf that {@link #isGated}. */
+  int gates(int leaf) {
+    return leaf + CELLS + 2 * capacity(leaf);
+  }
+
+  long gate(int leaf, int index) {
+    return isGated(leaf) ? slab.getLong(gates(leaf) + 2 * index) : Gates.NONE;
+  }
+
+  private void setGate(int leaf, int index, long gate) {
+    if (isGated(leaf)) {
+      slab.setLong(gates(leaf) + 2 * index, gate);
+    }
   }
 
   /** Also how far the address of an entry's record lies past that of its cell. */
@@ -119,18 +143,20 @@ final class Leaves {
   }
 
   /** Adds an entry, unless the leaf has no room or its frame does not reach that far. */
-  boolean add(int leaf, int x, int y, int z, int record) {
+  boolean add(int leaf, int x, int y, int z, int record, long gate) {
     double perStep = 1.0 / step(leaf);
     int dx = (int) Math.rint((x - origin(leaf, 0)) * perStep);
     int dy = (int) Math.rint((y - origin(leaf, 1)) * perStep);
     int dz = (int) Math.rint((z - origin(leaf, 2)) * perStep);
     if (count(leaf) == capacity(leaf)
+        || (gate != Gates.NONE && !isGated(leaf))
         || (Math.abs(dx) | Math.abs(dy) | Math.abs(dz)) > Byte.MAX_VALUE) {
       return false;
     }
     int cell = cell(leaf, count(leaf));
     slab.ints[cell] = Balls.code(z) | (dx & 0xff) << 8 | (dy & 0xff) << 16 | dz << 24;
     slab.ints[cell + capacity(leaf)] = record;
+    setGate(leaf, count(leaf), gate);
     slab.ints[leaf + SHAPE] += ONE_ENTRY;
     return true;
   }
@@ -154,6 +180,7 @@ final class Leaves {
     int last = cell(leaf, count(leaf) - 1);
     ints[gap] = ints[last];
     ints[gap + capacity] = ints[last + capacity];
+    setGate(leaf, gap - cell(leaf, 0), gate(leaf, count(leaf) - 1));
     ints[leaf + SHAPE] -= ONE_ENTRY;
   }
 
@@ -163,7 +190,7 @@ final class Leaves {
     int[] own = Arrays.copyOfRange(slab.ints, first, first + count(leaf));
     records.warm(own, own.length, Subscriptions.VECTOR_BYTES);
     for (int i = 0; i < own.length; i++) {
-      into.add(records.page(own[i]), own[i], Balls.code(slab.ints[cell(leaf, i)]));
+      into.add(records.page(own[i]), own[i], Balls.code(slab.ints[cell(leaf, i)]), gate(leaf, i));
     }
   }
 
@@ -181,10 +208,18 @@ final class Leaves {
       extent = Math.max(extent, most - least);
     }
     slab.ints[leaf + SHAPE] =
-        Balls.codeOfRadius((float) extent / (2 * Byte.MAX_VALUE)) | capacity << 8;
+        Balls.codeOfRadius((float) extent / (2 * Byte.MAX_VALUE))
+            | capacity << 8
+            | (entries.hasGates(from, to) ? GATED : 0);
     for (int i = from; i < to; i++) {
       int x = entries.coordinate(i, 0);
-      if (!add(leaf, x, entries.coordinate(i, 1), entries.coordinate(i, 2), entries.record(i))) {
+      if (!add(
+          leaf,
+          x,
+          entries.coordinate(i, 1),
+          entries.coordinate(i, 2),
+          entries.record(i),
+          entries.gate(i))) {
         throw new IllegalStateException("a new leaf cannot take the record " + entries.record(i));
       }
     }

@@ -31,7 +31,7 @@ final class Loader {
   void file(int record) {
     byte[] page = subscriptions.arena.page(record);
     int at = Arena.at(record);
-    balls.add(page, record, Subscriptions.code(page, at));
+    balls.add(page, record, Subscriptions.code(page, at), Picky.gate(page, at));
     for (int i = 0; i < Subscriptions.termCount(page, at); i++) {
       terms.add(Subscriptions.term(page, at, i));
     }

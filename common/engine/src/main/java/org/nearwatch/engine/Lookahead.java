@@ -53,7 +53,8 @@ final class Lookahead {
             Balls.coordinate(vector[3 * pick]),
             Balls.coordinate(vector[3 * pick + 1]),
             Balls.coordinate(vector[3 * pick + 2]),
-            Blocks.NONE);
+            Blocks.NONE,
+            Gates.NONE);
     for (int t = batch.firstTerm(pick); t < batch.firstTerm(pick + 1); t++) {
       terms[entries] = batch.term(t);
       keys[entries++] = key;

@@ -24,7 +24,8 @@ final class Nearest {
   private final RecordBatch batch;
   private final List<Pull.Probe> probes;
   private final Scan scan;
-  private final Judge judge;
+  private final Candidates candidates;
+  private final Gates gates = Queues.ofThisThread().gates;
   private final int count;
 
   /** The posts as the smallest of {@link Balls}, in columns. */
@@ -40,11 +41,11 @@ final class Nearest {
   private final int[] nextPlace;
 
   /** The probes are in position order. */
-  Nearest(RecordBatch batch, List<Pull.Probe> probes, Scan scan, Judge judge) {
+  Nearest(RecordBatch batch, List<Pull.Probe> probes, Scan scan, Candidates candidates) {
     this.batch = batch;
     this.probes = probes;
     this.scan = scan;
-    this.judge = judge;
+    this.candidates = candidates;
     count = probes.size();
     posts = new int[count];
     hasListWord = new boolean[count];
@@ -73,7 +74,9 @@ final class Nearest {
   }
 
   /** Offers the subscription every post that could stay in its result. */
-  void offerTo(byte[] page, int at) {
+  void offerTo(byte[] page, int record) {
+    int at = Arena.at(record);
+    long gate = Picky.gate(page, at);
     double x = Subscriptions.part(page, at, 0);
     double y = Subscriptions.part(page, at, 1);
     double z = Subscriptions.part(page, at, 2);
@@ -83,7 +86,10 @@ final class Nearest {
     double offset = distanceFromPivot(x, y, z) + MARGIN;
     double limit = Math.sqrt(Subscriptions.roughBound(page, at)) + offset;
     for (int i = 0; i < count && leastDistance[i] <= limit; ) {
-      int verdict = judge.offer(page, at, batch, posts[i], hasListWord[i]);
+      int verdict =
+          gate == Gates.NONE || gates.admits(batch, posts[i], gate)
+              ? candidates.offer(page, record, posts[i], hasListWord[i])
+              : Judge.UNFIT;
       if (verdict == Judge.TOO_FAR) {
         futile++;
         i = nextPlace[i];

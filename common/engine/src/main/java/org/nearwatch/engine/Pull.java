@@ -26,6 +26,7 @@ final class Pull {
   private final RecordBatch batch;
   private final Store store;
   private final Judge judge;
+  private final Candidates candidates;
   private final Summaries summaries;
   private final int atVisits;
   private final boolean removing;
@@ -39,6 +40,7 @@ final class Pull {
       RecordBatch batch,
       Store store,
       Judge judge,
+      Candidates candidates,
       Summaries summaries,
       int atVisits,
       boolean removing) {
@@ -46,6 +48,7 @@ final class Pull {
     this.batch = batch;
     this.store = store;
     this.judge = judge;
+    this.candidates = candidates;
     this.summaries = summaries;
     this.atVisits = atVisits;
   }
@@ -74,7 +77,7 @@ final class Pull {
     Directories directories = store.index.directories;
     Leaves leaves = store.index.leaves;
     Arena arena = store.subscriptions.arena;
-    Nearest nearest = new Nearest(batch, ofWord, store.index.scan, judge);
+    Nearest nearest = new Nearest(batch, ofWord, store.index.scan, candidates);
     LongSet removed = removing ? removedBy(ofWord) : LongSets.emptySet();
     int[] cells = new int[Leaves.MOST];
     int[] records = new int[Leaves.MOST];
@@ -97,12 +100,12 @@ final class Pull {
         if (removing) {
           judge.removeAll(page, at, removed);
         } else {
-          nearest.offerTo(page, at);
+          nearest.offerTo(page, records[i]);
         }
         int code = Subscriptions.code(page, at);
         int old = leaves.swapCode(cells[i], code);
         summaries.noteShrunk(store.index, term, list, old, code);
-        store.filters.follow(records[i], old, code, summaries);
+        candidates.follow(records[i], old, code);
       }
       directories.refit(directory, directories.link(directory, place));
     }

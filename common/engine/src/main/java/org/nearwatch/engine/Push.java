@@ -23,6 +23,7 @@ final class Push {
   private final Summaries summaries;
   private final Candidates candidates;
   private final Pull pull;
+  private final Judge judge;
 
   private final byte kind;
   private int crowdLeaves;
@@ -31,12 +32,14 @@ final class Push {
   Push(RecordBatch batch, Store store, Judge judge, Summaries summaries, Tuning tuning, byte kind) {
     boolean removing = kind == Records.REMOVE;
     this.kind = kind;
+    this.judge = judge;
     this.batch = batch;
     this.index = store.index;
     this.filters = store.filters;
     this.summaries = summaries;
     this.candidates = new Candidates(q, batch, store, judge, summaries, removing);
-    this.pull = new Pull(batch, store, judge, summaries, tuning.pullAtVisits(), removing);
+    this.pull =
+        new Pull(batch, store, judge, candidates, summaries, tuning.pullAtVisits(), removing);
     this.crowdLeaves = tuning.crowdLeaves();
   }
 
@@ -57,6 +60,7 @@ final class Push {
     crowdLeaves = Integer.MAX_VALUE;
     pull.finish(this);
     runProbes();
+    candidates.setGates();
   }
 
   void addProbe(int word) {
@@ -128,7 +132,9 @@ final class Push {
       q.touched[block] = directories.holding(directory, block * Scan.WIDTH, x, y, z);
       leaves += Long.bitCount(q.touched[block]);
     }
-    if (leaves >= crowdLeaves && leaves * CROWD_SHARE >= count) {
+    if (leaves >= crowdLeaves
+        && leaves * CROWD_SHARE >= count
+        && leaves - pickyLeavesTouched(directory) >= crowdLeaves) {
       pull.add(
           q.list[probe],
           q.term[probe],
@@ -141,6 +147,16 @@ final class Push {
         runVisits();
       }
     }
+  }
+
+  /** These are no crowd: their gates take less to pass than their records to read. */
+  private int pickyLeavesTouched(int directory) {
+    int touched = 0;
+    int last = index.directories.search(directory, Curve.LAST_PICKY);
+    for (int i = index.directories.search(directory, Curve.FIRST_PICKY) + 1; i <= last; i++) {
+      touched += (int) (q.touched[i / Scan.WIDTH] >>> (i % Scan.WIDTH)) & 1;
+    }
+    return touched;
   }
 
   private void runVisits() {
@@ -168,6 +184,12 @@ final class Push {
       int leaf = q.leaf[visit];
       int at = 3 * q.visitor[visit];
       long hits = index.leaves.holding(leaf, q.point[at], q.point[at + 1], q.point[at + 2]);
+      if (index.leaves.isGated(leaf)) {
+        judge.gated += Long.bitCount(hits);
+        hits =
+            q.gates.admit(
+                batch, q.post[q.visitor[visit]], index.slab, index.leaves.gates(leaf), hits);
+      }
       if (q.candidates.add(visit, Leaves.cell(leaf, 0), hits)) {
         return visit + 1;
       }

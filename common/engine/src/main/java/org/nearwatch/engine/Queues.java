@@ -13,6 +13,7 @@ final class Queues {
   private static final ThreadLocal<Queues> OWN = ThreadLocal.withInitial(Queues::new);
 
   final Words words = new Words();
+  final Gates gates = new Gates();
   final Lookahead lookahead = new Lookahead();
 
   // For each probe. Its word is one of the words.

@@ -90,13 +90,10 @@ final class Store {
     byte[] page = subscriptions.arena.page(record);
     int at = Arena.at(record);
     Subscriptions.spell(page, at, data, words, spelledBytes);
-    int x = Subscriptions.coordinate(page, at, 0);
-    int y = Subscriptions.coordinate(page, at, 1);
-    int z = Balls.withCode(Subscriptions.coordinate(page, at, 2), Subscriptions.code(page, at));
-    long place = Curve.key(x, y, z, record);
+    long place = Subscriptions.curveKey(page, record);
     for (int t = 0; t < termCount; t++) {
       Subscriptions.setTerm(page, at, t, terms[t]);
-      index.add(terms[t], place, x, y, z, record);
+      index.add(terms[t], place, page, record);
     }
     filters.add(record);
     return record;
@@ -139,6 +136,31 @@ final class Store {
     long place = Subscriptions.curveKey(page, record);
     for (int term : Subscriptions.terms(page, at)) {
       index.resizeBall(term, place, record, Subscriptions.code(page, at));
+    }
+  }
+
+  /** Fits the balls of a record's keywords to a reach that has shrunk. */
+  void tighten(int record, Summaries summaries) {
+    byte[] page = subscriptions.arena.page(record);
+    int code = Subscriptions.code(page, Arena.at(record));
+    long place = Subscriptions.curveKey(page, record);
+    for (int term : Subscriptions.terms(page, Arena.at(record))) {
+      int old = index.resizeBall(term, place, record, code);
+      summaries.noteShrunk(index, term, index.lists.get(term), old, code);
+    }
+  }
+
+  /** Gives a filtered record another of the {@link Gates}. Lists and leaves may move. */
+  void setGate(int record, long gate, Summaries summaries) {
+    byte[] page = subscriptions.arena.page(record);
+    int at = Arena.at(record);
+    if (gate != Picky.gate(page, at)) {
+      tighten(record, summaries);
+      filters.resize(record, summaries);
+      long oldKey = Subscriptions.curveKey(page, record);
+      Picky.setGate(page, at, gate);
+      index.refile(Subscriptions.terms(page, at), oldKey, page, record);
+      filters.index.refile(Filters.terms(page, at), oldKey, page, record);
     }
   }
 

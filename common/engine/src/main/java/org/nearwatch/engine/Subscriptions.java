@@ -18,7 +18,7 @@ import org.nearwatch.core.wire.Bytes;
  * 44 the {@link Results}, with k places and one for each spare
  *    anchor: int    lane: u16    terms: ints
  *    the {@link Spares}                                                only if SPARED
- *    the {@link Filters}                                               only if FILTERED
+ *    what is {@link Picky}, and the {@link Filters}                    only if FILTERED
  *    the owner, after its length as a u16                              only if OWNED
  *    keywords, after their length as a u16                             only if SPELLED
  * </pre>
@@ -127,6 +127,7 @@ final class Subscriptions {
     int bytes =
         (RESULTS + places * Results.ENTRY_BYTES + TERMS + 4 * termCount)
             + (shape.spares > 0 ? Spares.bytes(shape.k, places) : 0)
+            + (shape.filters.length > 0 ? Picky.BYTES : 0)
             + sectionBytes(shape.filters.length)
             + sectionBytes(shape.owner.length)
             + sectionBytes(spelledBytes);
@@ -154,6 +155,7 @@ final class Subscriptions {
       Spares.format(page, at, shape.k, shape.cap);
     }
     if (shape.filters.length > 0) {
+      Picky.format(page, at);
       putSection(page, filtersFrom(page, at), shape.filters, 0, shape.filters.length);
     }
     if (shape.owner.length > 0) {
@@ -286,7 +288,11 @@ final class Subscriptions {
   static long curveKey(byte[] page, int record) {
     int at = Arena.at(record);
     return Curve.key(
-        coordinate(page, at, 0), coordinate(page, at, 1), coordinate(page, at, 2), record);
+        coordinate(page, at, 0),
+        coordinate(page, at, 1),
+        coordinate(page, at, 2),
+        record,
+        Picky.gate(page, at));
   }
 
   static long position(byte[] page, int at) {
@@ -507,9 +513,13 @@ final class Subscriptions {
     return resultsEnd(page, at) + TERMS + 4 * termCount(page, at);
   }
 
-  static int filtersFrom(byte[] page, int at) {
+  static int sparesEnd(byte[] page, int at) {
     int spares = has(page, at, SPARED) ? Spares.bytes(Spares.k(page, at), places(page, at)) : 0;
-    return termsEnd(page, at) + spares + 2;
+    return termsEnd(page, at) + spares;
+  }
+
+  static int filtersFrom(byte[] page, int at) {
+    return sparesEnd(page, at) + (has(page, at, FILTERED) ? Picky.BYTES : 0) + 2;
   }
 
   /** Zero unless the record is {@link #FILTERED}. */

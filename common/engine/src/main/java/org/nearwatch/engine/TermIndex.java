@@ -43,23 +43,44 @@ final class TermIndex {
   int open(int term, byte[] word, int from, int length, Entries entries) {
     int capacity = rootCapacity(entries);
     boolean deep = entries.size() > LEAF;
-    int list = labels.create(word, from, length, deep, rootUnits(deep, capacity));
+    int list = labels.create(word, from, length, deep, rootUnits(entries, capacity));
     list = fill(list, capacity, entries);
     lists.add(term, list);
     return list;
   }
 
   /** Adds a subscription's ball, with its {@link Curve#key}, to a list that is open. */
-  void add(int term, long key, int x, int y, int z, int record) {
+  void add(int term, long key, byte[] page, int record) {
+    int at = Arena.at(record);
+    int x = Subscriptions.coordinate(page, at, 0);
+    int y = Subscriptions.coordinate(page, at, 1);
+    int z = Balls.withCode(Subscriptions.coordinate(page, at, 2), Subscriptions.code(page, at));
+    add(term, key, x, y, z, record, Picky.gate(page, at));
+  }
+
+  /** Files a subscription anew under these terms, after its gate has changed. */
+  void refile(int[] terms, long oldKey, byte[] page, int record) {
+    for (int term : terms) {
+      int list = lists.get(term);
+      if (labels.hasDirectory(list)) {
+        remove(term, oldKey, record);
+      } else {
+        leaves.remove(labels.root(list), record);
+      }
+      add(term, Subscriptions.curveKey(page, record), page, record);
+    }
+  }
+
+  private void add(int term, long key, int x, int y, int z, int record, long gate) {
     int slot = lists.find(term);
     int list = lists.address(slot);
     int root = labels.root(list);
     boolean deep = labels.hasDirectory(list);
     int index = deep ? directories.search(root, key) : 0;
     int leaf = deep ? directories.leaf(root, index) : root;
-    if (!leaves.add(leaf, x, y, z, record)) {
+    if (!leaves.add(leaf, x, y, z, record, gate)) {
       Entries entries = read(leaf);
-      entries.add(x, y, z, record);
+      entries.add(x, y, z, record, gate);
       entries = entries.size() > LEAF ? entries.sorted() : entries;
       lists.setAddress(slot, deep ? replaceLeaf(list, index, entries) : replace(list, entries));
     } else if (deep) {
@@ -133,7 +154,7 @@ final class TermIndex {
   private int replace(int list, Entries entries) {
     int capacity = rootCapacity(entries);
     boolean deep = entries.size() > LEAF;
-    int moved = labels.createLike(list, deep, rootUnits(deep, capacity));
+    int moved = labels.createLike(list, deep, rootUnits(entries, capacity));
     free(list);
     return fill(moved, capacity, entries);
   }
@@ -193,23 +214,25 @@ final class TermIndex {
 
   private int newLeaf(Entries entries, int from, int to) {
     int capacity = capacityFor(to - from);
-    int leaf = slab.allocate(Leaves.units(capacity));
+    int leaf = slab.allocate(Leaves.units(capacity, entries.hasGates(from, to)));
     leaves.write(leaf, capacity, entries, from, to);
     return leaf;
   }
 
   private void freeLeaf(int leaf) {
-    slab.free(leaf, Leaves.units(leaves.capacity(leaf)));
+    slab.free(leaf, leaves.unitsOf(leaf));
   }
 
   private void free(int list) {
     int root = labels.root(list);
     boolean deep = labels.hasDirectory(list);
-    labels.free(list, rootUnits(deep, deep ? directories.capacity(root) : leaves.capacity(root)));
+    labels.free(list, deep ? Directories.units(directories.capacity(root)) : leaves.unitsOf(root));
   }
 
-  private static int rootUnits(boolean deep, int capacity) {
-    return deep ? Directories.units(capacity) : Leaves.units(capacity);
+  private static int rootUnits(Entries entries, int capacity) {
+    return entries.size() > LEAF
+        ? Directories.units(capacity)
+        : Leaves.units(capacity, entries.hasGates(0, entries.size()));
   }
 
   /** Leaves start about two thirds full. */

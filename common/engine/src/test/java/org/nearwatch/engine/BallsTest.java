@@ -37,7 +37,7 @@ class BallsTest {
   void aLeafAndItsDirectoryHoldThePointsOnTheVeryEdgeOfACircle(@ForAll long seed) {
     Random random = new Random(seed);
     TermIndex index = new TermIndex(new Arena(), VectorScan.INSTANCE, 0, 0);
-    int leaf = index.slab.allocate(Leaves.units(2));
+    int leaf = index.slab.allocate(Leaves.units(2, /* gated= */ false));
     int directory = index.slab.allocate(Directories.units(1));
     index.directories.format(directory, 1);
     for (int i = 0; i < 5000; i++) {
@@ -77,6 +77,7 @@ class BallsTest {
 
   private static void add(Entries entries, double[] centre, int code) {
     int z = Balls.withCode(Balls.coordinate(centre[2]), code);
-    entries.add(Balls.coordinate(centre[0]), Balls.coordinate(centre[1]), z, entries.size());
+    entries.add(
+        Balls.coordinate(centre[0]), Balls.coordinate(centre[1]), z, entries.size(), Gates.NONE);
   }
 }

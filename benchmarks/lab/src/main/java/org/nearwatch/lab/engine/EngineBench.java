@@ -127,7 +127,8 @@ public final class EngineBench implements Callable<Integer> {
       surge.comparePushAndPull();
     }
     if (chosen.contains(Trial.spares)) {
-      compare(trials, EnumSet.of(Variant.PLAIN, Variant.SPARES, Variant.REMOVALS));
+      compare(
+          trials, EnumSet.of(Variant.PLAIN, Variant.SPARES, Variant.REMOVALS, Variant.CATALOGUE));
     }
     if (chosen.contains(Trial.filters)) {
       compare(trials, EnumSet.range(Variant.PLAIN, Variant.NONE));

@@ -52,7 +52,7 @@ final class Features {
       engine.apply(batch);
     }
     // With removals, half of the stock turns over first, so that the lists have thinned.
-    play(trials.warmPosts() + (variant == Variant.REMOVALS ? trials.warmPosts() / 2 : 0));
+    play(trials.warmPosts() + (variant.removes() ? trials.warmPosts() / 2 : 0));
     long postsBefore = posts;
     long candidates = engine.candidates();
     long changes = engine.insertions() + engine.removals();
@@ -89,7 +89,7 @@ final class Features {
   }
 
   private void addTick(RecordBatch batch) {
-    while (variant == Variant.REMOVALS && stock.size() > trials.warmPosts()) {
+    while (variant.removes() && stock.size() > trials.warmPosts()) {
       Stock.Item old = stock.removeOldest();
       batch.add(++position, Removal.of(old.position(), old.record(), Removal.Reason.EXPIRED));
     }

@@ -23,7 +23,8 @@ enum Variant {
   ALL("1%: all, with a common word"),
   NONE("none, with a common word"),
   SPARES("spares, nothing leaves"),
-  REMOVALS("spares, a remove for each post");
+  REMOVALS("spares, a remove for each post"),
+  CATALOGUE("removes; 75% half pass, 5% rare");
 
   private static final int PRICES = 1000;
 
@@ -42,7 +43,15 @@ enum Variant {
     return this == WITHIN ? CAP : Double.POSITIVE_INFINITY;
   }
 
+  boolean removes() {
+    return this == REMOVALS || this == CATALOGUE;
+  }
+
   private int mostPrice(Subscription subscription) {
+    if (this == CATALOGUE) {
+      long share = subscription.number() % 100;
+      return share < 5 ? 0 : share < 80 ? PRICES / 2 - 1 : PRICES;
+    }
     if (this == RARE_WHERE && subscription.number() % 100 == 0) {
       return 0;
     }
@@ -78,7 +87,7 @@ enum Variant {
         post.latE7(),
         post.lonE7(),
         Spelling.join(post.words(), Terms.WORD_GAP),
-        this == WHERE || this == RARE_WHERE
+        this == WHERE || this == RARE_WHERE || this == CATALOGUE
             ? new PostFacts(false, PostFacts.NEVER, "", List.of(price))
             : PostFacts.NONE,
         new byte[0]);
@@ -93,7 +102,7 @@ enum Variant {
     int[] words = IntStream.concat(Arrays.stream(s.words()), extra).toArray();
     var facts =
         new SubscribeFacts(
-            this == SPARES || this == REMOVALS ? SubscribeFacts.sparesFor(s.k()) : 0,
+            this == SPARES || removes() ? SubscribeFacts.sparesFor(s.k()) : 0,
             false,
             cap(),
             s.words().length,

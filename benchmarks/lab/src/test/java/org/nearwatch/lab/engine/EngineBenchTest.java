@@ -45,7 +45,7 @@ class EngineBenchTest {
             run("--trials spares,filters --scale 0.003 --rounds 1 --tick-posts 50 --step-ticks 3"))
         .as("%s", text)
         .isZero();
-    assertThat(text.toString().lines().filter(line -> line.matches(".* \\d{3} exact"))).hasSize(9);
+    assertThat(text.toString().lines().filter(line -> line.matches(".* \\d{3} exact"))).hasSize(10);
   }
 
   @Test

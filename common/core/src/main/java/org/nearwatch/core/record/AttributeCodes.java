@@ -39,8 +39,12 @@ public final class AttributeCodes {
   private AttributeCodes() {}
 
   public static void forEach(byte[] post, Visitor visitor) {
-    int from = PostFacts.attributesFrom(post, 0);
-    WireReader in = new WireReader(post, from, Records.bodyFrom(post, 0) - from);
+    forEach(post, 0, visitor);
+  }
+
+  public static void forEach(byte[] data, int post, Visitor visitor) {
+    int from = PostFacts.attributesFrom(data, post);
+    WireReader in = new WireReader(data, from, Records.bodyFrom(data, post) - from);
     while (in.hasMore()) {
       visitor.visit(readName(in), readValue(in));
     }

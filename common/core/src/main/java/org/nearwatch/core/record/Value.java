@@ -3,7 +3,6 @@ package org.nearwatch.core.record;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
-import java.util.Arrays;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -82,11 +81,44 @@ public record Value(String json) {
     return data[at] != LITERAL;
   }
 
-  /** Whether the values in two ranges are equal. */
-  static boolean same(byte[] one, int from, int to, byte[] other, int otherFrom, int otherTo) {
-    return (isNumber(one, from) && isNumber(other, otherFrom))
-        ? compareNumbers(one, from, other, otherFrom) == 0
-        : Arrays.equals(one, from, to, other, otherFrom, otherTo);
+  // These read bytes that have been checked, and take no reader, since filters call them in a hot
+  // loop.
+
+  static int end(byte[] data, int at) {
+    return afterBytes(data, at + 1 + data[at] * Double.BYTES);
+  }
+
+  /** The end of some bytes that follow their length. */
+  static int afterBytes(byte[] data, int at) {
+    return data[at] >= 0 ? at + 1 + data[at] : afterVarint(data, at) + varint(data, at);
+  }
+
+  static int varint(byte[] data, int at) {
+    return data[at] >= 0 ? data[at] : new WireReader(data, at, data.length - at).varint();
+  }
+
+  static int afterVarint(byte[] data, int from) {
+    int at = from;
+    while (data[at] < 0) {
+      at++;
+    }
+    return at + 1;
+  }
+
+  /** Each field has its length first, so this stops within the shorter of two that differ. */
+  static boolean beginsWith(byte[] data, int at, byte[] start, int from, int to) {
+    int same = 0;
+    while (from + same < to && data[at + same] == start[from + same]) {
+      same++;
+    }
+    return from + same == to;
+  }
+
+  /** Whether the value in a range equals another. */
+  static boolean same(byte[] one, int from, int to, byte[] other, int otherAt) {
+    return (isNumber(one, from) && isNumber(other, otherAt))
+        ? compareNumbers(one, from, other, otherAt) == 0
+        : beginsWith(other, otherAt, one, from, to);
   }
 
   static int compareNumbers(byte[] one, int at, byte[] other, int otherAt) {

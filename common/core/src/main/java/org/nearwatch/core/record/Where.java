@@ -1,6 +1,5 @@
 package org.nearwatch.core.record;
 
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.wire.MalformedException;
@@ -18,6 +17,8 @@ import org.nearwatch.core.wire.WireWriter;
 public final class Where {
   static final int MIN = 1;
   static final int MAX = 2;
+
+  private static final int FAILS = Integer.MAX_VALUE;
 
   private final WireWriter out = new WireWriter();
 
@@ -52,51 +53,48 @@ public final class Where {
             filter, from, to, post, PostFacts.attributesFrom(post, at), Records.bodyFrom(post, at));
   }
 
-  /** The same, given just the range of the post's attributes. */
+  /** The same, given just the range of the post's attributes. Both must have been checked. */
   public static boolean passes(
       byte[] filter, int from, int to, byte[] attributes, int attributesFrom, int attributesTo) {
-    WireReader in = new WireReader(filter, from, to - from);
-    while (in.hasMore()) {
-      var found = new WireReader(attributes, attributesFrom, attributesTo - attributesFrom);
-      int value = find(in, found);
-      if (value < 0 || !holds(in, attributes, value, found.offset())) {
-        return false;
-      }
+    int at = from;
+    while (at < to) {
+      int nameEnd = Value.afterBytes(filter, at);
+      int value = find(filter, at, nameEnd, attributes, attributesFrom, attributesTo);
+      at = value < 0 ? FAILS : afterCondition(filter, nameEnd, attributes, value);
     }
-    return true;
+    return at != FAILS;
   }
 
-  /** Reads a name, and gives the offset of that attribute's value, which it passes over, or -1. */
-  private static int find(WireReader filter, WireReader attributes) {
-    int length = filter.varint();
-    int name = filter.skip(length);
-    while (attributes.hasMore()) {
-      int ownLength = attributes.varint();
-      int own = attributes.skip(ownLength);
-      int value = Value.skip(attributes);
-      if (Arrays.equals(
-          filter.array(), name, name + length, attributes.array(), own, own + ownLength)) {
-        return value;
+  /** The offset of the value of the attribute with this name, or -1. */
+  private static int find(
+      byte[] filter, int name, int nameEnd, byte[] attributes, int from, int to) {
+    for (int at = from; at < to; at = Value.end(attributes, Value.afterBytes(attributes, at))) {
+      if (Value.beginsWith(attributes, at, filter, name, nameEnd)) {
+        return at + nameEnd - name;
       }
     }
     return -1;
   }
 
-  /** Reads a condition, all of it if it holds. */
-  private static boolean holds(WireReader in, byte[] value, int from, int to) {
-    byte[] filter = in.array();
-    int count = in.varint();
-    if (count == 0) {
-      int ends = in.u8();
-      return Value.isNumber(value, from)
-          && ((ends & MIN) == 0 || Value.compareNumbers(filter, Value.skip(in), value, from) <= 0)
-          && ((ends & MAX) == 0 || Value.compareNumbers(filter, Value.skip(in), value, from) >= 0);
+  /** Tests a value, and gives the end of the condition or {@link #FAILS}. */
+  private static int afterCondition(byte[] filter, int from, byte[] attributes, int value) {
+    int count = Value.varint(filter, from);
+    int at = Value.afterVarint(filter, from);
+    boolean holds = count == 0 && Value.isNumber(attributes, value);
+    int ends = holds ? filter[at++] : 0;
+    if ((ends & MIN) != 0) {
+      holds = Value.compareNumbers(filter, at, attributes, value) <= 0;
+      at = Value.end(filter, at);
     }
-    boolean any = false;
-    for (int left = count; left > 0; left--) {
-      any |= Value.same(filter, Value.skip(in), in.offset(), value, from, to);
+    if ((ends & MAX) != 0) {
+      holds &= Value.compareNumbers(filter, at, attributes, value) >= 0;
+      at = Value.end(filter, at);
     }
-    return any;
+    for (int end; count > 0; count--, at = end) {
+      end = Value.end(filter, at);
+      holds = holds || Value.same(filter, at, end, attributes, value);
+    }
+    return holds ? at : FAILS;
   }
 
   /** Throws {@link MalformedException} unless all that is left to read is a filter. */
