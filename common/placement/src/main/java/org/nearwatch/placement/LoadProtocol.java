@@ -5,7 +5,7 @@ import org.nearwatch.core.wire.WireWriter;
 
 /** The link that each planner keeps to each matcher. A message is a tag and one value. */
 public final class LoadProtocol {
-  public static final Format SERVICE = new Format("load", 2);
+  public static final Format SERVICE = new Format("load", 3);
 
   public enum ToMatcher {
     /** A {@code CostModel}, every few seconds, from the acting planner. */

@@ -26,7 +26,15 @@ public enum Cause {
   /** A second of keeping one copy: its route and its positions. */
   COPY(0, 200_000),
   /** A second of being a matcher. */
-  MATCHER(0, 10_000_000);
+  MATCHER(0, 10_000_000),
+  /** A candidate that was near enough to be put to its filters. */
+  FILTER(50, 0),
+  /** A post put to the gate of a subscription whose filters pass few. */
+  GATE(4, 0),
+  /** What spares add to an insertion. */
+  SPARE(100, 0),
+  /** What a post that leaves a list adds to that: its share of the widens and fills. */
+  REMOVAL(20, 200);
 
   public static final List<Cause> ALL = List.of(values());
 

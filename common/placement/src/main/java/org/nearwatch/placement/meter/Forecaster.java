@@ -23,6 +23,8 @@ import org.nearwatch.placement.cost.Work;
  *       crowd it removes most of the load.
  *   <li>The rest of the insertions are those of old subscriptions, which under a new hotspot change
  *       as if they were young again. The same law, at the age that their rate implies, fades those.
+ *   <li>Where posts leave, circles stop shrinking. So removals, and as many insertions, do not
+ *       fade. Nor does the work at gates, since few of those posts shrink a circle.
  * </ul>
  */
 final class Forecaster {
@@ -59,7 +61,10 @@ final class Forecaster {
   /** The middle of the range of k. */
   private static final double USUAL_K = 10;
 
-  private static final List<Cause> HITS = List.of(Cause.CANDIDATE, Cause.INSERTION, Cause.DELIVERY);
+  /** The work that follows from the size of the circles. */
+  static final List<Cause> HITS =
+      List.of(Cause.CANDIDATE, Cause.INSERTION, Cause.DELIVERY, Cause.FILTER, Cause.SPARE);
+
   private static final List<Cause> POSTS = List.of(Cause.PROBE, Cause.TERM, Cause.RECEIPT);
 
   /**
@@ -146,11 +151,12 @@ final class Forecaster {
       double kept = seemingAge * changes(from, from + HORIZON_SECONDS) / HORIZON_SECONDS;
       oldFall = (1 - young) * (1 - Math.min(1, kept));
     }
+    double steady = Math.min(1, 2 * rates.get(Cause.REMOVAL) / insertions);
     for (Cause cause : HITS) {
-      rates.set(cause, rates.get(cause) * Math.max(0, 1 - youngFall - oldFall));
+      rates.set(cause, rates.get(cause) * Math.max(steady, 1 - youngFall - oldFall));
     }
     for (Cause cause : POSTS) {
-      rates.set(cause, rates.get(cause) * (1 - youngFall));
+      rates.set(cause, rates.get(cause) * Math.max(steady, 1 - youngFall));
     }
   }
 

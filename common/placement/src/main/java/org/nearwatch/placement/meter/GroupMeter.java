@@ -39,8 +39,7 @@ final class GroupMeter {
 
   private Work done = new Work();
   private long cpuNanos;
-  private long candidatesBefore;
-  private long insertionsBefore;
+  private Work countedBefore;
   private int surgeChanges;
   private int surgeArrivals;
   private int homeSlots;
@@ -55,8 +54,7 @@ final class GroupMeter {
   GroupMeter(int group, Engine engine, long nowMillis) {
     this.group = group;
     this.engine = engine;
-    candidatesBefore = engine.candidates();
-    insertionsBefore = listChanges();
+    countedBefore = counted();
     startedAtMillis = nowMillis;
   }
 
@@ -79,9 +77,14 @@ final class GroupMeter {
     done.add(Cause.TERM, Math.max(0, picks.termCount() - posts)).add(Cause.RECEIPT, count);
   }
 
-  /** To take a post out of a list costs about what it does to put one in. */
-  private long listChanges() {
-    return engine.insertions() + engine.removals();
+  /** The engine's totals. To take a post out of a list costs about what it does to put one in. */
+  private Work counted() {
+    return new Work()
+        .set(Cause.CANDIDATE, (double) engine.candidates())
+        .set(Cause.INSERTION, (double) (engine.insertions() + engine.removals()))
+        .set(Cause.FILTER, (double) engine.filterTests())
+        .set(Cause.GATE, (double) engine.gated())
+        .set(Cause.REMOVAL, (double) engine.removals());
   }
 
   void charge(long nanos) {
@@ -119,9 +122,8 @@ final class GroupMeter {
         feedFromMillis == 0 && live
             ? wallSeconds
             : Math.max(0, feedToMillis - feedFromMillis) / 1e3;
-    long insertions = listChanges() - insertionsBefore;
-    done.set(Cause.CANDIDATE, (double) (engine.candidates() - candidatesBefore));
-    done.set(Cause.INSERTION, (double) insertions);
+    double insertions = done.add(counted(), 1).add(countedBefore, -1).get(Cause.INSERTION);
+    done.set(Cause.SPARE, engine.hasSpares() ? insertions : 0);
     done.set(Cause.DELIVERY, insertions * Math.min(1, watchers / (engine.size() + 1e-9)));
     if (seconds <= LONGEST_INTERVAL_SECONDS) {
       learn(seconds);
@@ -131,8 +133,7 @@ final class GroupMeter {
     Measured measured = new Measured(done, cpuNanos / 1e9);
     done = new Work();
     cpuNanos = 0;
-    candidatesBefore = engine.candidates();
-    insertionsBefore = listChanges();
+    countedBefore = counted();
     surgeChanges = 0;
     surgeArrivals = 0;
     homeSlots = 0;

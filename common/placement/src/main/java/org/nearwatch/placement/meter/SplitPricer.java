@@ -88,7 +88,8 @@ final class SplitPricer {
     double hitLoad =
         allHits == 0
             ? 0
-            : model.cost(expected, List.of(Cause.CANDIDATE, Cause.INSERTION, Cause.DELIVERY));
+            : model.cost(expected, Forecaster.HITS)
+                + model.cost(expected, List.of(Cause.GATE, Cause.REMOVAL));
     // Posts that no sampled circle wants were sent for newcomers, who come wherever the others are.
     double evenLoad = Math.max(0, total - hitLoad - load(passed));
     double[] claims = sample.claims(loadOfAPost, loadOfATerm);
