@@ -76,7 +76,8 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [matcher-cold-blocks](matcher-cold-blocks.md): Where a full matcher's engine waits for memory, and work that was repeated for each copy.
 - [matcher-copies](matcher-copies.md): How a matcher gets copies and lets go of them without losing the last one.
 - [matcher-body-store](matcher-body-store.md): Storing post bodies and taking checkpoints off the loop.
-- [store-segments](store-segments.md): The store keeps Lucene's postings in checksummed segments of its own.
+- [store-segments](store-segments.md): The store has checksummed segments of its own, and no plain Lucene index.
+- [store-searches-off-the-loop](store-searches-off-the-loop.md): Searches run on other threads, and postings of its own halve the cost of rewrites.
 - [store-after-a-leap](store-after-a-leap.md): After a forced recovery, each shard settles on its furthest copy, in two plan records.
 - [store-costly-questions](store-costly-questions.md): Columns make a rare filter 40 times cheaper, and a long search is made in steps.
 - [store-long-posts](store-long-posts.md): Removing long posts, or very many, filled the gateway and silenced the store.
