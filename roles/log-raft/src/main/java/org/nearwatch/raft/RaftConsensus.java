@@ -54,6 +54,9 @@ final class RaftConsensus implements Consensus {
   /** Time for a node that is up to be dialled and to answer. */
   private static final long GONE_AFTER_MILLIS = 3000;
 
+  /** Under load this is up to a second, or half of what a result may be late. */
+  private static final long BEHIND_INDEXES = 50;
+
   private interface Step {
     void run() throws IOException;
   }
@@ -166,7 +169,10 @@ final class RaftConsensus implements Consensus {
   @Override
   public boolean isBehind() {
     long applied = running == null ? -1 : running.appliedIndex();
-    return members.farAheadOf(applied).anyMatch(answer -> answer.isOf(store.descent()));
+    return members.answers().values().stream()
+        .anyMatch(
+            answer ->
+                answer.isOf(store.descent()) && answer.appliedIndex() > applied + BEHIND_INDEXES);
   }
 
   @Override

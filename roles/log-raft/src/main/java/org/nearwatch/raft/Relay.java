@@ -43,13 +43,7 @@ final class Relay extends BaseStateMachine {
   /** Ratis takes up a copy only if the leader that asked for it asks again. */
   private static final long TAKE_UP_MILLIS = 3000;
 
-  private record Committed(LogPoint point, byte[] entry) {
-    static Committed of(LogEntryProto entry) {
-      return new Committed(
-          new LogPoint(entry.getTerm(), entry.getIndex()),
-          Packing.unpack(entry.getStateMachineLogEntry().getLogData().toByteArray()));
-    }
-  }
+  private record Committed(LogPoint point, byte[] entry) {}
 
   private final Loop loop;
   private final Consensus.Replica replica;
@@ -64,7 +58,7 @@ final class Relay extends BaseStateMachine {
   private volatile long firstSnapshotIndex;
   private volatile long copiesMade;
   private volatile long copiesTakenUp;
-  private volatile LogPoint applied = LogPoint.NONE;
+  private LogPoint applied = LogPoint.NONE;
   private boolean retrying;
   private boolean copying;
 
@@ -164,14 +158,10 @@ final class Relay extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    if (entry.getIndex() > applied.index()) {
-      enqueue(Committed.of(entry));
-    }
-    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-    return CompletableFuture.completedFuture(Message.EMPTY);
-  }
-
-  private void enqueue(Committed committed) {
+    Committed committed =
+        new Committed(
+            new LogPoint(entry.getTerm(), entry.getIndex()),
+            Packing.unpack(entry.getStateMachineLogEntry().getLogData().toByteArray()));
     try {
       while (!detached) {
         if (queue.offer(committed, RETRY_MILLIS, TimeUnit.MILLISECONDS)) {
@@ -181,31 +171,17 @@ final class Relay extends BaseStateMachine {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new IllegalStateException("interrupted with " + committed.point() + " in hand", e);
+      throw new IllegalStateException("interrupted with entry " + entry.getIndex() + " in hand", e);
     }
-  }
-
-  /**
-   * Offers the replica the committed entry that follows {@link #applied}, before Ratis brings it.
-   * Says whether it was taken. For the loop.
-   */
-  boolean applyAhead(LogEntryProto entry) {
-    return !detached && !retrying && apply(Committed.of(entry));
-  }
-
-  private boolean apply(Committed next) {
-    boolean taken = replica.apply(next.point(), next.entry());
-    if (taken) {
-      applied = next.point();
-    }
-    return taken;
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
   private void drain() {
     for (int left = queue.size(); left > 0 && !detached && !retrying; left--) {
       Committed next = queue.element();
-      if (next.point().index() <= applied.index() || apply(next)) {
-        queue.remove();
+      if (replica.apply(next.point(), next.entry())) {
+        applied = queue.remove().point();
       } else {
         retrying = true;
         loop.schedule(RETRY_MILLIS, this::retry);

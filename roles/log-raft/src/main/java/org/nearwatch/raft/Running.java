@@ -110,18 +110,12 @@ final class Running {
   /** {@code lost} runs once for all the proposals that are outstanding when one fails. */
   void propose(byte[] entry, Runnable lost) {
     long doubtsBefore = doubts;
-    Runnable doubt =
-        () -> {
-          if (doubts == doubtsBefore) {
-            doubts++;
-            lost.run();
-          }
-        };
-    callOffLoop(
+    call(
         () -> ratis.propose(entry),
         succeeded -> {
-          if (!succeeded) {
-            ratis.relay().onLoop(doubt);
+          if (!succeeded && doubts == doubtsBefore) {
+            doubts++;
+            lost.run();
           }
         });
   }
@@ -376,12 +370,8 @@ final class Running {
         });
   }
 
+  /** Calls start in order, off the loop. */
   private void call(Call call, Consumer<Boolean> done) {
-    callOffLoop(call, succeeded -> ratis.relay().onLoop(() -> done.accept(succeeded)));
-  }
-
-  /** Calls start in order, off the loop. {@code done} runs on any thread. */
-  private void callOffLoop(Call call, Consumer<Boolean> done) {
     control.execute(
         () -> {
           CompletableFuture<RaftClientReply> reply;
@@ -396,7 +386,8 @@ final class Running {
             reply = CompletableFuture.failedFuture(e);
           }
           reply.whenComplete(
-              (answer, failure) -> done.accept(failure == null && answer.isSuccess()));
+              (answer, failure) ->
+                  ratis.relay().onLoop(() -> done.accept(failure == null && answer.isSuccess())));
         });
   }
 }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -57,7 +56,7 @@ final class EntryBatcher {
   private static final int ENTRY_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 4096, 1 << 20, 3 << 19);
 
-  /** Over a second of full ticks. It bounds what a deposed leader leaves to be truncated. */
+  /** Over a second of ticks. It bounds what a deposed leader leaves to be truncated. */
   private static final int MAX_PROPOSED_ENTRIES = 64;
 
   /** About the heap of a request's objects, so that barriers count too. */
@@ -81,15 +80,13 @@ final class EntryBatcher {
   private record Proposal(
       long id,
       long sinceMillis,
-      long atMillis,
       List<Request> requests,
       int bytes,
       @Nullable NodeStatus suspicion) {}
 
   private final Loop loop;
   private final Consensus consensus;
-  private final TickLength length;
-  private final IntSupplier members;
+  private final long tickMillis;
   private final Rules rules;
   private final BooleanSupplier needsSealKey;
   private final DiskSpace space;
@@ -126,14 +123,12 @@ final class EntryBatcher {
       BooleanSupplier needsSealKey,
       DiskSpace space,
       LongSupplier feedEnd,
-      IntSupplier members,
       Shortfall shortfall) {
     this.feedEnd = feedEnd;
     this.shortfall = shortfall;
     this.loop = env.loop();
     this.consensus = consensus;
-    this.members = members;
-    length = new TickLength(settings.get(Setting.TICK_MILLIS), loop.nowMillis());
+    tickMillis = settings.get(Setting.TICK_MILLIS);
     rules = Rules.proposed(settings);
     this.needsSealKey = needsSealKey;
     this.space = space;
@@ -189,7 +184,6 @@ final class EntryBatcher {
     boolean wasBlocked = !hasRoom();
     proposed.removeFirst();
     proposedBytes -= oldest.bytes();
-    length.committed(loop.nowMillis() - oldest.atMillis());
     pace.answered(oldest.bytes(), loop.nowMillis() - oldest.sinceMillis(), loop.nowMillis());
     Map<Link, WireWriter> answers = new LinkedHashMap<>();
     for (Request request : oldest.requests()) {
@@ -262,7 +256,7 @@ final class EntryBatcher {
       timer = null;
     }
     if (term > 0 && hasRoom()) {
-      long gap = waiting.isEmpty() ? HEARTBEAT_MILLIS : length.millis(members.getAsInt());
+      long gap = waiting.isEmpty() ? HEARTBEAT_MILLIS : tickMillis;
       timer = loop.schedule(Math.max(0, proposedAtMillis + gap - loop.nowMillis()), this::tick);
     }
   }
@@ -300,9 +294,7 @@ final class EntryBatcher {
       entry.raw(request.data(), request.from(), request.to() - request.from());
     }
     long sinceMillis = requests.isEmpty() ? loop.nowMillis() : requests.getFirst().atMillis();
-    proposed.addLast(
-        new Proposal(nextId++, sinceMillis, proposedAtMillis, requests, bytes, suspicion));
-    length.proposed(bytes, proposedAtMillis);
+    proposed.addLast(new Proposal(nextId++, sinceMillis, requests, bytes, suspicion));
     proposedBytes += bytes;
     consensus.propose(entry.toBytes());
   }

@@ -94,7 +94,6 @@ public final class LogNode implements Node {
             this::needsSealKey,
             space,
             this::appliedPosition,
-            this::planMembers,
             shortfall);
     copies = new FetchServer(env, keeper, escrow, () -> consensus.leadingTerm() > 0);
     DetourServer.start(env.network(), peers);
@@ -174,11 +173,6 @@ public final class LogNode implements Node {
   private long appliedPosition() {
     Ledger ledger = keeper.ledger();
     return ledger == null ? 0 : ledger.state().position();
-  }
-
-  private int planMembers() {
-    Ledger ledger = keeper.ledger();
-    return ledger == null ? 0 : ledger.state().plan().members().size();
   }
 
   /** To be called before anything is served from a state. A backup's is of no cluster yet. */
