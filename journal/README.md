@@ -85,6 +85,10 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [engine-gates](engine-gates.md): Subscriptions whose filters few posts pass get leaves of their own, and a gate.
 - [routing-kept-ticks](routing-kept-ticks.md): A router's kept ticks lie where the collector does not copy them.
 - [speed-one-core-matcher](speed-one-core-matcher.md): Profiles of a full matcher on one core: narrowing, background work and the collector.
+- [shared-wakeups](shared-wakeups.md): Timers that share wakeups, and messages that share a write.
+- [class-archive](class-archive.md): Quicker starts from an archive of classes.
+- [delivery-surge-wait](delivery-surge-wait.md): More loops and a shorter linger for a surge, what they cost, and fewer cache misses.
+- [ticks-follow-load](ticks-follow-load.md): A trial of cheaper and shorter ticks.
 - [collector](collector.md): The collector's work between pauses, and why the launcher leaves it to the pauses.
 - [aged-state](aged-state.md): What changes when subscriptions are old.
 - [room](room.md): When to refuse subscribes so that matchers do not fill.

@@ -1,5 +1,7 @@
 # Cheaper ticks, and ticks that follow the load
 
+**Not in the product.** The code is in the commits d32eb0c0 and f242cc73. With them `KeepingTest.aNodeThatRejoinsNeedsNoRoomForTwoFeeds` fails, for a cause that is not known, and no fault test on real processes has run.
+
 A write waited 10 ms for its tick even on a light feed. Shorter ticks cost processor time in every role, most of it in the log.
 
 ## Fewer threads for an entry
