@@ -1,7 +1,11 @@
 package org.nearwatch.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Role;
 
 /** Like {@link SeedsTest}, for the clusters whose users do more. It takes the same properties. */
 class StoreSeedsTest {
@@ -20,13 +24,31 @@ class StoreSeedsTest {
             "plan: Rebuild",
             "plan: SplitGroup",
             "put: DUPLICATE",
-            "put: NO_STORE",
             "refill_failures_total",
             "removed: EXPIRED",
             "removed: REPLACED",
             "removed: WITHDRAWN",
             "struck from a fill",
             "widens_total"));
+  }
+
+  /** Storms seldom leave a shard without a copy for as long as an edit waits. */
+  @Test
+  void everyPromiseHoldsWhenEditsFindNoStore() {
+    Simulation simulation = new Simulation(1, Offering.STORE);
+    List<NodeSpec> stores = simulation.cluster.all(Role.STORE);
+    simulation.calm();
+
+    stores.forEach(node -> simulation.cluster.machine(node).kill());
+    List<String> refusals = List.of("put: NO_STORE", "withdraw: NO_STORE");
+    simulation.world.await(
+        "refused edits",
+        Recovery.HEAL_MILLIS,
+        () -> simulation.trace.counts().keySet().containsAll(refusals));
+    stores.forEach(simulation.cluster::start);
+    simulation.calm();
+
+    assertThat(simulation.trace.counts().keySet()).containsAll(refusals);
   }
 
   @Test
