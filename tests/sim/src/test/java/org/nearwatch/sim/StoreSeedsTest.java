@@ -47,6 +47,7 @@ class StoreSeedsTest {
         () -> simulation.trace.counts().keySet().containsAll(refusals));
     stores.forEach(simulation.cluster::start);
     simulation.calm();
+    simulation.recovery.awaitTidiness();
 
     assertThat(simulation.trace.counts().keySet()).containsAll(refusals);
   }
