@@ -27,9 +27,18 @@ source's run too, and one of an unknown run waits until the log has been heard.
 
 **The plan had the same 300 ms.** In 3 of 4 seeds, a matcher that came back in reach deleted its checkpoints or saved a newborn group before it stopped. It now takes no plan from a new link until that link has told its history.
 
-**What is left.** A folder of an earlier release notes no runs, and is trusted as before. And a running matcher misses a rollback to after the last end of the feed that the log told it, if that is then trimmed: routers bring it
-ticks up to 400 ms past that, or any number while only the log is out of reach. It then lends lost posts (4 of 6 seeds). To stop whenever a new run begins before its last tick would stop it at ordinary elections.
-The cure is for routes to name their run.
+**Ticks outrun the runs.** A running matcher missed a rollback to after the last end of the feed that the log had told it: routers bring it ticks up to 400 ms past that, or any number while only the log is out of reach.
+It then lent lost posts (4 of 6 seeds). Now, when a new run begins before its newest tick, it asks the log for that tick's checksum (`RunCheck`). Until the answer it lends under its old run and takes no plan. It stops if the checksum differs or is gone.
+
+The price is a needless stop, when a matcher hears a new leader's ticks but not its run, and is then away until they are trimmed. No rule in the matcher alone avoids that, since it then knows just what it would after a rollback.
+
+| Not built | Why |
+|---|---|
+| Stop whenever a new run begins before the newest tick | It would stop at ordinary elections |
+| Ask only if the newest tick came long ago | It spares elections the question, but a paused matcher reads old ticks from its socket as it wakes |
+| Routes name their run | It needs no question and no needless stop, but changes the links from the log to routers and from routers to matchers |
+
+**What is left.** A folder that notes no runs is trusted as before: one of an earlier release, or a new one until the log first tells its history.
 
 **Also found.** The new write shifted the simulation's timing, and `FullDiskTest` had 4 writes refused. The ballast counts as free, but was dropped only at a poll every 100 ms, and a replay stored 834 KB on a disk of 2 MB between two polls.
 It is now dropped between steps too. And `MissingHoldersTest` failed in 2 of 12 seeds: with a hole at the very start of the retained feed, a log node found it anew each second, and never trimmed.

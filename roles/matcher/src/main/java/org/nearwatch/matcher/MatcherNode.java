@@ -61,6 +61,7 @@ public final class MatcherNode implements Node {
     private final Matching matching;
     private final Reconciler reconciler;
     private final PlanFollower plans;
+    private final RunCheck runs;
     private final Env env;
     private final List<Address> logs;
 
@@ -113,6 +114,7 @@ public final class MatcherNode implements Node {
           matching.mender());
       new Stranding(env, cluster.logAddresses(), self, copies, reconciler::plan);
       new TransferServer(env, storage, new Peers(self, copies, matching.mender(), reconciler));
+      runs = new RunCheck(env, logs, storage, this::onFollowed);
       plans = new PlanFollower(env, cluster.logAddresses(), this::onPlan);
       PlanRelay.serve(env, logs);
     }
@@ -123,7 +125,7 @@ public final class MatcherNode implements Node {
       storage.mark().require(cluster);
       if (vouched) {
         folders.follow(plan.losses(), Math.max(reached, cluster.restoredAt()));
-        planWaits = reconciler.hasPlan() && !plans.isHistoryCurrent();
+        planWaits = reconciler.hasPlan() && (!plans.isHistoryCurrent() || runs.isAsking());
         if (planWaits) {
           return;
         }
@@ -171,15 +173,15 @@ public final class MatcherNode implements Node {
     }
 
     private void onVouched() {
-      plans.onHistory(
-          log -> {
-            storage.provenance().follow(log);
-            if (planWaits) {
-              onPlan(plans.plan());
-            }
-          });
+      plans.onHistory(runs::onHistory);
       vouched = true;
       onPlan(plans.plan());
+    }
+
+    private void onFollowed() {
+      if (planWaits) {
+        onPlan(plans.plan());
+      }
     }
 
     private void onChange() {

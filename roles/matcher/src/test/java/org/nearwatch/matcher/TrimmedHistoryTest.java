@@ -1,9 +1,7 @@
 package org.nearwatch.matcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,7 +13,6 @@ import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.log.ModelConsensus;
-import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** A folder of a lost history returns when the log has trimmed all that could be compared. */
@@ -77,24 +74,19 @@ class TrimmedHistoryTest {
     assertThat(cluster.files("m3", "checkpoint")).isEqualTo(saved);
   }
 
-  @Test
-  @KnownBug(
-      value = "ticks do not name their run, so the last ones are taken for the new history's",
-      failsWith = "the posts that it lent")
-  void aMatcherLendsNoLostPostThatItHeardOfOnlyFromRouters() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aMatcherLendsNoLostPostThatItHeardOfOnlyFromRouters(long seed) {
     BackEnd cluster =
-        useAgainAndTrim(1, before -> before.cutFromLog("m3"), TrimmedHistoryTest::cutOff);
+        useAgainAndTrim(seed, before -> before.cutFromLog("m3"), TrimmedHistoryTest::cutOff);
     loseTheHoldersBodies(cluster);
 
     cluster.world.network().heal();
-    if (catchThrowable(() -> cluster.world.runFor(15_000)) != null) {
-      cluster.restartOn("m3", cluster.node("m3").disk());
-      cluster.world.runFor(5000);
-    }
+    assertThatThrownBy(() -> cluster.world.runFor(15_000))
+        .hasStackTraceContaining("cannot vouch for this node's last posts");
+    cluster.restartOn("m3", cluster.node("m3").disk());
 
-    assertThatCode(() -> cluster.assertExactIfServed("m1"))
-        .as("the posts that it lent")
-        .doesNotThrowAnyException();
+    assertLendsNoLostPost(cluster);
   }
 
   private static void cutOff(BackEnd cluster) {

@@ -87,6 +87,11 @@ public final class FeedMark {
     return List.copyOf(atStart.values());
   }
 
+  /** The furthest that a copy has come since the start. */
+  public Point newest() {
+    return newest;
+  }
+
   /** A copy has come this far. */
   public void saw(long position, int checksum) {
     if (position > newest.position()) {

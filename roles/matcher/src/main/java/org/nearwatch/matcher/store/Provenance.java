@@ -65,6 +65,12 @@ public final class Provenance {
     return runs;
   }
 
+  /** Whether runs alone cannot tell if the feed that was seen up to a position is this log's. */
+  public boolean leavesInDoubt(History log, long seen) {
+    long shared = runs.sharedWith(log.runs());
+    return end <= shared && shared < seen && !runs.equals(Runs.NONE) && !log.isInGap(shared + 1);
+  }
+
   /** Call it only once the log has vouched for the folder, and with ends that never fall. */
   public void follow(History log) {
     if (!log.runs().equals(runs)) {
