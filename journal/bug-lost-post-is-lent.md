@@ -40,6 +40,8 @@ The price is a needless stop, when a matcher hears a new leader's ticks but not 
 
 **What is left.** A folder that notes no runs is trusted as before: one of an earlier release, or a new one until the log first tells its history.
 
+A copy that was fetched and has not yet stepped is not covered by the check of the newest tick. No test has shown a wrong answer from that.
+
 **Also found.** The new write shifted the simulation's timing, and `FullDiskTest` had 4 writes refused. The ballast counts as free, but was dropped only at a poll every 100 ms, and a replay stored 834 KB on a disk of 2 MB between two polls.
 It is now dropped between steps too. And `MissingHoldersTest` failed in 2 of 12 seeds: with a hole at the very start of the retained feed, a log node found it anew each second, and never trimmed.
 
