@@ -183,6 +183,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [progress-after-a-post-came-and-went](progress-after-a-post-came-and-went.md): A checker still assumed that a result never returns.
 - [listings-shape](listings-shape.md): A workload that looks like real listings.
 - [market-baseline](market-baseline.md): Measuring posts that leave: the generator, the gate, the first figures and the bottlenecks.
+- [speed-against-0.3.0](speed-against-0.3.0.md): Shorter waits for more CPU on one machine, and a quarter of `market` is carried.
 - [baseline](baseline.md): The first complete version, and comparisons with it.
 - [one-machine-against-release](one-machine-against-release.md): Every run on one idle machine against the release and the baseline, and of the engine on one core.
 - [speed-tick-length](speed-tick-length.md): What the length of a tick costs from end to end. **Partly superseded** by [log-roofline](log-roofline.md), for the default.
