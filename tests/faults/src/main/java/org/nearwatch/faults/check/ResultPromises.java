@@ -68,7 +68,7 @@ final class ResultPromises {
 
   /**
    * A resume must leave out the subscriptions that have gained no match since its known position,
-   * unless a rebuild has hidden that.
+   * unless a rebuild of their group has hidden that.
    */
   static void resumesSendOnlyNews(Truth truth, Verdict verdict) {
     for (History.Stream stream : truth.history.streams) {
@@ -83,6 +83,8 @@ final class ResultPromises {
           verdict.expect(
               truth.nextChange(id, stream.knownAt()) <= event.position()
                   || truth.history.rebuilds.stream()
+                      .filter(rebuild -> mayHold(truth, rebuild, id))
+                      .map(History.Rebuild::position)
                       .anyMatch(at -> at >= stream.knownAt() && at <= event.position()),
               "sent again, though unchanged since",
               stream.knownAt(),
@@ -90,6 +92,17 @@ final class ResultPromises {
         }
       }
     }
+  }
+
+  /**
+   * The API tells only a group's area, which groups split by keyword, hash or lane share. It tells
+   * nothing of one that came and went between two looks at the plan.
+   */
+  private static boolean mayHold(Truth truth, History.Rebuild rebuild, String id) {
+    Map<Integer, History.Area> areas = truth.history.areas;
+    History.Area area =
+        areas.get(areas.containsKey(rebuild.fresh()) ? rebuild.fresh() : rebuild.group());
+    return area == null || area.contains(truth.subscribe(id).location());
   }
 
   private static List<Match> apply(

@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -96,6 +97,19 @@ public final class History {
   public record Lookup(
       String id, long sentNanos, long atNanos, long position, Write.@Nullable Post post) {}
 
+  /** The cluster said that it had rebuilt a group from its store, under a fresh id. */
+  public record Rebuild(long position, int group, int fresh) {}
+
+  /** The part of the map that holds all of a group's subscriptions. */
+  public record Area(Location southWest, Location northEast) {
+    public boolean contains(Location at) {
+      return at.latE7() >= southWest.latE7()
+          && at.latE7() <= northEast.latE7()
+          && at.lonE7() >= southWest.lonE7()
+          && at.lonE7() <= northEast.lonE7();
+    }
+  }
+
   private final Instant began = Instant.now();
   private final long beganNanos = System.nanoTime();
 
@@ -110,8 +124,10 @@ public final class History {
   public final Collection<Removal> removals = new ConcurrentLinkedQueue<>();
   public final Collection<Lookup> lookups = new ConcurrentLinkedQueue<>();
 
-  /** The positions at which the cluster said that it had rebuilt a group from its store. */
-  public final Set<Long> rebuilds = ConcurrentHashMap.newKeySet();
+  public final Set<Rebuild> rebuilds = ConcurrentHashMap.newKeySet();
+
+  /** The area of each group that the plan was seen to have. */
+  public final Map<Integer, Area> areas = new ConcurrentHashMap<>();
 
   /** The puts and withdrawals of which an answer said that they had removed a post. */
   public final Set<Write> removers = ConcurrentHashMap.newKeySet();

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.nearwatch.faults.history.Event;
@@ -49,6 +50,8 @@ public final class Recorder implements AutoCloseable {
   interface Client {
     void run() throws IOException, InterruptedException;
   }
+
+  private static final Pattern REBUILD = Pattern.compile("rebuild group (\\d+) as (\\d+)");
 
   private final History history = new History();
 
@@ -123,12 +126,30 @@ public final class Recorder implements AutoCloseable {
   }
 
   private void noteRebuilds() throws IOException, InterruptedException {
-    var answer = watcher.gateways().call("GET", "/v1/cluster", "");
-    if (answer.statusCode() == 200) {
-      for (var event : Json.parse(answer.body()).path("events")) {
-        if (event.path("action").asText().startsWith("rebuild group")) {
-          history.rebuilds.add(event.path("position").asLong());
-        }
+    var answer = watcher.gateways().call("GET", "/v1/plan", "");
+    if (answer.statusCode() != 200) {
+      return;
+    }
+    var plan = Json.parse(answer.body());
+    for (var group : plan.path("groups")) {
+      var area = group.path("area");
+      if (group.path("lane").asInt() < 0) {
+        continue; // A group in the annex can have several areas, of which the plan shows one.
+      }
+      history.areas.put(
+          group.path("id").asInt(),
+          new History.Area(
+              Location.ofDegrees(area.path("south").asDouble(), area.path("west").asDouble()),
+              Location.ofDegrees(area.path("north").asDouble(), area.path("east").asDouble())));
+    }
+    for (var event : plan.path("events")) {
+      var rebuild = REBUILD.matcher(event.path("action").asText());
+      if (rebuild.matches()) {
+        history.rebuilds.add(
+            new History.Rebuild(
+                event.path("position").asLong(),
+                Integer.parseInt(rebuild.group(1)),
+                Integer.parseInt(rebuild.group(2))));
       }
     }
   }

@@ -65,6 +65,21 @@ class PromisesTest {
   }
 
   @Test
+  void onlyTheRebuildOfItsOwnGroupExcusesARepeatedResult() {
+    assertThat(mayRepeatAfterRebuild(5, 90, 180)).as("its group").isTrue();
+    assertThat(mayRepeatAfterRebuild(5, 0, 90)).as("another group").isFalse();
+    assertThat(mayRepeatAfterRebuild(4, 90, 180)).as("before the known position").isFalse();
+  }
+
+  private static boolean mayRepeatAfterRebuild(long position, int west, int east) {
+    History history = trueHistory();
+    history.areas.put(
+        2, new History.Area(Location.ofDegrees(-90, west), Location.ofDegrees(90, east)));
+    history.rebuilds.add(new History.Rebuild(position, 2, 3));
+    return keepsResults(history, 5, result(6, NEAR, TIED));
+  }
+
+  @Test
   void aTrueHistoryKeepsEveryPromise() {
     assertThat(Promises.judge(trueHistory(), List.of(Promises.values())))
         .noneMatch(Verdict::broken)
@@ -398,7 +413,10 @@ class PromisesTest {
   }
 
   private static boolean keepsResults(long knownAt, Event... events) {
-    History history = trueHistory();
+    return keepsResults(trueHistory(), knownAt, events);
+  }
+
+  private static boolean keepsResults(History history, long knownAt, Event... events) {
     history.streams.add(
         new History.Stream(
             GATEWAY, List.of(ID), NOW, LATER, knownAt, knownAt, List.of(events), false));
