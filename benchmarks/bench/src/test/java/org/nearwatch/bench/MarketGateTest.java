@@ -55,6 +55,7 @@ class MarketGateTest {
     "SHOWS_OLD_ATTRIBUTES, content",
     "EXPIRES_EARLY, exact|progress",
     "NEVER_EXPIRES, completes",
+    "LOSES_EXPIRIES, expires",
     "EXPIRES_IN_PART, exact|progress",
     "IGNORES_WHERE, exact",
     "IGNORES_WITHIN, exact",

@@ -53,6 +53,8 @@ final class StubCluster implements AutoCloseable {
     SHOWS_OLD_ATTRIBUTES,
     EXPIRES_EARLY,
     NEVER_EXPIRES,
+    /** The first expiries never come. They are due too early to be among the waits. */
+    LOSES_EXPIRIES,
     /** An expired post leaves half of the results only. */
     EXPIRES_IN_PART,
     IGNORES_WHERE,
@@ -66,6 +68,8 @@ final class StubCluster implements AutoCloseable {
   private static final int PAGE_RECORDS = 300;
 
   private static final int CLOCK_AHEAD_MILLIS = 700;
+
+  private static final int LOST_EXPIRIES = 40;
 
   private record Expiry(Instant due, String id) {}
 
@@ -98,6 +102,7 @@ final class StubCluster implements AutoCloseable {
   private final Queue<Expiry> expiries = new PriorityQueue<>(Comparator.comparing(Expiry::due));
   private volatile boolean feedShowsExpiries = true;
   private int batchesWhileWatched;
+  private int sweptPosts;
   private volatile boolean watched;
   private volatile int deadPort;
 
@@ -263,7 +268,7 @@ final class StubCluster implements AutoCloseable {
         Instant.now().plusMillis(CLOCK_AHEAD_MILLIS + (bug == Bug.EXPIRES_EARLY ? 60_000 : 0));
     while (bug != Bug.NEVER_EXPIRES && !expiries.isEmpty() && expiries.peek().due().isBefore(now)) {
       ObjectNode post = posts.get(expiries.remove().id());
-      if (post != null) {
+      if (post != null && (bug != Bug.LOSES_EXPIRIES || ++sweptPosts > LOST_EXPIRIES)) {
         remove(post, "expired");
       }
     }

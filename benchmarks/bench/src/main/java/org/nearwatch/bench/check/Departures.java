@@ -20,7 +20,8 @@ import org.nearwatch.workload.Tidewell;
  * the earliest position that is possible: after all that anyone had seen when it was due, and after
  * the last result that held the post. A right cluster agrees with that history, since each result
  * then lacks only posts that it did not show. A result that drops a post early, or before another
- * result does, disagrees with it, and one that keeps it too long shows in the waits.
+ * result does, disagrees with it. One that keeps it too long shows in the waits, or to {@link
+ * ExpiryCheck}.
  */
 final class Departures {
   /** For the distance between the clock of the gateway that was asked and those that expire. */
@@ -106,6 +107,16 @@ final class Departures {
     return removesInFeed.containsKey(position) && isPartOf(write, known)
         ? write
         : write.orEarlier(sweep.at(Math.max(sweep.position(), known)));
+  }
+
+  /** Tells whether the pieces that were read back have the remove of the post at a position. */
+  boolean isInFeed(long post) {
+    return removesInFeed.containsKey(post);
+  }
+
+  /** Returns how far the cluster's clocks may be from the run's. */
+  int slackMillis() {
+    return slackMillis;
   }
 
   /** Tells whether the feed has a reason to remove a post at a position. */

@@ -79,6 +79,9 @@ public final class Gate {
               resultCheck.check(truth, own);
               freshness.measure(truth, own);
             });
+    var expiries = new ExpiryCheck(ledger, departures, reports.getFirst().cluster());
+    truths.forEach(t -> expiries.add(t, watches.getOrDefault(t.checked.number(), List.of())));
+    expiries.judge(violations);
 
     List<Shown> events = allWatches.stream().flatMap(w -> w.view().events().stream()).toList();
     var coverage =

@@ -31,6 +31,8 @@ public final class Violations {
     ENDS,
     /** Every write is acknowledged, and every change shown, in the end. */
     COMPLETES,
+    /** A post whose time is up leaves. */
+    EXPIRES,
     /** A healthy cluster refuses nothing and closes no stream. */
     ACCEPTS,
     /** Answers have the documented form. */

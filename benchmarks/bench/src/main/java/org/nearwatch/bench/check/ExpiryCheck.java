@@ -1,0 +1,95 @@
+package org.nearwatch.bench.check;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.nearwatch.bench.check.Truth.Match;
+import org.nearwatch.bench.report.Report.ClusterSample;
+import org.nearwatch.bench.report.Report.Shown;
+import org.nearwatch.bench.report.Report.Stored;
+import org.nearwatch.bench.report.Violations;
+import org.nearwatch.bench.report.Violations.Promise;
+
+/**
+ * Finds expiries that never came. {@link Departures} puts each after the last result that held its
+ * post, so no result disagrees with one that is missing.
+ */
+final class ExpiryCheck {
+  /** How late an expiry may be in a healthy cluster. */
+  private static final int PROMISED_MILLIS = 2000;
+
+  private final Departures departures;
+  private final List<ClusterSample> unhealthy;
+
+  /** For a position, a time before which the feed cannot have reached it. */
+  private final NavigableMap<Long, Integer> notBefore = new TreeMap<>(Map.of(0L, 0));
+
+  private final Map<Long, String> overdue = new TreeMap<>();
+  private final Set<Long> seenToLeave = new HashSet<>();
+
+  ExpiryCheck(Ledger ledger, Departures departures, List<ClusterSample> samples) {
+    this.departures = departures;
+    unhealthy = samples.stream().filter(sample -> !sample.healthy()).toList();
+    int latest = 0;
+    for (Stored run : ledger.runs()) {
+      latest = Math.max(latest, run.dueMillis());
+      notBefore.put(run.position(), latest);
+    }
+  }
+
+  /** Takes in what one subscription was shown. */
+  void add(Truth truth, List<Watch> watches) {
+    for (Match match : truth.matches) {
+      if (isOverdue(match.departure()) && !departures.isInFeed(match.position())) {
+        overdue.put(
+            match.position(),
+            "%s still held the post at %d at position %d, and nothing shows that it ever expired"
+                .formatted(
+                    ResultCheck.name(truth), match.position(), match.departure().position() - 1));
+        if (shown(truth, watches).anyMatch(shown -> lacks(truth, shown.position(), match))) {
+          seenToLeave.add(match.position());
+        }
+      }
+    }
+  }
+
+  /** An expiry that was seen to come late is no violation here, since it shows in the waits. */
+  void judge(Violations violations) {
+    overdue.keySet().removeAll(seenToLeave);
+    overdue.values().forEach(words -> violations.add(Promise.EXPIRES, words));
+  }
+
+  private boolean isOverdue(Change departure) {
+    if (departure.cause() != Change.Cause.EXPIRY || departure.equals(Change.NEVER)) {
+      return false;
+    }
+    int heldMillis = notBefore.floorEntry(departure.position() - 1).getValue();
+    int since = heldMillis - PROMISED_MILLIS - departures.slackMillis();
+    return departure.dueMillis() < since
+        && unhealthy.stream().noneMatch(at -> at.millis() >= since && at.millis() <= heldMillis);
+  }
+
+  private static Stream<Shown> shown(Truth truth, List<Watch> watches) {
+    return Stream.concat(
+        truth.checked.reads().stream(),
+        watches.stream()
+            .flatMap(
+                watch ->
+                    IntStream.range(0, watch.view().events().size())
+                        .filter(event -> !watch.isEnd(event))
+                        .mapToObj(watch.view().events()::get)));
+  }
+
+  /** Tells whether the result at a position would have a match, if that had not left. */
+  private static boolean lacks(Truth truth, long position, Match match) {
+    List<Match> result = truth.resultAt(position);
+    return position >= match.departure().position()
+        && (result.size() < truth.subscription.k()
+            || result.getLast().squaredChord() > match.squaredChord());
+  }
+}
