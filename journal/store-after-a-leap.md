@@ -58,3 +58,11 @@ A checkpoint now has the log's runs. If they part from the log's before the gap,
 | Refuse whenever the runs part | One plan record, written before the store nodes had started, would cost the whole store |
 | Refuse only the shards that the stretch changes | Another shard would keep a lost post under a position that was given out again, and bodies are known by position |
 | Refuse where the runs may merely be out of date | They trail the feed, so an election just before the loss would cost a sound store |
+
+**That left a window**: a rollback to within the 400 ms by which the runs trail the feed. A test that lost only the newest ticks got wrong answers at each of three phases.
+A copy now keeps the checksum of every tick since the runs' end, 6 bytes each in its checkpoint. The tick after a gap has the log's checksum from before it, so the two can be compared even when that feed is trimmed.
+And a copy takes new runs only once it has their checksum itself, since ticks of the old feed may still wait in its reader.
+
+The same test found more. With no forced recovery, a copy that had only been paused went on answering until the new feed had passed its position, since a reader drops earlier ticks. It now stops when it hears a history that is not its own.
+
+The matcher's `RunCheck` asks the log about its newest tick instead. That does not serve here: the log has leapt over that tick.

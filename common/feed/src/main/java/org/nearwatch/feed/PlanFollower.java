@@ -48,6 +48,7 @@ public final class PlanFollower {
   private @Nullable FeedCheck check;
   private BooleanSupplier cutOff = () -> false;
   private Runs runs = Runs.NONE;
+  private Runs confirmedRuns = Runs.NONE;
   private Consumer<History> historyListener = _ -> {};
   private boolean historyIsCurrent;
   private boolean relayed;
@@ -96,6 +97,16 @@ public final class PlanFollower {
   /** Whether the present link has told the history. A new one may lead to a rolled-back log. */
   public boolean isHistoryCurrent() {
     return historyIsCurrent;
+  }
+
+  /** The feed's checksum at the end of the last history. */
+  public int historyChecksum() {
+    return confirmedChecksum;
+  }
+
+  /** Whether a new leader has begun before that end. No history is told until it has passed it. */
+  public boolean hasGoneBack() {
+    return confirmedRuns.endOf(runs.last()) < 0 && confirmedRuns.sharedWith(runs) < confirmedAt;
   }
 
   /** Whether a log node has answered yet. */
@@ -202,6 +213,7 @@ public final class PlanFollower {
       }
       if (feedEnd == confirmedAt) {
         historyIsCurrent = true;
+        confirmedRuns = runs;
         historyListener.accept(new History(runs, gaps, feedEnd));
       }
     }

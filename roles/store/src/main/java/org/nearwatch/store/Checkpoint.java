@@ -16,7 +16,7 @@ import org.nearwatch.store.index.Image;
  * A durable state of one shard: the result of the feed up to a position.
  *
  * @param checksum the feed's, at that position, which tells the history that it is of
- * @param ancestry tells that too, once the log has leapt over the position
+ * @param ancestry tells that too, once the log has leapt over the position. It is never changed
  */
 record Checkpoint(
     int shard, long position, int checksum, Trail trail, Ancestry ancestry, Image image) {
@@ -24,7 +24,7 @@ record Checkpoint(
 
   /** Of a copy that has crossed no leap. */
   Checkpoint(int shard, long position, int checksum, Image image) {
-    this(shard, position, checksum, Trail.NONE, Ancestry.UNKNOWN, image);
+    this(shard, position, checksum, Trail.NONE, new Ancestry(), image);
   }
 
   static Checkpoint atStart(int shard) {

@@ -4,15 +4,20 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Tick;
+import org.nearwatch.feed.FeedCheck;
 import org.nearwatch.feed.FeedReader;
 import org.nearwatch.storage.Sharding;
 
@@ -47,9 +52,16 @@ final class Followers {
     }
   }
 
-  /** Says whether the feed between two positions changes some shard, or cannot be read. */
-  void seekChange(long after, long through, Consumer<Boolean> found) {
-    var _ = new Scout(after, through, found);
+  /**
+   * Says, perhaps at once, whether the feed between a position and a gap may have a tick that a
+   * copy lacks, and that changes some shard.
+   */
+  void seekChange(Ancestry seen, long after, Losses.Gap gap, Consumer<Boolean> found) {
+    if (after >= gap.after()) {
+      found.accept(false);
+    } else {
+      new Scout(seen, after, gap, found).start();
+    }
   }
 
   /** Lets those go on whose copies no longer wait for the disk. */
@@ -90,22 +102,51 @@ final class Followers {
     }
   }
 
-  private final class Scout implements FeedReader.Listener {
-    private final FeedReader reader;
-    private final long through;
+  private final class Scout implements FeedCheck.Listener, FeedReader.Listener {
+    private final Ancestry seen;
+    private final long after;
+    private final Losses.Gap gap;
     private final Consumer<Boolean> done;
+    private @Nullable FeedReader reader;
     private boolean found;
 
-    Scout(long after, long through, Consumer<Boolean> done) {
-      this.through = through;
+    Scout(Ancestry seen, long after, Losses.Gap gap, Consumer<Boolean> done) {
+      this.seen = seen;
+      this.after = after;
+      this.gap = gap;
       this.done = done;
-      reader = new FeedReader(env, logs, after, this);
+    }
+
+    /** The feed before a gap may be trimmed, but the tick after it still has its checksum. */
+    void start() {
+      OptionalInt checksum = seen.checksumAt(gap.after());
+      if (checksum.isPresent()) {
+        var _ = new FeedCheck(env, logs, gap.before() - 1, checksum.getAsInt(), this);
+      } else {
+        onCompared(false);
+      }
+    }
+
+    @Override
+    public void onCompared(boolean same) {
+      if (same) {
+        done.accept(false);
+      } else {
+        reader = new FeedReader(env, logs, after, this);
+      }
+    }
+
+    @Override
+    public void onGone(long oldestPosition) {
+      onCompared(false);
     }
 
     @Override
     public void onTick(Tick tick) {
-      forEachChange(tick, (_, _) -> found = true);
-      if (found || tick.endPosition() >= through) {
+      if (!seen.has(tick.endPosition(), tick.checksumAfter())) {
+        forEachChange(tick, (_, _) -> found = true);
+      }
+      if (found || tick.endPosition() >= gap.after()) {
         end(found);
       }
     }
@@ -121,7 +162,7 @@ final class Followers {
     }
 
     private void end(boolean mayChange) {
-      reader.close();
+      Objects.requireNonNull(reader).close();
       done.accept(mayChange);
     }
   }

@@ -55,7 +55,7 @@ final class ShardCopy {
   private long position;
   private int checksum;
   private Trail trail = Trail.NONE;
-  private Ancestry ancestry = Ancestry.UNKNOWN;
+  private Ancestry ancestry = new Ancestry();
   private Plan plan;
   private History log = History.UNKNOWN;
 
@@ -222,12 +222,16 @@ final class ShardCopy {
     loadIfDue();
   }
 
-  void onHistory(History latest) {
-    log = latest;
+  void onHistory(Ancestry.Told latest) {
+    log = latest.log();
+    ancestry.onHistory(latest);
+    live &= mayAnswer();
   }
 
   private boolean mayAnswer() {
-    return isSettled() && trail.nameBy(Long.MAX_VALUE) == choice().trail();
+    return isSettled()
+        && trail.nameBy(Long.MAX_VALUE) == choice().trail()
+        && !ancestry.isContradicted();
   }
 
   private void meetLeaps() {
@@ -248,15 +252,11 @@ final class ShardCopy {
   /** It must not leap over writes that a log which was rolled back took before the gap. */
   private void meet(Losses.Gap gap) {
     met = gap;
-    long shared = ancestry.sharedWith(log);
-    if (shared >= gap.after()) {
-      cross(gap);
-      return;
-    }
     int began = generation;
     followers.seekChange(
-        shared,
-        gap.after(),
+        ancestry,
+        ancestry.sharedWith(log),
+        gap,
         found -> {
           if (began != generation || !gap.equals(met)) {
             return;
@@ -328,7 +328,7 @@ final class ShardCopy {
     leastPosition = 0;
     checksum = from.checksum();
     trail = from.trail();
-    ancestry = from.ancestry();
+    ancestry = from.ancestry().copy();
     followers.add(this);
     meetLeaps();
   }
@@ -397,7 +397,7 @@ final class ShardCopy {
           trail.with(new Trail.Skip(checksum, new Losses.Gap(position, tick.startPosition() + 1)));
       live = false;
     }
-    ancestry = ancestry.following(log);
+    ancestry.onTick(tick);
     landing = 0;
     vouched = true;
     hasFailed = false;

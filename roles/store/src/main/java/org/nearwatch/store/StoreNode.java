@@ -17,6 +17,7 @@ import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.feed.ClusterKey;
 import org.nearwatch.feed.FeedReader;
+import org.nearwatch.feed.History;
 import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.replica.ClusterMark;
 import org.nearwatch.replica.KeptFolders;
@@ -133,15 +134,24 @@ public final class StoreNode implements Node {
       shards =
           new Shards(
               shop, cluster.logAddresses(), rosters, self, found.files(), copies, server::review);
-      follower.onHistory(log -> copies.values().forEach(copy -> copy.onHistory(log)));
+      follower.onHistory(this::onHistory);
       sweeper = new Sweeper(env, cluster, rosters, self);
       probe = FeedReader.ofOutlines(env, cluster.logAddresses(), FeedReader.NEWEST, this);
       env.loop().every(REVIEW_MILLIS, this::review);
       env.loop().every(SECOND_MILLIS, this::eachSecond);
     }
 
+    private void onHistory(History log) {
+      Ancestry.Told told = new Ancestry.Told(log, follower.historyChecksum());
+      copies.values().forEach(copy -> copy.onHistory(told));
+    }
+
     private void review() {
-      shards.review(Math.max(firstEnd, follower.completeThrough()), ends.getFirst());
+      if (follower.hasGoneBack()) {
+        shards.review(Long.MAX_VALUE, Long.MAX_VALUE);
+      } else {
+        shards.review(Math.max(firstEnd, follower.completeThrough()), ends.getFirst());
+      }
       server.review();
       sweeper.review(shards.plan(), copies.values());
     }

@@ -107,7 +107,7 @@ final class Upkeep {
             || (position > savedPosition && now >= saveAtMillis)
             || contents.unwrittenBytes() >= shop.sizes.tailBytes();
     if (due && !saving && now >= retryAtMillis) {
-      save(position, checksum, trail, ancestry);
+      save(position, checksum, trail, ancestry.copy());
     }
     if (mergeMayBeDue && !shop.merging && !damaged && now >= retryAtMillis) {
       merge();

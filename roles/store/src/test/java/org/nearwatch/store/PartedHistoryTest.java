@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log is rolled back and goes on while every store node is away. It is then forced on. */
@@ -54,6 +55,60 @@ class PartedHistoryTest {
     rig.forceRecoveryFrom(rig.imageOfLog());
 
     rig.await("an answer", rig::answers);
+  }
+
+  @Test
+  void aCopyThatRanOnStopsAnsweringBeforeAnyRecovery() {
+    rollBackUnseen(false);
+    rig.churn(60);
+    bringStoresBack();
+
+    rig.world.runFor(3000);
+
+    assertThat(rig.answers()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,true", "130,true", "260,true", "0,false", "130,false", "260,false"})
+  void aLossOfOnlyTheNewestTicksIsNoticed(int phaseMillis, boolean forced) {
+    rig.world.runFor(1000 + phaseMillis);
+    Rig.LogImage recent = rig.imageOfLog();
+    rig.churn(200);
+    pauseStoresAt(rig.end);
+    rig.rollBackTo(recent);
+    rig.log.awaitReady();
+    expect(oldPosts);
+    rig.churn(60);
+    if (forced) {
+      rig.forceRecoveryFrom(rig.imageOfLog());
+    }
+    bringStoresBack();
+
+    rig.world.runFor(30_000);
+
+    assertThat(rig.answers()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 130, 260})
+  void anElectionJustBeforeALossCostsNoCopy(int phaseMillis) {
+    rig.world.runFor(1000 + phaseMillis);
+    rig.world.node(rig.log.awaitReady().address()).kill();
+    rig.churn(60);
+    Rig.LogImage elected = rig.imageOfLog();
+    rig.churn(60);
+    pauseStoresAt(rig.end);
+    rig.forceRecoveryFrom(elected);
+    bringStoresBack();
+
+    rig.await("an answer", rig::answers);
+  }
+
+  private void pauseStoresAt(long position) {
+    for (String store : rig.stores.keySet()) {
+      rig.world.await("the tick", 3000, () -> rig.status(store).position() >= position);
+      rig.machine(store).setPaused(true);
+    }
   }
 
   /** Gives the posts that the store has. */
