@@ -38,9 +38,20 @@ The price is a needless stop, when a matcher hears a new leader's ticks but not 
 | Ask only if the newest tick came long ago | It spares elections the question, but a paused matcher reads old ticks from its socket as it wakes |
 | Routes name their run | It needs no question and no needless stop, but changes the links from the log to routers and from routers to matchers |
 
-**What is left.** A folder that notes no runs is trusted as before: one of an earlier release, or a new one until the log first tells its history.
+**Four more windows.** The first version left two that no test had shown. Both gave a wrong post as soon as a test aimed at them, and closing them showed two others.
 
-A copy that was fetched and has not yet stepped is not covered by the check of the newest tick. No test has shown a wrong answer from that.
+| Window | Before | Now |
+|---|---|---|
+| A folder that notes no runs, since it is of an earlier release or has lost the file | It was trusted, and lent lost posts | It has the run from before the first, like any id without one. If all its checksums are trimmed, it is cut where the first run began. An earlier release's folder has nothing after that, so it opens whole |
+| A new folder, until the log first tells its history | It fetched a group at once, and lent lost posts (1 of 3 seeds) | The first plan waits for the history too, which adds up to 300 ms to a start |
+| A fetched copy that has taken no step | The newest tick did not cover it (2 of 3 seeds) | Its snapshot is a tip. One that the log has trimmed is refused if it lies past its source's run |
+| A router from before the rollback feeds a matcher that knows the new run | The matcher went on | It stops |
+
+The mistake was to let the newest tick speak for a folder. A checksum speaks only for the stretch of feed that led to it, and a matcher has one for each copy, fetch and rebuild, and one from its start. `Tips` keeps the end of each until the log
+has passed it. One that crosses into another run is put to the log, whether or not that run is news.
+
+**What no system could know.** An earlier release's log goes back, uses positions again, trims them, and is then upgraded. A folder from the lost history returns. Take a second execution with no rollback, in which the folder's posts are the true ones. The folder has
+the same bytes in both. The log has no record, checksum or run for those positions in either, and if the holders have lost the bodies, nothing is left to compare but what an engine keeps of a post. So a lost post with the place and words of its successor cannot be told from it. In the second execution the folder may have the last copy, and must lend it. The guarantees list this case.
 
 **Also found.** The new write shifted the simulation's timing, and `FullDiskTest` had 4 writes refused. The ballast counts as free, but was dropped only at a poll every 100 ms, and a replay stored 834 KB on a disk of 2 MB between two polls.
 It is now dropped between steps too. And `MissingHoldersTest` failed in 2 of 12 seeds: with a hole at the very start of the retained feed, a log node found it anew each second, and never trimmed.

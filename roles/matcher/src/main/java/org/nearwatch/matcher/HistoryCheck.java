@@ -12,12 +12,13 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.feed.FeedCheck;
 import org.nearwatch.feed.PlanFollower;
-import org.nearwatch.feed.Runs;
 import org.nearwatch.matcher.store.BodyStore;
 import org.nearwatch.matcher.store.Checkpoint;
 import org.nearwatch.matcher.store.Claims;
 import org.nearwatch.matcher.store.FeedMark;
+import org.nearwatch.matcher.store.Provenance;
 import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.matcher.store.Tips;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,7 +44,8 @@ final class HistoryCheck {
   private final Env env;
   private final List<Address> logs;
   private final BodyStore bodies;
-  private final Runs runs;
+  private final Provenance provenance;
+  private final Tips tips;
   private final PlanFollower plans;
   private final LongConsumer passed;
   private final long reached;
@@ -68,7 +70,8 @@ final class HistoryCheck {
     this.env = env;
     this.logs = logs;
     this.plans = plans;
-    runs = storage.provenance().runs();
+    provenance = storage.provenance();
+    tips = storage.tips();
     this.passed = passed;
     bodies = storage.bodies();
     marks = new ArrayDeque<>(storage.feedMark().atStart());
@@ -106,6 +109,7 @@ final class HistoryCheck {
         mark,
         same -> {
           if (same) {
+            tips.begin(mark, provenance.runs().at(mark.position()));
             // A checksum of 0 shows only that 0.1.0 made both feeds this far.
             checkBodiesAfter(
                 mark.checksum() == 0 ? oldestPosition : mark.position(),
@@ -138,9 +142,9 @@ final class HistoryCheck {
     plans.onHistory(
         log -> {
           plans.onHistory(_ -> {});
-          long shared = runs.equals(Runs.NONE) ? Long.MAX_VALUE : runs.sharedWith(log.runs());
-          boolean parted = shared < oldestPosition && !log.isInGap(shared + 1);
-          passed.accept(parted ? shared : Math.max(reached, oldestPosition));
+          provenance.heard(log);
+          long shared = provenance.sharedWith(log);
+          passed.accept(shared < oldestPosition ? shared : Math.max(reached, oldestPosition));
         });
   }
 

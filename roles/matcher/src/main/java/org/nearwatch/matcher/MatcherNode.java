@@ -125,7 +125,7 @@ public final class MatcherNode implements Node {
       storage.mark().require(cluster);
       if (vouched) {
         folders.follow(plan.losses(), Math.max(reached, cluster.restoredAt()));
-        planWaits = reconciler.hasPlan() && (!plans.isHistoryCurrent() || runs.isAsking());
+        planWaits = !plans.isHistoryCurrent() || !runs.hasRuns();
         if (planWaits) {
           return;
         }

@@ -32,6 +32,7 @@ import org.nearwatch.matcher.refill.Stock;
 import org.nearwatch.matcher.store.BodyStore;
 import org.nearwatch.matcher.store.FeedMark;
 import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.matcher.store.Tips;
 import org.nearwatch.placement.LoadMeter;
 import org.nearwatch.routing.RouteClient;
 import org.nearwatch.routing.RouteStep;
@@ -64,6 +65,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private final Supplier<Refiller> newRefiller;
   private final Revival revival;
   private final FeedMark feedMark;
+  private final Tips tips;
   private final Copies copies;
   private final Runnable changed;
   private final RouteClient routes;
@@ -113,6 +115,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     this.loop = env.loop();
     bodies = storage.bodies();
     feedMark = storage.feedMark();
+    tips = storage.tips();
     this.copies = copies;
     this.changed = changed;
     this.room = room;
@@ -345,7 +348,9 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     }
     copy.position = step.position();
     copy.steppedAtMillis = loop.nowMillis();
-    copy.lastStep = new FeedMark.Point(step.position(), step.checksum());
+    FeedMark.Point reached = new FeedMark.Point(step.position(), step.checksum());
+    tips.step(requireNonNull(copy.lastStep), reached);
+    copy.lastStep = reached;
     copy.witness = copy.witness == null ? copy.lastStep : copy.witness;
   }
 
@@ -400,6 +405,10 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   /** Whether the plan, which is older than the feed, still has a group that is no more. */
   boolean hasRetired(int group) {
     return retiredAt.containsKey(group);
+  }
+
+  Tips tips() {
+    return tips;
   }
 
   Stock stock() {

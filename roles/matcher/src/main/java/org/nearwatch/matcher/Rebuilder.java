@@ -28,6 +28,7 @@ import org.nearwatch.core.record.WholeTick;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Fates;
 import org.nearwatch.feed.FeedReader;
+import org.nearwatch.matcher.store.FeedMark;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -237,6 +238,11 @@ final class Rebuilder {
       if (parts.isEmpty()) {
         takeWaiting();
       }
+      matching
+          .tips()
+          .step(
+              new FeedMark.Point(tick.startPosition(), tick.checksumBefore()),
+              new FeedMark.Point(tick.endPosition(), tick.checksumAfter()));
       // A leap may have lost the plan that this node knows, or what the store had seen.
       Losses.Gap gap = new Losses.Gap(position, tick.startPosition() + 1);
       position = tick.endPosition();

@@ -1,67 +1,71 @@
 package org.nearwatch.matcher;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.feed.FeedCheck;
 import org.nearwatch.feed.History;
 import org.nearwatch.matcher.store.FeedMark;
+import org.nearwatch.matcher.store.Provenance;
 import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.matcher.store.Tips;
 
 /**
  * Keeps a running matcher's folder to the log's runs. A tick does not name its run, so one from
- * after a new run's start may be that run's, or lost. The folder takes the new runs only once the
- * log has shown the newest tick's checksum.
+ * after a run's start may be that run's, or lost. The folder takes a history only once the log has
+ * shown the checksum of each of its {@link Tips} that has crossed into another run.
  */
 final class RunCheck {
   private final Env env;
   private final List<Address> logs;
-  private final Storage storage;
+  private final Provenance provenance;
+  private final Tips tips;
   private final Runnable followed;
   private History latest = History.UNKNOWN;
-  private @Nullable Question open;
+  private boolean asking;
 
   /** {@code followed} is run whenever the folder has taken the latest history. */
   RunCheck(Env env, List<Address> logs, Storage storage, Runnable followed) {
     this.env = env;
     this.logs = logs;
-    this.storage = storage;
+    provenance = storage.provenance();
+    tips = storage.tips();
     this.followed = followed;
   }
 
-  boolean isAsking() {
-    return open != null;
+  /** Whether the log has told its runs since the start, and the folder has taken the latest. */
+  boolean hasRuns() {
+    return !latest.equals(History.UNKNOWN) && latest.runs().equals(provenance.runs());
   }
 
   void onHistory(History log) {
     latest = log;
-    FeedMark.Point seen = storage.feedMark().newest();
-    if (!storage.provenance().leavesInDoubt(log, seen.position())) {
-      close();
-      storage.provenance().follow(log);
-      followed.run();
-    } else if (open == null) {
-      open = new Question(log, seen);
+    provenance.requireShared(log);
+    if (asking) {
+      return;
     }
-  }
-
-  private void close() {
-    if (open != null) {
-      open.check.close();
-      open = null;
+    Tips.Tip doubted = tips.inDoubt(log);
+    if (doubted == null) {
+      provenance.follow(log);
+      tips.forgetThrough(log.end());
+      followed.run();
+    } else {
+      asking = true;
+      FeedMark.Point point = doubted.point();
+      Question question = new Question(log, doubted, point.position());
+      var _ = new FeedCheck(env, logs, point.position(), point.checksum(), question);
     }
   }
 
   private final class Question implements FeedCheck.Listener {
     private final History log;
+    private final Tips.Tip tip;
     private final long position;
-    private final FeedCheck check;
 
-    Question(History log, FeedMark.Point seen) {
+    Question(History log, Tips.Tip tip, long position) {
       this.log = log;
-      position = seen.position();
-      check = new FeedCheck(env, logs, position, seen.checksum(), this);
+      this.tip = tip;
+      this.position = position;
     }
 
     @Override
@@ -69,14 +73,18 @@ final class RunCheck {
       if (!same) {
         throw stop("the log has lost acknowledged writes: it has another feed");
       }
-      close();
-      storage.provenance().follow(log);
+      asking = false;
+      tip.confirm(log.runs().at(position));
       onHistory(latest);
     }
 
+    /** A router may keep ticks of runs that are no news after the log has trimmed them. */
     @Override
     public void onGone(long oldestPosition) {
-      throw stop("the log has had a new leader, and no longer has the feed");
+      if (position > provenance.sharedWith(latest)) {
+        throw stop("the log has had a new leader, and no longer has the feed");
+      }
+      onCompared(true);
     }
 
     private IllegalStateException stop(String why) {

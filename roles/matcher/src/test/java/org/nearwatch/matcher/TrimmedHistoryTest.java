@@ -1,7 +1,9 @@
 package org.nearwatch.matcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,11 +15,13 @@ import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.log.ModelConsensus;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** A folder of a lost history returns when the log has trimmed all that could be compared. */
 class TrimmedHistoryTest {
   private static final List<String> OTHERS = List.of("r1", "r2", "m1", "m2");
+  private static final List<String> HOLDERS = List.of("m1", "m2");
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -89,15 +93,120 @@ class TrimmedHistoryTest {
     assertLendsNoLostPost(cluster);
   }
 
+  @Test
+  void aFolderThatNotesNoRunsLendsNothingFromAfterTheFirstRunBegan() {
+    BackEnd cluster = useAgainAndTrim(1, before -> before.node("m3").kill());
+    loseTheHoldersBodies(cluster);
+    cluster.node("m3").disk().delete("provenance");
+
+    cluster.start("m3");
+
+    cluster.world.runFor(5000);
+    cluster.assertExactIfServed("m1");
+    assertThat(cluster.status("m3").ready()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aNewFolderLendsNoLostPostThatItFetchedInItsFirstMoments(long seed) {
+    BackEnd cluster = atRest(seed);
+    cluster.node("m3").kill();
+    cluster.change(new Step.AddCopy(1, "m3", "test"));
+    Images images = new Images(cluster, OTHERS);
+    post(cluster);
+    cutFrom(cluster, "r1", "r2");
+    cluster.wipe("m3");
+
+    assertFetchLendsNoLostPost(cluster, images);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aCopyThatWasFetchedAndTookNoStepLendsNoLostPost(long seed) {
+    BackEnd cluster = atRest(seed);
+    cutFrom(cluster, "r1", "r2");
+    cluster.node("m3").setPaused(true);
+    cluster.change(new Step.AddCopy(1, "m3", "test"));
+    // The log tells the feed's end every 300 ms, so in some seeds it never tells of these posts.
+    cluster.world.runFor(100 * seed);
+    Images images = new Images(cluster, OTHERS);
+    write(cluster);
+    long last = cluster.history.position();
+    HOLDERS.forEach(name -> cluster.await(name, () -> cluster.status(name).position() == last));
+    cluster.node("m3").setPaused(false);
+
+    assertFetchLendsNoLostPost(cluster, images);
+  }
+
+  private static void assertFetchLendsNoLostPost(BackEnd cluster, Images images) {
+    cluster.await("the fetch", () -> cluster.figure("m3", "copies_fetched_total") > 0);
+    cluster.cutFromLog("m3");
+    useAgainAndTrim(cluster, images);
+    loseTheHoldersBodies(cluster);
+
+    cluster.world.network().heal();
+    Throwable stop = catchThrowable(() -> cluster.world.runFor(15_000));
+    cluster.restartOn("m3", cluster.node("m3").disk());
+
+    assertLendsNoLostPost(cluster);
+    assertThat(stop).hasStackTraceContaining("Start this node again");
+  }
+
+  @Test
+  void aMatcherThatKnowsTheNewRunStopsIfARouterBringsItLostTicks() {
+    BackEnd cluster = withAThirdCopy(1);
+    Images images = new Images(cluster, List.of("r1", "m1", "m2"));
+    cutOff(cluster);
+    IntStream.range(0, 20).forEach(_ -> cluster.history.post());
+    rest(cluster);
+    cluster.cutFromLog("r2");
+    images.putBack();
+
+    cluster.world.network().heal();
+    cluster.cutFromLog("r2");
+    cutFrom(cluster, "r1", "r2");
+    post(cluster);
+    cluster.world.runFor(5000);
+    cluster.world.network().heal();
+    cluster.cutFromLog("r2");
+    cutFrom(cluster, "r1");
+
+    assertThatThrownBy(() -> cluster.world.runFor(15_000))
+        .hasStackTraceContaining("has lost acknowledged writes");
+  }
+
+  @Test
+  @KnownBug(
+      value = "a tick does not name its run, so an election can look like a rollback",
+      failsWith = "cannot vouch for this node's last posts")
+  void aMatcherThatMissedOnlyAnElectionGoesOnAfterItsLastTickWasTrimmed() {
+    BackEnd cluster = withAThirdCopy(1);
+    cluster.cutFromLog("m3");
+    new Images(cluster, List.of()).putBack();
+    post(cluster);
+    cluster.await("m3", () -> cluster.status("m3").position() == cluster.history.position());
+    cutOff(cluster);
+    dropAndTrim(cluster);
+
+    cluster.world.network().heal();
+    cutFrom(cluster, "r1", "r2");
+
+    assertThatCode(() -> cluster.world.runFor(15_000)).doesNotThrowAnyException();
+  }
+
   private static void cutOff(BackEnd cluster) {
     cluster.cutFromLog("m3");
-    for (String router : List.of("r1", "r2")) {
-      cluster.world.network().cut(BackEnd.address(router), BackEnd.address("m3"));
+    cutFrom(cluster, "r1", "r2");
+  }
+
+  private static void cutFrom(BackEnd cluster, String... others) {
+    for (String other : others) {
+      cluster.world.network().cut(BackEnd.address(other), BackEnd.address("m3"));
     }
   }
 
   private static void loseTheHoldersBodies(BackEnd cluster) {
-    List.of("m1", "m2").forEach(name -> cluster.node(name).kill());
+    HOLDERS.forEach(name -> cluster.node(name).kill());
     cluster.files("m1", "bodies").forEach(cluster.node("m1").disk()::delete);
     cluster.start("m1");
     cluster.world.runFor(2000);
@@ -116,38 +225,82 @@ class TrimmedHistoryTest {
 
   private static BackEnd useAgainAndTrim(
       long seed, Consumer<BackEnd> beforeThePosts, Consumer<BackEnd> takeAway) {
-    var cluster = new BackEnd(seed, BackEnd.FORGETFUL);
-    rest(cluster);
-    cluster.node("m3").kill();
-    cluster.change(new Step.AddCopy(1, "m3", "test"));
-    cluster.start("m3");
-    cluster.awaitCopies();
-    Plan survivor = cluster.plan();
-    long kept = cluster.entries();
-    ModelConsensus.Image entries = cluster.consensus().image();
-    List<SimDisk> logs = cluster.logDisks();
-    List<SimDisk> disks = OTHERS.stream().map(name -> cluster.node(name).disk().copy()).toList();
+    BackEnd cluster = withAThirdCopy(seed);
+    Images images = new Images(cluster, OTHERS);
     beforeThePosts.accept(cluster);
     post(cluster);
-    long lost = cluster.history.position();
     takeAway.accept(cluster);
-    OTHERS.forEach(name -> cluster.node(name).kill());
+    useAgainAndTrim(cluster, images);
+    return cluster;
+  }
 
-    cluster.consensus().goBackTo(entries);
-    cluster.loseAfter(kept, survivor, logs);
-    OTHERS.forEach(name -> cluster.restartOn(name, disks.get(OTHERS.indexOf(name))));
-    cluster.world.runFor(3000);
+  private static void useAgainAndTrim(BackEnd cluster, Images images) {
+    long lost = cluster.history.position();
+    images.putBack();
     post(cluster);
     assertThat(cluster.history.position()).isEqualTo(lost);
+    dropAndTrim(cluster);
+  }
+
+  private static void dropAndTrim(BackEnd cluster) {
+    long last = cluster.history.position();
     cluster.change(new Step.DropCopy(1, "m3", false));
     cluster.setLoaded(true);
-    cluster.awaitTrimmed(lost);
+    cluster.awaitTrimmed(last);
+    rest(cluster);
+  }
+
+  private static BackEnd atRest(long seed) {
+    var cluster = new BackEnd(seed, BackEnd.FORGETFUL);
     rest(cluster);
     return cluster;
   }
 
-  private static void post(BackEnd cluster) {
+  private static BackEnd withAThirdCopy(long seed) {
+    BackEnd cluster = atRest(seed);
+    cluster.node("m3").kill();
+    cluster.change(new Step.AddCopy(1, "m3", "test"));
+    cluster.start("m3");
+    cluster.awaitCopies();
+    return cluster;
+  }
+
+  /** Copies of the log's disks, and of some other nodes'. */
+  private record Images(
+      BackEnd cluster,
+      Plan plan,
+      long entries,
+      ModelConsensus.Image consensus,
+      List<SimDisk> logs,
+      List<String> others,
+      List<SimDisk> disks) {
+    Images(BackEnd cluster, List<String> others) {
+      this(
+          cluster,
+          cluster.plan(),
+          cluster.entries(),
+          cluster.consensus().image(),
+          cluster.logDisks(),
+          others,
+          others.stream().map(name -> cluster.node(name).disk().copy()).toList());
+    }
+
+    void putBack() {
+      others.forEach(name -> cluster.node(name).kill());
+      cluster.consensus().goBackTo(consensus);
+      cluster.loseAfter(entries, plan, logs);
+      others.forEach(name -> cluster.restartOn(name, disks.get(others.indexOf(name))));
+      cluster.world.runFor(3000);
+    }
+  }
+
+  private static void write(BackEnd cluster) {
     IntStream.range(0, 200).forEach(_ -> cluster.history.post());
+    cluster.await("the writes", cluster.history::isQuiet);
+  }
+
+  private static void post(BackEnd cluster) {
+    write(cluster);
     rest(cluster);
   }
 

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Losses;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -65,22 +66,36 @@ public final class Provenance {
     return runs;
   }
 
-  /** Whether runs alone cannot tell if the feed that was seen up to a position is this log's. */
-  public boolean leavesInDoubt(History log, long seen) {
+  /**
+   * The position through which the runs alone show that no body is another than this log's. One in
+   * a gap does no harm, since nothing names it.
+   */
+  public long sharedWith(History log) {
     long shared = runs.sharedWith(log.runs());
-    return end <= shared && shared < seen && !runs.equals(Runs.NONE) && !log.isInGap(shared + 1);
+    for (Losses.Gap gap : log.gaps()) {
+      shared = shared >= gap.after() ? Math.max(shared, gap.before()) : shared;
+    }
+    return shared;
+  }
+
+  /** Notes how far a log has had the folder's runs, before the folder follows it. */
+  public void heard(History log) {
+    end = Math.min(log.end(), sharedWith(log));
+  }
+
+  /** Stops the node if this log has parted from what an earlier one has told. */
+  public void requireShared(History log) {
+    if (sharedWith(log) < end) {
+      throw new IllegalStateException(
+          ("the log has lost acknowledged writes, and has given out the positions after %d again."
+                  + " Start this node again, on an empty folder if it then serves nothing")
+              .formatted(sharedWith(log)));
+    }
   }
 
   /** Call it only once the log has vouched for the folder, and with ends that never fall. */
   public void follow(History log) {
     if (!log.runs().equals(runs)) {
-      long shared = runs.sharedWith(log.runs());
-      if (shared < end && !log.isInGap(shared + 1)) {
-        throw new IllegalStateException(
-            ("the log has lost acknowledged writes, and has given out the positions after %d again."
-                    + " Start this node again, on an empty folder if it then serves nothing")
-                .formatted(shared));
-      }
       runs = log.runs();
       write();
     }
@@ -92,7 +107,8 @@ public final class Provenance {
 
   /**
    * Runs a task at once if the folder knows of a run, and else when the log has next been heard. A
-   * folder that has slept through a rollback must take in no state of the new history.
+   * folder that has slept through a rollback must take in no state of the new history. Only a
+   * backup fetches with no runs.
    */
   public void awaitNews(long run, Runnable task) {
     if (runs.equals(Runs.NONE) || runs.endOf(run) >= 0) {

@@ -65,6 +65,7 @@ final class Import extends Download implements FeedCheck.Listener {
   private int stateBytes;
   private int writes;
   private boolean received;
+  private boolean trimmed;
 
   Import(Env env, Storage storage, Address source, Request request, Consumer<Outcome> done) {
     super(
@@ -138,6 +139,7 @@ final class Import extends Download implements FeedCheck.Listener {
   /** Its route will be refused, unless a router still has what follows. */
   @Override
   public void onGone(long oldestPosition) {
+    trimmed = true;
     onCompared(true);
   }
 
@@ -181,11 +183,20 @@ final class Import extends Download implements FeedCheck.Listener {
 
   private void checkOnceWritten() {
     if (received && writes == 0 && check == null) {
-      storage
-          .provenance()
-          .awaitNews(
-              sourcesRun, () -> loop.offloadChore(this::decode, this::install, this::onUnusable));
+      storage.provenance().awaitNews(sourcesRun, this::onRunKnown);
     }
+  }
+
+  private void onRunKnown() {
+    if (trimmed && position > storage.provenance().runs().endOf(sourcesRun)) {
+      LOG.warn("the log can no longer vouch for a snapshot of group {}", request.group());
+      fail(Failure.UNREACHABLE);
+      return;
+    }
+    if (point != null) {
+      storage.tips().begin(point, sourcesRun);
+    }
+    loop.offloadChore(this::decode, this::install, this::onUnusable);
   }
 
   /** Runs off the loop, once nothing more can arrive. */
