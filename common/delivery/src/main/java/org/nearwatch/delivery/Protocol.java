@@ -26,7 +26,7 @@ import org.nearwatch.core.wire.Format;
  * to the gateway
  *   LEAPT     position                            where the latest leap landed; first, if at all
  *   COPIES    count (serial group)*               all that the matcher now offers
- *   POSITIONS tick highest count behind*          every other copy has sent all up to highest
+ *   POSITIONS taken tick highest count behind*    every other copy has sent all up to highest
  *   CUT       tick position (position - before)   applies to the entries after it in this frame
  *   RESULT    id result                           it has changed since known
  *   SAME      id                                  it has not
@@ -41,6 +41,7 @@ import org.nearwatch.core.wire.Format;
  *   result    count [position - changed] (position - post)* mask body*
  *   count     a byte, with DATED if changed follows. Otherwise it last changed at its newest post
  *   mask      a bit for each rank that has a body: those that entered after known
+ *   taken     the last id that has come, less the requests that wait for their turn; ids count up
  *   check     four bytes: the {@link SubscriptionKey#check} of the id
  *   behind    index (highest - position) (position - sent), in the order of COPIES
  *   body      0 record, or n for the nth body of this frame
@@ -87,6 +88,9 @@ public final class Protocol {
 
   /** A flag of WATCH: a RESULT has every body if it has lost a match to a removal since known. */
   public static final int RESENDS = 16;
+
+  /** A flag of WATCH: its answer is to show whether a new reader reads at all. */
+  public static final int ON_TRIAL = 32;
 
   /** In a result's count: its posts can leave, so their positions do not say when it changed. */
   public static final int DATED = 0x80;

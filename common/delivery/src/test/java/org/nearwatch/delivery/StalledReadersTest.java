@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.testkit.KnownBug;
 
 /** Thousands of readers that take little or nothing, and what the other users see meanwhile. */
 class StalledReadersTest {
@@ -88,9 +87,6 @@ class StalledReadersTest {
 
   /** Credit comes back late from a gateway that is busy taking a crowd in, as over a slow link. */
   @Test
-  @KnownBug(
-      value = "a stream that opens amid a crowd waits for the first results of half that crowd",
-      failsWith = "waited 2000 simulated ms for its first results")
   void aStreamAmidAStalledCrowdDoesNotWaitForItWhileCreditIsSlow() {
     List<SubscriptionKey> keys = rig.subscribeMany(50, 1, 20);
     List<SubscriptionKey> wider = rig.subscribeMany(60, 1, 1);
@@ -103,6 +99,7 @@ class StalledReadersTest {
     CheckedSink amid = rig.watch(wider);
     join(1000, keys, 0, 1);
     rig.world.await("its first results", PROMISED_MILLIS, () -> amid.results == wider.size());
+    assertThat(rig.matchersFigure("watches")).as("of the crowd's 100,000").isLessThan(5000);
   }
 
   @Test

@@ -207,6 +207,15 @@ final class Directory implements Source.Attention {
     }
   }
 
+  /** How many requests are on their way to matchers, or wait there for credit. */
+  long queued() {
+    long queued = 0;
+    for (MatcherLink link : links.values()) {
+      queued += link.queued();
+    }
+    return queued;
+  }
+
   void stopWaiting(Runnable task) {
     links.values().forEach(link -> link.offers.stopWaiting(task));
   }

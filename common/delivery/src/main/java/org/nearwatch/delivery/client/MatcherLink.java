@@ -56,6 +56,10 @@ final class MatcherLink implements LinkHandler {
 
   private @Nullable Cut cut;
   private long ids;
+
+  /** How many of those have been taken up by the matcher, or were lost with a link. */
+  private long takenUp;
+
   private int quietReviews;
   private int quietReviewsOnLink;
   private Directory.@Nullable Pace told;
@@ -77,6 +81,10 @@ final class MatcherLink implements LinkHandler {
 
   boolean isSilent() {
     return quietReviews >= SILENT_REVIEWS;
+  }
+
+  long queued() {
+    return isSilent() ? 0 : ids - takenUp;
   }
 
   /**
@@ -208,6 +216,7 @@ final class MatcherLink implements LinkHandler {
   }
 
   private void readPositions(WireReader in) {
+    takenUp = Math.max(takenUp, in.varlong());
     long tick = in.varlong();
     long highest = in.varlong();
     directory.reached(tick, highest);
@@ -331,6 +340,7 @@ final class MatcherLink implements LinkHandler {
     frameBodies.clear();
     lost.forEach(copy -> copy.source.withdraw(copy));
     asked.clear();
+    takenUp = ids;
     out.clear();
     told = null;
     pastUnknownLeap = false;

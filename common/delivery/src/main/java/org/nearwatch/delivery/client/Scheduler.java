@@ -8,7 +8,11 @@ import java.util.function.IntSupplier;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.delivery.Slicer;
 
-/** Gives turns to the streams that have been woken, in order. One that is not costs nothing. */
+/**
+ * Gives turns to the streams that have been woken, in order. One that is not costs nothing. Those
+ * that have yet to write queue apart, so that a crowd of them delays the others little, and the
+ * other way round.
+ */
 final class Scheduler {
   /** Alarms share a timer on this grid, so that the loop wakes at most 100 times a second. */
   private static final int ALARM_MILLIS = 10;
@@ -18,10 +22,13 @@ final class Scheduler {
   private final Loop loop;
   private final Slicer slicer;
   private final ArrayDeque<IntSupplier> turns = new ArrayDeque<>();
+  private final ArrayDeque<IntSupplier> firstTurns = new ArrayDeque<>();
   private final Long2ObjectOpenHashMap<List<Runnable>> alarms = new Long2ObjectOpenHashMap<>();
 
   /** No stream lingers past this time. */
   private long lingeringMillis = Long.MIN_VALUE;
+
+  private boolean isNewNext;
 
   Scheduler(Loop loop, Runnable afterSlice) {
     this.loop = loop;
@@ -34,18 +41,23 @@ final class Scheduler {
   }
 
   /** Queues a turn, which says how many events it sent. */
-  void add(IntSupplier turn) {
-    turns.add(turn);
+  void add(IntSupplier turn, boolean isNew) {
+    (isNew ? firstTurns : turns).add(turn);
     slicer.wake();
   }
 
   /** Runs a task once every stream that is now awake has had a turn. */
   void afterTurns(Runnable task) {
-    add(
+    int[] queues = {2};
+    IntSupplier passed =
         () -> {
-          task.run();
+          if (--queues[0] == 0) {
+            task.run();
+          }
           return 0;
-        });
+        };
+    add(passed, /* isNew= */ true);
+    add(passed, /* isNew= */ false);
   }
 
   /**
@@ -86,7 +98,8 @@ final class Scheduler {
   }
 
   private int takeTurn() {
-    IntSupplier turn = turns.poll();
+    isNewNext = turns.isEmpty() || (!isNewNext && !firstTurns.isEmpty());
+    IntSupplier turn = (isNewNext ? firstTurns : turns).poll();
     return turn == null ? 0 : 1 + turn.getAsInt();
   }
 }

@@ -37,6 +37,8 @@ final class Watch extends Interest {
 
     boolean isCompact();
 
+    boolean isOnTrial();
+
     int width();
 
     /** No event may be before this position. */
@@ -196,6 +198,7 @@ final class Watch extends Interest {
     int flags = answered ? Protocol.RESUMES : 0;
     flags |= copy.source.lacksACopy() ? Protocol.STANDS_IN : 0;
     flags |= owner.isCompact() ? Protocol.RESENDS : 0;
+    flags |= owner.isOnTrial() ? Protocol.ON_TRIAL : 0;
     if (keepsNone) {
       flags |= Protocol.ALL_BODIES | Protocol.KEEPS_NO_BODIES;
     } else if (!owner.isDelta() && newest == null && kept == null) {

@@ -90,6 +90,7 @@ public final class WatchStream {
   /** In this turn the reader has taken all of a pass, and so can be given more watches. */
   private boolean passEnded;
 
+  private boolean hasWritten;
   private boolean queued;
   private boolean unsettled;
   private boolean closed;
@@ -124,7 +125,7 @@ public final class WatchStream {
   public void wake() {
     if (!queued && !closed) {
       queued = true;
-      streams.scheduler.add(turn);
+      streams.scheduler.add(turn, /* isNew= */ !hasWritten);
     }
   }
 
@@ -217,6 +218,7 @@ public final class WatchStream {
       tally.events += sent;
       unflushed = 0;
       wroteMillis = now();
+      hasWritten = true;
       tally.writes++;
       sink.flush();
     }
@@ -471,7 +473,11 @@ public final class WatchStream {
     if (started == 0 && !begin()) {
       return;
     }
-    int batch = intake.next(unanswered.count(), now());
+    if (started > unanswered.count() && sink.isWritable()) {
+      intake.readerKeptUp();
+    }
+    int left = watches.length - started + asleep.size();
+    int batch = intake.next(unanswered.count(), left, directory.queued(), now());
     for (; batch > 0 && !asleep.isEmpty(); batch--) {
       asleep.removeLast().wake(directory);
     }
@@ -526,6 +532,11 @@ public final class WatchStream {
     @Override
     public boolean isCompact() {
       return request.compact();
+    }
+
+    @Override
+    public boolean isOnTrial() {
+      return intake.isOnTrial();
     }
 
     @Override

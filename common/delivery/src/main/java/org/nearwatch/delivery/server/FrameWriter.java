@@ -188,7 +188,8 @@ final class FrameWriter {
     out.u8(Protocol.COPIES).list(copies, (copy, to) -> to.varint(copy.serial).varint(copy.group));
   }
 
-  void positions(Collection<ServedCopy> copies, ToLongFunction<ServedCopy> sentThrough) {
+  void positions(
+      long takenUp, Collection<ServedCopy> copies, ToLongFunction<ServedCopy> sentThrough) {
     long highest = 0;
     long tick = 0;
     for (ServedCopy copy : copies) {
@@ -206,7 +207,7 @@ final class FrameWriter {
       }
       index++;
     }
-    out.u8(Protocol.POSITIONS).varint(tick).varint(highest).varint(count);
+    out.u8(Protocol.POSITIONS).varint(takenUp).varint(tick).varint(highest).varint(count);
     out.raw(behind.array(), 0, behind.size());
   }
 

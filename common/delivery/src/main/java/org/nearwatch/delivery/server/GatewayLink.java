@@ -58,6 +58,7 @@ final class GatewayLink {
   /** Those of the copy that is advancing, once it has had a change here. */
   private @Nullable Changes stepping;
 
+  private long lastId;
   private int fetches;
   private int quietMillis = Protocol.QUIET_MILLIS;
   private boolean unreported;
@@ -176,7 +177,7 @@ final class GatewayLink {
       frame.copies(copies);
       copiesVersion = version;
     }
-    frame.positions(copies, this::sentThrough);
+    frame.positions(Math.max(0, lastId - owed.size() - cold.size()), copies, this::sentThrough);
     frame.send();
     unreported = false;
     sentSteps = steps;
@@ -221,6 +222,7 @@ final class GatewayLink {
 
   private void admit(boolean isRead, WireReader in) {
     long id = in.varlong();
+    lastId = id;
     ServedCopy copy = server.copy(in.varint());
     long subscription = in.varlong();
     int check = in.i32();

@@ -26,13 +26,23 @@ final class Owed {
           Comparator.<Request>comparingInt(watch -> watch.width)
               .thenComparingLong(watch -> watch.id));
 
+  /** These have every second turn, so that readers pass a crowd that does not read. */
+  private final SequencedSet<Request> onTrial = new LinkedHashSet<>();
+
+  private boolean isTrialsTurn;
   private int turn;
+
+  int size() {
+    return reads.size() + resuming.size() + onTrial.size() + starting.size();
+  }
 
   void add(Request request) {
     if (request.isRead) {
       reads.add(request);
     } else if (request.has(Protocol.RESUMES)) {
       resuming.add(request);
+    } else if (request.has(Protocol.ON_TRIAL)) {
+      onTrial.add(request);
     } else {
       starting.add(request);
       narrowestFirst.add(request);
@@ -42,7 +52,7 @@ final class Owed {
   void remove(Request request) {
     if (starting.remove(request)) {
       narrowestFirst.remove(request);
-    } else {
+    } else if (!onTrial.remove(request)) {
       (request.isRead ? reads : resuming).remove(request);
     }
   }
@@ -53,6 +63,10 @@ final class Owed {
     }
     if (!resuming.isEmpty()) {
       return resuming.removeFirst();
+    }
+    isTrialsTurn = !isTrialsTurn;
+    if (!onTrial.isEmpty() && (isTrialsTurn || starting.isEmpty())) {
+      return onTrial.removeFirst();
     }
     if (starting.isEmpty()) {
       return null;
