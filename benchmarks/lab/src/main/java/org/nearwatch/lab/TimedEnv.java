@@ -13,7 +13,7 @@ import org.nearwatch.core.io.Network;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireReader;
 
-/** Adds up the real time that one simulated node spends in its tasks and on its messages. */
+/** Adds up the processor time that one simulated node spends in its tasks and on its messages. */
 public final class TimedEnv implements Loop, Network {
   private final Env inner;
   private long spentNanos;
@@ -31,9 +31,9 @@ public final class TimedEnv implements Loop, Network {
   }
 
   public void time(Runnable task) {
-    long start = System.nanoTime();
+    long start = CpuClock.nanos();
     task.run();
-    spentNanos += System.nanoTime() - start;
+    spentNanos += CpuClock.nanos() - start;
   }
 
   @Override

@@ -23,6 +23,8 @@ public final class DeliveryBench implements Runnable {
   /** It goes on past the arrival, while the last results fill. */
   private static final int RUN_SECONDS = 15;
 
+  private static final int PEAK_POSTS = 60_000;
+
   private static final int STANDING_WATCHES = 130_000;
   private static final int STANDING_SECONDS = 6;
 
@@ -37,6 +39,9 @@ public final class DeliveryBench implements Runnable {
   @Option(names = "--stream-size", description = "Subscriptions a stream (${DEFAULT-VALUE}).")
   private int streamSize = 50;
 
+  @Option(names = "--surge-only", description = "Leave out the standing cost of large clusters.")
+  private boolean surgeOnly;
+
   @Override
   public void run() {
     if (crowd < 1000 || crowd > 500_000 || streamSize < 1 || streamSize > 1000) {
@@ -48,30 +53,32 @@ public final class DeliveryBench implements Runnable {
     WorkloadOptions options = new WorkloadOptions();
     options.seed = seed;
     options.surge = crowd;
+    options.postRate = PEAK_POSTS;
     Tidewell workload = new Tidewell(options);
     play(workload, workload::surgeSubscription, crowd / 10); // Warms the compiler up.
     PrintWriter out = spec.commandLine().getOut();
     out.printf(
-        "%-9s %10s %10s %12s %9s %9s %14s %14s %12s%n",
+        "%-9s %10s %10s %12s %9s %9s %16s %16s%n",
         "traffic",
         "results",
-        "progress",
+        "writes",
         "link B/res.",
         "matcher s",
         "gateway s",
-        "matcher res./s",
-        "gateway ev./s",
-        "worst lag ms");
+        "p50, p99 ms",
+        "first results'");
     print(out, "trickle", play(workload, workload::subscription, 2500));
     print(out, "surge", play(workload, workload::surgeSubscription, crowd));
-    printStandingCost(out, workload, 30, 2048);
-    printStandingCost(out, workload, 300, 8192);
-    printStandingCost(out, workload, 1000, 16_384);
+    if (!surgeOnly) {
+      printStandingCost(out, workload, 30, 2048);
+      printStandingCost(out, workload, 300, 8192);
+      printStandingCost(out, workload, 1000, 16_384);
+    }
     out.flush();
   }
 
-  private DeliveryRun.Totals play(Tidewell workload, LongFunction<Subscription> source, int count) {
-    DeliveryRun run = new DeliveryRun(workload, 1, 16);
+  private DeliveryRun play(Tidewell workload, LongFunction<Subscription> source, int count) {
+    DeliveryRun run = new DeliveryRun(workload, 8, 32);
     int posts = workload.options().postRate * DeliveryRun.TICK_MILLIS / 1000;
     long arrived = 0;
     for (int millis = 0; millis < RUN_SECONDS * 1000; millis += DeliveryRun.TICK_MILLIS) {
@@ -79,7 +86,7 @@ public final class DeliveryBench implements Runnable {
       run.tick(posts, (int) (due - arrived), source, streamSize);
       arrived = due;
     }
-    return run.totals();
+    return run;
   }
 
   /** What a gateway of a large cluster spends while the feed moves and hardly a result changes. */
@@ -107,17 +114,20 @@ public final class DeliveryBench implements Runnable {
         (after.linkBytes() - before.linkBytes()) / STANDING_SECONDS);
   }
 
-  private static void print(PrintWriter out, String name, DeliveryRun.Totals totals) {
+  private static void print(PrintWriter out, String name, DeliveryRun run) {
+    DeliveryRun.Totals totals = run.totals();
+    Readers readers = run.readers;
     out.printf(
-        "%-9s %,10d %,10d %12.0f %9.2f %9.2f %,14.0f %,14.0f %12d%n",
+        "%-9s %,10d %,10d %12.0f %9.2f %9.2f %11d %4d %11d %4d%n",
         name,
-        totals.results(),
-        totals.progresses(),
-        (double) totals.linkBytes() / totals.results(),
+        readers.results,
+        readers.writes,
+        (double) totals.linkBytes() / readers.results,
         totals.matcherSeconds(),
         totals.gatewaySeconds(),
-        totals.results() / totals.matcherSeconds(),
-        (totals.results() + totals.progresses()) / totals.gatewaySeconds(),
-        totals.worstProgressMillis());
+        readers.changes.percentile(50),
+        readers.changes.percentile(99),
+        readers.firsts.percentile(50),
+        readers.firsts.percentile(99));
   }
 }

@@ -1,11 +1,13 @@
 package org.nearwatch.lab.delivery;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
@@ -20,15 +22,17 @@ import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.Bodies;
-import org.nearwatch.delivery.EventSink;
-import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.Watching;
 import org.nearwatch.delivery.client.DeliveryClient;
 import org.nearwatch.delivery.server.DeliveryServer;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.gateway.Seal;
+import org.nearwatch.gateway.json.Events;
+import org.nearwatch.gateway.json.WatchRequest;
+import org.nearwatch.gateway.json.WriteParser;
 import org.nearwatch.lab.TimedEnv;
 import org.nearwatch.testkit.SimWorld;
-import org.nearwatch.workload.Spelling;
+import org.nearwatch.workload.BatchLines;
 import org.nearwatch.workload.Subscription;
 import org.nearwatch.workload.Tidewell;
 
@@ -36,20 +40,20 @@ import org.nearwatch.workload.Tidewell;
  * Some matchers and one gateway, with every subscription watched from the moment that it is made.
  */
 final class DeliveryRun {
-  /** The totals since the run began. Times leave out matching, sockets and rendering. */
-  record Totals(
-      long results,
-      long progresses,
-      long linkBytes,
-      double matcherSeconds,
-      double gatewaySeconds,
-      long worstProgressMillis) {}
+  /** The totals since the run began. Times leave out matching and sockets. */
+  record Totals(long progresses, long linkBytes, double matcherSeconds, double gatewaySeconds) {}
 
   private record Matcher(NodeSpec spec, TimedEnv timer, DeliveryServer server) {}
 
-  static final int TICK_MILLIS = 15;
+  static final int TICK_MILLIS = 20;
 
-  private static final byte[] BODY = new byte[80];
+  /** Matchers end their steps this long after the tick on average, and some a whole tick later. */
+  private static final double STEP_MILLIS = 6;
+
+  /** A simulated loop is never busy, so it is told what a real one measures in a surge. */
+  private static final double BUSY = 0.4;
+
+  final Readers readers;
 
   private final Tidewell workload;
   private final SimWorld world = new SimWorld(1);
@@ -58,23 +62,25 @@ final class DeliveryRun {
   private final List<byte[]> feed = new ArrayList<>();
 
   /** When each record was made. */
-  private final List<Long> madeMillis = new ArrayList<>();
+  private final LongList madeMillis = new LongArrayList();
 
   private final List<Engine> engines = new ArrayList<>();
-  private final RecordBatch batch = new RecordBatch();
+  private final Seal seal = new Seal(new byte[32]);
+  private final WriteParser parser = new WriteParser(new SplittableRandom(1), () -> seal);
+  private final SplittableRandom steps = new SplittableRandom(1);
+  private final long[] stepEndsMillis;
   private final Plan plan;
   private final DeliveryClient client;
-  private List<SubscriptionKey> unwatched = new ArrayList<>();
+  private List<String> unwatched = new ArrayList<>();
   private long ticks;
   private long posts;
   private long arrivals;
-  private long results;
-  private long progresses;
-  private long worstProgressMillis;
 
   /** The number of groups must be a power of two. Each has one copy. */
   DeliveryRun(Tidewell workload, int matcherCount, int groups) {
     this.workload = workload;
+    readers = new Readers(at -> world.nowMillis() - madeMillis.getLong((int) at - 1));
+    stepEndsMillis = new long[matcherCount];
     for (int m = 0; m < matcherCount; m++) {
       NodeSpec spec = new NodeSpec("m" + m, Role.MATCHER, "m" + m, address("m" + m), 0);
       TimedEnv timer = new TimedEnv(world.node(spec.address()).boot());
@@ -88,29 +94,34 @@ final class DeliveryRun {
     plan = plan();
     client = new DeliveryClient(gateway.env(), 0);
     client.follow(plan);
+    client.loopWasBusy(BUSY);
     world.runFor(1000);
   }
 
   /** Plays one tick: posts, then newcomers, who share streams of {@code streamSize}. */
   void tick(int postCount, int newcomers, LongFunction<Subscription> source, int streamSize) {
-    batch.clear();
+    var batch = new RecordBatch();
     for (int n = postCount; n > 0; n--) {
-      var post = workload.post(posts++, 0);
-      append(Records.post(post.latE7(), post.lonE7(), words(post.words(), " "), BODY));
+      append(new BatchLines("bench-", 1).post(workload.post(posts++, 0)), batch);
     }
     for (int n = 0; n < newcomers; n++) {
-      Subscription next = source.apply(arrivals++);
-      byte[] keywords = words(next.words(), "\n");
-      append(Records.subscribe(next.latE7(), next.lonE7(), next.k(), keywords, BODY));
-      unwatched.add(Records.key(feed.getLast(), 0, feed.size()));
+      append(new BatchLines("bench-", 1).subscribe(source.apply(arrivals++)), batch);
+      unwatched.add(seal.idOf(Records.key(feed.getLast(), 0, feed.size())));
       if (unwatched.size() == streamSize) {
-        gateway.time(
-            () -> client.watch(new Watching(unwatched, 0, 0, true, 0), new CountingSink()));
+        gateway.time(this::watch);
         unwatched = new ArrayList<>();
       }
     }
-    match();
+    match(batch);
     world.runFor(TICK_MILLIS);
+  }
+
+  private void watch() {
+    var events = new Events(new WatchRequest(unwatched, feed.size(), true, true, 0, null), seal);
+    client.committed(feed.size());
+    client.watch(
+        new Watching(events.keys(), feed.size(), 0, true, true, 0),
+        readers.sink(events, feed.size()));
   }
 
   Totals totals() {
@@ -122,21 +133,23 @@ final class DeliveryRun {
       bytes += status.build().figures().getOrDefault("delivery_bytes_total", 0.0).longValue();
       seconds += matcher.timer().seconds();
     }
-    return new Totals(results, progresses, bytes, seconds, gateway.seconds(), worstProgressMillis);
+    return new Totals(readers.progresses, bytes, seconds, gateway.seconds());
   }
 
   private Matcher holder(int group) {
     return matchers.get(group % matchers.size());
   }
 
-  private void append(byte[] record) {
+  private void append(BatchLines line, RecordBatch batch) {
+    byte[] record = parser.parse(null, line.array(), 0, line.size() - 1).write().record();
     feed.add(record);
     madeMillis.add(world.nowMillis());
     batch.add(feed.size(), record);
   }
 
-  private void match() {
-    ticks++;
+  private void match(RecordBatch batch) {
+    long tick = ++ticks;
+    long position = feed.size();
     int[] groups = new int[batch.size()];
     for (int i = 0; i < batch.size(); i++) {
       if (batch.kind(i) == Records.SUBSCRIBE) {
@@ -144,24 +157,36 @@ final class DeliveryRun {
         groups[i] = Objects.requireNonNull(plan.locate(key)).id();
       }
     }
-    int[] picks = new int[batch.size()];
-    for (int index = 0; index < engines.size(); index++) {
-      int group = index + 1;
-      int count = 0;
-      for (int i = 0; i < batch.size(); i++) {
-        if (groups[i] == 0 || groups[i] == group) {
-          picks[count++] = i;
-        }
-      }
-      engines.get(index).apply(batch, picks, count);
-      Matcher matcher = holder(group);
-      matcher.timer().time(() -> matcher.server().advanced(group, ticks, feed.size()));
+    for (int m = 0; m < matchers.size(); m++) {
+      int number = m;
+      long ends = world.nowMillis() + Math.round(STEP_MILLIS * steps.nextExponential());
+      stepEndsMillis[m] = Math.max(stepEndsMillis[m] + 1, ends);
+      world.after(
+          stepEndsMillis[m] - world.nowMillis(), () -> step(number, batch, groups, tick, position));
     }
-    matchers.forEach(matcher -> matcher.timer().time(matcher.server()::flush));
   }
 
-  private static byte[] words(int[] words, String gap) {
-    return String.join(gap, Spelling.of(words)).getBytes(UTF_8);
+  private void step(int number, RecordBatch batch, int[] groups, long tick, long position) {
+    Matcher matcher = matchers.get(number);
+    int[] own =
+        IntStream.iterate(number, group -> group <= engines.size(), g -> g + matchers.size())
+            .filter(group -> group > 0)
+            .toArray();
+    for (int group : own) {
+      int[] picks =
+          IntStream.range(0, batch.size())
+              .filter(i -> groups[i] == 0 || groups[i] == group)
+              .toArray();
+      engines.get(group - 1).apply(batch, picks, picks.length);
+    }
+    Runnable report =
+        () -> {
+          for (int group : own) {
+            matcher.server().advanced(group, tick, position);
+          }
+          matcher.server().flush();
+        };
+    matcher.timer().time(report);
   }
 
   private static Address address(String host) {
@@ -188,45 +213,5 @@ final class DeliveryRun {
         ? new Branch.Leaf(first)
         : new Branch.Fork(
             new Split.Hash(count), tree(first, count / 2), tree(first + count / 2, count / 2));
-  }
-
-  private final class CountingSink implements EventSink {
-    private long vouched;
-
-    @Override
-    public void result(int index, long position, long[] order, List<Post> matches) {
-      results++;
-    }
-
-    @Override
-    public void end(int index, long position, Ending reason) {
-      throw new IllegalStateException("no subscription ends in this run");
-    }
-
-    @Override
-    public void progress(long position) {
-      progresses++;
-      if (vouched > 0 && vouched < position) {
-        long waited = world.nowMillis() - madeMillis.get((int) vouched);
-        worstProgressMillis = Math.max(worstProgressMillis, waited);
-      }
-      vouched = position;
-    }
-
-    @Override
-    public void flush() {}
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public void finished() {}
-
-    @Override
-    public void refused(String reason) {
-      throw new IllegalStateException(reason);
-    }
   }
 }
