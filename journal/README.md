@@ -373,7 +373,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-sorted-batch-kills-matchers](bug-sorted-batch-kills-matchers.md): One sorted batch ended the matchers while `/v1/changes` was open.
 - [bug-spaced-model-barred](bug-spaced-model-barred.md): `x3` missed "BMW 2.0T X 3".
 - [bug-spellings-cut](bug-spellings-cut.md): Posts full of hyphens lost spellings, or were refused.
-- [bug-stalled-readers-delay-new-stream](bug-stalled-readers-delay-new-stream.md): A stream that opens amid 10,000 stalled readers waits over 2 s (open).
+- [bug-stalled-readers-delay-new-stream](bug-stalled-readers-delay-new-stream.md): A stream that opens amid 10,000 stalled readers waited over 2 s.
 - [bug-start-misnames-disk-error](bug-start-misnames-disk-error.md): A disk's error at a node's start read as another node's folder.
 - [bug-starting-gateway-reorders](bug-starting-gateway-reorders.md): A gateway that had just started let posts overtake a subscribe.
 - [bug-stuck-token-files](bug-stuck-token-files.md): One unreadable token file stopped all revocation.
