@@ -35,7 +35,6 @@ import org.nearwatch.storage.Sharding;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.store.ShardDraft;
 import org.nearwatch.store.StoreSizes;
-import org.nearwatch.store.index.BlockCache;
 import org.nearwatch.store.index.Inquiry;
 import org.nearwatch.store.index.View;
 
@@ -117,9 +116,8 @@ final class StoreFounding {
       for (String file : disk.list()) {
         disk.delete(file);
       }
-      var cache = new BlockCache(sizes.cacheBytes());
       while (shards.size() < shardCount) {
-        shards.add(new ShardDraft(shards.size(), disk, sizes, cache, origin.wallMillis()));
+        shards.add(new ShardDraft(shards.size(), disk, sizes, origin.wallMillis()));
       }
       try {
         fill();

@@ -9,6 +9,9 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
@@ -18,6 +21,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
@@ -122,6 +126,8 @@ public final class FolderDisk implements Disk, Closeable {
     private final Object syncing = new Object();
     private volatile long size;
     private long syncedSize;
+    private @Nullable Arena mapping;
+    private volatile @Nullable MemorySegment mapped;
 
     ChannelFile(FileChannel channel) throws IOException {
       this.channel = channel;
@@ -157,6 +163,39 @@ public final class FolderDisk implements Disk, Closeable {
         }
         done += count;
       }
+    }
+
+    /** The JVM skips a copy from a page that cannot be read, and throws at a later safepoint. */
+    @Override
+    @SuppressWarnings("ThreadPriorityCheck")
+    public boolean readChecked(long offset, byte[] into, int length, BooleanSupplier isSound)
+        throws IOException {
+      MemorySegment known = mapped;
+      MemorySegment whole = known == null ? map() : known;
+      if (offset + length > whole.byteSize()) {
+        throw new EOFException("a read runs past the end of the file");
+      }
+      try {
+        MemorySegment.copy(whole, ValueLayout.JAVA_BYTE, offset, into, 0, length);
+        if (isSound.getAsBoolean()) {
+          return true;
+        }
+        Thread.yield();
+        return false;
+      } catch (InternalError e) {
+        throw new IOException("the disk cannot give the bytes at " + offset, e);
+      }
+    }
+
+    @SuppressWarnings("MustBeClosedChecker") // With the file.
+    private synchronized MemorySegment map() throws IOException {
+      MemorySegment whole = mapped;
+      if (whole == null) {
+        mapping = Arena.ofShared();
+        whole = channel.map(FileChannel.MapMode.READ_ONLY, 0, size, mapping);
+        mapped = whole;
+      }
+      return whole;
     }
 
     private static ByteBuffer slice(byte[] data, int from, int length) {
@@ -210,6 +249,18 @@ public final class FolderDisk implements Disk, Closeable {
     @Override
     public void close() throws IOException {
       channel.close();
+      if (mapped != null) {
+        unmap();
+      }
+    }
+
+    /** It waits for every other thread, and takes milliseconds for a large file. */
+    private synchronized void unmap() {
+      if (mapping != null) {
+        Thread.startVirtualThread(mapping::close);
+      }
+      mapping = null;
+      mapped = null;
     }
   }
 }

@@ -11,7 +11,7 @@ import java.util.Optional;
  */
 final class Gathering {
   private final Question question;
-  private final List<Match> nearest = new ArrayList<>();
+  private List<Match> nearest = List.of();
   private int share;
   private boolean isPassedOver;
 
@@ -20,9 +20,9 @@ final class Gathering {
 
   Gathering(Question question, int shards) {
     this.question = question;
-    // Too few for under one question in 100.
+    // Too few for about one question in 20.
     double mean = (double) question.count() / shards;
-    share = Math.min(question.count(), (int) (mean + 3.5 * Math.sqrt(mean) + 2));
+    share = Math.min(question.count(), (int) (mean + 2.2 * Math.sqrt(mean) + 1.6));
   }
 
   Question forEachShard() {
@@ -35,9 +35,15 @@ final class Gathering {
     if (matches.size() == share) {
       cuts.add(matches.getLast());
     }
-    nearest.addAll(matches);
-    Collections.sort(nearest);
-    nearest.subList(Math.min(nearest.size(), question.count()), nearest.size()).clear();
+    int count = Math.min(question.count(), nearest.size() + matches.size());
+    List<Match> merged = new ArrayList<>(count);
+    for (int old = 0, added = 0; merged.size() < count; ) {
+      boolean isOld =
+          added == matches.size()
+              || (old < nearest.size() && nearest.get(old).compareTo(matches.get(added)) < 0);
+      merged.add(isOld ? nearest.get(old++) : matches.get(added++));
+    }
+    nearest = merged;
   }
 
   /** Whether a shard may have kept back one of the nearest. */
@@ -50,7 +56,7 @@ final class Gathering {
 
   void askInFull() {
     share = question.count();
-    nearest.clear();
+    nearest = List.of();
     cuts.clear();
   }
 

@@ -58,11 +58,21 @@ public final class StoreClient {
   /** All the live posts that have an id, as {@code Records.id} gives it, oldest first. */
   public void lookUp(byte[] id, long leastPosition, Reply<List<Stored>> reply) {
     asker.ask(
-        Sharding.ofId(id, asker.shards()),
+        shardOf(id),
         leastPosition,
-        new WireWriter().u8(Call.LOOK_UP.ordinal()).bytes(id),
+        new Lookup(List.of(id), 0, /* needsFirst= */ true).toAsk(),
         in -> in.list(Stored::read),
         reply);
+  }
+
+  /** The same for each of the first ids of a lookup. */
+  public void lookUp(Lookup lookup, long leastPosition, Reply<List<List<Stored>>> reply) {
+    asker.ask(
+        shardOf(lookup.ids().getFirst()), leastPosition, lookup.toAsk(), lookup::readAnswer, reply);
+  }
+
+  public int shardOf(byte[] id) {
+    return Sharding.ofId(id, asker.shards());
   }
 
   /**
@@ -148,8 +158,8 @@ public final class StoreClient {
   }
 
   /**
-   * The records at some positions of a shard. A removed one is kept for at least ten minutes. One
-   * that the answer lacks had been removed by the answer's position, or was never in this shard.
+   * The records at some positions of a shard. A removed one is kept for at least a minute. One that
+   * the answer lacks had been removed by the answer's position, or was never in this shard.
    */
   public void bodies(
       int shard, long[] positions, long leastPosition, Reply<SortedMap<Long, byte[]>> reply) {

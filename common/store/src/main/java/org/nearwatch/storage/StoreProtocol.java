@@ -37,7 +37,7 @@ public final class StoreProtocol {
 
   /** What is asked, and the contents of the ask and of its answer. */
   public enum Call {
-    /** An id; a list of {@link Stored}. */
+    /** A {@link Lookup}; for each of its first ids, a list of {@link Stored}. */
     LOOK_UP,
     /**
      * A list of {@link Question}, and whether to answer costly ones too; for each, whether it was

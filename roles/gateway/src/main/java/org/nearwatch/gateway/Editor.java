@@ -1,14 +1,20 @@
 package org.nearwatch.gateway;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.PostFacts;
@@ -18,6 +24,7 @@ import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Outcome.Status;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.json.RecordJson;
+import org.nearwatch.storage.Lookup;
 import org.nearwatch.storage.StoreClient;
 import org.nearwatch.storage.Stored;
 
@@ -29,36 +36,42 @@ import org.nearwatch.storage.Stored;
 final class Editor {
   /*
    * A remove has all its post's words, so a line of 30 bytes may bring back 448 KiB, and only the
-   * store's answer tells. So a run's lookups go in growing waves, and it ends at the first answer
-   * for which there is no room.
+   * store's answer tells. So a run's lookups name how much they have room for, and it ends at the first id
+   * that got no answer, or for which there is no room.
    */
 
   /** The most lookups of one run. Their removes are held until the log has answered. */
-  private static final int RUN_LOOKUPS = 1024;
+  private static final int RUN_LOOKUPS = Lookup.MAX_IDS;
 
-  private static final int FIRST_WAVE = 4;
-  private static final int WAVE_GROWTH = 4;
-  private static final int RUN_BYTES = 1 << 20;
+  /** For the answers of one run, which are longer than its removes. */
+  private static final int ANSWER_BYTES = 3 << 19;
 
   /** For the removes of all runs. The second half is kept for the first edit of each. */
   private static final int ALL_BYTES = 16 << 20;
 
-  /** Asks one copy of an id's shard for its live posts, oldest first. */
+  /** Asks one copy of a shard for its ids' live posts, oldest first. */
   interface Store {
-    void lookUp(byte[] id, long leastPosition, StoreClient.Reply<List<Stored>> reply);
+    void lookUp(Lookup lookup, long leastPosition, StoreClient.Reply<List<List<Stored>>> reply);
   }
 
   private final Loop loop;
   private final Store store;
+  private final ToIntFunction<byte[]> shardOf;
   private final LongSupplier feedEnd;
   private final LongPredicate mayBeAbandoned;
   private long racesLost;
   private long heldBytes;
 
   /** {@code mayBeAbandoned} says of a batch of some age whether its caller may have given it up. */
-  Editor(Loop loop, Store store, LongSupplier feedEnd, LongPredicate mayBeAbandoned) {
+  Editor(
+      Loop loop,
+      Store store,
+      ToIntFunction<byte[]> shardOf,
+      LongSupplier feedEnd,
+      LongPredicate mayBeAbandoned) {
     this.loop = loop;
     this.store = store;
+    this.shardOf = shardOf;
     this.feedEnd = feedEnd;
     this.mayBeAbandoned = mayBeAbandoned;
   }
@@ -88,8 +101,8 @@ final class Editor {
       return new Edit(readAt, draft.name(), leads, live.getFirst().position(), List.of(), null);
     }
     var reason = post == null ? Removal.Reason.WITHDRAWN : Removal.Reason.REPLACED;
-    List<byte[]> removes =
-        live.stream().map(old -> Removal.of(old.position(), old.record(), reason)).toList();
+    List<byte[]> removes = new ArrayList<>(live.size());
+    live.forEach(old -> removes.add(Removal.of(old.position(), old.record(), reason)));
     post = (post == null || live.isEmpty()) ? post : PostFacts.replacing(post);
     return new Edit(readAt, draft.name(), leads, 0, removes, post);
   }
@@ -102,13 +115,7 @@ final class Editor {
     private final Consumer<List<Outcome>> done;
     private final List<Outcome> outcomes = new ArrayList<>();
     private List<Write> run = List.of();
-    private long leastPosition;
-
-    /** How much of the run has been looked at, how many lookups that took, and those still open. */
-    private int passed;
-
-    private int asked;
-    private int lookups;
+    private int openLookups;
     private long runBytes;
 
     /** How much of the run can be sent, and why no more; null if the rest can follow. */
@@ -135,59 +142,65 @@ final class Editor {
       }
       sendable = run.size();
       obstacle = null;
-      leastPosition = feedEnd.getAsLong();
-      passed = 0;
-      asked = 0;
-      startWave();
-    }
-
-    private void startWave() {
-      lookups = 1;
-      for (int most = Math.max(FIRST_WAVE, WAVE_GROWTH * asked);
-          passed < sendable && asked < most;
-          passed++) {
-        Write.Draft draft = run.get(passed).draft();
+      Map<Integer, IntList> byShard = new LinkedHashMap<>();
+      for (int i = 0; i < run.size(); i++) {
+        Write.Draft draft = run.get(i).draft();
         if (draft != null) {
-          lookups++;
-          lookUp(passed, draft, asked++ == 0);
+          byShard.computeIfAbsent(shardOf.applyAsInt(draft.id()), _ -> new IntArrayList()).add(i);
         }
       }
+      openLookups = 1;
+      byShard.forEach(
+          (_, indexes) -> lookUp(indexes, ANSWER_BYTES / byShard.size(), openLookups++ == 1));
       looked();
     }
 
-    private void lookUp(int index, Write.Draft draft, boolean first) {
+    private Write.Draft draft(int index) {
+      return Objects.requireNonNull(run.get(index).draft());
+    }
+
+    private void lookUp(IntList indexes, int mostBytes, boolean hasFirst) {
+      List<byte[]> ids = indexes.intStream().mapToObj(index -> draft(index).id()).toList();
       store.lookUp(
-          draft.id(),
-          leastPosition,
+          new Lookup(ids, mostBytes, hasFirst),
+          feedEnd.getAsLong(),
           new StoreClient.Reply<>() {
             @Override
-            public void onAnswer(List<Stored> live, long readAt) {
-              long bytes = live.stream().mapToLong(each -> each.record().length).sum();
-              if (bytes > Write.MAX_EDIT_BYTES - 2 * Write.MAX_RECORD_BYTES) {
-                stopAt(
-                    index,
-                    "the id has "
-                        + live.size()
-                        + " long posts, of which the older are about to go");
-              } else if (index < sendable) {
-                hold(index, edit(draft, live, readAt, index < run.size() - 1), first);
+            public void onAnswer(List<List<Stored>> found, long readAt) {
+              if (found.size() < indexes.size()) {
+                stopAt(indexes.getInt(found.size()), null);
+              }
+              for (int i = 0; i < found.size() && indexes.getInt(i) < sendable; i++) {
+                take(indexes.getInt(i), found.get(i), readAt, hasFirst && i == 0);
               }
               looked();
             }
 
             @Override
             public void onUnavailable(int shard) {
-              stopAt(index, noCopyOf(shard));
+              stopAt(indexes.getInt(0), noCopyOf(shard));
               looked();
             }
           });
     }
 
+    private void take(int index, List<Stored> live, long readAt, boolean first) {
+      if (Stored.bytes(live) > Write.MAX_EDIT_BYTES - 2 * Write.MAX_RECORD_BYTES) {
+        stopAt(
+            index, "the id has " + live.size() + " long posts, of which the older are about to go");
+      } else {
+        hold(index, edit(draft(index), live, readAt, index < run.size() - 1), first);
+      }
+    }
+
     private void hold(int index, Edit edit, boolean first) {
-      long bytes = edit.removes().stream().mapToLong(remove -> remove.length).sum();
+      long bytes = 0;
+      for (byte[] remove : edit.removes()) {
+        bytes += remove.length;
+      }
       if (first && heldBytes + bytes > ALL_BYTES) {
         stopAt(index, "too many removals of long posts are waiting for the log");
-      } else if (!first && (runBytes + bytes > RUN_BYTES || heldBytes + bytes > ALL_BYTES / 2)) {
+      } else if (!first && heldBytes + bytes > ALL_BYTES / 2) {
         stopAt(index, null);
       } else {
         runBytes += bytes;
@@ -209,12 +222,10 @@ final class Editor {
     }
 
     private void looked() {
-      if (--lookups > 0) {
+      if (--openLookups > 0) {
         return;
       } else if (mayBeAbandoned.test(loop.nowMillis() - beganMillis)) {
         end(new Outcome(Status.UNKNOWN, 0, null));
-      } else if (passed < sendable) {
-        startWave();
       } else if (sendable == 0) {
         answered(List.of());
       } else {

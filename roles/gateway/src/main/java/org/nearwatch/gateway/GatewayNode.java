@@ -126,7 +126,8 @@ public final class GatewayNode implements Node {
     delivery = newDelivery.get();
     store = new StoreClient(env, STORE_PATIENCE_MILLIS);
     storeLag = new StoreLag(cluster.settings());
-    editor = new Editor(loop, store::lookUp, writer::position, writer::mayBeAbandoned);
+    editor =
+        new Editor(loop, store::lookUp, store::shardOf, writer::position, writer::mayBeAbandoned);
     lifetimeMillis = 1000 * cluster.settings().get(Setting.POST_LIFETIME_SECONDS);
     plans = new PlanFollower(env, cluster.logAddresses(), this::follow, this::startOver);
     roster = new RosterClient(env, cluster);

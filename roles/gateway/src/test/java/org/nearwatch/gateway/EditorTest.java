@@ -29,6 +29,7 @@ import org.nearwatch.gateway.json.Line;
 import org.nearwatch.gateway.json.WriteParser;
 import org.nearwatch.log.Samples;
 import org.nearwatch.log.SimLog;
+import org.nearwatch.storage.Lookup;
 import org.nearwatch.storage.StoreClient;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.testkit.SimWorld;
@@ -210,23 +211,33 @@ class EditorTest {
     Gateway(int number) {
       env = world.node(new Address("gateway-" + number, 1)).boot();
       writer = new FeedWriter(env, log.addresses());
-      editor = new Editor(env.loop(), this::lookUp, writer::position, writer::mayBeAbandoned);
+      editor =
+          new Editor(
+              env.loop(),
+              this::lookUp,
+              id -> Arrays.hashCode(id) & 3,
+              writer::position,
+              writer::mayBeAbandoned);
     }
 
-    private void lookUp(byte[] id, long leastPosition, StoreClient.Reply<List<Stored>> reply) {
+    private void lookUp(
+        Lookup lookup, long leastPosition, StoreClient.Reply<List<List<Stored>>> reply) {
       assertThat(leastPosition).isLessThanOrEqualTo(end);
       long readAt = end;
-      lookups++;
-      List<Stored> found =
-          live.entrySet().stream()
-              .filter(
-                  each -> Arrays.equals(Records.id(each.getValue(), 0, each.getValue().length), id))
-              .map(each -> new Stored(each.getKey(), each.getValue()))
-              .toList();
-      boolean silent = new String(id, UTF_8).equals(unreachableId);
+      List<List<Stored>> found = lookup.answer(this::postsOf);
+      lookups += found.size();
+      boolean silent =
+          lookup.ids().stream().anyMatch(id -> new String(id, UTF_8).equals(unreachableId));
       env.loop()
           .schedule(
               10, silent ? () -> reply.onUnavailable(0) : () -> reply.onAnswer(found, readAt));
+    }
+
+    private List<Stored> postsOf(byte[] id) {
+      return live.entrySet().stream()
+          .filter(each -> Arrays.equals(Records.id(each.getValue(), 0, each.getValue().length), id))
+          .map(each -> new Stored(each.getKey(), each.getValue()))
+          .toList();
     }
 
     List<String> run(String... json) {

@@ -38,7 +38,7 @@ public final class ShardBackup {
         env,
         List.of(),
         _ -> false,
-        folders -> workshop = new Workshop(folders, settings, new StoreSizes(0, 0, 0, 0)));
+        folders -> workshop = new Workshop(folders, settings, new StoreSizes(0, 0, 0)));
   }
 
   /**

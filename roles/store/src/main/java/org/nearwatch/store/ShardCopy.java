@@ -305,7 +305,7 @@ final class ShardCopy {
           shop.env
               .loop()
               .offloadChore(
-                  () -> Contents.open(shard, checkpoint.image(), shop.env.disk(), shop.cache),
+                  () -> Contents.open(shard, checkpoint.image(), shop.env.disk()),
                   contents -> {
                     loading = false;
                     shelf.release(files);

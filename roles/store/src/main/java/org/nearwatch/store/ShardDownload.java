@@ -168,7 +168,7 @@ final class ShardDownload extends Download {
   private void install(Checkpoint fetched) {
     atDisk = true;
     shop.work.chore(
-        () -> Contents.open(copy.shard, fetched.image(), disk, shop.cache),
+        () -> Contents.open(copy.shard, fetched.image(), disk),
         contents -> {
           if (leavesDisk()) {
             save(fetched, contents);

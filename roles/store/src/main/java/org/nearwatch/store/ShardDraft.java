@@ -3,7 +3,6 @@ package org.nearwatch.store;
 import java.io.IOException;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.record.Terms;
-import org.nearwatch.store.index.BlockCache;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.Rewrite;
 import org.nearwatch.store.index.SegmentFile;
@@ -16,17 +15,15 @@ public final class ShardDraft implements AutoCloseable {
   private final int shard;
   private final Disk disk;
   private final StoreSizes sizes;
-  private final BlockCache cache;
   private final long wallMillis;
   private final Contents contents;
   private long segments;
 
   /** {@code wallMillis} is the time of day that its segments bear. */
-  public ShardDraft(int shard, Disk disk, StoreSizes sizes, BlockCache cache, long wallMillis) {
+  public ShardDraft(int shard, Disk disk, StoreSizes sizes, long wallMillis) {
     this.shard = shard;
     this.disk = disk;
     this.sizes = sizes;
-    this.cache = cache;
     this.wallMillis = wallMillis;
     contents = Contents.empty(shard);
   }
@@ -62,7 +59,7 @@ public final class ShardDraft implements AutoCloseable {
 
   private void write(Rewrite rewrite) throws IOException {
     long salt = Terms.mix(((long) shard << Integer.SIZE) + ++segments);
-    rewrite.write(disk, Shelf.segmentName(shard, salt), salt, wallMillis, cache);
+    rewrite.write(disk, Shelf.segmentName(shard, salt), salt, wallMillis);
     contents.replace(rewrite);
     for (SegmentFile merged : rewrite.sources()) {
       disk.delete(merged.name());

@@ -133,7 +133,7 @@ public final class StoreNode implements Node {
               found.folders(), cluster.settings(), sizes.apply(follower.plan().shards().size()));
       shards =
           new Shards(
-              shop, cluster.logAddresses(), rosters, self, found.files(), copies, server::review);
+              shop, cluster.logAddresses(), rosters, self, found.files(), copies, this::onProgress);
       follower.onHistory(this::onHistory);
       sweeper = new Sweeper(env, cluster, rosters, self);
       probe = FeedReader.ofOutlines(env, cluster.logAddresses(), FeedReader.NEWEST, this);
@@ -152,6 +152,10 @@ public final class StoreNode implements Node {
       } else {
         shards.review(Math.max(firstEnd, follower.completeThrough()), ends.getFirst());
       }
+      onProgress();
+    }
+
+    private void onProgress() {
       server.review();
       sweeper.review(shards.plan(), copies.values());
     }

@@ -19,6 +19,7 @@ import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.storage.Listing;
+import org.nearwatch.storage.Lookup;
 import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoreProtocol;
@@ -243,7 +244,7 @@ final class StoreServer implements LinkHandler {
 
   private static Task readCall(WireReader in) {
     return switch (in.oneOf(Call.values())) {
-      case LOOK_UP -> lookUp(in.bytes());
+      case LOOK_UP -> lookUp(Lookup.read(in));
       case NEAREST -> nearest(in.list(Question::read), in.bool());
       case BODIES -> bodies(in.longs());
       case LIST -> list(in);
@@ -251,8 +252,9 @@ final class StoreServer implements LinkHandler {
     };
   }
 
-  private static Answer lookUp(byte[] id) {
-    return (contents, out) -> out.list(contents.lookUp(id), Stored::write);
+  private static Answer lookUp(Lookup lookup) {
+    return (contents, out) ->
+        lookup.answer(contents::lookUp).forEach(live -> out.list(live, Stored::write));
   }
 
   private static Task nearest(List<Question> questions, boolean atAnyCost) {

@@ -133,7 +133,7 @@ final class Upkeep {
         };
     shelf.save(
         () -> {
-          snapshot.rewrite().write(shop.env.disk(), name, salt, loop.wallMillis(), shop.cache);
+          snapshot.rewrite().write(shop.env.disk(), name, salt, loop.wallMillis());
           return new Checkpoint(shard, position, checksum, trail, ancestry, snapshot.image());
         },
         _ -> {
@@ -179,7 +179,7 @@ final class Upkeep {
         };
     loop.offloadChore(
         () -> {
-          merge.write(shop.env.disk(), name, salt, loop.wallMillis(), shop.cache);
+          merge.write(shop.env.disk(), name, salt, loop.wallMillis());
           return merge;
         },
         _ -> {

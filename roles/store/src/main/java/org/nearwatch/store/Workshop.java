@@ -9,7 +9,6 @@ import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.replica.DiskWork;
 import org.nearwatch.replica.KeptFolders;
-import org.nearwatch.store.index.BlockCache;
 
 /** What the copies of one node share: its disk, with the state of that, and its heap. */
 final class Workshop {
@@ -25,7 +24,6 @@ final class Workshop {
   final KeptFolders folders;
   final Env env;
   final StoreSizes sizes;
-  final BlockCache cache;
   final DiskWork work;
   final long checkpointMillis;
   final Erasure erasure;
@@ -46,7 +44,6 @@ final class Workshop {
     this.folders = folders;
     env = folders.env();
     this.sizes = sizes;
-    cache = new BlockCache(sizes.cacheBytes());
     work = new DiskWork(env.loop());
     checkpointMillis = Erasure.checkpointMillis(settings);
     erasure = Erasure.of(settings);

@@ -3,6 +3,8 @@ package org.nearwatch.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +22,6 @@ import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.runtime.NodeRuntime;
 import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
-import org.nearwatch.store.index.BlockCache;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.Rewrite;
 import org.nearwatch.store.index.SegmentFile;
@@ -32,17 +33,18 @@ import org.nearwatch.workload.WordingOptions;
 import org.nearwatch.workload.WorkloadOptions;
 
 /**
- * Times one shard on a real disk and one thread: it is filled, and then each post comes with the
- * removal of another. Checkpoints and merges are made in line, and timed apart.
+ * The processor time of one shard, on a real disk and one thread: it is filled, and then each post
+ * comes with the removal of another. Checkpoints and merges are made in line, and timed apart.
  *
  * <pre>
  * mvn -q -Dquick -DskipTests package
  * java -Xmx4g -cp cli/target/nearwatch.jar:benchmarks/workload/target/classes:roles/store/target/test-classes \
- *     org.nearwatch.store.ContentsBench EMPTY_FOLDER short|listings POSTS CACHE_MIB
+ *     org.nearwatch.store.ContentsBench EMPTY_FOLDER short|listings POSTS
  * </pre>
  */
 public final class ContentsBench {
-  private static final int ASKS = 4000;
+  private static final int ASKS = 20_000;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private interface Task {
     void run(int i) throws IOException;
@@ -52,7 +54,6 @@ public final class ContentsBench {
   private final Contents contents = Contents.empty(0);
   private final SplittableRandom random = new SplittableRandom(1);
   private final Disk disk;
-  private final BlockCache cache;
   private final Tidewell workload;
   private final long[] live;
   private long position;
@@ -69,7 +70,6 @@ public final class ContentsBench {
     }
     workload = new Tidewell(options);
     live = new long[Integer.parseInt(args[2])];
-    cache = new BlockCache(Long.parseLong(args[3]) << 20);
   }
 
   public static void main(String[] args) throws IOException {
@@ -88,13 +88,13 @@ public final class ContentsBench {
     for (int i = 0; i < live.length; i++) {
       byte[] record = post(++position);
       int slot = removing ? random.nextInt(live.length) : i;
-      long began = System.nanoTime();
+      long began = cpuNanos();
       if (removing) {
         contents.removePost(live[slot]);
       }
       contents.add(position, record);
       live[slot] = position;
-      loopNanos += System.nanoTime() - began;
+      loopNanos += cpuNanos() - began;
       if (removing && i % (live.length / 4) == 0) {
         contents.age();
       }
@@ -113,17 +113,17 @@ public final class ContentsBench {
   }
 
   private void checkpoint() throws IOException {
-    long began = System.nanoTime();
+    long began = cpuNanos();
     for (Rewrite next = contents.snapshot().rewrite();
         next != null;
         next = contents.dueMerge(sizes.largestSegmentBytes(), 0)) {
-      next.write(disk, "segment-" + files++, 0, 0, cache);
+      next.write(disk, "segment-" + files++, 0, 0);
       contents.replace(next);
       for (SegmentFile source : next.sources()) {
         disk.delete(source.name());
       }
     }
-    choreNanos += System.nanoTime() - began;
+    choreNanos += cpuNanos() - began;
   }
 
   private void ask() throws IOException {
@@ -158,7 +158,7 @@ public final class ContentsBench {
   }
 
   private void time(String what, Where where, boolean forbidden) throws IOException {
-    Question[] questions = new Question[ASKS / 10];
+    Question[] questions = new Question[ASKS / 100];
     Arrays.setAll(questions, i -> question(i, where, forbidden));
     time("nearest, " + what, questions.length, i -> nearest(questions[i]));
   }
@@ -173,9 +173,9 @@ public final class ContentsBench {
     pauses = 0;
     for (int i = 0; i < asks; i++) {
       long paused = pauses;
-      long began = System.nanoTime();
+      long began = cpuNanos();
       task.run(i);
-      nanos[i] = System.nanoTime() - began;
+      nanos[i] = cpuNanos() - began;
       costly += pauses > paused ? 1 : 0;
     }
     Arrays.sort(nanos);
@@ -187,6 +187,10 @@ public final class ContentsBench {
         nanos[asks * 99 / 100] / 1e3,
         100.0 * costly / asks,
         1 + (double) pauses / asks);
+  }
+
+  private static long cpuNanos() {
+    return THREADS.getCurrentThreadCpuTime();
   }
 
   private static String id(long position) {

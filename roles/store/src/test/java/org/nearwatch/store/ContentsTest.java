@@ -23,7 +23,6 @@ import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.Stored;
-import org.nearwatch.store.index.BlockCache;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.DamageException;
 import org.nearwatch.store.index.Image;
@@ -33,7 +32,6 @@ import org.nearwatch.testkit.SimDisk;
 
 class ContentsTest {
   private final SimDisk disk = new SimDisk();
-  private final BlockCache cache = new BlockCache(64 << 10);
   private SplittableRandom random = new SplittableRandom(1);
   private Truth truth = new Truth(random);
   private Contents contents = Contents.empty(0);
@@ -64,7 +62,7 @@ class ContentsTest {
       if (random.nextInt(5) > 0) {
         contents.replace(written(snapshot.rewrite()));
         if (random.nextInt(4) == 0) {
-          contents = Contents.open(0, snapshot.image(), disk, cache);
+          contents = Contents.open(0, snapshot.image(), disk);
           truth.live.clear();
           truth.live.putAll(then);
         }
@@ -89,7 +87,7 @@ class ContentsTest {
       contents.removePost(each);
     }
     contents.age();
-    contents = Contents.open(0, checkpoint(), disk, cache);
+    contents = Contents.open(0, checkpoint(), disk);
     assertThat(contents.body(gone)).isEqualTo(record);
     assertThat(contents.dueMerge(1 << 20, 0)).isNull();
 
@@ -218,7 +216,7 @@ class ContentsTest {
     for (int offset = 0; offset < file.diskBytes(); offset += 1021) {
       disk.flipBit(file.name(), offset, 3);
       try {
-        contents = Contents.open(0, image, disk, cache);
+        contents = Contents.open(0, image, disk);
         check();
       } catch (DamageException e) {
         met++;
@@ -235,9 +233,9 @@ class ContentsTest {
           ++position, new Truth.Draft("id-" + i, i, i, "w" + i + " w" + i / 2, -1, 0, 0).record());
     }
     Image image = checkpoint();
-    contents = Contents.open(0, image, disk, new BlockCache(0));
+    contents = Contents.open(0, image, disk);
     int failed = 0;
-    for (int round = 0; round < 2000; round++) {
+    for (int round = 0; round < 60_000; round++) {
       int word = random.nextInt(10_000, 20_000);
       byte[] subscribe = Records.subscribe(0, 0, 1, ("w" + word).getBytes(UTF_8), new byte[0]);
       Question question = new Question(subscribe, 0, Reach.EVERYWHERE, 1);
@@ -276,7 +274,7 @@ class ContentsTest {
   }
 
   private Rewrite written(Rewrite rewrite) throws IOException {
-    rewrite.write(disk, "segment-" + files++, random.nextLong(), 0, cache);
+    rewrite.write(disk, "segment-" + files++, random.nextLong(), 0);
     return rewrite;
   }
 

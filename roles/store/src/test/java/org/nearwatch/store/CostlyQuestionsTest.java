@@ -33,7 +33,6 @@ import org.nearwatch.feed.Edit;
 import org.nearwatch.feed.Write;
 import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
-import org.nearwatch.store.index.BlockCache;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.Inquiry;
 import org.nearwatch.store.index.Rewrite;
@@ -63,7 +62,6 @@ class CostlyQuestionsTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final SimDisk disk = new SimDisk();
-  private final BlockCache cache = new BlockCache(1 << 20);
   private final Contents contents = Contents.empty(0);
   private final SortedMap<Long, byte[]> live = new TreeMap<>();
   private long position;
@@ -284,7 +282,7 @@ class CostlyQuestionsTest {
     for (Rewrite next = contents.snapshot().rewrite();
         next != null;
         next = contents.dueMerge(1 << 20, 0)) {
-      next.write(disk, "segment-" + random.nextLong(), 0, 0, cache);
+      next.write(disk, "segment-" + random.nextLong(), 0, 0);
       contents.replace(next);
       merges++;
     }

@@ -64,7 +64,7 @@ final class Rig {
   static final int SHARDS = 4;
   static final Address USER = new Address("user", 1);
   static final long LIMIT_MILLIS = 90_000;
-  static final StoreSizes SMALL = new StoreSizes(16 << 10, 1 << 20, 256 << 10, 600_000);
+  static final StoreSizes SMALL = new StoreSizes(16 << 10, 1 << 20, 600_000);
 
   /** How a call has ended. */
   static final class Heard<T> implements StoreClient.Reply<T> {

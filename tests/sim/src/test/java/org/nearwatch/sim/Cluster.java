@@ -86,8 +86,7 @@ final class Cluster {
     if (offering == Offering.STORE) {
       add(specs, Role.STORE, dice.of(2, 3, 3, 4));
       drawn = drawn.with(Setting.STORE_SHARDS, dice.of(1, 2, 2, 3));
-      storeSizes =
-          new StoreSizes(dice.of(16, 64, 1024) << 10, 1 << 20, 256 << 10, dice.of(0, 600_000));
+      storeSizes = new StoreSizes(dice.of(16, 64, 1024) << 10, 1 << 20, dice.of(0, 600_000));
     } else {
       storeSizes = StoreSizes.of(1 << 30, 1);
     }

@@ -163,7 +163,7 @@ class RefillsTest {
   @Test
   void trapAResultWhoseBodyIsGoneIsHeldUntilPastTheRemovalAndIsNoDamage() {
     Bazaar bazaar = new Bazaar();
-    bazaar.cluster.restartStores(new StoreSizes(16 << 10, 1 << 20, 256 << 10, 0));
+    bazaar.cluster.restartStores(new StoreSizes(16 << 10, 1 << 20, 0));
     bazaar.heal();
     List<Long> lamps = bazaar.write(each(1, 200, Bazaar::lamp));
     Subscription nearest = bazaar.subscribe(true);

@@ -2,6 +2,7 @@ package org.nearwatch.core.io;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.function.BooleanSupplier;
 
 /** An open file. One thread at a time may append or truncate; any may read or sync meanwhile. */
 public interface DiskFile extends Closeable {
@@ -12,6 +13,16 @@ public interface DiskFile extends Closeable {
 
   /** Reads exactly {@code length} bytes, or throws {@link java.io.EOFException}. */
   void read(long offset, byte[] into, int from, int length) throws IOException;
+
+  /**
+   * A small read, with no system call, of a file that no longer changes. It says whether the bytes
+   * passed the caller's check, which must fail for any bytes but the right ones.
+   */
+  default boolean readChecked(long offset, byte[] into, int length, BooleanSupplier isSound)
+      throws IOException {
+    read(offset, into, 0, length);
+    return isSound.getAsBoolean();
+  }
 
   void truncate(long size) throws IOException;
 

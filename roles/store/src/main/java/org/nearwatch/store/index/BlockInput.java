@@ -2,58 +2,48 @@ package org.nearwatch.store.index;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.util.function.BooleanSupplier;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.wire.Bytes;
+import org.nearwatch.core.wire.MalformedException;
 
-/** A cursor in a {@link SegmentFile}'s content, for one thread. */
+/**
+ * A cursor in a {@link SegmentFile}'s content, for one thread. The system's cache is the only one,
+ * and a block is checked each time that a cursor comes to it.
+ */
 final class BlockInput {
-  /** A block, from this offset of an array. */
-  record Block(byte[] data, int offset) {}
-
-  /** Gives checked blocks. */
-  interface Source {
-    Block block(int number) throws DamageException;
-  }
-
   private static final int MASK = SegmentFile.BLOCK_BYTES - 1;
-  private static final byte[] NO_BLOCK = {};
+  private static final int BULK_BLOCKS = 128;
 
-  private final String name;
-  private final Source source;
-  private final long end;
+  private final SegmentFile segment;
+  private final DiskFile file;
+  private final byte[] stored;
+  private final BooleanSupplier isSound = this::isSound;
   private long at;
-  private byte[] block = NO_BLOCK;
-  private int base;
+
+  /** The blocks that have been read, from the first to before the last. */
+  private int first;
+
+  private int end;
+
+  /** The one that has been checked, or is being, and where it lies in the array. */
   private int number = -1;
 
-  BlockInput(String name, Source source, long length) {
-    this.name = name;
-    this.source = source;
-    end = length;
+  private int base;
+
+  private BlockInput(SegmentFile segment, DiskFile file, int blocks) {
+    this.segment = segment;
+    this.file = file;
+    stored = new byte[blocks * SegmentFile.STRIDE];
   }
 
-  /** Another cursor in the same file. Any thread may call. */
-  BlockInput another() {
-    return new BlockInput(name, source, end);
+  static BlockInput atRandom(SegmentFile segment, DiskFile file) {
+    return new BlockInput(segment, file, 1);
   }
 
-  /** For one pass from front to back, which should not push other blocks out of the cache. */
+  /** For a pass from front to back. */
   static BlockInput inBulk(SegmentFile segment, DiskFile file) {
-    Source chunks =
-        new Source() {
-          private byte[] chunk = {};
-          private int first = -SegmentFile.CHUNK_BLOCKS;
-
-          @Override
-          public Block block(int number) throws DamageException {
-            if (number < first || number >= first + SegmentFile.CHUNK_BLOCKS) {
-              chunk = segment.read(file, number, SegmentFile.CHUNK_BLOCKS);
-              first = number;
-            }
-            return new Block(chunk, (number - first) * SegmentFile.STRIDE);
-          }
-        };
-    return new BlockInput(segment.name(), chunks, segment.length());
+    return new BlockInput(segment, file, BULK_BLOCKS);
   }
 
   /** Moves to an offset, for a read that follows. */
@@ -64,17 +54,46 @@ final class BlockInput {
 
   /** Loads the block at the cursor, and gives the cursor's offset in it. */
   private int load(int wanted) throws IOException {
-    if (wanted > end - at) {
-      throw new EOFException("a read runs past the end of " + name);
+    if (wanted > segment.length() - at) {
+      throw new EOFException("a read runs past the end of " + segment.name());
     }
     int needed = (int) (at >> SegmentFile.BLOCK_BITS);
     if (needed != number) {
-      Block found = source.block(needed);
-      block = found.data();
-      base = found.offset();
-      number = needed;
+      fetch(needed);
     }
     return (int) at & MASK;
+  }
+
+  private void fetch(int needed) throws DamageException {
+    number = needed;
+    long offset = (long) needed * SegmentFile.STRIDE;
+    try {
+      boolean sound =
+          stored.length == SegmentFile.STRIDE
+              ? file.readChecked(offset, stored, segment.storedBytes(needed, 1), isSound)
+              : fetchInBulk(offset);
+      if (!sound) {
+        throw SegmentFile.mismatch(needed);
+      }
+    } catch (IOException | MalformedException e) {
+      number = -1;
+      end = 0;
+      throw new DamageException(segment.name(), e);
+    }
+  }
+
+  private boolean fetchInBulk(long offset) throws IOException {
+    if (number < first || number >= end) {
+      file.read(offset, stored, 0, segment.storedBytes(number, BULK_BLOCKS));
+      first = number;
+      end = number + BULK_BLOCKS;
+    }
+    base = (number - first) * SegmentFile.STRIDE;
+    return isSound();
+  }
+
+  private boolean isSound() {
+    return segment.isSound(number, stored, base, segment.storedBytes(number, 1));
   }
 
   int readInt() throws IOException {
@@ -83,7 +102,7 @@ final class BlockInput {
       return Bytes.getInt(readBytes(Integer.BYTES), 0);
     }
     at += Integer.BYTES;
-    return Bytes.getInt(block, base + offset);
+    return Bytes.getInt(stored, base + offset);
   }
 
   long readLong() throws IOException {
@@ -92,7 +111,7 @@ final class BlockInput {
       return Bytes.getLong(readBytes(Long.BYTES), 0);
     }
     at += Long.BYTES;
-    return Bytes.getLong(block, base + offset);
+    return Bytes.getLong(stored, base + offset);
   }
 
   byte[] readBytes(int length) throws IOException {
@@ -100,7 +119,7 @@ final class BlockInput {
     for (int done = 0; done < length; ) {
       int offset = load(length - done);
       int part = Math.min(length - done, SegmentFile.BLOCK_BYTES - offset);
-      System.arraycopy(block, base + offset, bytes, done, part);
+      System.arraycopy(stored, base + offset, bytes, done, part);
       done += part;
       at += part;
     }

@@ -6,10 +6,16 @@ import org.nearwatch.core.wire.WireWriter;
 
 /** Appends content to a new file, in the layout of a {@link SegmentFile}. It blocks. */
 final class BlockWriter {
+  private static final int CHUNK_BYTES = SegmentFile.CHUNK_BLOCKS * SegmentFile.BLOCK_BYTES;
+
+  /** A log node on the same disk waits behind all that one sync writes. */
+  private static final int CHUNKS_A_SYNC = 32;
+
   private final DiskFile file;
   private final long salt;
+  private final WireWriter content = new WireWriter();
   private final WireWriter chunk = new WireWriter();
-  private long length;
+  private long written;
 
   BlockWriter(DiskFile file, long salt) {
     this.file = file;
@@ -17,50 +23,40 @@ final class BlockWriter {
   }
 
   long length() {
-    return length;
+    return written + content.size();
   }
 
-  /** Writes what is in the buffer, and clears it. */
-  void drain(WireWriter content) throws IOException {
-    write(content.array(), content.size());
-    content.clear();
-  }
-
-  void write(byte[] data, int size) throws IOException {
-    for (int at = 0; at < size; ) {
-      int part = Math.min(size - at, SegmentFile.BLOCK_BYTES - inBlock());
-      chunk.raw(data, at, part);
-      at += part;
-      length += part;
-      if (inBlock() == 0) {
-        endBlock(SegmentFile.BLOCK_BYTES);
-      }
-      if (chunk.size() >= SegmentFile.CHUNK_BLOCKS * SegmentFile.STRIDE) {
-        flush();
-      }
+  /** Where the next item is to be written. */
+  WireWriter next() throws IOException {
+    if (content.size() >= CHUNK_BYTES) {
+      flush(content.size() / CHUNK_BYTES * CHUNK_BYTES);
     }
+    return content;
   }
 
   /** Makes the file's bytes durable. */
   void finish() throws IOException {
-    if (inBlock() > 0) {
-      endBlock(inBlock());
-    }
-    flush();
+    flush(content.size());
     file.sync();
   }
 
-  private int inBlock() {
-    return (int) (length % SegmentFile.BLOCK_BYTES);
-  }
-
-  private void endBlock(int size) {
-    long block = (length - 1) >> SegmentFile.BLOCK_BITS;
-    chunk.i32(SegmentFile.checksum(salt, block, chunk.array(), chunk.size() - size, size));
-  }
-
-  private void flush() throws IOException {
-    file.append(chunk.array(), 0, chunk.size());
-    chunk.clear();
+  private void flush(int bytes) throws IOException {
+    byte[] data = content.array();
+    for (int at = 0; at < bytes; ) {
+      int size = Math.min(SegmentFile.BLOCK_BYTES, bytes - at);
+      long block = written >> SegmentFile.BLOCK_BITS;
+      chunk.raw(data, at, size).i32(SegmentFile.checksum(salt, block, data, at, size));
+      at += size;
+      written += size;
+      if (at == bytes || written % CHUNK_BYTES == 0) {
+        file.append(chunk.array(), 0, chunk.size());
+        chunk.clear();
+      }
+      if (written % (CHUNKS_A_SYNC * CHUNK_BYTES) == 0) {
+        file.sync();
+      }
+    }
+    int rest = content.size() - bytes;
+    content.clear().raw(data, bytes, rest);
   }
 }

@@ -2,6 +2,7 @@ package org.nearwatch.store.index;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -12,35 +13,35 @@ import org.nearwatch.core.wire.WireWriter;
 final class BoxTree {
   static final int LEAF_DOCS = 32;
 
-  /** The least and the greatest of x, y and z, rounded outward. */
+  /** The least and the greatest of x, y and z, as floats that are rounded outward. */
   private static final int EDGES = 6;
 
-  private final int leaves;
-  private final float[] edges;
+  /** After them, the position of the node's latest post, or 0 if it has none. */
+  private static final int LATEST = EDGES * Float.BYTES;
 
-  /** The position of each node's latest post, or 0 if it has none. */
-  private final long[] latest;
+  private static final int NODE_BYTES = LATEST + Long.BYTES;
+
+  private final int leaves;
+
+  /** In one array, so that a step down the tree misses the processor's cache once. */
+  private final byte[] nodes;
 
   BoxTree(int docs) {
     leaves = HashCommon.nextPowerOfTwo(Math.ceilDiv(docs, LEAF_DOCS));
-    edges = new float[2 * leaves * EDGES];
-    latest = new long[2 * leaves];
-    for (int at = 0; at < edges.length; at += 2) {
-      edges[at] = Float.POSITIVE_INFINITY;
-      edges[at + 1] = Float.NEGATIVE_INFINITY;
-    }
+    nodes = new byte[2 * leaves * NODE_BYTES];
   }
 
-  /** The lowest node that has both docs. */
-  int over(int first, int last) {
-    int levels = Integer.SIZE - Integer.numberOfLeadingZeros(leafOf(first) ^ leafOf(last));
-    return leafOf(first) >> levels;
+  /** How many docs a node has room for. */
+  int span(int node) {
+    return LEAF_DOCS << height(node);
   }
 
-  /** The first doc of that node's second child, or 0 if it is a leaf. */
-  static int border(int first, int last) {
-    int half = Integer.highestOneBit(first ^ last);
-    return half < LEAF_DOCS ? 0 : last & -half;
+  int firstDoc(int node) {
+    return ((node << height(node)) - leaves) * LEAF_DOCS;
+  }
+
+  private int height(int node) {
+    return Integer.numberOfLeadingZeros(node) - Integer.numberOfLeadingZeros(leaves);
   }
 
   int leafOf(int doc) {
@@ -51,15 +52,31 @@ final class BoxTree {
   void add(int doc, double[] vector, long position) {
     for (int axis = 0; axis < 3; axis++) {
       float value = (float) vector[axis];
-      widen(leafOf(doc), axis, Math.nextDown(value), Math.nextUp(value), position);
+      widen(leafOf(doc), axis, Math.nextDown(value), Math.nextUp(value));
     }
+    noteLatest(leafOf(doc), position);
   }
 
-  private void widen(int node, int axis, float least, float greatest, long position) {
-    int at = node * EDGES + 2 * axis;
-    edges[at] = Math.min(edges[at], least);
-    edges[at + 1] = Math.max(edges[at + 1], greatest);
-    latest[node] = Math.max(latest[node], position);
+  private void widen(int node, int axis, float least, float greatest) {
+    boolean isFirst = latest(node) == 0;
+    setEdge(node, 2 * axis, isFirst ? least : Math.min(edge(node, 2 * axis), least));
+    setEdge(node, 2 * axis + 1, isFirst ? greatest : Math.max(edge(node, 2 * axis + 1), greatest));
+  }
+
+  private float edge(int node, int edge) {
+    return Float.intBitsToFloat(Bytes.getInt(nodes, node * NODE_BYTES + edge * Float.BYTES));
+  }
+
+  private void setEdge(int node, int edge, float value) {
+    Bytes.setInt(nodes, node * NODE_BYTES + edge * Float.BYTES, Float.floatToRawIntBits(value));
+  }
+
+  private long latest(int node) {
+    return Bytes.getLong(nodes, node * NODE_BYTES + LATEST);
+  }
+
+  private void noteLatest(int node, long position) {
+    Bytes.setLong(nodes, node * NODE_BYTES + LATEST, Math.max(latest(node), position));
   }
 
   /**
@@ -67,22 +84,21 @@ final class BoxTree {
    * step of {@link Sphere#rank} rounds monotonically, so this needs no margin.
    */
   double leastRank(int node, double[] pin, long after) {
-    return latest[node] <= after
+    return latest(node) <= after
         ? Double.NaN
         : Sphere.rank(gap(node, pin, 0), gap(node, pin, 1), gap(node, pin, 2));
   }
 
   private double gap(int node, double[] pin, int axis) {
-    int at = node * EDGES + 2 * axis;
-    return Math.max(0, Math.max(edges[at] - pin[axis], pin[axis] - edges[at + 1]));
+    double below = edge(node, 2 * axis) - pin[axis];
+    double above = pin[axis] - edge(node, 2 * axis + 1);
+    // At most one is positive. This is exact, and has no branch to mispredict.
+    return ((below + Math.abs(below)) + (above + Math.abs(above))) / 2;
   }
 
   void write(WireWriter out) {
     for (int leaf = leaves; leaf < 2 * leaves; leaf++) {
-      out.varint(latest[leaf]);
-      for (int edge = 0; edge < EDGES && latest[leaf] > 0; edge++) {
-        out.f32(edges[leaf * EDGES + edge]);
-      }
+      out.varint(latest(leaf)).raw(nodes, leaf * NODE_BYTES, latest(leaf) > 0 ? LATEST : 0);
     }
   }
 
@@ -91,13 +107,15 @@ final class BoxTree {
     for (int leaf = tree.leaves; leaf < 2 * tree.leaves; leaf++) {
       long position = in.varlong();
       for (int axis = 0; axis < 3 && position > 0; axis++) {
-        tree.widen(leaf, axis, in.f32(), in.f32(), position);
+        tree.widen(leaf, axis, in.f32(), in.f32());
       }
+      tree.noteLatest(leaf, position);
     }
     for (int node = 2 * tree.leaves - 1; node > 1; node--) {
-      for (int axis = 0, at = node * EDGES; axis < 3; axis++, at += 2) {
-        tree.widen(node / 2, axis, tree.edges[at], tree.edges[at + 1], tree.latest[node]);
+      for (int axis = 0; axis < 3 && tree.latest(node) > 0; axis++) {
+        tree.widen(node / 2, axis, tree.edge(node, 2 * axis), tree.edge(node, 2 * axis + 1));
       }
+      tree.noteLatest(node / 2, tree.latest(node));
     }
     return tree;
   }

@@ -1,6 +1,9 @@
 package org.nearwatch.store.index;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
@@ -8,14 +11,14 @@ import java.util.Arrays;
  * to follow.
  *
  * <pre>
- *   a list:  size  its last link  its first link
- *   a link:  doc  the next link
+ *   a list:  size  where its docs are
  * </pre>
+ *
+ * <p>Its docs lie in a row, which moves to one of twice the length when it is full.
  */
 final class Chains {
-  private static final int LAST = 1;
-  private static final int FIRST = 2;
-  private static final int LINK = 2;
+  private static final int ROW = 1;
+  private static final int HEAD = 2;
 
   /** In a table that has just doubled. */
   private static final int KEY_BYTES = 22;
@@ -23,52 +26,56 @@ final class Chains {
   /** The docs that a key had when this was made. It needs no lock against later ones. */
   static final class Cursor {
     private final int[] cells;
-    private int left;
-    private int link;
+    private final int end;
+    private int at;
 
-    private Cursor(int[] cells, int left, int link) {
+    private Cursor(int[] cells, int size, int row) {
       this.cells = cells;
-      this.left = left;
-      this.link = link;
+      at = row;
+      end = row + size;
     }
 
     boolean hasNext() {
-      return left > 0;
+      return at < end;
     }
 
     int next() {
-      int doc = cells[link];
-      link = cells[link + 1];
-      left--;
-      return doc;
+      return cells[at++];
     }
   }
 
   /** A key that is missing leads to cell 0, a list that stays empty. */
   private final Int2IntOpenHashMap lists = new Int2IntOpenHashMap();
 
-  private int[] cells = new int[FIRST + LINK];
-  private int used = 1;
+  private int[] cells = new int[HEAD];
+  private int used = HEAD;
 
   /** Docs come in order, and one may come again. */
   void add(int key, int doc) {
-    if (used + FIRST + LINK > cells.length) {
-      cells = Arrays.copyOf(cells, 2 * cells.length);
-    }
     int list = lists.get(key);
     if (list == 0) {
-      list = used;
+      list = take(HEAD);
       lists.put(key, list);
-      used += FIRST;
-    } else if (cells[cells[list + LAST]] == doc) {
-      return;
-    } else {
-      cells[cells[list + LAST] + 1] = used;
     }
+    int size = cells[list];
+    if (size > 0 && cells[cells[list + ROW] + size - 1] == doc) {
+      return;
+    }
+    if ((size & (size - 1)) == 0) {
+      int row = take(Math.max(1, 2 * size));
+      System.arraycopy(cells, cells[list + ROW], cells, row, size);
+      cells[list + ROW] = row;
+    }
+    cells[cells[list + ROW] + size] = doc;
     cells[list]++;
-    cells[list + LAST] = used;
-    cells[used] = doc;
-    used += LINK;
+  }
+
+  private int take(int count) {
+    used += count;
+    if (used > cells.length) {
+      cells = Arrays.copyOf(cells, used + used / 2);
+    }
+    return used - count;
   }
 
   int size(int key) {
@@ -76,12 +83,37 @@ final class Chains {
   }
 
   Cursor of(int key) {
-    int list = lists.get(key);
-    return new Cursor(cells, cells[list], list + FIRST);
+    return at(lists.get(key));
+  }
+
+  private Cursor at(int list) {
+    return new Cursor(cells, cells[list], cells[list + ROW]);
+  }
+
+  Sorted all() {
+    long[] heads = new long[lists.size()];
+    int count = 0;
+    for (Int2IntMap.Entry each : Int2IntMaps.fastIterable(lists)) {
+      heads[count++] = (long) each.getIntKey() << Integer.SIZE | each.getIntValue();
+    }
+    LongArrays.radixSort(heads);
+    return new Sorted() {
+      private int passed;
+      private Cursor docs = at(0);
+
+      @Override
+      boolean next() {
+        if (!docs.hasNext() && passed < heads.length) {
+          key = heads[passed] >> Integer.SIZE;
+          docs = at((int) heads[passed++]);
+        }
+        return docs.hasNext() && take(key, docs.next());
+      }
+    };
   }
 
   /** The heap that it takes. */
   long bytes() {
-    return 2L * Integer.BYTES * (used - 1) + (long) KEY_BYTES * lists.size();
+    return 3L * Integer.BYTES / 2 * (used - HEAD) + (long) KEY_BYTES * lists.size();
   }
 }

@@ -1,7 +1,9 @@
 package org.nearwatch.store.index;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.util.Arrays;
 import org.nearwatch.core.record.AttributeCodes;
@@ -27,35 +29,42 @@ final class ColumnWriter {
   }
 
   void finish(int size, BlockWriter out, WireWriter footer) throws IOException {
-    int[][] rows = {names.toIntArray(), docs.toIntArray(), codes.toIntArray()};
-    IntArrays.radixSort(rows);
-    footer.varint(out.length());
-    WireWriter buffer = new WireWriter();
-    WireWriter rare = new WireWriter();
-    IntArrayList common = new IntArrayList();
-    for (int from = 0, to = 0; from < rows[0].length; from = to) {
-      while (to < rows[0].length && rows[0][to] == rows[0][from]) {
-        to++;
-      }
-      if (to - from >= Math.ceilDiv(size, COMMON)) {
-        int[] column = new int[size];
-        Arrays.fill(column, AttributeCodes.ABSENT);
-        for (int row = from; row < to; row++) {
-          int doc = rows[1][row];
-          column[doc] = column[doc] == AttributeCodes.ABSENT ? rows[2][row] : AttributeCodes.ANY;
-        }
-        Arrays.stream(column).forEach(buffer::i32);
-        out.drain(buffer);
-        common.add(rows[0][from]);
+    Int2IntOpenHashMap uses = new Int2IntOpenHashMap();
+    names.forEach((int name) -> uses.addTo(name, 1));
+    int least = Math.ceilDiv(size, COMMON);
+    int[] common =
+        uses.keySet().intStream().filter(name -> uses.get(name) >= least).sorted().toArray();
+    footer.varint(out.length()).varint(common.length);
+    int[][] columns = new int[common.length][size];
+    Arrays.stream(columns).forEach(column -> Arrays.fill(column, AttributeCodes.ABSENT));
+    LongArrayList rareKeys = new LongArrayList();
+    LongArrayList rareCodes = new LongArrayList();
+    for (int use = 0; use < names.size(); use++) {
+      int doc = docs.getInt(use);
+      int number = Arrays.binarySearch(common, names.getInt(use));
+      if (number >= 0) {
+        int[] column = columns[number];
+        column[doc] = column[doc] == AttributeCodes.ABSENT ? codes.getInt(use) : AttributeCodes.ANY;
       } else {
-        for (int row = from; row < to; row++) {
-          boolean clashes = row + 1 < to && rows[1][row + 1] == rows[1][row];
-          rare.i64(Columns.key(rows[0][row], rows[1][row]));
-          rare.i32(clashes ? AttributeCodes.ANY : rows[2][row]);
-        }
+        rareKeys.add(Columns.key(names.getInt(use), doc));
+        rareCodes.add(codes.getInt(use));
       }
     }
-    footer.list(common, (name, _) -> footer.i32(name)).varint(rare.size() / Columns.ENTRY_BYTES);
-    out.drain(rare);
+    for (int number = 0; number < common.length; number++) {
+      footer.i32(common[number]);
+      for (int code : columns[number]) {
+        out.next().i32(code);
+      }
+    }
+    footer.varint(rareKeys.size());
+    writeRare(rareKeys.toLongArray(), rareCodes.toLongArray(), out);
+  }
+
+  private static void writeRare(long[] keys, long[] codes, BlockWriter out) throws IOException {
+    LongArrays.radixSort(keys, codes);
+    for (int use = 0; use < keys.length; use++) {
+      boolean clashes = use + 1 < keys.length && keys[use + 1] == keys[use];
+      out.next().i64(keys[use]).i32(clashes ? AttributeCodes.ANY : (int) codes[use]);
+    }
   }
 }

@@ -23,14 +23,12 @@ final class Columns {
     boolean mayPass(int doc) throws IOException;
   }
 
-  private final BlockInput file;
   private final int size;
   private final long start;
   private final List<Integer> common;
   private final int entries;
 
-  Columns(BlockInput file, int size, WireReader footer) {
-    this.file = file;
+  Columns(int size, WireReader footer) {
     this.size = size;
     start = footer.varlong();
     common = footer.list(WireReader::i32);
@@ -42,11 +40,11 @@ final class Columns {
   }
 
   /** Null if no doc can pass. */
-  @Nullable Sieve sieve(List<Condition> conditions) throws IOException {
+  @Nullable Sieve sieve(List<Condition> conditions, BlockInput in) throws IOException {
     Sieve all = _ -> true;
     for (Condition condition : conditions) {
       Sieve earlier = all;
-      Sieve own = sieve(condition);
+      Sieve own = sieve(condition, in);
       if (own == null) {
         return null;
       }
@@ -55,9 +53,7 @@ final class Columns {
     return all;
   }
 
-  private @Nullable Sieve sieve(Condition condition) throws IOException {
-    // A cursor of its own stays in its block while other parts of the file are read.
-    BlockInput in = file.another();
+  private @Nullable Sieve sieve(Condition condition, BlockInput in) throws IOException {
     int name = condition.name();
     if (common.contains(name)) {
       long column = column(common.indexOf(name));
@@ -68,8 +64,9 @@ final class Columns {
     if (from == to) {
       return null;
     }
+    Interpolation.Keys docs = number -> entry(in, number).readInt();
     return doc -> {
-      int at = find(in, key(name, doc), from, to);
+      int at = Interpolation.first(docs, doc, from, to, 0, size);
       return at < to
           && entry(in, at).readLong() == key(name, doc)
           && condition.admits(in.readInt());

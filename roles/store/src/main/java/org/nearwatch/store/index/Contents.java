@@ -29,6 +29,9 @@ public final class Contents {
    */
   private static final int GROWTH = 4;
 
+  /** Enough for one that comes near the largest size, since a search pays for each segment. */
+  private static final double LAST_GROWTH = 1.7;
+
   /** A segment is rewritten alone once no more than this share of its docs is left. */
   private static final double WORTH_KEEPING = 0.75;
 
@@ -56,13 +59,12 @@ public final class Contents {
   }
 
   /** It blocks, but reads little of each segment. */
-  public static Contents open(int shard, Image image, Disk disk, BlockCache cache)
-      throws IOException {
+  public static Contents open(int shard, Image image, Disk disk) throws IOException {
     Contents contents = new Contents(shard, image);
     try {
       for (Image.Part part : image.parts()) {
-        Segment segment = Segment.open(disk, part.file(), cache);
-        part.unpack(segment.states);
+        Segment segment = Segment.open(disk, part.file());
+        segment.states = States.unpack(part.packedStates());
         contents.runs.add(contents.runs.size() - 1, segment);
       }
     } catch (IOException e) {
@@ -110,8 +112,8 @@ public final class Contents {
   private void remove(byte kind, long position) throws IOException {
     for (Run run : runs) {
       int doc = run.find(position);
-      if (doc >= 0 && run.states[doc] == Run.LIVE && run.kind(doc) == kind) {
-        run.states[doc] = Run.REMOVED;
+      if (doc >= 0 && run.states.isLive(doc) && run.kind(doc) == kind) {
+        run.states.remove(doc);
         superseded.remove(position);
         count(kind, -1);
       }
@@ -137,14 +139,14 @@ public final class Contents {
 
   /** A removed record is kept until the second call after its removal, and then until a rewrite. */
   public void age() {
-    runs.forEach(Run::age);
+    runs.forEach(run -> run.states.age());
   }
 
   /** The record at a position, live or not, or null if it is not kept. */
   public byte @Nullable [] body(long position) throws IOException {
     for (Run run : runs) {
       int doc = run.find(position);
-      if (doc >= 0 && run.states[doc] != Run.GONE) {
+      if (doc >= 0 && !run.states.isGone(doc)) {
         return run.record(doc);
       }
     }
@@ -208,7 +210,7 @@ public final class Contents {
           most,
           (_, doc) -> {
             goesOn[0] =
-                run.states[doc] != Run.LIVE
+                !run.states.isLive(doc)
                     || visitor.test(new Stored(run.position(doc), run.record(doc)));
             return goesOn[0];
           });
@@ -247,10 +249,10 @@ public final class Contents {
     public Image image() {
       List<Image.Part> parts = new ArrayList<>();
       for (SegmentFile file : segments.sources()) {
-        parts.add(Image.Part.of(file, segments.states.get(parts.size())));
+        parts.add(new Image.Part(file, segments.states.get(parts.size()).packed()));
       }
       if (tails.segment != null) {
-        parts.add(Image.Part.of(tails.segment.file, tails.carry(tails.states)));
+        parts.add(new Image.Part(tails.segment.file, tails.carried.packed()));
       }
       return new Image(postsThen, subscribesThen, supersededThen, List.copyOf(parts));
     }
@@ -275,7 +277,7 @@ public final class Contents {
     double[] weights = new double[segments.size()];
     for (int i = 0; i < weights.length; i++) {
       Segment segment = segments.get(i);
-      double share = (double) Rewrite.kept(segment.states) / segment.size();
+      double share = 1 - (double) segment.states.gone() / segment.size();
       if (share <= WORTH_KEEPING || (share < 1 && segment.writtenAtMillis < purgeBeforeMillis)) {
         return new Rewrite(runs.subList(i, i + 1));
       }
@@ -288,7 +290,7 @@ public final class Contents {
       for (int i = from; i < weights.length && sum + weights[i] <= largestBytes; i++) {
         sum += weights[i];
         heaviest = Math.max(heaviest, weights[i]);
-        end = sum >= GROWTH * heaviest ? i + 1 : end;
+        end = sum >= (2 * sum > largestBytes ? LAST_GROWTH : GROWTH) * heaviest ? i + 1 : end;
       }
       if (end > from) {
         return new Rewrite(runs.subList(from, end));
@@ -308,7 +310,7 @@ public final class Contents {
     runs.removeAll(rewrite.runs);
     segments(rewrite.runs).forEach(Segment::close);
     if (rewrite.segment != null) {
-      rewrite.segment.states = rewrite.carry(rewrite.runs.stream().map(run -> run.states).toList());
+      rewrite.catchUp();
       runs.add(at, rewrite.segment);
     }
   }

@@ -15,21 +15,7 @@ public record Image(long posts, long subscribes, long[] superseded, List<Part> p
   public static final Image EMPTY = new Image(0, 0, new long[0], List.of());
 
   /** A segment, and the states of its docs at two bits each. */
-  public record Part(SegmentFile file, byte[] packedStates) {
-    static Part of(SegmentFile file, byte[] states) {
-      byte[] packed = new byte[Math.ceilDiv(states.length, 4)];
-      for (int doc = 0; doc < states.length; doc++) {
-        packed[doc / 4] |= (byte) (states[doc] << (2 * (doc % 4)));
-      }
-      return new Part(file, packed);
-    }
-
-    void unpack(byte[] states) {
-      for (int doc = 0; doc < states.length; doc++) {
-        states[doc] = (byte) ((packedStates[doc / 4] >> (2 * (doc % 4))) & 3);
-      }
-    }
-  }
+  public record Part(SegmentFile file, byte[] packedStates) {}
 
   public List<SegmentFile> files() {
     return parts.stream().map(Part::file).toList();

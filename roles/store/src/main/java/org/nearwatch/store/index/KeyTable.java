@@ -1,8 +1,7 @@
 package org.nearwatch.store.index;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
-import java.util.function.IntToLongFunction;
-import java.util.function.IntUnaryOperator;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -19,21 +18,28 @@ record KeyTable(long start, int size, long[] fences) {
   private static final int ENTRY_BYTES = 12;
   private static final int ENTRIES_A_FENCE = 64;
 
-  static void write(
-      int size, IntToLongFunction keys, IntUnaryOperator values, BlockWriter out, WireWriter footer)
-      throws IOException {
-    footer.varint(out.length()).varint(size);
-    long[] fences = new long[Math.ceilDiv(size, ENTRIES_A_FENCE)];
-    WireWriter entries = new WireWriter();
-    for (int entry = 0; entry < size; entry++) {
-      if (entry % ENTRIES_A_FENCE == 0) {
-        fences[entry / ENTRIES_A_FENCE] = keys.applyAsLong(entry);
-        out.drain(entries);
-      }
-      entries.i64(keys.applyAsLong(entry)).i32(values.applyAsInt(entry));
+  /** Takes entries in order, while nothing else is written. */
+  static final class Writer {
+    private final BlockWriter out;
+    private final long start;
+    private final LongArrayList fences = new LongArrayList();
+    private int size;
+
+    Writer(BlockWriter out) {
+      this.out = out;
+      start = out.length();
     }
-    out.drain(entries);
-    footer.longs(fences, fences.length);
+
+    void add(long key, int value) throws IOException {
+      if (size++ % ENTRIES_A_FENCE == 0) {
+        fences.add(key);
+      }
+      out.next().i64(key).i32(value);
+    }
+
+    void finish(WireWriter footer) {
+      footer.varint(start).varint(size).longs(fences.elements(), fences.size());
+    }
   }
 
   static KeyTable read(WireReader footer) {
@@ -50,24 +56,37 @@ record KeyTable(long start, int size, long[] fences) {
 
   /** The first entry whose key is no less than this, or the size. */
   int first(BlockInput in, long least) throws IOException {
-    int below = 0;
-    for (int end = fences.length; below < end; ) {
-      int middle = (below + end) >>> 1;
-      if (fences[middle] < least) {
-        below = middle + 1;
-      } else {
-        end = middle;
-      }
+    if (size == 0) {
+      return 0;
     }
-    int low = Math.max(0, below - 1) * ENTRIES_A_FENCE;
-    for (int high = Math.min(size, below * ENTRIES_A_FENCE); low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (key(in, middle) < least) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+    int last = fences.length - 1;
+    int below = Interpolation.first(i -> fences[i], least, 0, last + 1, fence(0), fence(last));
+    if (below == 0) {
+      return 0;
     }
-    return low;
+    return Interpolation.first(
+        entry -> key(in, entry),
+        least,
+        (below - 1) * ENTRIES_A_FENCE + 1,
+        Math.min(size, below * ENTRIES_A_FENCE),
+        fence(below - 1),
+        below <= last ? fence(below) : 2 * fence(last) - fence(Math.max(0, last - 1)));
+  }
+
+  private double fence(int number) {
+    return (double) fences[number];
+  }
+
+  /** All entries, with their values as the docs. */
+  Sorted entries(BlockInput in) {
+    in.at(start);
+    return new Sorted() {
+      private int left = size;
+
+      @Override
+      boolean next() throws IOException {
+        return left-- > 0 && take(in.readLong(), in.readInt());
+      }
+    };
   }
 }

@@ -68,7 +68,7 @@ final class PinScan {
         from.position(),
         last,
         (key, doc) -> {
-          if (cells.has(key & ((1L << CELL_BITS) - 1)) && run.states[doc] == Run.LIVE) {
+          if (cells.has(key & ((1L << CELL_BITS) - 1)) && run.states.isLive(doc)) {
             long position = run.position(doc);
             if (extent.positions().has(position)) {
               hits.add(new Hit(key, position, run, doc));

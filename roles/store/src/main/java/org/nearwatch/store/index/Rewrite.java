@@ -2,12 +2,10 @@ package org.nearwatch.store.index;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
@@ -17,22 +15,25 @@ import org.nearwatch.core.io.DiskFile;
  * the loop, by {@link Contents}, and written on any thread. The runs serve meanwhile.
  */
 public final class Rewrite {
-  private record Head(int run, Run.Entry entry) {}
+  private static final int LEFT_OUT = Integer.MIN_VALUE;
 
   final List<Run> runs;
 
   /** For each run, as they were when it began. */
-  final List<byte[]> states;
+  final List<States> states;
 
-  /** For each run, each doc's number in the segment, or -1. */
+  /** For each run, each doc's number in the segment, inverted unless it was live. */
   private final List<int[]> numbers = new ArrayList<>();
 
   /** Null until it is written, and if no doc is left. */
   @Nullable Segment segment;
 
+  /** The segment's, as they were when it began. */
+  States carried = States.allLive(0);
+
   Rewrite(List<Run> runs) {
     this.runs = List.copyOf(runs);
-    states = runs.stream().map(run -> Arrays.copyOf(run.states, run.size())).toList();
+    states = runs.stream().map(run -> run.states.copy()).toList();
   }
 
   /** The files that it reads. */
@@ -45,83 +46,89 @@ public final class Rewrite {
     double bytes = 0;
     for (int run = 0; run < runs.size(); run++) {
       if (runs.get(run) instanceof Segment source) {
-        bytes += (double) source.file.diskBytes() * kept(states.get(run)) / source.size();
+        bytes += (double) source.file.diskBytes() * kept(run) / source.size();
       }
     }
     return (long) bytes;
   }
 
   /** Writes the segment, if any doc is left. Its bytes are then durable, but not yet its name. */
-  public void write(Disk disk, String name, long salt, long wallMillis, BlockCache cache)
-      throws IOException {
-    int size = states.stream().mapToInt(Rewrite::kept).sum();
+  public void write(Disk disk, String name, long salt, long wallMillis) throws IOException {
+    int size = IntStream.range(0, runs.size()).map(this::kept).sum();
     if (size == 0) {
       return;
     }
+    carried = States.allLive(size);
+    List<Run.Pass> passes = new ArrayList<>();
     long length;
     try (DiskFile file = disk.open(name)) {
-      BlockWriter out = new BlockWriter(file, salt);
-      SegmentWriter writer = new SegmentWriter(out, size);
-      merge(disk, writer);
-      writer.finish(wallMillis);
-      length = out.length();
-    }
-    segment = Segment.open(disk, new SegmentFile(name, salt, length), cache);
-  }
-
-  static int kept(byte[] states) {
-    int kept = 0;
-    for (byte state : states) {
-      kept += state == Run.GONE ? 0 : 1;
-    }
-    return kept;
-  }
-
-  private void merge(Disk disk, SegmentWriter writer) throws IOException {
-    List<Run.Pass> passes = new ArrayList<>();
-    Queue<Head> heads = new PriorityQueue<>(Comparator.comparing(Head::entry, Run.Entry.ORDER));
-    try {
       for (Run run : runs) {
         passes.add(run.pass(disk));
         numbers.add(new int[run.size()]);
-        advance(passes, passes.size() - 1, heads);
       }
-      for (Head head = heads.poll(); head != null; head = heads.poll()) {
-        Run.Entry entry = head.entry();
-        byte state = states.get(head.run())[entry.doc()];
-        numbers.get(head.run())[entry.doc()] =
-            state == Run.GONE
-                ? -1
-                : writer.add(entry.position(), entry.record(), state == Run.LIVE);
-        advance(passes, head.run(), heads);
-      }
+      BlockWriter out = new BlockWriter(file, salt);
+      SegmentWriter writer = new SegmentWriter(out, size);
+      copyDocs(passes.stream().map(Run.Pass::docs).toList(), writer);
+      writer.finish(
+          wallMillis,
+          key -> renumbered(passes, pass -> pass.table(key), key == Key.POSITION),
+          renumbered(passes, Run.Pass::postings, /* removedToo= */ false));
+      length = out.length();
     } finally {
       for (Run.Pass pass : passes) {
         pass.close();
       }
     }
+    segment = Segment.open(disk, new SegmentFile(name, salt, length));
   }
 
-  private static void advance(List<Run.Pass> passes, int run, Queue<Head> heads)
-      throws IOException {
-    Run.Entry next = passes.get(run).next();
-    if (next != null) {
-      heads.add(new Head(run, next));
+  private int kept(int run) {
+    return runs.get(run).size() - states.get(run).gone();
+  }
+
+  private void copyDocs(List<Run.Docs> parts, SegmentWriter writer) throws IOException {
+    for (Sorted.Merged all = new Sorted.Merged(parts); all.next(); ) {
+      States old = states.get(all.run);
+      int number = LEFT_OUT;
+      if (!old.isGone(all.doc)) {
+        Run.Docs from = parts.get(all.run);
+        int doc = writer.add(from.position, from.record, old.isLive(all.doc));
+        carried.take(doc, old, all.doc);
+        number = old.isLive(all.doc) ? doc : ~doc;
+      }
+      numbers.get(all.run)[all.doc] = number;
     }
   }
 
-  /** The states of the written segment's docs, given those of each run's. */
-  byte[] carry(List<byte[]> from) {
-    byte[] carried = new byte[Objects.requireNonNull(segment).size()];
+  private Sorted renumbered(
+      List<Run.Pass> passes, Function<Run.Pass, Sorted> part, boolean removedToo)
+      throws IOException {
+    Sorted.Merged all = new Sorted.Merged(passes.stream().map(part).toList());
+    int[][] byRun = numbers.toArray(int[][]::new);
+    return new Sorted() {
+      @Override
+      boolean next() throws IOException {
+        while (all.next()) {
+          int number = byRun[all.run][all.doc];
+          if (number >= 0 || (removedToo && number != LEFT_OUT)) {
+            return take(all.key, Math.max(number, ~number));
+          }
+        }
+        return false;
+      }
+    };
+  }
+
+  /** Gives the written segment the removals that have come meanwhile. */
+  void catchUp() {
+    Segment written = Objects.requireNonNull(segment);
+    written.states = carried.copy();
     for (int run = 0; run < runs.size(); run++) {
       int[] to = numbers.get(run);
-      for (int doc = 0; doc < to.length; doc++) {
-        if (to[doc] >= 0) {
-          carried[to[doc]] = from.get(run)[doc];
-        }
-      }
+      States now = runs.get(run).states;
+      now.forEachChange(
+          states.get(run), doc -> written.states.take(Math.max(to[doc], ~to[doc]), now, doc));
     }
-    return carried;
   }
 
   /** Lets go of a segment that will not be used. */

@@ -2,41 +2,23 @@ package org.nearwatch.store.index;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.record.Records;
 
 /** Records from one stretch of the feed, each a <em>doc</em> with a number, and with a state. */
 abstract sealed class Run permits Tail, Segment {
-  static final byte LIVE = 0;
-  static final byte REMOVED = 1;
-
-  /** It was removed before the last {@link #age}. */
-  static final byte FADING = 2;
-
-  /** It was removed before the one before, and the next rewrite leaves it out. */
-  static final byte GONE = 3;
-
   /** Receives docs, and says whether it wants more. */
   interface Visitor {
     boolean visit(long key, int doc) throws IOException;
   }
 
-  /** A doc, with its place on the curve. */
-  record Entry(long place, long position, int doc, byte[] record) {
-    static final Comparator<Entry> ORDER =
-        (a, b) ->
-            a.place == b.place
-                ? Long.compare(a.position, b.position)
-                : Long.compare(a.place, b.place);
-
-    Entry(long position, int doc, byte[] record) {
-      this(placeOf(record), position, doc, record);
-    }
+  /** A pass over all docs, by their places on the curve and then by position. */
+  abstract static class Docs extends Sorted {
+    long position;
+    byte[] record = {};
 
     /** Hilbert's, which has no jumps to widen a box. Only the speed of a search depends on it. */
-    private static long placeOf(byte[] record) {
+    static long placeOf(byte[] record) {
       int x = Records.lonE7(record, 0) ^ Integer.MIN_VALUE;
       int y = Records.latE7(record, 0) ^ Integer.MIN_VALUE;
       long place = 0;
@@ -59,16 +41,21 @@ abstract sealed class Run permits Tail, Segment {
     boolean advance() throws IOException;
   }
 
-  /** One pass through all docs, in the order of their entries. It blocks. */
+  /** All that a rewrite reads of a run. */
   interface Pass extends Closeable {
-    @Nullable Entry next() throws IOException;
+    Docs docs();
+
+    /** The docs that have this key, by that and then by position. */
+    Sorted table(Key key);
+
+    /** By term. */
+    Sorted postings();
 
     @Override
     default void close() throws IOException {}
   }
 
-  /** May be longer than the run. */
-  byte[] states = {};
+  States states = States.allLive(0);
 
   abstract int size();
 
@@ -94,13 +81,4 @@ abstract sealed class Run permits Tail, Segment {
 
   /** For any thread, once the run takes no more records. */
   abstract Pass pass(Disk disk) throws IOException;
-
-  /** Brings every removed doc one state nearer to its end. */
-  void age() {
-    for (int doc = 0; doc < states.length; doc++) {
-      if (states[doc] != LIVE && states[doc] != GONE) {
-        states[doc]++;
-      }
-    }
-  }
 }

@@ -3,12 +3,14 @@ package org.nearwatch.store.index;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.AttributeCodes;
 import org.nearwatch.core.record.IndexTerms;
@@ -55,6 +57,10 @@ final class Search {
   private final List<List<Spelling>> required = new ArrayList<>();
 
   private final List<Spelling> forbidden;
+
+  /** If a match needs just one of some words, as most do, their terms. */
+  private final int @Nullable [] anyOf;
+
   private final NavigableSet<Match> found = new TreeSet<>();
   private Reach reach;
   private long effortLeft;
@@ -81,6 +87,20 @@ final class Search {
       next += size;
     }
     forbidden = spellings.subList(next, spellings.size());
+    anyOf = required.size() == 1 ? termsOfSingleWords(required.getFirst()) : null;
+  }
+
+  private static int @Nullable [] termsOfSingleWords(List<Spelling> spellings) {
+    IntArraySet terms = new IntArraySet(spellings.size());
+    for (Spelling spelling : spellings) {
+      if (spelling.words().size() != 1) {
+        return null;
+      }
+      for (int term : spelling.words().getFirst()) {
+        terms.add(term);
+      }
+    }
+    return terms.toIntArray();
   }
 
   private static List<Spelling> spellings(byte[] subscribe) {
@@ -121,10 +141,11 @@ final class Search {
     return List.copyOf(found);
   }
 
-  /**
-   * Terms that the run has, of which every match in it has one, and as few other docs as may be.
-   */
+  /** Terms of which every match in a run has one, and as few other docs as may be. */
   int[] rarestTerms(Frequency frequency) throws IOException {
+    if (anyOf != null) {
+      return anyOf;
+    }
     IntArrayList best = new IntArrayList();
     long fewest = Long.MAX_VALUE;
     for (List<Spelling> spellings : required) {
@@ -160,8 +181,11 @@ final class Search {
     return rarest.isEmpty() ? 0 : fewest;
   }
 
-  /** Whether a doc has all the words that a match needs, in whatever order. */
+  /** Whether a doc with one of those has all the words that a match needs, in whatever order. */
   boolean mayMatch(Presence doc) throws IOException {
+    if (anyOf != null) {
+      return true;
+    }
     for (List<Spelling> spellings : required) {
       boolean any = false;
       for (Spelling spelling : spellings) {

@@ -3,7 +3,6 @@ package org.nearwatch.store.index;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.record.Records;
@@ -15,8 +14,9 @@ import org.nearwatch.core.wire.WireReader;
  * Walk}, which has cursors of its own.
  *
  * <pre>
- *   each doc:  position:8  length:4  record
- *   each doc:  lat:4  lon:4  position:8  offset of the above:8
+ *   each doc:  its record
+ *   each doc, a <em>row</em>:  offset of the record:4  lat:4  lon:4  position:8
+ *   where the records end:4
  *   for each {@link Key}, a {@link KeyTable} of the docs that have one, by key and position
  *   the {@link Words}
  *   the {@link Columns}
@@ -28,7 +28,9 @@ import org.nearwatch.core.wire.WireReader;
 final class Segment extends Run {
   static final Format FORMAT = new Format("nearwatch-segment", 1);
 
-  private static final int ROW_BYTES = 24;
+  private static final int ROW_BYTES = 20;
+  private static final int PLACE = 4;
+  private static final int POSITION = 12;
 
   final SegmentFile file;
 
@@ -41,9 +43,6 @@ final class Segment extends Run {
 
   private final DiskFile handle;
   private final BlockInput in;
-
-  /** For the records that the loop reads, most of which are about to be removed. */
-  private final BlockInput once;
 
   private final int size;
   private final long firstPosition;
@@ -59,12 +58,10 @@ final class Segment extends Run {
 
   private int users = 1;
 
-  private Segment(SegmentFile file, DiskFile handle, BlockCache cache) throws IOException {
+  private Segment(SegmentFile file, DiskFile handle) throws IOException {
     this.file = file;
     this.handle = handle;
-    BlockCache.Sources blocks = cache.over(file, handle);
-    in = new BlockInput(file.name(), blocks.keeping(), file.length());
-    once = new BlockInput(file.name(), blocks.passing(), file.length());
+    in = cursor();
     long end = file.length() - Integer.BYTES;
     int length = in.at(end).readInt();
     WireReader footer = new WireReader(in.at(end - length).readBytes(length));
@@ -77,19 +74,19 @@ final class Segment extends Run {
     for (int key = 0; key < tables.length; key++) {
       tables[key] = KeyTable.read(footer);
     }
-    words = Words.read(footer);
-    columns = new Columns(in, size, footer);
+    words = Words.read(size, footer);
+    columns = new Columns(size, footer);
     boxes = BoxTree.read(size, footer);
     ids = new IdFilter(footer.longs());
     subscribes = BitSet.valueOf(footer.longs());
-    states = new byte[size];
+    states = States.allLive(size);
   }
 
   /** It blocks. All its docs are live at first. */
-  static Segment open(Disk disk, SegmentFile file, BlockCache cache) throws IOException {
+  static Segment open(Disk disk, SegmentFile file) throws IOException {
     DiskFile handle = disk.open(file.name());
     try {
-      return new Segment(file, handle, cache);
+      return new Segment(file, handle);
     } catch (IOException e) {
       handle.close();
       throw e;
@@ -118,29 +115,33 @@ final class Segment extends Run {
   }
 
   BlockInput cursor() {
-    return in.another();
+    return BlockInput.atRandom(file, handle);
   }
 
-  BlockInput row(BlockInput cursor, int doc, int offset) {
+  /** Moves a cursor to a doc's latitude, longitude and position. */
+  BlockInput place(BlockInput cursor, int doc) {
+    return row(cursor, doc, PLACE);
+  }
+
+  private BlockInput row(BlockInput cursor, int doc, int offset) {
     return cursor.at(rows + (long) ROW_BYTES * doc + offset);
   }
 
   @Override
   long position(int doc) throws IOException {
-    return row(in, doc, 8).readLong();
+    return row(in, doc, POSITION).readLong();
   }
 
   @Override
   byte[] record(int doc) throws IOException {
-    return recordAt(once, row(in, doc, 16).readLong());
+    return record(in, in, doc);
   }
 
-  byte[] record(BlockInput cursor, int doc) throws IOException {
-    return recordAt(cursor, row(cursor, doc, 16).readLong());
-  }
-
-  private static byte[] recordAt(BlockInput cursor, long offset) throws IOException {
-    return cursor.readBytes(cursor.at(offset + Long.BYTES).readInt());
+  /** The two cursors may be one. */
+  byte[] record(BlockInput forRows, BlockInput forRecords, int doc) throws IOException {
+    int offset = row(forRows, doc, 0).readInt();
+    int length = row(forRows, doc + 1, 0).readInt() - offset;
+    return forRecords.at(offset).readBytes(length);
   }
 
   @Override
@@ -166,7 +167,7 @@ final class Segment extends Run {
     KeyTable table = tables[key.ordinal()];
     while (key == Key.EXPIRY
         && expiriesPassed < table.size()
-        && states[table.value(in, expiriesPassed)] != LIVE) {
+        && !states.isLive(table.value(in, expiriesPassed))) {
       expiriesPassed++;
     }
     int low = Math.max(table.first(in, least), key == Key.EXPIRY ? expiriesPassed : 0);
@@ -194,15 +195,34 @@ final class Segment extends Run {
   @Override
   Pass pass(Disk disk) throws IOException {
     DiskFile own = disk.open(file.name());
-    BlockInput docs = BlockInput.inBulk(file, own);
     return new Pass() {
-      private int doc;
+      @Override
+      public Docs docs() {
+        BlockInput forRows = BlockInput.inBulk(file, own);
+        BlockInput forRecords = BlockInput.inBulk(file, own);
+        return new Docs() {
+          private int passed;
+
+          @Override
+          boolean next() throws IOException {
+            if (passed == size) {
+              return false;
+            }
+            record = record(forRows, forRecords, passed);
+            position = row(forRows, passed, POSITION).readLong();
+            return take(placeOf(record), passed++);
+          }
+        };
+      }
 
       @Override
-      public @Nullable Entry next() throws IOException {
-        return doc == size
-            ? null
-            : new Entry(docs.readLong(), doc++, docs.readBytes(docs.readInt()));
+      public Sorted table(Key key) {
+        return tables[key.ordinal()].entries(BlockInput.inBulk(file, own));
+      }
+
+      @Override
+      public Sorted postings() {
+        return words.all(BlockInput.inBulk(file, own), BlockInput.inBulk(file, own));
       }
 
       @Override

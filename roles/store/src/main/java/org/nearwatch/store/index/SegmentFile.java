@@ -16,12 +16,12 @@ import org.nearwatch.core.wire.MalformedException;
  * @param length of the content, without the checksums
  */
 public record SegmentFile(String name, long salt, long length) {
-  static final int BLOCK_BITS = 12;
+  static final int BLOCK_BITS = 8;
   static final int BLOCK_BYTES = 1 << BLOCK_BITS;
   static final int STRIDE = BLOCK_BYTES + Integer.BYTES;
 
   /** The unit of reading and sending in bulk: about 256 KiB. */
-  public static final int CHUNK_BLOCKS = 63;
+  public static final int CHUNK_BLOCKS = 1000;
 
   public int blocks() {
     return Math.toIntExact(Math.ceilDiv(length, BLOCK_BYTES));
@@ -60,14 +60,22 @@ public record SegmentFile(String name, long salt, long length) {
       throw new MalformedException("block " + first + " begins a run of the wrong length");
     }
     for (int at = 0, block = first; at < stored.length; at += STRIDE, block++) {
-      int size = Math.min(STRIDE, stored.length - at) - Integer.BYTES;
-      if (checksum(salt, block, stored, at, size) != Bytes.getInt(stored, at + size)) {
-        throw new MalformedException("block " + block + " does not match its checksum");
+      if (!isSound(block, stored, at, Math.min(STRIDE, stored.length - at))) {
+        throw mismatch(block);
       }
     }
   }
 
-  private int storedBytes(int first, int count) {
+  boolean isSound(int block, byte[] stored, int at, int storedBytes) {
+    int size = storedBytes - Integer.BYTES;
+    return checksum(salt, block, stored, at, size) == Bytes.getInt(stored, at + size);
+  }
+
+  static MalformedException mismatch(int block) {
+    return new MalformedException("block " + block + " does not match its checksum");
+  }
+
+  int storedBytes(int first, int count) {
     return (int) Math.min((long) count * STRIDE, diskBytes() - (long) first * STRIDE);
   }
 

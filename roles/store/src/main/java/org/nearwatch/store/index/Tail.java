@@ -2,11 +2,12 @@ package org.nearwatch.store.index;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.io.Disk;
@@ -31,9 +32,9 @@ final class Tail extends Run {
 
   synchronized void add(long position, byte[] record) {
     int doc = records.size();
-    if (doc == states.length) {
-      states = Arrays.copyOf(states, 2 * doc + 1);
-      vectors = Arrays.copyOf(vectors, 3 * states.length);
+    states.makeRoomFor(doc);
+    if (3 * doc == vectors.length) {
+      vectors = Arrays.copyOf(vectors, 3 * (2 * doc + 1));
     }
     records.add(record);
     bytes += DOC_BYTES + record.length;
@@ -101,7 +102,7 @@ final class Tail extends Run {
       if (value >= least
           && value <= most
           && value != Key.NONE
-          && states[doc] == LIVE
+          && states.isLive(doc)
           && (value > least || position(doc) > after)) {
         docs.add(doc);
       }
@@ -125,13 +126,18 @@ final class Tail extends Run {
     Chains.Cursor[] cursors = new Chains.Cursor[terms.length];
     Arrays.setAll(cursors, term -> postings.of(terms[term]));
     return new Scan(
-        search, cursors, states, vectors, keys(Key.POSITION).elements(), records.elements());
+        search,
+        cursors,
+        states.shared(),
+        vectors,
+        keys(Key.POSITION).elements(),
+        records.elements());
   }
 
   private record Scan(
       Search search,
       Chains.Cursor[] cursors,
-      byte[] states,
+      States states,
       double[] vectors,
       long[] positions,
       byte[][] records)
@@ -145,7 +151,7 @@ final class Tail extends Run {
           }
           int doc = docs.next();
           double rank = search.rank(vectors, 3 * doc);
-          if (search.wants(rank) && states[doc] == LIVE && search.wants(rank, positions[doc])) {
+          if (search.wants(rank) && states.isLive(doc) && search.wants(rank, positions[doc])) {
             search.judge(rank, positions[doc], records[doc], Search.HEAP_RECORD_EFFORT);
           }
         }
@@ -156,11 +162,42 @@ final class Tail extends Run {
 
   @Override
   Pass pass(Disk disk) {
-    Iterator<Entry> entries =
-        IntStream.range(0, size())
-            .mapToObj(doc -> new Entry(position(doc), doc, record(doc)))
-            .sorted(Entry.ORDER)
-            .iterator();
-    return () -> entries.hasNext() ? entries.next() : null;
+    return new Pass() {
+      @Override
+      public Docs docs() {
+        return inOrderOf(records.stream().mapToLong(Docs::placeOf).toArray(), _ -> true);
+      }
+
+      @Override
+      public Sorted table(Key key) {
+        long[] values = keys(key).elements();
+        return inOrderOf(values, doc -> values[doc] != Key.NONE);
+      }
+
+      @Override
+      public Sorted postings() {
+        return postings.all();
+      }
+    };
+  }
+
+  private Docs inOrderOf(long[] values, IntPredicate wanted) {
+    int[] order = IntStream.range(0, size()).filter(wanted).toArray();
+    long[] positions = keys(Key.POSITION).elements();
+    LongArrays.radixSortIndirect(order, values, positions, 0, order.length, /* stable= */ false);
+    return new Docs() {
+      private int passed;
+
+      @Override
+      boolean next() {
+        if (passed == order.length) {
+          return false;
+        }
+        int next = order[passed++];
+        position = positions[next];
+        record = record(next);
+        return take(values[next], next);
+      }
+    };
   }
 }

@@ -1,155 +1,232 @@
 package org.nearwatch.store.index;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.PriorityQueue;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.store.index.Words.Postings;
 
 /**
- * One search of some segments, nearest box first across all of them and all the terms. So it reads
- * few records beyond those that it finds.
+ * One search of some segments, nearest box first across all of them. So it reads few records beyond
+ * those that it finds.
  */
 final class Walk implements Run.Probe {
-  /** So few postings are looked at one by one. */
-  private static final int POSTINGS_A_SCAN = 8;
+  /*
+   * Its time goes into missing the processor's cache. So it goes down a tree without a look at the
+   * postings, to a box that would have two of them if they were spread evenly, and jumps to those.
+   * Where that guess has failed a few times, it counts the postings of each box.
+   *
+   * A lead is what may hold a match, in one number that sorts nearest first:
+   *
+   *   no more than its rank:19  ground:16  kind:2  node or doc:26
+   */
+
+  private static final int EXPECTED_POSTINGS = 2;
+  private static final int GUESSES = 8;
+
+  /** So few postings are looked at one by one, and more once the search has proved long. */
+  private static final int POSTINGS_A_SCAN = 16;
+
+  private static final int LONGEST_SCAN = 128;
 
   /** Past so many leads, docs are judged at once, since a crowd of posts may share one place. */
   private static final int MOST_LEADS = 1024;
 
-  /** One segment, and the postings that have been looked up in it. */
-  private record Ground(Segment segment, BlockInput in, Int2ObjectOpenHashMap<Postings> known) {
-    Postings postings(int term) throws IOException {
-      Postings postings = known.get(term);
-      if (postings == null) {
-        postings = segment.words.of(term, segment.cursor());
-        known.put(term, postings);
-      }
-      return postings;
-    }
-  }
+  private static final int KIND_SHIFT = 26;
+  private static final int GROUND_SHIFT = 28;
+  private static final int RANK_SHIFT = 44;
 
-  /** One term in one segment. It is enough if a doc that has it needs no other word. */
-  private record Track(Ground ground, Postings postings, Columns.Sieve sieve, boolean isEnough) {}
+  /** The kinds of lead: a doc by its own rank, a doc by its leaf's, and a box. */
+  private static final int PLACED = 0;
 
-  /** What may hold a match: some postings, of no less than this rank, or one doc, of this rank. */
-  private record Lead(double rank, Track track, int from, int to, int doc, long position)
-      implements Comparable<Lead> {
-    @Override
-    public int compareTo(Lead other) {
-      return rank != other.rank
-          ? (rank < other.rank ? -1 : 1)
-          : Integer.compare(to - from, other.to - other.from);
-    }
-  }
+  private static final int POSTED = 1;
+  private static final int BOX = 2;
 
   private final Search search;
-  private final PriorityQueue<Lead> leads = new PriorityQueue<>(64);
+  private final List<Ground> grounds = new ArrayList<>();
+  private final LongHeapPriorityQueue leads = new LongHeapPriorityQueue(64);
 
   Walk(Search search, List<Segment> segments) throws IOException {
     this.search = search;
     for (Segment segment : segments) {
-      Columns.Sieve sieve =
-          search.wants(search.leastRank(segment.boxes, 1))
-              ? segment.columns.sieve(search.conditions())
-              : null;
-      if (sieve == null) {
-        continue;
-      }
-      Ground ground = new Ground(segment, segment.cursor(), new Int2ObjectOpenHashMap<>(4));
-      for (int term : search.rarestTerms(each -> ground.postings(each).size())) {
-        Postings postings = ground.postings(term);
-        boolean isEnough = search.mayMatch(other -> other == term);
-        note(new Track(ground, postings, sieve, isEnough), postings.from(), postings.to());
+      if (search.wants(search.leastRank(segment.boxes, 1))) {
+        grounds.add(new Ground(grounds.size(), segment));
+        grounds.getLast().begin();
       }
     }
   }
 
   @Override
   public boolean advance() throws IOException {
-    while (!leads.isEmpty() && search.wants(leads.element().rank())) {
+    while (!leads.isEmpty() && search.wants(leastRank(leads.firstLong()))) {
       if (!search.mayLookAtAnother()) {
         return false;
       }
-      Lead lead = leads.remove();
-      if (lead.doc() >= 0) {
-        judge(lead);
-      } else {
-        divide(lead.track(), lead.from(), lead.to());
+      long lead = leads.dequeueLong();
+      Ground ground = grounds.get(field(lead, GROUND_SHIFT, RANK_SHIFT));
+      int item = field(lead, 0, KIND_SHIFT);
+      switch (field(lead, KIND_SHIFT, GROUND_SHIFT)) {
+        case BOX -> ground.open(item);
+        case POSTED -> ground.place(item);
+        default -> ground.read(item, /* mayWait= */ false);
       }
     }
     return true;
   }
 
-  private void note(Track track, int from, int to) throws IOException {
-    BoxTree boxes = track.ground().segment().boxes;
-    int node = boxes.over(track.postings().doc(from), track.postings().doc(to - 1));
-    double rank = search.leastRank(boxes, node);
-    if (search.wants(rank)) {
-      leads.add(new Lead(rank, track, from, to, -1, 0));
-    }
+  private static int field(long lead, int from, int to) {
+    return (int) (lead >>> from) & ((1 << (to - from)) - 1);
   }
 
-  private void divide(Track track, int from, int to) throws IOException {
-    Postings postings = track.postings();
-    int border =
-        to - from <= POSTINGS_A_SCAN ? 0 : BoxTree.border(postings.doc(from), postings.doc(to - 1));
-    if (border > 0) {
-      int middle = postings.first(border, from, to);
-      note(track, from, middle);
-      note(track, middle, to);
-      return;
+  private static double leastRank(long lead) {
+    return Float.intBitsToFloat((int) (lead >>> RANK_SHIFT << (RANK_SHIFT - Integer.SIZE)));
+  }
+
+  /** One segment's part in the search. */
+  private final class Ground {
+    private final int number;
+    private final Segment segment;
+    private final BlockInput in;
+    private final Int2ObjectOpenHashMap<Postings> known = new Int2ObjectOpenHashMap<>(4);
+
+    /** Every match is in one of these. */
+    private final List<Postings> tracks = new ArrayList<>(4);
+
+    private Columns.@Nullable Sieve sieve;
+
+    /** A box with room for more docs is taken to have too many postings for a scan. */
+    private long guessedSpan;
+
+    private int guesses;
+
+    Ground(int number, Segment segment) {
+      this.number = Objects.checkIndex(number, 1 << (RANK_SHIFT - GROUND_SHIFT));
+      Objects.checkIndex(segment.size(), 1 << KIND_SHIFT);
+      this.segment = segment;
+      in = segment.cursor();
     }
-    BoxTree boxes = track.ground().segment().boxes;
-    for (int posting = from; posting < to; posting++) {
-      int doc = postings.doc(posting);
+
+    void begin() throws IOException {
+      sieve = segment.columns.sieve(search.conditions(), in);
+      if (sieve == null) {
+        return;
+      }
+      long count = 0;
+      for (int term : search.rarestTerms(each -> postings(each).size())) {
+        Postings postings = postings(term);
+        if (postings.size() > 0) {
+          tracks.add(postings);
+          count += postings.size();
+        }
+      }
+      if (count > 0) {
+        guessedSpan =
+            Math.max(BoxTree.LEAF_DOCS, (long) EXPECTED_POSTINGS * segment.size() / count);
+        note(0, BOX, 1);
+      }
+    }
+
+    private Postings postings(int term) throws IOException {
+      Postings postings = known.get(term);
+      if (postings == null) {
+        postings = segment.words.of(term, in);
+        known.put(term, postings);
+      }
+      return postings;
+    }
+
+    private void note(double rank, int kind, int item) {
+      if (search.wants(rank)) {
+        // The float before the nearest is no more than the rank, nor are its first bits.
+        long bits = Math.max(0, Float.floatToRawIntBits((float) rank) - 1);
+        long rest = (long) number << GROUND_SHIFT | (long) kind << KIND_SHIFT | item;
+        leads.enqueue(bits >>> (RANK_SHIFT - Integer.SIZE) << RANK_SHIFT | rest);
+      }
+    }
+
+    void open(int box) throws IOException {
+      BoxTree boxes = segment.boxes;
+      for (int node = box; (guesses < GUESSES && boxes.span(node) > guessedSpan) || !scan(node); ) {
+        double left = search.leastRank(boxes, 2 * node);
+        double right = search.leastRank(boxes, 2 * node + 1);
+        if (left != 0 && right != 0) {
+          note(left, BOX, 2 * node);
+          note(right, BOX, 2 * node + 1);
+          return;
+        }
+        node = left == 0 ? 2 * node : 2 * node + 1;
+        note(left == 0 ? right : left, BOX, node ^ 1);
+      }
+    }
+
+    /** Looks at a box's postings, unless they are many. */
+    private boolean scan(int node) throws IOException {
+      guesses++;
+      int firstDoc = segment.boxes.firstDoc(node);
+      int span = segment.boxes.span(node);
+      int[] ends = new int[2 * tracks.size()];
+      for (int i = 0, count = 0; i < tracks.size(); i++) {
+        var _ = search.mayLookAtAnother();
+        ends[2 * i] = tracks.get(i).first(firstDoc);
+        ends[2 * i + 1] = tracks.get(i).first(firstDoc + span);
+        count += ends[2 * i + 1] - ends[2 * i];
+        if (count > Math.clamp(guesses, POSTINGS_A_SCAN, LONGEST_SCAN)
+            && span > BoxTree.LEAF_DOCS) {
+          return false;
+        }
+      }
+      for (int i = 0; i < tracks.size(); i++) {
+        int[] docs = new int[ends[2 * i + 1] - ends[2 * i]];
+        for (int j = 0; j < docs.length; j++) {
+          docs[j] = tracks.get(i).doc(ends[2 * i] + j);
+        }
+        for (int doc : docs) {
+          consider(doc);
+        }
+      }
+      return true;
+    }
+
+    private void consider(int doc) throws IOException {
       var _ = search.mayLookAtAnother();
-      double rank = search.leastRank(boxes, boxes.leafOf(doc));
-      if (!search.wants(rank) || !mayPass(track, doc)) {
-        continue;
+      double rank = search.leastRank(segment.boxes, segment.boxes.leafOf(doc));
+      if (!search.wants(rank)
+          || !segment.states.isLive(doc)
+          || !Objects.requireNonNull(sieve).mayPass(doc)) {
+        return;
       }
-      if (to - from > 1 && leads.size() < MOST_LEADS) {
-        leads.add(new Lead(rank, track, posting, posting + 1, -1, 0));
-      } else if (track.isEnough() || hasAllWords(track.ground(), doc)) {
-        place(track, doc);
+      if (leads.size() < MOST_LEADS) {
+        note(rank, POSTED, doc);
+      } else {
+        place(doc);
       }
     }
-  }
 
-  private static boolean mayPass(Track track, int doc) throws IOException {
-    return track.ground().segment().states[doc] == Run.LIVE && track.sieve().mayPass(doc);
-  }
-
-  private boolean hasAllWords(Ground ground, int doc) throws IOException {
-    return search.mayMatch(
-        term -> {
-          var _ = search.mayLookAtAnother();
-          return ground.postings(term).has(doc);
-        });
-  }
-
-  private void place(Track track, int doc) throws IOException {
-    BlockInput row = track.ground().segment().row(track.ground().in(), doc, 0);
-    int latE7 = row.readInt();
-    int lonE7 = row.readInt();
-    long position = row.readLong();
-    double rank = position > search.after() ? search.rank(latE7, lonE7) : Double.NaN;
-    if (!search.wants(rank)) {
-      return;
+    void place(int doc) throws IOException {
+      Search.Presence has =
+          term -> {
+            var _ = search.mayLookAtAnother();
+            return postings(term).has(doc);
+          };
+      if (search.mayMatch(has)) {
+        read(doc, leads.size() < MOST_LEADS);
+      }
     }
-    Lead lead = new Lead(rank, track, 0, 0, doc, position);
-    if (leads.size() < MOST_LEADS) {
-      leads.add(lead);
-    } else {
-      judge(lead);
-    }
-  }
 
-  private void judge(Lead lead) throws IOException {
-    if (search.wants(lead.rank(), lead.position())) {
-      Ground ground = lead.track().ground();
-      byte[] post = ground.segment().record(ground.in(), lead.doc());
-      search.judge(lead.rank(), lead.position(), post, Search.FILE_RECORD_EFFORT);
+    /** Judges a doc, unless it may wait, and some lead is nearer. */
+    void read(int doc, boolean mayWait) throws IOException {
+      int latE7 = segment.place(in, doc).readInt();
+      int lonE7 = in.readInt();
+      long position = in.readLong();
+      double rank = position > search.after() ? search.rank(latE7, lonE7) : Double.NaN;
+      if (mayWait && !leads.isEmpty() && rank > leastRank(leads.firstLong())) {
+        note(rank, PLACED, doc);
+      } else if (search.wants(rank, position)) {
+        search.judge(rank, position, segment.record(in, in, doc), Search.FILE_RECORD_EFFORT);
+      }
     }
   }
 }

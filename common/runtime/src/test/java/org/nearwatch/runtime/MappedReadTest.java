@@ -1,0 +1,44 @@
+package org.nearwatch.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nearwatch.core.io.DiskFile;
+
+class MappedReadTest {
+  private final byte[] read = new byte[260];
+
+  /** A page past a file's end raises the same signal as one on a bad sector. */
+  @Test
+  void aPageThatCannotBeReadIsAnErrorOfThatReadAlone(@TempDir Path folder) throws IOException {
+    byte[] content = new byte[1 << 18];
+    Arrays.fill(content, (byte) 7);
+    try (FolderDisk disk = new FolderDisk(folder);
+        DiskFile file = disk.open("f");
+        FileChannel other = FileChannel.open(folder.resolve("files/f"), StandardOpenOption.WRITE)) {
+      file.append(content, 0, content.length);
+      assertThat(reads(file, 200_000)).isTrue();
+      other.truncate(1000);
+
+      // Often enough for each of the compilers to have had its turn.
+      for (int round = 0; round < 200; round++) {
+        assertThatIOException().isThrownBy(() -> reads(file, 200_000));
+        for (int i = 0; i < 10_000; i++) {
+          assertThat(reads(file, 100)).isTrue();
+        }
+      }
+    }
+  }
+
+  private boolean reads(DiskFile file, long offset) throws IOException {
+    read[0] = 0;
+    return file.readChecked(offset, read, read.length, () -> read[0] == 7);
+  }
+}

@@ -1,0 +1,105 @@
+package org.nearwatch.store.index;
+
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+
+/** Two bits for each of a run's docs: live, removed, removed before the last ageing, or gone. */
+final class States {
+  private static final int REMOVED = 1;
+
+  /** It was removed before the last ageing but one, and the next rewrite leaves it out. */
+  private static final int GONE = 3;
+
+  private static final int LOW_BITS = 0x55;
+
+  private byte[] packed;
+  private int gone;
+
+  private States(byte[] packed, int gone) {
+    this.packed = packed;
+    this.gone = gone;
+  }
+
+  static States allLive(int docs) {
+    return new States(new byte[Math.ceilDiv(docs, 4)], 0);
+  }
+
+  static States unpack(byte[] packed) {
+    return new States(packed.clone(), countGone(packed));
+  }
+
+  /** The array is its own. */
+  byte[] packed() {
+    return packed;
+  }
+
+  States copy() {
+    return new States(packed.clone(), gone);
+  }
+
+  /** For another thread, which may or may not see later changes. */
+  States shared() {
+    return new States(packed, gone);
+  }
+
+  void makeRoomFor(int doc) {
+    if (doc / 4 == packed.length) {
+      packed = Arrays.copyOf(packed, 2 * packed.length + 1);
+    }
+  }
+
+  boolean isLive(int doc) {
+    return of(doc) == 0;
+  }
+
+  boolean isGone(int doc) {
+    return of(doc) == GONE;
+  }
+
+  int gone() {
+    return gone;
+  }
+
+  void remove(int doc) {
+    set(doc, REMOVED);
+  }
+
+  void take(int doc, States other, int otherDoc) {
+    set(doc, other.of(otherDoc));
+  }
+
+  /** Brings every removed doc one state nearer to its end. */
+  void age() {
+    for (int at = 0; at < packed.length; at++) {
+      packed[at] += (byte) ((packed[at] ^ (packed[at] >> 1)) & LOW_BITS);
+    }
+    gone = countGone(packed);
+  }
+
+  /** Gives the docs whose states have changed since a copy was made. */
+  void forEachChange(States copy, IntConsumer docs) {
+    for (int at = 0; at < copy.packed.length; at++) {
+      int changed = packed[at] ^ copy.packed[at];
+      for (int bits = (changed | (changed >> 1)) & LOW_BITS; bits != 0; bits &= bits - 1) {
+        docs.accept(4 * at + Integer.numberOfTrailingZeros(bits) / 2);
+      }
+    }
+  }
+
+  private int of(int doc) {
+    return (packed[doc >> 2] >> (2 * (doc & 3))) & 3;
+  }
+
+  private void set(int doc, int state) {
+    packed[doc >> 2] ^= (byte) ((of(doc) ^ state) << (2 * (doc & 3)));
+    gone += state == GONE ? 1 : 0;
+  }
+
+  private static int countGone(byte[] packed) {
+    int count = 0;
+    for (byte four : packed) {
+      count += Integer.bitCount(four & (four >> 1) & LOW_BITS);
+    }
+    return count;
+  }
+}
