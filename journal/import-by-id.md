@@ -18,6 +18,11 @@ Now a rejected row carries its id where that was read, and a row with no readabl
 A limit on the share that may be withdrawn was left out. Any share is wrong for somebody: a dealer with three cars sells two. A file with no rows is the one case that is refused.
 
 Two different rows with one id would each replace the other at every load, and alert each time. The second is rejected, as it is with `POST`. Ids are kept as 64-bit hashes: among 50 million, two collide in one file of 15,000, and that rejects a row with a message.
+Rows were first compared by Java's `hashCode`, under which `flat 1a` equals `flat 2B`, so both were put. They now have 32 bits of a digest. A collision skips nothing: it only lets the second row through.
+
+A row that had expired was put again at each load, since no live post equalled it. It was live for a moment, and in three loads of three, `/v1/changes` sent such a post as `new`. It is now withdrawn instead.
+That goes by the importing machine's clock, which the command prints. If it is wrong, the next load puts the rows back. Skipping the row would leave a post live whose expiry had been moved into the past.
+A plain `PUT` of an expired post still shows for that moment. To cure it, the log would have to remove a post in its own tick, which no reader of the feed has met yet, and without the third clock that a sweep asks.
 
 `--lifetime` is refused with a file. It would give each row a new expiry at each load, which is an edit.
 

@@ -35,8 +35,12 @@ final class Outcomes {
       return label.has("op");
     }
 
+    boolean isOfPreviousExport() {
+      return isWithdrawal() && !label.has("row");
+    }
+
     String place() {
-      return "line " + line + (isWithdrawal() ? " of the previous export" : "");
+      return "line " + line + (isOfPreviousExport() ? " of the previous export" : "");
     }
   }
 
@@ -89,9 +93,18 @@ final class Outcomes {
   /** The same, for an id that only the previous export has, on this line. */
   void addWithdrawal(long line, String id, CompletableFuture<Receipt> receipt)
       throws IOException, InterruptedException {
-    add(
-        new Pending(
-            line, Json.MAPPER.createObjectNode().put("op", "withdraw").put("id", id), receipt));
+    add(new Pending(line, withdrawal(id), receipt));
+  }
+
+  /** The same, for a row that has expired. */
+  void addExpired(long number, long line, String id, CompletableFuture<Receipt> receipt)
+      throws IOException, InterruptedException {
+    ObjectNode label = Json.MAPPER.createObjectNode().put("row", number);
+    add(new Pending(line, label.setAll(withdrawal(id)), receipt));
+  }
+
+  private static ObjectNode withdrawal(String id) {
+    return Json.MAPPER.createObjectNode().put("op", "withdraw").put("id", id);
   }
 
   private void add(Pending pending) throws IOException, InterruptedException {
@@ -180,6 +193,7 @@ final class Outcomes {
   private void count(Pending row, Receipt receipt) {
     if (row.isWithdrawal()) {
       withdrawn += receipt.removed() ? 1 : 0;
+      repeated += (receipt.removed() || row.isOfPreviousExport()) ? 0 : 1;
     } else if (receipt.duplicate()) {
       repeated++;
     } else {

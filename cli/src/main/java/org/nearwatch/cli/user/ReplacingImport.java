@@ -8,6 +8,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +24,11 @@ final class ReplacingImport extends Import {
   record Previous(Path file, Rows reader) {}
 
   private final Destination destination;
+  private final Columns columns;
   private final @Nullable Previous previous;
+  private final Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+  private final String expiredNote =
+      "rows that expired before " + began + ", by this machine's clock, are withdrawn and not put";
 
   /** By the hash of each id that the file has, or that is withdrawn: a hash of its first row. */
   private final Long2IntOpenHashMap seen = new Long2IntOpenHashMap();
@@ -43,6 +50,7 @@ final class ReplacingImport extends Import {
     super(destination, reader, folder, out, err);
     this.destination = destination;
     this.previous = previous;
+    columns = reader.columns();
   }
 
   @Override
@@ -53,13 +61,22 @@ final class ReplacingImport extends Import {
       refuse(rows, row, "--replace needs an id in each row; name its column with --column id=NAME");
       return;
     }
-    int content = row.fields().hashCode();
-    if (seen.computeIfAbsent(hash(id.asText()), _ -> content) == content) {
-      outcomes.add(rows, row, destination.send(WriteKind.PUT, row.fields()));
-    } else {
+    int content = (int) hash(row.fields().toString());
+    if (seen.computeIfAbsent(hash(id.asText()), _ -> content) != content) {
       // Each load would put the one over the other, and so alert their subscribers again.
       refuse(rows, row, "an earlier row has the id %s, with other content".formatted(id));
+    } else if (hasExpired(row)) {
+      // So would this one, in the moment for which it was live.
+      columns.note(expiredNote);
+      outcomes.addExpired(rows, row.line(), id.asText(), destination.withdraw(id.asText()));
+    } else {
+      outcomes.add(rows, row, destination.send(WriteKind.PUT, row.fields()));
     }
+  }
+
+  private boolean hasExpired(Rows.Row row) {
+    JsonNode expiry = row.fields().get("expires_at");
+    return expiry != null && OffsetDateTime.parse(expiry.asText()).toInstant().isBefore(began);
   }
 
   @Override

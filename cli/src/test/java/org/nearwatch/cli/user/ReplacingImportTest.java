@@ -68,6 +68,22 @@ class ReplacingImportTest {
   }
 
   @Test
+  void rowsThatJavaHashesAlikeStillDiffer() throws IOException {
+    assertThat(load(PREVIOUS, PREVIOUS + "d,1,2,flat 1a,\nd,1,2,flat 2B,\n")).isOne();
+    assertThat(out.toString()).contains("flat 1a").doesNotContain("flat 2B");
+  }
+
+  @Test
+  void aRowThatHasExpiredIsWithdrawnAndNotPut() throws IOException {
+    String tonight =
+        HEADER + "a,1,2,bike,2020-01-01T00:00+02\nb,1,2,sofa,2999-01-01T00:00Z\nc,1,2,desk,\n";
+    assertThat(load(PREVIOUS, tonight)).isZero();
+    assertThat(withdrawn()).containsExactly("a");
+    assertThat(out.toString()).contains("sofa").doesNotContain("bike");
+    assertThat(err.toString()).contains("this machine's clock", "2 good, 1 to withdraw");
+  }
+
+  @Test
   void aPreviousExportWithoutIdsIsAnError() throws IOException {
     assertThat(load(PREVIOUS.replace("id,", "sku,"), HEADER + "a,1,2,bike,\n")).isOne();
     assertThat(err.toString()).contains("nothing was withdrawn, since no row of");
