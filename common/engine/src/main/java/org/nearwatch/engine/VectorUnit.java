@@ -8,11 +8,13 @@ public final class VectorUnit {
   /**
    * On an x86 without AVX, the scans' vector code is several times slower than plain loops. The API
    * does not say what the compiler has instructions for, so this goes by the widest {@link
-   * FloatVector}: 256 bits come with AVX, and ARM's unit has 128.
+   * FloatVector}: 256 bits come with AVX, and ARM's unit has 128. Commands that match little leave
+   * the module out, since the JVM warns of it.
    */
   public static final boolean USABLE =
-      VectorSpecies.ofLargestShape(float.class).vectorBitSize()
-          >= ("aarch64".equals(System.getProperty("os.arch")) ? 128 : 256);
+      ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
+          && VectorSpecies.ofLargestShape(float.class).vectorBitSize()
+              >= ("aarch64".equals(System.getProperty("os.arch")) ? 128 : 256);
 
   private VectorUnit() {}
 }
