@@ -202,7 +202,8 @@ public final class RestoreCommand implements Callable<Integer> {
     private RestoredFolder folderOf(NodeSpec node) throws IOException {
       Stock source = node.role() == Role.STORE ? stock() : new Stock(files, manifest.checksums());
       SortedMap<String, Long> copied = new TreeMap<>(source.checksums());
-      Map<String, byte[]> made = Map.ofEntries(ClusterMark.ofBackup(origin.cluster()));
+      Map<String, byte[]> made =
+          Map.ofEntries(ClusterMark.ofBackup(origin.cluster(), origin.end()));
       if (node.role() == Role.LOG) {
         copied.keySet().retainAll(Set.copyOf(manifest.logFiles()));
         copied.remove(FeedBackup.Origin.FILE);

@@ -122,7 +122,7 @@ class BackupWithStoreIT {
     }
   }
 
-  private static ProcessBuilder backUp(Cluster cluster, Path backup) {
+  static ProcessBuilder backUp(Cluster cluster, Path backup) {
     return nearwatch(
         List.of(
             "backup",
