@@ -376,6 +376,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-stalled-readers-delay-new-stream](bug-stalled-readers-delay-new-stream.md): A stream that opens amid 10,000 stalled readers waited over 2 s.
 - [bug-start-misnames-disk-error](bug-start-misnames-disk-error.md): A disk's error at a node's start read as another node's folder.
 - [bug-starting-gateway-reorders](bug-starting-gateway-reorders.md): A gateway that had just started let posts overtake a subscribe.
+- [bug-store-of-a-later-backup](bug-store-of-a-later-backup.md): One machine that was restored from a later backup decided what was live.
 - [bug-stuck-token-files](bug-stuck-token-files.md): One unreadable token file stopped all revocation.
 - [bug-surge-after-allowance](bug-surge-after-allowance.md): After a million newcomers, a surge landed on one matcher.
 - [bug-swollen-batch-test-flaky](bug-swollen-batch-test-flaky.md): A test of swollen batches failed on a loaded machine.
