@@ -1007,6 +1007,7 @@ components:
         up: { type: boolean }
         ready: { type: boolean }
         host: { type: string }
+        zone: { type: string, description: "Absent if the node has none." }
         address: { type: string }
         position: { $ref: "#/components/schemas/Position" }
         draining: { type: boolean }

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,7 @@ record ClusterFile(
       @Nullable String name,
       @Nullable String role,
       @Nullable String address,
+      @Nullable String zone,
       @Nullable String host,
       @JsonProperty("http_port") @Nullable Integer httpPort) {
 
@@ -65,9 +67,9 @@ record ClusterFile(
       if (name == null || role == null || address == null) {
         throw new IllegalArgumentException("each node needs a name, a role and an address");
       }
-      if (!name.matches("[A-Za-z0-9][\\w.-]{0,62}")) {
-        throw new IllegalArgumentException(
-            "a node's name has up to 63 letters, digits, '.', '_' and '-', got \"" + name + "\"");
+      requireName("a node's name", name);
+      if (zone != null) {
+        requireName("the zone of " + name, zone);
       }
       Role parsed = parseRole(role);
       Address at = Address.parse(address);
@@ -83,7 +85,20 @@ record ClusterFile(
       if (parsed == Role.GATEWAY && (http < 1 || http > 65_535)) {
         throw new IllegalArgumentException("http_port must be from 1 to 65535, got " + http);
       }
-      return new NodeSpec(name, parsed, Objects.requireNonNullElse(host, at.host()), at, http);
+      return new NodeSpec(
+          name,
+          parsed,
+          Objects.requireNonNullElse(zone, ""),
+          Objects.requireNonNullElse(host, at.host()),
+          at,
+          http);
+    }
+
+    private static void requireName(String what, String text) {
+      if (!text.matches("[A-Za-z0-9][\\w.-]{0,62}")) {
+        throw new IllegalArgumentException(
+            what + " has up to 63 letters, digits, '.', '_' and '-', got \"" + text + "\"");
+      }
     }
 
     /** Raft's transport, gRPC, reads an address as a URI, and takes two names for its schemes. */
@@ -208,6 +223,22 @@ record ClusterFile(
         throw new IllegalArgumentException("two nodes are called " + node.name());
       }
       ports(node).forEach(port -> claim(taken, node, port));
+    }
+    requireOneZoneForEachHost(spec.nodes());
+  }
+
+  /** Zones may be tried out on one machine. */
+  private static void requireOneZoneForEachHost(List<NodeSpec> nodes) {
+    Map<String, NodeSpec> firstOnHost = new HashMap<>();
+    for (NodeSpec node : nodes) {
+      if (node.hasZone() && !node.isOnLocalHost()) {
+        NodeSpec first = firstOnHost.computeIfAbsent(node.host(), _ -> node);
+        if (!first.zone().equals(node.zone())) {
+          throw new IllegalArgumentException(
+              "%s and %s share the host %s, so they need the same zone, got %s and %s"
+                  .formatted(first.name(), node.name(), node.host(), first.zone(), node.zone()));
+        }
+      }
     }
   }
 

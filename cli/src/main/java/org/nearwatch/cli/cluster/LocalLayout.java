@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Domain;
 import org.nearwatch.core.cluster.Role;
 import picocli.CommandLine.Option;
 
@@ -40,6 +41,11 @@ final class LocalLayout {
       description = "How many store nodes, which let posts leave; 0 for none (2).")
   @Nullable Integer stores;
 
+  @Option(
+      names = "--zones",
+      description = "Deal each role's nodes to so many zones, 3 to 9 (none).")
+  @Nullable Integer zones;
+
   @Option(names = "--set", paramLabel = "NAME=N", description = "Change a setting.")
   Map<String, Long> settings = new LinkedHashMap<>();
 
@@ -53,12 +59,14 @@ final class LocalLayout {
         || routers != null
         || gateways != null
         || stores != null
+        || zones != null
         || !settings.isEmpty()
         || !origins.isEmpty();
   }
 
   ClusterFile describe(@Nullable ClusterFile last) {
     int first = firstPort(last);
+    zones = zoneCount(last);
     List<ClusterFile.Entry> nodes = new ArrayList<>();
     for (int offset : LOG_OFFSETS.subList(0, logCount(last))) {
       nodes.add(entry(Role.LOG, nodes.size(), first + offset, first));
@@ -74,6 +82,13 @@ final class LocalLayout {
         new ClusterFile(
             nodes, merged, origins.isEmpty() && last != null ? last.allowedOrigins() : origins);
     file.check();
+    for (Role role : Role.values()) {
+      if (zones != null && file.toSpec().withRole(role).size() == 1) {
+        throw new IllegalArgumentException(
+            "to survive the loss of a zone, each role needs two nodes, got --%ss 1"
+                .formatted(role.label()));
+      }
+    }
     return file;
   }
 
@@ -99,6 +114,15 @@ final class LocalLayout {
       throw new IllegalArgumentException("--logs must be 3 or 5, got " + logs);
     }
     return count(Role.LOG, logs, 3, LOG_OFFSETS.size(), last);
+  }
+
+  /** With two zones, one would have most log nodes, and the cluster would never be healthy. */
+  private @Nullable Integer zoneCount(@Nullable ClusterFile last) {
+    if (zones != null && (zones < 3 || zones > 9)) {
+      throw new IllegalArgumentException("--zones must be from 3 to 9, got " + zones);
+    }
+    int before = last == null ? 0 : Domain.ZONE.of(last.toSpec().nodes()).size();
+    return zones == null && before > 1 ? Integer.valueOf(before) : zones;
   }
 
   /** A store must have seen every post, so a folder has one from its start or never. */
@@ -165,18 +189,18 @@ final class LocalLayout {
     return given;
   }
 
-  private static void add(
-      List<ClusterFile.Entry> nodes, Role role, int count, int port, int httpPort) {
+  private void add(List<ClusterFile.Entry> nodes, Role role, int count, int port, int httpPort) {
     for (int i = 0; i < count; i++) {
       nodes.add(entry(role, i, port + i, httpPort));
     }
   }
 
-  private static ClusterFile.Entry entry(Role role, int index, int port, int httpPort) {
+  private ClusterFile.Entry entry(Role role, int index, int port, int httpPort) {
     return new ClusterFile.Entry(
         role.label() + "-" + (index + 1),
         role.label(),
         "127.0.0.1:" + port,
+        zones == null ? null : "zone-" + (index % zones + 1),
         null,
         role == Role.GATEWAY ? httpPort + index : null);
   }

@@ -49,7 +49,10 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(names = "--address", paramLabel = "HOST:PORT", description = "Where others reach it.")
   @Nullable String address;
 
-  @Option(names = "--host", description = "A label shared by nodes that fail together.")
+  @Option(names = "--zone", description = "A label shared by hosts that may fail together.")
+  @Nullable String zone;
+
+  @Option(names = "--host", description = "A label shared by the nodes of one machine.")
   @Nullable String host;
 
   @Option(names = "--http-port", description = "A gateway's API port (7700).")
@@ -102,14 +105,25 @@ public final class NodeCommand implements Callable<Integer> {
             ? new ClusterFile(List.of(), Map.of(), List.of())
             : ClusterFile.read(clusterFile);
     List<ClusterFile.Entry> nodes = new ArrayList<>(file.entries());
-    logs.forEach((log, at) -> nodes.add(new ClusterFile.Entry(log, "log", at, null, null)));
-    if (role != null || address != null || host != null || httpPort != null) {
+    logs.forEach((log, at) -> nodes.add(new ClusterFile.Entry(log, "log", at, null, null, null)));
+    if (role != null || address != null) {
       nodes.removeIf(entry -> name.equals(entry.name()));
-      nodes.add(new ClusterFile.Entry(name, role, address, host, httpPort));
+      nodes.add(new ClusterFile.Entry(name, role, address, null, null, null));
     }
+    nodes.replaceAll(entry -> name.equals(entry.name()) ? withOptions(entry) : entry);
     ClusterFile whole = new ClusterFile(nodes, file.givenSettings(), file.allowedOrigins());
     whole.check();
     return whole;
+  }
+
+  private ClusterFile.Entry withOptions(ClusterFile.Entry listed) {
+    return new ClusterFile.Entry(
+        name,
+        listed.role(),
+        listed.address(),
+        zone == null ? listed.zone() : zone,
+        host == null ? listed.host() : host,
+        httpPort == null ? listed.httpPort() : httpPort);
   }
 
   /** The keys for a node, which it may lack only on loopback. */

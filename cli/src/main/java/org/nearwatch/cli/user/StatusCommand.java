@@ -61,11 +61,20 @@ public final class StatusCommand implements Callable<Integer> {
         cluster.path("paused").asBoolean() ? ", planner paused" : "");
     cluster.path("problems").forEach(each -> out.println("  " + Typed.printable(each.asText())));
     Waiting.warn(cluster, out);
-    String row = "%-16s %-8s %-8s %-12s %13s %13s %13s";
+    String row = "%-16s %-8s %-8s %-12s %13s %13s %13s  %s";
+    boolean zoned = cluster.path("nodes").findValue("zone") != null;
     out.println();
     out.println(
         row.formatted(
-            "node", "role", "version", "state", "subscriptions", "expected load", "measured load"));
+                "node",
+                "role",
+                "version",
+                "state",
+                "subscriptions",
+                "expected load",
+                "measured load",
+                zoned ? "zone" : "")
+            .stripTrailing());
     for (JsonNode node : cluster.path("nodes")) {
       boolean matcher = node.path("role").asText().equals("matcher");
       out.println(
@@ -78,7 +87,8 @@ public final class StatusCommand implements Callable<Integer> {
                       ? String.format(Locale.ROOT, "%,d", node.path("subscriptions").asLong())
                       : "",
                   matcher ? cores(node.path("expected_load")) : "",
-                  matcher ? cores(node.path("measured_load")) : "")
+                  matcher ? cores(node.path("measured_load")) : "",
+                  Typed.printable(node.path("zone").asText()))
               .stripTrailing());
     }
     printStores(cluster, out);

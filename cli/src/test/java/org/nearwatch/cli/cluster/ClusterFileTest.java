@@ -71,6 +71,33 @@ class ClusterFileTest {
   }
 
   @Test
+  void aZoneHasANameAndAHostIsInOne() throws IOException {
+    String zoned = GOOD.replace("\"one:7800\"", "\"one:7800\", \"zone\": \"eu-1a\"");
+    assertThat(read(zoned).toSpec().nodes())
+        .extracting(NodeSpec::zone)
+        .containsExactly("eu-1a", "", "", "");
+
+    assertThatThrownBy(() -> read(zoned.replace("eu-1a", "eu-1a ")))
+        .hasMessageContaining("the zone of a has up to 63 letters");
+    assertThatThrownBy(() -> read(zoned.replace("7900\"", "7900\", \"zone\": \"eu-1b\"")))
+        .hasMessageContaining("a and g share the host one, so they need the same zone");
+  }
+
+  @Test
+  void aLocalClusterCanBeGivenZonesAndKeepsThem() {
+    LocalLayout three = new LocalLayout();
+    three.zones = 3;
+    ClusterFile zoned = three.describe(new LocalLayout().describe(null));
+
+    assertThat(zoned.toSpec().withRole(Role.MATCHER))
+        .extracting(NodeSpec::zone)
+        .containsExactly("zone-1", "zone-2", "zone-3", "zone-1");
+    assertThat(new LocalLayout().describe(zoned)).isEqualTo(zoned);
+    three.routers = 1;
+    assertThatThrownBy(() -> three.describe(null)).hasMessageContaining("got --routers 1");
+  }
+
+  @Test
   void aNodeOffLoopbackNeedsKeys() {
     NodeSpec node = new NodeSpec("m", Role.MATCHER, "h", new Address("0.0.0.0", 7900), 0);
     assertThatThrownBy(() -> NodeCommand.keys(null, node)).hasMessageContaining("without --keys");

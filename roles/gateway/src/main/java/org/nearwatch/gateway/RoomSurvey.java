@@ -1,16 +1,19 @@
 package org.nearwatch.gateway;
 
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.summingDouble;
+import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Domain;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
@@ -104,10 +107,12 @@ record RoomSurvey(double used, List<Limit> limits) {
           heapNeed
               * sum(matchers, room.needFigure())
               / Math.max(1, sum(matchers, Room.HEAP.needFigure()));
-      double admitted = PACKED * admitted(bins(plan, matchers, room), plan.copies());
+      List<Bin> bins = bins(plan, matchers, room);
+      double admitted = PACKED * admitted(bins, plan.copies());
       used = Math.max(used, need / Math.max(1, admitted));
+      String loss = Domain.toSurvive(nodes(bins)) == Domain.ZONE ? "zone" : "machine";
       String cause =
-          "the matchers' " + room.label() + "s are full, but for the room to lose a machine";
+          "the matchers' " + room.label() + "s are full, but for the room to lose a " + loss;
       limits.addFirst(Limit.ofMatchers(null, room, admitted - need, cause));
     }
     return new RoomSurvey(used, limits);
@@ -198,8 +203,8 @@ record RoomSurvey(double used, List<Limit> limits) {
   }
 
   /**
-   * What fits both on the matchers that are up, and on all but those of the largest host. So a
-   * machine that is down counts as the one that may be lost. A lone host may lose a matcher.
+   * What fits both on the matchers that are up, and on all but those of the largest zone, host or
+   * matcher, where there are several. So one that is down counts as the one that may be lost.
    */
   private static double admitted(List<Bin> bins, int copies) {
     List<Bin> up = bins.stream().filter(Bin::up).toList();
@@ -207,20 +212,18 @@ record RoomSurvey(double used, List<Limit> limits) {
     if (bins.size() < 2) {
       return admitted;
     }
-    boolean byHost = byMachine(bins, true).size() > 1;
-    String largest =
-        byMachine(bins, byHost).entrySet().stream()
-            .max(Map.Entry.comparingByValue())
-            .orElseThrow()
-            .getKey();
-    List<Bin> rest = bins.stream().filter(bin -> !machine(bin, byHost).equals(largest)).toList();
+    List<Bin> rest = new ArrayList<>(bins);
+    rest.removeAll(
+        Set.copyOf(
+            Collections.max(divide(bins, 2), Comparator.comparingDouble(RoomSurvey::bytes))));
     return Math.min(admitted, holdable(rest, copies));
   }
 
-  /** The most that can be held with each copy on another host, or failing that another matcher. */
+  /** The most that can be held with the copies as far apart as they can all be. */
   private static double holdable(List<Bin> bins, int copies) {
     List<Double> rooms =
-        byMachine(bins, byMachine(bins, true).size() >= copies).values().stream()
+        divide(bins, copies).stream()
+            .map(RoomSurvey::bytes)
             .sorted(Comparator.reverseOrder())
             .toList();
     double total = rooms.stream().mapToDouble(Double::doubleValue).sum();
@@ -234,12 +237,23 @@ record RoomSurvey(double used, List<Limit> limits) {
     return most;
   }
 
-  private static Map<String, Double> byMachine(List<Bin> bins, boolean byHost) {
-    return bins.stream()
-        .collect(groupingBy(bin -> machine(bin, byHost), TreeMap::new, summingDouble(Bin::bytes)));
+  /** Divides them by the widest kind of domain that gives so many parts, or else one by one. */
+  private static Collection<List<Bin>> divide(List<Bin> bins, int parts) {
+    for (Domain domain : Domain.knownOf(nodes(bins))) {
+      Map<String, List<Bin>> divided =
+          bins.stream().collect(groupingBy(bin -> domain.of(bin.node()), TreeMap::new, toList()));
+      if (divided.size() >= parts) {
+        return divided.values();
+      }
+    }
+    return bins.stream().map(List::of).toList();
   }
 
-  private static String machine(Bin bin, boolean byHost) {
-    return byHost ? bin.node().host() : bin.node().name();
+  private static double bytes(List<Bin> bins) {
+    return bins.stream().mapToDouble(Bin::bytes).sum();
+  }
+
+  private static List<NodeSpec> nodes(List<Bin> bins) {
+    return bins.stream().map(Bin::node).toList();
   }
 }

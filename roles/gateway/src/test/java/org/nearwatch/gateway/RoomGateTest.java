@@ -42,6 +42,7 @@ class RoomGateTest {
   private final List<NodeSpec> matchers = new ArrayList<>();
   private final List<Integer> closed = new ArrayList<>();
   private Plan plan = Plan.EMPTY;
+  private IntFunction<String> zone = _ -> "";
 
   @Test
   void theRoomToLoseAHostWithAllItsMatchersIsKept() {
@@ -60,6 +61,21 @@ class RoomGateTest {
     report(100, 50 * MB, 100 * MB, 0, AMPLE);
     assertThat(whyRefuse(ONE)).isNull();
     assertThat(status().troubles()).isEmpty();
+  }
+
+  @Test
+  void theRoomToLoseAZoneWithAllItsHostsIsKept() {
+    zone = i -> "zone-" + i % 3;
+    cluster(6, i -> "host-" + i, 1);
+
+    report(100, 63 * MB, 100 * MB, 0, AMPLE);
+    assertThat(whyRefuse(ONE)).isNull();
+    silence(0);
+    silence(3);
+    assertThat(whyRefuse(ONE)).as("while a zone is down").isNull();
+
+    report(100, 64 * MB, 100 * MB, 0, AMPLE);
+    assertThat(whyRefuse(ONE)).contains("heaps are full, but for the room to lose a zone");
   }
 
   @Test
@@ -270,7 +286,10 @@ class RoomGateTest {
 
   private void cluster(int count, IntFunction<String> host, int gateways) {
     IntStream.range(0, count)
-        .forEach(i -> matchers.add(node("matcher-" + i, Role.MATCHER, host.apply(i))));
+        .forEach(
+            i ->
+                matchers.add(
+                    node("matcher-" + i, Role.MATCHER, host.apply(i)).inZone(zone.apply(i))));
     List<NodeSpec> nodes = new ArrayList<>(matchers);
     nodes.add(ROUTER);
     hearRouter(Long.MAX_VALUE, AMPLE, /* ready= */ true);

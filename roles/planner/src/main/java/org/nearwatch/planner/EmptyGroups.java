@@ -47,7 +47,7 @@ final class EmptyGroups {
   }
 
   private void addLanes() {
-    if (matchers.size() < layout.copies || PlannedMatcher.hosts(matchers) < layout.hosts) {
+    if (matchers.size() < layout.copies || !layout.spread.isMetBy(PlannedMatcher.nodes(matchers))) {
       return;
     }
     int lanes = layout.plan.lanes().size();
@@ -74,21 +74,13 @@ final class EmptyGroups {
           matchers.stream()
               .filter(matcher -> !picked.contains(matcher))
               .min(
-                  Comparator.<PlannedMatcher>comparingInt(matcher -> conflict(matcher, picked))
+                  Comparator.<PlannedMatcher>comparingInt(matcher -> matcher.conflictWith(picked))
                       .thenComparingInt(matcher -> dealt[matcher.index]))
               .orElseThrow();
       dealt[next.index]++;
       picked.add(next);
     }
     return picked.stream().map(matcher -> matcher.name).toList();
-  }
-
-  private static int conflict(PlannedMatcher matcher, List<PlannedMatcher> others) {
-    int sum = 0;
-    for (PlannedMatcher other : others) {
-      sum += matcher.conflictWith(other);
-    }
-    return sum;
   }
 
   private Branch cut(int leaves, double south, double north, double west, double east) {

@@ -13,10 +13,10 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.plan.Annex;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Group;
-import org.nearwatch.core.plan.Hosts;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Split;
+import org.nearwatch.core.plan.Spread;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.placement.cost.Cause;
 import org.nearwatch.placement.cost.CostModel;
@@ -57,8 +57,7 @@ final class Layout {
   /** How many copies each group can have. */
   final int copies;
 
-  /** On how many hosts each group must stand. */
-  final int hosts;
+  final Spread spread;
 
   /** How many matchers are neither dead nor draining. The means are over those. */
   final long working;
@@ -121,7 +120,7 @@ final class Layout {
     // A drain never costs a copy: with too few matchers left, it waits for another to join.
     long staying = matchers.stream().filter(matcher -> !matcher.draining).count();
     copies = Math.clamp(Math.max(staying, plan.copies()), 1, rules.copies());
-    hosts = Hosts.wanted(plan, copies);
+    spread = Spread.ofGroups(plan, copies);
     for (int lane = 0; lane < plan.lanes().size(); lane++) {
       addTree(plan.lanes().get(lane), lane);
     }
@@ -150,10 +149,10 @@ final class Layout {
   }
 
   private void addMatchers(Liveness liveness, NodeLag lag) {
-    Map<String, Integer> hosts = new HashMap<>();
+
     for (Member member : plan.withRole(Role.MATCHER)) {
-      int host = hosts.computeIfAbsent(member.node().host(), _ -> hosts.size());
-      PlannedMatcher matcher = new PlannedMatcher(matchers.size(), member, host, plan);
+
+      PlannedMatcher matcher = new PlannedMatcher(matchers.size(), member, plan);
       LoadReport report = book.report(matcher.name);
       matcher.dead = liveness.isDead(matcher.name);
       matcher.diskFailing = liveness.isDiskFailing(matcher.name);

@@ -1,9 +1,14 @@
 package org.nearwatch.planner;
 
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Domain;
 import org.nearwatch.core.cluster.Figures;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
@@ -100,8 +105,10 @@ final class Machines {
     working.forEach(matcher -> counts.merge(matcher.member.node().host(), 1, Integer::sum));
     double[] cores = new double[working.size()];
     double[] others = new double[working.size()];
-    // A survivor's loop must have room for its part of a lost machine's copies.
-    double room = SATURATED * (counts.size() - 1) / Math.max(1, counts.size());
+    // A survivor's loop must have room for its part of the copies of a lost zone or machine.
+    List<NodeSpec> nodes = PlannedMatcher.nodes(working);
+    int domains = Domain.toSurvive(nodes).of(nodes).size();
+    double room = SATURATED * (domains - 1) / Math.max(1, domains);
     double busiest =
         Math.max(
             room, mean / working.stream().mapToDouble(matcher -> matcher.core).average().orElse(1));
@@ -132,22 +139,28 @@ final class Machines {
   }
 
   /**
-   * The share of their cores that the machines with matchers would use if the largest were lost and
-   * all its work fell on the rest; 0 if there is only one.
+   * The share of their cores that the machines with matchers would use if the largest zone, or else
+   * machine, were lost and all its work fell on the rest; 0 if there is only one.
    */
   double useAfterLoss(List<PlannedMatcher> working) {
-    List<Machine> all =
-        working.stream()
-            .map(matcher -> matcher.member.node().host())
-            .distinct()
-            .map(host -> machines.getOrDefault(host, new Machine(0, 0)))
-            .toList();
-    double used =
-        overhead * working.stream().mapToDouble(matcher -> matcher.load).sum()
-            + all.stream().mapToDouble(Machine::others).sum();
+    List<NodeSpec> nodes = PlannedMatcher.nodes(working);
+    Domain lost = Domain.toSurvive(nodes);
+    Set<String> hosts = new HashSet<>();
+    Map<String, Double> cores = new TreeMap<>();
+    double used = overhead * working.stream().mapToDouble(matcher -> matcher.load).sum();
+    for (NodeSpec node : nodes) {
+      Machine machine = machines.get(node.host());
+      if (machine != null && hosts.add(node.host())) {
+        used += machine.others();
+        cores.merge(lost.of(node), machine.cores(), Double::sum);
+      }
+    }
     double left =
-        all.stream().mapToDouble(Machine::cores).sum()
-            - all.stream().mapToDouble(Machine::cores).max().orElse(0);
+        cores.values().stream()
+            .sorted(Comparator.reverseOrder())
+            .skip(1)
+            .mapToDouble(Double::doubleValue)
+            .sum();
     return left > 0 ? used / left : 0;
   }
 }

@@ -9,9 +9,9 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.io.Address;
-import org.nearwatch.core.plan.Hosts;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Spread;
 import org.nearwatch.core.plan.Step;
 
 /** Keeps the plan's members: a node joins when it is up, and leaves once it is drained and dead. */
@@ -59,7 +59,7 @@ final class Membership {
 
   private static boolean isIdle(Plan plan, Member member) {
     return member.node().role() != Role.LOG
-        && !Hosts.needs(plan, member)
+        && Spread.needing(plan, member).isEmpty()
         && plan.shards().stream().allMatch(shard -> shard.holder(member.name()) == null)
         && plan.groups().values().stream().allMatch(group -> group.holder(member.name()) == null);
   }

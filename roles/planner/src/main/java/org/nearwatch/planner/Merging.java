@@ -96,7 +96,7 @@ final class Merging {
     List<PlannedMatcher> to =
         host.matchers.stream().filter(matcher -> !guest.matchers.contains(matcher)).toList();
     if (from.size() == to.size()
-        && PlannedMatcher.hosts(host.matchers) >= PlannedMatcher.hosts(guest.matchers)
+        && host.conflict() <= guest.conflict()
         && from.stream().allMatch(PlannedMatcher::canSend)
         && to.stream()
             .allMatch(matcher -> matcher.welcomes() && Score.isRoomy(layout, matcher, guest))) {

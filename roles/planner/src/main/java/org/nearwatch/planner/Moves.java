@@ -81,8 +81,8 @@ final class Moves {
   }
 
   /**
-   * The copies that are to stay: at most {@code wanted}, on as many hosts as may be, the most
-   * useful first.
+   * The copies that are to stay: at most {@code wanted}, as far apart as may be, the most useful
+   * first.
    */
   List<Copy> staying(PlannedGroup group, int wanted) {
     List<Move> moves = byGroup.get(group.id());
@@ -103,9 +103,8 @@ final class Moves {
       List<PlannedMatcher> matchers = useful.stream().map(Copy::matcher).toList();
       useful.remove(
           useful.reversed().stream()
-              .filter(copy -> copy.matcher().sharesHostWith(matchers))
-              .findFirst()
-              .orElse(useful.getLast()));
+              .max(Comparator.comparingInt(copy -> copy.matcher().conflictWith(matchers)))
+              .orElseThrow());
     }
     return useful;
   }

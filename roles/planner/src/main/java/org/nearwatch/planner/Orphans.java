@@ -5,11 +5,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.nearwatch.core.cluster.Domain;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.GroupStates;
-import org.nearwatch.core.plan.Hosts;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 
@@ -51,7 +51,7 @@ final class Orphans {
             .map(Member::name)
             .filter(name -> !liveness.isUp(name))
             .toList();
-    boolean outage = Hosts.count(plan, down) > HOSTS_LOST;
+    boolean outage = Domain.HOST.of(plan.nodes(down)).size() > HOSTS_LOST;
     long oldestPosition = roster.oldestPosition().orElse(0);
     for (Group group : plan.groups().values()) {
       if (states.isLive(group) || mayCome(group, states, oldestPosition)) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.placement.meter.CopyReport;
 
@@ -149,6 +150,15 @@ final class PlannedGroup {
       conflict += other == replaced ? 0 : other.conflictWith(matcher);
     }
     return conflict;
+  }
+
+  /** The greatest conflict of any of its copies. */
+  int conflict() {
+    return matchers.stream().mapToInt(each -> each.conflictWith(matchers)).max().orElse(0);
+  }
+
+  List<NodeSpec> nodes() {
+    return PlannedMatcher.nodes(matchers);
   }
 
   /** Whether a copy could go there and be no likelier to fail with the others. */

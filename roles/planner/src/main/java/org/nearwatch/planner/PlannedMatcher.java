@@ -3,9 +3,11 @@ package org.nearwatch.planner;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.nearwatch.core.plan.Hosts;
+import org.nearwatch.core.cluster.Domain;
+import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.plan.Spread;
 
 /** A matcher in a {@link Layout}. Loads and bytes are those after the moves under way. */
 final class PlannedMatcher {
@@ -28,13 +30,10 @@ final class PlannedMatcher {
   final String name;
   final boolean draining;
 
-  /** It is draining, and enough hosts have other matchers for its copies to go. */
+  /** It is draining, and enough zones and hosts have other matchers for its copies to go. */
   final boolean leaving;
 
   final List<PlannedGroup> groups = new ArrayList<>();
-
-  /** A number for its host, the same for all matchers there. */
-  private final int host;
 
   boolean reporting;
   boolean dead;
@@ -74,32 +73,16 @@ final class PlannedMatcher {
   /** It is overloaded, and none of its groups fits anywhere. */
   boolean stuck;
 
-  PlannedMatcher(int index, Member member, int host, Plan plan) {
-    this.host = host;
+  PlannedMatcher(int index, Member member, Plan plan) {
     this.index = index;
     this.member = member;
     name = member.name();
     draining = member.draining();
-    leaving = draining && !Hosts.needs(plan, member);
+    leaving = draining && Spread.needing(plan, member).isEmpty();
   }
 
-  /** On how many hosts these stand. */
-  static int hosts(List<PlannedMatcher> matchers) {
-    int hosts = 0;
-    for (int i = 0; i < matchers.size(); i++) {
-      hosts += matchers.get(i).sharesHostWith(matchers.subList(0, i)) ? 0 : 1;
-    }
-    return hosts;
-  }
-
-  /** Whether one of these, other than itself, is on its host. */
-  boolean sharesHostWith(List<PlannedMatcher> matchers) {
-    for (PlannedMatcher other : matchers) {
-      if (other != this && other.host == host) {
-        return true;
-      }
-    }
-    return false;
+  static List<NodeSpec> nodes(List<PlannedMatcher> matchers) {
+    return matchers.stream().map(matcher -> matcher.member.node()).toList();
   }
 
   boolean isWorking() {
@@ -147,8 +130,16 @@ final class PlannedMatcher {
     return (bytes + moreBytes) / (double) Math.max(1, roomBytes);
   }
 
-  /** 1 if two copies here and there would be lost with one host, and otherwise 0. */
+  /** How likely it is to fail with those of these that are not itself; 0 if it shares nothing. */
+  int conflictWith(List<PlannedMatcher> others) {
+    int sum = 0;
+    for (PlannedMatcher other : others) {
+      sum += conflictWith(other);
+    }
+    return sum;
+  }
+
   int conflictWith(PlannedMatcher other) {
-    return host == other.host ? 1 : 0;
+    return other == this ? 0 : Domain.conflict(member.node(), other.member.node());
   }
 }

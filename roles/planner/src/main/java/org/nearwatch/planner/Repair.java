@@ -2,6 +2,8 @@ package org.nearwatch.planner;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Domain;
+import org.nearwatch.core.plan.Spread;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.planner.PlannedGroup.Copy;
 
@@ -13,9 +15,9 @@ import org.nearwatch.planner.PlannedGroup.Copy;
  * further behind than it. That holds for a dead matcher's copies too, so its disk stays wanted, and
  * the log behind it stays untrimmed, until nothing can depend on them.
  *
- * <p>Copies on one host are as urgent as a missing copy, so a pause, a surge or lag does not put
- * off their parting. Two copies are put on one host only in place of one that is gone: a copy that
- * is merely asked to leave stays until another host has taken it.
+ * <p>Copies in one failure domain are as urgent as a missing copy, so a pause, a surge or lag does
+ * not put off their parting. Two copies are put in one only in place of a copy that is gone: one
+ * that is merely asked to leave stays until a matcher as far from the others has taken it.
  */
 final class Repair {
   /** Past this share of its room a matcher is a last resort, and past the second it is none. */
@@ -38,11 +40,14 @@ final class Repair {
         replace(group);
       }
     }
-    if (PlannedMatcher.hosts(List.copyOf(layout.lightestFirst)) > 1) {
-      for (PlannedGroup group : layout.groups) {
-        if (lacksHosts(group) && !group.touched && layout.hasRoomForSteps()) {
-          part(group);
-        }
+    List<PlannedMatcher> living = layout.matchers.stream().filter(each -> !each.dead).toList();
+    Spread possible = new Spread(PlannedMatcher.nodes(living), layout.copies);
+    for (PlannedGroup group : layout.groups) {
+      if (group.conflict() > 0
+          && !possible.isMetBy(group.nodes())
+          && !group.touched
+          && layout.hasRoomForSteps()) {
+        part(group);
       }
     }
     for (PlannedGroup group : layout.groups) {
@@ -66,7 +71,7 @@ final class Repair {
   private void dropLeavers(PlannedGroup group) {
     List<Copy> staying =
         group.copies.stream()
-            .filter(c -> group.matchers.contains(c.matcher()) || keepsAHost(group, c))
+            .filter(c -> group.matchers.contains(c.matcher()) || keepsADomain(group, c))
             .toList();
     if (staying.size() < layout.copies) {
       return;
@@ -79,29 +84,33 @@ final class Repair {
     }
   }
 
-  private boolean lacksHosts(PlannedGroup group) {
-    return PlannedMatcher.hosts(group.matchers) < layout.hosts;
-  }
-
-  /** Whether a copy is to leave, but the other hosts' matchers are down, silent or full. */
-  private boolean keepsAHost(PlannedGroup group, Copy copy) {
+  /**
+   * Whether a copy is to leave, but the matchers that are as far apart are down, silent or full.
+   */
+  private boolean keepsADomain(PlannedGroup group, Copy copy) {
     PlannedMatcher matcher = copy.matcher();
-    return lacksHosts(group)
-        && !matcher.dead
+    return !matcher.dead
         && matcher.leaving
-        && !matcher.sharesHostWith(group.matchers);
+        && layout.spread.isHelpedBy(matcher.member.node(), group.nodes());
   }
 
   private void part(PlannedGroup group) {
+    int conflict = group.conflict();
     for (PlannedMatcher from : List.copyOf(group.matchers).reversed()) {
-      if (from.sharesHostWith(group.matchers) && group.restsOn(from)) {
+      if (from.conflictWith(group.matchers) == conflict && group.restsOn(from)) {
         PlannedMatcher to = bestMatcher(group, from);
         if (to != null
-            && !to.sharesHostWith(group.matchers)
+            && group.conflictAt(to, from) < conflict
+            && layout.spread.isHelpedBy(to.member.node(), group.nodes())
             && to.canReceive()
             && to.fullness(group.bytes()) <= TIGHT) {
+          Domain shared = layout.spread.lacking(group.nodes()).orElseThrow();
           layout.move(
-              group, from, to, "two of its copies were on host " + from.member.node().host());
+              group,
+              from,
+              to,
+              "two of its copies were %s %s"
+                  .formatted(shared.within("the"), shared.of(from.member.node())));
         }
         return;
       }
@@ -126,11 +135,15 @@ final class Repair {
     if (to == null || !to.canReceive()) {
       return;
     }
-    boolean costsAHost =
-        to.sharesHostWith(group.matchers)
-            && group.matchers.size() + 1 == layout.copies
-            && group.copies.stream().anyMatch(copy -> keepsAHost(group, copy));
-    if (!costsAHost) {
+    boolean costsADomain =
+        group.matchers.size() + 1 == layout.copies
+            && group.copies.stream()
+                .filter(copy -> keepsADomain(group, copy))
+                .anyMatch(
+                    copy ->
+                        copy.matcher().conflictWith(group.matchers)
+                            < to.conflictWith(group.matchers));
+    if (!costsADomain) {
       layout.add(group, to, whyShort(group));
     }
   }

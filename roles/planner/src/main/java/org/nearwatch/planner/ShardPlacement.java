@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.nearwatch.core.cluster.Domain;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.cluster.Roster;
-import org.nearwatch.core.plan.Hosts;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Shard;
@@ -19,16 +19,17 @@ import org.nearwatch.core.plan.Step;
 
 /**
  * One round's decisions on the store. Shards are equal by construction, so they are placed by count
- * and host alone, and nothing is remembered between rounds.
+ * and failure domain alone, and nothing is remembered between rounds.
  *
  * <p>Each shard has its <em>keepers</em>: the best of its holders, as many as it should have. A
- * shard whose keepers are too few, or share a host, gets another holder. The others are dropped
- * once a full set of keepers is live and durable, as {@link Repair} does for groups.
+ * shard whose keepers are too few, or too close together, gets another holder. The others are
+ * dropped once a full set of keepers is live and durable, as {@link Repair} does for groups.
  */
 final class ShardPlacement {
   private final Plan plan;
   private final ShardCopies copies;
   private final Liveness liveness;
+  private final double shardBytes;
   private final List<Step> steps = new ArrayList<>();
 
   /** How many copies each node has, or is given in this round. */
@@ -39,6 +40,12 @@ final class ShardPlacement {
     this.liveness = liveness;
     copies = new ShardCopies(plan, roster);
     plan.shards().forEach(shard -> shard.stores().forEach(this::charge));
+    shardBytes =
+        stores().stream()
+            .filter(each -> liveness.isUp(each) && figure(each, "shards") > 0)
+            .mapToDouble(each -> figure(each, "stored_bytes") / figure(each, "shards"))
+            .max()
+            .orElse(0);
   }
 
   /** Deals the shards of a new store to its members. */
@@ -73,13 +80,13 @@ final class ShardPlacement {
   private void repair(Shard shard) {
     List<String> keepers = keepers(shard);
     if (!copies.areEnough(keepers) && !copies.liveHolders(shard).isEmpty()) {
-      boolean needsHost = keepers.size() >= copies.wanted();
+      boolean onlyToPart = keepers.size() >= copies.wanted();
       Optional<String> to =
           best(takers(shard), keepers)
-              .filter(each -> !needsHost || addsHost(each, keepers))
-              .filter(each -> addsHost(each, keepers) || !waitsForHost(shard, keepers));
+              .filter(each -> !onlyToPart || helps(each, keepers))
+              .filter(each -> !costsADomain(shard, each, keepers));
       if (to.isPresent()) {
-        add(shard, to.get(), whyShort(shard, keepers));
+        add(shard, to.get(), whyShort(shard));
         return;
       }
     }
@@ -87,42 +94,46 @@ final class ShardPlacement {
       return;
     }
     for (String store : shard.stores()) {
-      if (!keepers.contains(store)
-          && (liveness.isDead(store) || !addsHost(store, keepers) || copies.areEnough(keepers))) {
+      if (!keepers.contains(store) && (liveness.isDead(store) || !helps(store, keepers))) {
         steps.add(new Step.DropShardCopy(shard.number(), store));
         counts.merge(store, -1, Integer::sum);
       }
     }
   }
 
-  /** Whether a copy that is asked to leave has a host which the keepers need. It then stays. */
-  private boolean waitsForHost(Shard shard, List<String> keepers) {
-    return Hosts.count(plan, keepers) < copies.hostsWanted()
-        && shard.stores().stream().anyMatch(each -> isSafe(shard, each) && addsHost(each, keepers));
+  /**
+   * Whether a copy that is asked to leave is further from the keepers than its heir. It then stays.
+   */
+  private boolean costsADomain(Shard shard, String heir, List<String> keepers) {
+    return shard.stores().stream()
+        .filter(each -> isSafe(shard, each) && helps(each, keepers))
+        .anyMatch(each -> conflict(each, keepers) < conflict(heir, keepers));
   }
 
-  /** Of too many, one that shares a host goes first, and then that of the fullest node. */
+  /** Of too many, the closest to the others goes first, and then that of the fullest node. */
   private List<String> keepers(Shard shard) {
     List<String> keepers = new ArrayList<>(shard.stores().stream().filter(this::canKeep).toList());
     while (keepers.size() > copies.wanted()) {
       keepers.remove(
           keepers.stream()
               .max(
-                  Comparator.comparing((String each) -> !addsHost(each, without(keepers, each)))
+                  Comparator.comparingInt((String each) -> conflict(each, keepers))
                       .thenComparingInt(this::count))
               .orElseThrow());
     }
     return keepers;
   }
 
-  /** Starts one move, if it brings two nodes' counts nearer and costs no host. */
+  /** Starts one move, if it brings two nodes' counts nearer and no copies closer. */
   private void balance() {
     for (Shard shard : plan.shards()) {
       for (String to : takers(shard)) {
         for (String from : shard.stores()) {
           List<String> after = new ArrayList<>(without(shard.stores(), from));
           after.add(to);
-          if (count(from) > count(to) + 1 && copies.areEnough(after)) {
+          if (count(from) > count(to) + 1
+              && copies.areEnough(after)
+              && conflict(to, after) <= conflict(from, shard.stores())) {
             add(
                 shard,
                 to,
@@ -139,7 +150,7 @@ final class ShardPlacement {
     charge(to);
   }
 
-  private String whyShort(Shard shard, List<String> keepers) {
+  private String whyShort(Shard shard) {
     for (String store : shard.stores()) {
       if (!canKeep(store)) {
         return store
@@ -148,15 +159,13 @@ final class ShardPlacement {
                 : member(store).draining() ? " is draining" : " cannot write to its disk");
       }
     }
-    return "it has %d copies on %d hosts, and should have %d on %d"
-        .formatted(
-            keepers.size(), Hosts.count(plan, keepers), copies.wanted(), copies.hostsWanted());
+    return "it should have %d copies %s".formatted(copies.wanted(), copies.where());
   }
 
   private Optional<String> best(List<String> candidates, List<String> others) {
     return candidates.stream()
         .min(
-            Comparator.comparing((String each) -> !addsHost(each, others))
+            Comparator.comparingInt((String each) -> conflict(each, others))
                 .thenComparingInt(this::count));
   }
 
@@ -164,14 +173,22 @@ final class ShardPlacement {
     return stores().stream()
         .filter(
             each ->
-                shard.holder(each) == null && canKeep(each) && liveness.isUp(each) && !isFull(each))
+                shard.holder(each) == null && canKeep(each) && liveness.isUp(each) && hasRoom(each))
         .toList();
   }
 
-  /** Posts would be refused if it held a copy, or it has yet to say that they would not. */
-  private boolean isFull(String store) {
+  /**
+   * Whether it has said that one more shard fits, beside those on their way. A full holder stops
+   * all posts.
+   */
+  private boolean hasRoom(String store) {
+    double needed = (count(store) + 1) * shardBytes - figure(store, "stored_bytes");
+    return figure(store, Room.DISK_LEFT) > Math.max(0, needed);
+  }
+
+  private double figure(String store, String name) {
     Roster.Sighting seen = copies.roster().get(store);
-    return seen == null || seen.status().figures().getOrDefault(Room.SHEDDING, 1.0) > 0;
+    return seen == null ? 0 : seen.status().figures().getOrDefault(name, 0.0);
   }
 
   private boolean canKeep(String store) {
@@ -187,9 +204,12 @@ final class ShardPlacement {
     return copies.isSafe(shard, Objects.requireNonNull(shard.holder(store)));
   }
 
-  private boolean addsHost(String store, List<String> others) {
-    String host = member(store).node().host();
-    return others.stream().noneMatch(other -> member(other).node().host().equals(host));
+  private boolean helps(String store, List<String> keepers) {
+    return copies.spread().isHelpedBy(member(store).node(), plan.nodes(keepers));
+  }
+
+  private int conflict(String store, List<String> others) {
+    return Domain.conflict(member(store).node(), plan.nodes(others));
   }
 
   private static List<String> without(List<String> stores, String store) {

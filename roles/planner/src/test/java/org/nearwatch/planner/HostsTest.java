@@ -7,10 +7,11 @@ import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.cluster.Domain;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
-import org.nearwatch.core.plan.Hosts;
+import org.nearwatch.core.plan.Spread;
 import org.nearwatch.core.plan.Step;
 
 /** Copies stand on different hosts. With two hosts, m0 and m2 are on one, and m1 on the other. */
@@ -23,7 +24,7 @@ class HostsTest {
 
   private static boolean everyGroupsHosts(Rig rig, IntPredicate are) {
     return rig.plan.groups().values().stream()
-        .allMatch(group -> are.test(Hosts.count(rig.plan, group.matchers())));
+        .allMatch(group -> are.test(Domain.HOST.of(rig.plan.nodes(group.matchers())).size()));
   }
 
   private static void awaitHosts(Rig rig, int hosts) {
@@ -122,7 +123,7 @@ class HostsTest {
     awaitHosts(rig, 1);
     rig.run(60);
 
-    assertThat(Hosts.wanted(rig.plan, 2)).isEqualTo(2);
+    assertThat(Spread.ofGroups(rig.plan, 2).wanted(Domain.HOST)).isEqualTo(2);
   }
 
   @Test

@@ -116,6 +116,10 @@ final class Rig {
     nodes.add(new NodeSpec(name, role, host, new Address(name, 1), 0));
   }
 
+  void moveToZone(String host, String zone) {
+    nodes.replaceAll(node -> node.host().equals(host) ? node.inZone(zone) : node);
+  }
+
   void restartPlanners() {
     ClusterSpec cluster = new ClusterSpec(List.copyOf(nodes), Settings.DEFAULTS);
     for (String name : List.of("p0", "p1")) {
@@ -300,7 +304,7 @@ final class Rig {
     return -1_000_000_000 + 1000 * block;
   }
 
-  private List<Integer> blocksOf(int group) {
+  List<Integer> blocksOf(int group) {
     return blocksOf.getOrDefault(group, List.of());
   }
 

@@ -83,7 +83,8 @@ final class Workshop {
     long refusedMillisAgo = env.loop().nowMillis() - refusedAtMillis;
     boolean hangs = work.longestMillis() > FAILING_MILLIS;
     // Posts stop while there is still room to merge, which is how removals free space.
-    boolean full = freeBytes - sizes.largestSegmentBytes() < reserveBytes;
+    long leftBytes = freeBytes - sizes.largestSegmentBytes() - reserveBytes;
+    boolean full = leftBytes < 0;
     status
         .figure("disk_failing", hangs || refusedMillisAgo < FAILING_MILLIS ? 1 : 0)
         .figure("checkpoints_total", checkpoints)
@@ -91,7 +92,7 @@ final class Workshop {
         .figure("shard_damages_total", damages);
     folders.report(status, full);
     if (freeBytes != UNMEASURED) {
-      status.figure(Room.SHEDDING, full ? 1 : 0);
+      status.figure(Room.SHEDDING, full ? 1 : 0).figure(Room.DISK_LEFT, leftBytes);
     }
     if (hangs || refusedMillisAgo < TROUBLE_MILLIS) {
       status.trouble(

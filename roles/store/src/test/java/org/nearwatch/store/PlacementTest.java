@@ -6,8 +6,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nearwatch.core.cluster.Domain;
+import org.nearwatch.core.cluster.Room;
 import org.nearwatch.core.io.Address;
-import org.nearwatch.core.plan.Hosts;
 import org.nearwatch.core.plan.Shard;
 import org.nearwatch.testkit.SimDisk;
 
@@ -20,7 +21,7 @@ class PlacementTest {
 
     for (Shard shard : rig.plan().shards()) {
       assertThat(shard.holders()).hasSize(copies);
-      assertThat(Hosts.count(rig.plan(), shard.stores())).isEqualTo(onHosts);
+      assertThat(Domain.HOST.of(rig.plan().nodes(shard.stores()))).hasSize(onHosts);
     }
   }
 
@@ -63,6 +64,30 @@ class PlacementTest {
     rig.awaitWhole();
 
     rig.checkAlone("s2");
+  }
+
+  @Test
+  void aLostZonesCopiesAreMadeOnOtherHostsAndGoBackWhenItReturns() {
+    Rig rig = Rig.trimmed("a/1", "a/2", "b/1", "b/2", "c/1");
+    assertThat(held(rig, "s4")).isEqualTo(Rig.SHARDS);
+
+    rig.machine("s4").kill();
+    rig.await("its copies to be replaced", () -> held(rig, "s4") == 0);
+    assertThat(rig.plan().shards()).allMatch(shard -> shard.holders().size() == 3);
+
+    rig.start("s4");
+    rig.await(
+        "a copy of each in each zone",
+        () ->
+            rig.stores.keySet().stream()
+                .map(each -> held(rig, each))
+                .toList()
+                .equals(List.of(2L, 2L, 2L, 2L, 4L)));
+    rig.awaitWhole();
+    rig.drain("s4");
+    rig.world.runFor(30_000);
+    assertThat(held(rig, "s4")).isEqualTo(Rig.SHARDS);
+    assertThat(rig.drainObstacles("s4")).anyMatch(line -> line.contains("3 copies in 3 zones"));
   }
 
   @Test
@@ -116,6 +141,20 @@ class PlacementTest {
     rig.world.runFor(20_000);
 
     assertThat(held(rig, "s2")).isZero();
+  }
+
+  @Test
+  void aRepairGivesANodeNoMoreCopiesThanItsDiskHolds() {
+    Rig rig = Rig.trimmed("a", "b", "c");
+    rig.machine("s2").kill();
+    long shardBytes = (long) rig.figure("s0", "stored_bytes") / Rig.SHARDS;
+    rig.world.node(new Address("s3", 1)).disk().setCapacityBytes((2 << 20) + 3 * shardBytes / 2);
+
+    rig.join("s3", "d");
+    rig.world.runFor(20_000);
+
+    assertThat(held(rig, "s3")).isOne();
+    assertThat(rig.figure("s3", Room.SHEDDING)).isZero();
   }
 
   private static long held(Rig rig, String store) {

@@ -208,8 +208,10 @@ final class Rig {
     status.liveGroups(plan().groups().keySet().stream().mapToInt(Integer::intValue).toArray());
   }
 
+  /** A host that is called {@code ZONE/NAME} is in that zone. */
   private static NodeSpec node(String name, Role role, String host) {
-    return new NodeSpec(name, role, host, new Address(name, 1), 0);
+    String zone = host.substring(0, Math.max(0, host.indexOf('/')));
+    return new NodeSpec(name, role, zone, host, new Address(name, 1), 0);
   }
 
   Plan plan() {

@@ -74,17 +74,25 @@ final class Cluster {
   }
 
   Cluster(SimWorld world, Dice dice, UnaryOperator<Settings> fixed, Offering offering) {
+    this(world, dice, fixed, offering, 0);
+  }
+
+  /**
+   * With any {@code zones}, each has a node of every role but the planner's, and two or more
+   * matchers.
+   */
+  Cluster(SimWorld world, Dice dice, UnaryOperator<Settings> fixed, Offering offering, int zones) {
     this.offering = offering;
     this.world = world;
     this.fixed = fixed;
     List<NodeSpec> specs = new ArrayList<>(SimLog.threeNodes());
-    add(specs, Role.GATEWAY, 2);
-    add(specs, Role.ROUTER, dice.of(1, 2, 2, 2, 3));
-    add(specs, Role.MATCHER, dice.of(3, 3, 4, 5));
+    add(specs, Role.GATEWAY, Math.max(zones, 2));
+    add(specs, Role.ROUTER, Math.max(zones, dice.of(1, 2, 2, 2, 3)));
+    add(specs, Role.MATCHER, zones + dice.of(3, 3, 4, 5));
     add(specs, Role.PLANNER, 2);
     Settings drawn = restless(dice);
     if (offering == Offering.STORE) {
-      add(specs, Role.STORE, dice.of(2, 3, 3, 4));
+      add(specs, Role.STORE, zones / 2 + dice.of(2, 3, 3, 4));
       drawn = drawn.with(Setting.STORE_SHARDS, dice.of(1, 2, 2, 3));
       storeSizes = new StoreSizes(dice.of(16, 64, 1024) << 10, 1 << 20, dice.of(0, 600_000));
     } else {
@@ -96,7 +104,9 @@ final class Cluster {
             ? Limits.DEFAULT
             : new Limits(10_000, 10_000, dice.of(2, 8, 1024) << 10, 4 << 10);
     world.network().setWritableBytes(dice.of(512, 8 << 10, Link.WRITABLE_BYTES));
-    spec = new ClusterSpec(Labels.deal(specs, dice), settings);
+    spec =
+        new ClusterSpec(
+            zones > 0 ? Labels.dealZones(specs, zones) : Labels.deal(specs, dice), settings);
     for (Role role : Role.values()) {
       byRole.put(role, spec.withRole(role));
     }

@@ -13,7 +13,8 @@ import org.nearwatch.gateway.ClusterView;
 
 /**
  * Holds one gateway to its word that the cluster is healthy, or that a node is safe to stop. No
- * operator here forgets a node, so every host that has ever had a matcher counts.
+ * operator here forgets a node, so every host that has ever had a matcher counts. In a cluster with
+ * zones, it takes each zone for one host.
  */
 final class HostProbe {
   private static final int LOOK_MILLIS = 250;
@@ -38,7 +39,7 @@ final class HostProbe {
       return;
     }
     newestVersion = plan.version();
-    plan.withRole(Role.MATCHER).forEach(matcher -> hosts.add(matcher.node().host()));
+    plan.withRole(Role.MATCHER).forEach(matcher -> hosts.add(domain(matcher.node())));
     if (view.problems().isEmpty()) {
       requireApart(view, "", "the cluster healthy");
     }
@@ -50,13 +51,17 @@ final class HostProbe {
     }
   }
 
+  private static String domain(NodeSpec node) {
+    return node.hasZone() ? node.zone() : node.host();
+  }
+
   private void requireApart(ClusterView view, String without, String claim) {
     int wanted = Math.min(view.plan().copies(), hosts.size());
     for (Group group : view.plan().groups().values()) {
       long standsOn =
           group.matchers().stream()
               .filter(name -> !name.equals(without) && view.roster().isUp(name))
-              .map(name -> cluster.named(name).host())
+              .map(name -> domain(cluster.named(name)))
               .distinct()
               .count();
       SAFE_MEANS_APART.require(

@@ -4,9 +4,14 @@ import java.util.List;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 
-/** The host labels of a cluster's matchers and routers. */
+/** The hosts and zones of a cluster's nodes. */
 final class Labels {
   private Labels() {}
+
+  /** The nodes of one role are listed together, so this spreads each role. */
+  static List<NodeSpec> dealZones(List<NodeSpec> nodes, int zones) {
+    return nodes.stream().map(node -> node.inZone("zone-" + nodes.indexOf(node) % zones)).toList();
+  }
 
   /** Half the clusters keep a host to a node. The others have one to three, unevenly filled. */
   static List<NodeSpec> deal(List<NodeSpec> nodes, Dice dice) {

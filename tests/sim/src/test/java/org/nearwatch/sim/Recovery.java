@@ -54,9 +54,13 @@ final class Recovery {
 
   /** Every stream, and a read of every subscription at every gateway, reaches the feed's end. */
   void checkFresh() {
+    checkFresh(cluster.all(Role.GATEWAY), watchers);
+  }
+
+  void checkFresh(List<NodeSpec> gateways, List<Watcher> watchers) {
     long end = feed.end();
     Set<String> unread = new TreeSet<>();
-    for (NodeSpec gateway : cluster.all(Role.GATEWAY)) {
+    for (NodeSpec gateway : gateways) {
       for (Subscription subscription : feed.standing()) {
         String what = "no read of " + subscription + " at " + gateway.name();
         unread.add(what);

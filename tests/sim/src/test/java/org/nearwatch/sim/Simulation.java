@@ -38,10 +38,14 @@ final class Simulation {
 
   /** {@code fixed} has the last word on all settings that are drawn. */
   Simulation(long seed, Offering offering, UnaryOperator<Settings> fixed) {
+    this(seed, offering, fixed, 0);
+  }
+
+  Simulation(long seed, Offering offering, UnaryOperator<Settings> fixed, int zones) {
     world = new SimWorld(seed);
     dice = new Dice(world.random().split());
     trace = new Trace(world);
-    cluster = new Cluster(world, dice.split(), fixed, offering);
+    cluster = new Cluster(world, dice.split(), fixed, offering, zones);
     feed = new Feed(cluster.log, trace, offering);
     writers = new Writers(cluster, feed, trace, dice.split());
     readers = new Readers(cluster, feed, trace, dice.split(), writers.known());

@@ -30,7 +30,7 @@ import org.nearwatch.core.wire.WireWriter;
 public final class PresenceBoard {
   static final Format REPORTS = new Format("presence", 7);
   static final Format ROSTER = new Format("roster", 8);
-  static final Format NAMES = new Format("names", 4);
+  static final Format NAMES = new Format("names", 5);
 
   /** A dead node stays in view for an operator, but retired names do not gather for ever. */
   private static final long FORGET_AFTER_MILLIS = 3_600_000;

@@ -17,6 +17,9 @@ public enum Room {
   /** The figure that is 1 while a matcher's disk is too full for the bodies of its results. */
   public static final String SHEDDING = "disk_shedding";
 
+  /** The bytes that a store node can still write before posts are refused. */
+  public static final String DISK_LEFT = "disk_left_bytes";
+
   /** What a keyword adds to a router's heap if it is new there: a list, and places in two maps. */
   public static final int TERM_ON_ROUTER = 128;
 

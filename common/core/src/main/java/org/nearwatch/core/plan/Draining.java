@@ -1,8 +1,14 @@
 package org.nearwatch.core.plan;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import org.nearwatch.core.cluster.Domain;
+import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.Trouble;
@@ -24,20 +30,24 @@ public final class Draining {
     String name = member.name();
     Role role = member.node().role();
     List<String> obstacles = new ArrayList<>();
-    if (Hosts.needs(plan, member)) {
-      obstacles.add(
-          "the matchers that would be left are on too few hosts: add one on another host, or"
-              + " undrain one");
-    }
+    Spread.needing(plan, member)
+        .ifPresent(
+            domain ->
+                obstacles.add(
+                    "the matchers that would be left are %s: add one %s, or undrain one"
+                        .formatted(domain.across("too few"), domain.within("another"))));
     long held = plan.groups().values().stream().filter(g -> g.holder(name) != null).count();
     if (held > 0) {
       obstacles.add("it holds copies of " + held + " groups");
     }
     Redundancy copies = new Redundancy(plan, roster, offers);
-    long onTooFewHosts = plan.groups().values().stream().filter(copies::isOnTooFewHosts).count();
-    if (onTooFewHosts > 0) {
-      obstacles.add(onTooFewHosts + " groups are on fewer than " + copies.hostsWanted() + " hosts");
-    }
+    plan.groups().values().stream()
+        .flatMap(group -> copies.lacking(group).stream())
+        .collect(groupingBy(domain -> domain, TreeMap::new, counting()))
+        .forEach(
+            (domain, count) ->
+                obstacles.add(
+                    count + " groups are " + domain.across("fewer than " + copies.wanted(domain))));
     Roster.Sighting own = roster.get(name);
     if (held == 0 && own != null && own.up()) {
       int spares = own.status().liveGroups().length + own.status().comingGroups().length;
@@ -71,8 +81,8 @@ public final class Draining {
     others.stream()
         .filter(other -> !enough && !staying.contains(other))
         .forEach(other -> obstacles.add(other.name() + " must be ready, and not draining"));
-    if (Hosts.of(enough ? staying : others).size() == 1
-        && Hosts.of(plan.withRole(Role.LOG)).size() > 1) {
+    List<NodeSpec> left = (enough ? staying : others).stream().map(Member::node).toList();
+    if (Domain.HOST.of(left).size() == 1 && Domain.HOST.of(plan.nodes(Role.LOG)).size() > 1) {
       obstacles.add("the other log nodes share a host, so they acknowledge no write without it");
     }
   }
@@ -88,8 +98,8 @@ public final class Draining {
     Roster.Sighting own = copies.roster().get(name);
     if (!copies.areEnough(staying)) {
       obstacles.add(
-          "the store nodes that would be left cannot hold %d copies on %d hosts: add one, or undrain one"
-              .formatted(copies.wanted(), copies.hostsWanted()));
+          "the store nodes that would be left cannot hold %d copies %s: add one, or undrain one"
+              .formatted(copies.wanted(), copies.where()));
     }
     if (held > 0) {
       obstacles.add("it holds copies of " + held + " shards");

@@ -2,12 +2,14 @@ package org.nearwatch.core.plan;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.nearwatch.core.cluster.Domain;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.PresenceReporter;
@@ -66,7 +68,8 @@ public final class Health {
     health.outOfReach();
     if (!plan.lanes().isEmpty()) {
       health.downNodes();
-      Hosts.withMostLogNodes(plan).ifPresent(health::logsTogether);
+      WeakSpots.problems(plan).forEach(words -> health.add(Harm.AT_RISK, words));
+      health.missingZones();
       health.lost(lost);
       health.groups(new Redundancy(plan, roster, offers), Set.copyOf(lost));
       health.shards(new ShardCopies(plan, roster));
@@ -162,12 +165,18 @@ public final class Health {
     return gateways;
   }
 
-  private void logsTogether(String host) {
-    add(
-        Harm.AT_RISK,
-        ("most log nodes are on the host %s: losing it could lose acknowledged writes. Give each"
-                + " log node a host of its own")
-            .formatted(host));
+  private void missingZones() {
+    List<String> without =
+        plan.members().values().stream()
+            .filter(each -> !each.node().hasZone())
+            .map(Member::name)
+            .toList();
+    if (!without.isEmpty() && without.size() < plan.members().size()) {
+      add(
+          Harm.AT_RISK,
+          "%s in no zone, though other nodes are: the cluster may not survive the loss of a zone until each has been restarted with one"
+              .formatted(are(without)));
+    }
   }
 
   private void downNodes() {
@@ -207,7 +216,7 @@ public final class Health {
     int cutOff = 0;
     Set<String> cutGateways = new TreeSet<>();
     int lacking = 0;
-    int onTooFewHosts = 0;
+    Map<Domain, Integer> together = new EnumMap<>(Domain.class);
     for (Group group : plan.groups().values()) {
       if (lost.contains(group.id())) {
         continue;
@@ -222,8 +231,8 @@ public final class Health {
         cutGateways.addAll(gatewaysCutOffFrom(live));
       } else if (live.size() < plan.copies()) {
         lacking++;
-      } else if (copies.isOnTooFewHosts(group)) {
-        onTooFewHosts++;
+      } else {
+        copies.lacking(group).ifPresent(domain -> together.merge(domain, 1, Integer::sum));
       }
     }
     String unreadable =
@@ -250,13 +259,16 @@ public final class Health {
           "%s have fewer than %d live copies: they can be read, but another failure may end that"
               .formatted(share(lacking), plan.copies()));
     }
-    if (onTooFewHosts > 0) {
-      add(
-          Harm.AT_RISK,
-          ("%s have copies that share a host: losing it may lose their subscriptions. They are"
-                  + " parted once matchers on %d hosts are up, undrained and have room")
-              .formatted(share(onTooFewHosts), copies.hostsWanted()));
-    }
+    together.forEach(
+        (domain, count) ->
+            add(
+                Harm.AT_RISK,
+                ("%s have copies that share a %s: losing it may lose their subscriptions. They are"
+                        + " parted once matchers %s are up, undrained and have room")
+                    .formatted(
+                        share(count),
+                        domain.label(),
+                        domain.across(String.valueOf(copies.wanted(domain))))));
   }
 
   private String awaited(ShardCopies copies, List<Shard> unsettled) {
@@ -304,12 +316,8 @@ public final class Health {
     if (lacking > 0 && !feedStopped) {
       add(
           Harm.AT_RISK,
-          "%d%s have fewer than %d live copies%s: another failure may lose posts"
-              .formatted(
-                  lacking,
-                  share,
-                  copies.wanted(),
-                  copies.hostsWanted() > 1 ? " on different hosts" : ""));
+          "%d%s have fewer than %d live copies %s: another failure may lose posts"
+              .formatted(lacking, share, copies.wanted(), copies.where()));
     }
   }
 

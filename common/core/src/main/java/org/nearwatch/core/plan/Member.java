@@ -14,7 +14,8 @@ public record Member(NodeSpec node, boolean draining) {
   /** A node of a restored cluster that has yet to say where it is. */
   public static Member unplaced(NodeSpec node) {
     return new Member(
-        new NodeSpec(node.name(), node.role(), node.host(), Address.NOWHERE, 0), false);
+        new NodeSpec(node.name(), node.role(), node.zone(), node.host(), Address.NOWHERE, 0),
+        false);
   }
 
   public String name() {

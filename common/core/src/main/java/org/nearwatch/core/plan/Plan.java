@@ -1,13 +1,16 @@
 package org.nearwatch.core.plan;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.wire.MalformedException;
@@ -167,6 +170,15 @@ public record Plan(
 
   public List<Member> withRole(Role role) {
     return members.values().stream().filter(member -> member.node().role() == role).toList();
+  }
+
+  public List<NodeSpec> nodes(Role role) {
+    return withRole(role).stream().map(Member::node).toList();
+  }
+
+  /** The nodes of the members with these names. */
+  public List<NodeSpec> nodes(Collection<String> names) {
+    return names.stream().map(name -> Objects.requireNonNull(members.get(name)).node()).toList();
   }
 
   /** The plan after a change that stands at {@code at} in the feed. */

@@ -3,7 +3,9 @@ package org.nearwatch.core.plan;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.nearwatch.core.cluster.Domain;
 import org.nearwatch.core.cluster.Roster;
 
 /** Which of the copies in a plan are live, and whether they stand far enough apart. */
@@ -11,7 +13,7 @@ final class Redundancy {
   private record Copy(String matcher, int group) {}
 
   private final Plan plan;
-  private final int hostsWanted;
+  private final Spread spread;
   private final Set<Copy> live = new HashSet<>();
 
   /**
@@ -22,7 +24,7 @@ final class Redundancy {
    */
   Redundancy(Plan plan, Roster roster, Map<String, int[]> offers) {
     this.plan = plan;
-    hostsWanted = Hosts.wanted(plan, plan.copies());
+    spread = Spread.ofGroups(plan, plan.copies());
     for (String name : plan.members().keySet()) {
       Roster.Sighting sighting = roster.get(name);
       if (sighting != null && sighting.up()) {
@@ -36,13 +38,13 @@ final class Redundancy {
     }
   }
 
-  int hostsWanted() {
-    return hostsWanted;
+  int wanted(Domain domain) {
+    return spread.wanted(domain);
   }
 
-  /** Never true of a cluster whose matchers are all on one host. */
-  boolean isOnTooFewHosts(Group group) {
-    return hostsWanted > 1 && Hosts.count(plan, liveHolders(group)) < hostsWanted;
+  /** The widest kind of domain of which the group's live copies have too few. */
+  Optional<Domain> lacking(Group group) {
+    return spread.lacking(plan.nodes(liveHolders(group)));
   }
 
   /** A status may be a moment older than the plan, so a live parent stands in for its child. */

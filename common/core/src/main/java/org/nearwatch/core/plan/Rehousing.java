@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.nearwatch.core.cluster.ClusterSpec;
+import org.nearwatch.core.cluster.Domain;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
@@ -75,16 +76,16 @@ public final class Rehousing {
     return groups;
   }
 
-  /** Adds the nodes that hold least, and first those on hosts that the holders lack. */
+  /** Adds the nodes that hold least, and first those furthest from the holders. */
   private List<String> topUp(List<String> holders, Role role, int wanted) {
     List<String> all = new ArrayList<>(holders);
     while (all.size() < wanted) {
-      List<String> hosts = all.stream().map(this::host).toList();
+      List<NodeSpec> nodes = all.stream().map(this::node).toList();
       all.add(
           names(role).stream()
               .filter(name -> !all.contains(name))
               .min(
-                  Comparator.comparing((String name) -> hosts.contains(host(name)))
+                  Comparator.comparingInt((String name) -> Domain.conflict(node(name), nodes))
                       .thenComparingInt(name -> copiesHeld.getOrDefault(name, 0)))
               .orElseThrow());
       charge(all.getLast());
@@ -96,8 +97,8 @@ public final class Rehousing {
     copiesHeld.merge(name, 1, Integer::sum);
   }
 
-  private String host(String name) {
-    return Objects.requireNonNull(members.get(name)).node().host();
+  private NodeSpec node(String name) {
+    return Objects.requireNonNull(members.get(name)).node();
   }
 
   private List<String> names(Role role) {

@@ -1,8 +1,12 @@
 package org.nearwatch.core.plan;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.Domain;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
 import org.nearwatch.core.cluster.ShardState;
@@ -16,11 +20,24 @@ public record ShardCopies(Plan plan, Roster roster) {
 
   /** One for each host, up to three. Nodes that are down or draining count until forgotten. */
   public int wanted() {
-    return Math.min(plan.withRole(Role.STORE).size(), Math.max(ON_ONE_HOST, hostsWanted()));
+    Spread spread = spread();
+    int apart = Math.max(spread.wanted(Domain.ZONE), spread.wanted(Domain.HOST));
+    return Math.min(plan.withRole(Role.STORE).size(), Math.max(ON_ONE_HOST, apart));
   }
 
-  public int hostsWanted() {
-    return Math.min(MOST, Hosts.of(plan.withRole(Role.STORE)).size());
+  public Spread spread() {
+    return new Spread(plan.nodes(Role.STORE), MOST);
+  }
+
+  /** Where the copies should be, such as "in 2 zones and on 3 hosts". */
+  public String where() {
+    Spread spread = spread();
+    String apart =
+        Stream.of(Domain.values())
+            .filter(domain -> spread.wanted(domain) > 1)
+            .map(domain -> domain.across(String.valueOf(spread.wanted(domain))))
+            .collect(joining(" and "));
+    return apart.isEmpty() ? "on one host" : apart;
   }
 
   /** What a holder that is up says of its copy, if it has heard that it is a holder. */
@@ -64,6 +81,6 @@ public record ShardCopies(Plan plan, Roster roster) {
 
   /** Whether copies on these nodes are as many, and as far apart, as they should be. */
   public boolean areEnough(List<String> stores) {
-    return stores.size() >= wanted() && Hosts.count(plan, stores) >= hostsWanted();
+    return stores.size() >= wanted() && spread().isMetBy(plan.nodes(stores));
   }
 }

@@ -34,7 +34,7 @@ class ProblemsTest {
     scene.group("a1", "b1");
     scene.group("a2", "b1");
     assertThat(scene.problems(true)).isEmpty();
-    assertThat(Hosts.warnings(scene.plan)).isEmpty();
+    assertThat(WeakSpots.warnings(scene.plan)).isEmpty();
   }
 
   private void allFallBehind() {
@@ -187,7 +187,7 @@ class ProblemsTest {
 
     scene.apply(new Step.RemoveMember("b1"));
     assertThat(scene.problems(true)).isEmpty();
-    assertThat(Hosts.warnings(scene.plan))
+    assertThat(WeakSpots.warnings(scene.plan))
         .singleElement()
         .asString()
         .contains("lose subscriptions");
@@ -196,7 +196,7 @@ class ProblemsTest {
   @Test
   void logNodesThatShareAHostAreNamedAndKeepTheThirdFromDraining() {
     scene.put("log-b", Role.LOG, "a");
-    assertThat(Hosts.warnings(scene.plan))
+    assertThat(WeakSpots.warnings(scene.plan))
         .singleElement()
         .asString()
         .startsWith("losing host a would stop writes");
@@ -226,7 +226,7 @@ class ProblemsTest {
   void aDrainThatLeavesARoleOnOneHostSaysSo() {
     scene.drain("router-b");
     assertThat(scene.obstacles("router-b")).isEmpty();
-    assertThat(Hosts.warnings(scene.plan))
+    assertThat(WeakSpots.warnings(scene.plan))
         .containsExactly("losing host a would stop results: no other host has a router in service");
   }
 }

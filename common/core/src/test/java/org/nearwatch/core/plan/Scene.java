@@ -20,6 +20,10 @@ final class Scene {
     hear(name, status -> status);
   }
 
+  void moveToZone(String name, String zone) {
+    apply(new Step.PutMember(new Member(member(name).node().inZone(zone), false)));
+  }
+
   void drain(String name) {
     apply(new Step.PutMember(new Member(member(name).node(), true)));
   }

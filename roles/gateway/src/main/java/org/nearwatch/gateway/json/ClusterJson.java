@@ -19,11 +19,11 @@ import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.plan.Annex;
 import org.nearwatch.core.plan.Branch;
 import org.nearwatch.core.plan.Group;
-import org.nearwatch.core.plan.Hosts;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.plan.Split;
+import org.nearwatch.core.plan.WeakSpots;
 import org.nearwatch.gateway.ClusterView;
 
 /** Renders {@code /v1/cluster} and {@code /v1/plan}. */
@@ -66,7 +66,7 @@ public final class ClusterJson {
     root.put("copies", plan.copies()).put("paused", plan.paused());
     problems.forEach(root.putArray("problems")::add);
     view.lost().forEach(root.putArray("lost_groups")::add);
-    Hosts.warnings(plan).forEach(root.putArray("warnings")::add);
+    WeakSpots.warnings(plan).forEach(root.putArray("warnings")::add);
     ArrayNode nodes = root.putArray("nodes");
     view.nodes().values().forEach(node -> node(nodes.addObject(), node, view));
     return withEvents(root, view);
@@ -100,6 +100,9 @@ public final class ClusterJson {
     boolean up = view.roster().isUp(node.name());
     out.put("name", node.name()).put("role", node.role().label()).put("up", up);
     out.put("ready", up && status.ready()).put("host", node.host());
+    if (node.hasZone()) {
+      out.put("zone", node.zone());
+    }
     if (!status.version().isEmpty()) {
       out.put("version", status.version());
     }
