@@ -205,6 +205,9 @@ public final class Fetcher {
       }
     }
     Collections.shuffle(sources, env.loop().random());
+    // A holder that has lost power takes a slot for seconds, and is a holder until the copy is
+    // here.
+    sources.sort(Comparator.comparing(failed::contains));
     sources.addAll(want.offeredBy);
     if (want.byHalves || !client.comesInHalves(want.id)) {
       want.offeredBy.clear();
