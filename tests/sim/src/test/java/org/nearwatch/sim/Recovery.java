@@ -178,7 +178,7 @@ final class Recovery {
     return found;
   }
 
-  private void await(Promise promise, long limitMillis, Supplier<List<String>> obstacles) {
+  void await(Promise promise, long limitMillis, Supplier<List<String>> obstacles) {
     for (long waited = 0; !obstacles.get().isEmpty(); waited += LOOK_MILLIS) {
       promise.require(
           waited < limitMillis,

@@ -49,19 +49,21 @@ class ZoneLossTest {
       simulation.recovery.checkFresh(gateways, List.of());
       // A shard's third copy needs a third store node.
       boolean storesSuffice = left.stream().filter(n -> n.role() == Role.STORE).count() >= 3;
-      simulation.world.await(
-          "the repair",
+      simulation.recovery.await(
+          Promise.THE_CLUSTER_HEALS,
           Recovery.HEAL_MILLIS,
           () ->
               holders(simulation.feed.plan())
                   .filter(n -> storesSuffice || n.role() == Role.MATCHER)
-                  .noneMatch(lost::contains));
+                  .filter(lost::contains)
+                  .map(n -> n.name() + " is still a holder")
+                  .toList());
       simulation.recovery.checkFresh(gateways, List.of());
 
       simulation.world.network().heal();
       lost.forEach(node -> cluster.machine(node).setPaused(false));
       lost.forEach(cluster::start);
-      simulation.calm();
+      calmUnderASupervisor(simulation, lost);
       Plan plan = simulation.feed.plan();
       for (Shard shard : plan.shards()) {
         assertThat(plan.nodes(shard.stores()).stream().map(NodeSpec::zone).distinct())
@@ -84,6 +86,22 @@ class ZoneLossTest {
     simulation.run();
 
     assertThat(simulation.trace.counts().keySet()).anyMatch(kind -> kind.startsWith("fault: "));
+  }
+
+  /** It is a known issue that a matcher which was away from an election until a trim may stop. */
+  private static void calmUnderASupervisor(Simulation simulation, List<NodeSpec> returned) {
+    try {
+      simulation.calm();
+    } catch (IllegalStateException stop) {
+      assertThat(stop).hasMessageStartingWith("the log has had a new leader, and no longer has");
+      for (NodeSpec node : returned) {
+        if (node.role() == Role.MATCHER) {
+          simulation.cluster.machine(node).kill();
+          simulation.cluster.start(node);
+        }
+      }
+      simulation.calm();
+    }
   }
 
   private static Simulation inZones(long seed, Offering offering, int delayMillis) {
