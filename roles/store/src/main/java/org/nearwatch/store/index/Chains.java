@@ -78,6 +78,12 @@ final class Chains {
     return used - count;
   }
 
+  void clear() {
+    lists.clear();
+    Arrays.fill(cells, 0, used, 0);
+    used = HEAD;
+  }
+
   int size(int key) {
     return cells[lists.get(key)];
   }

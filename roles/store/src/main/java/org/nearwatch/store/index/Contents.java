@@ -41,7 +41,8 @@ public final class Contents {
   private final List<Run> runs = new ArrayList<>();
 
   private final LongSortedSet superseded;
-  private Tail tail = new Tail();
+  private Tail.Buffers spare = new Tail.Buffers();
+  private Tail tail = newTail();
   private long posts;
   private long subscribes;
   private Losses losses = Losses.NONE;
@@ -52,6 +53,12 @@ public final class Contents {
     subscribes = image.subscribes();
     superseded = new LongAVLTreeSet(image.superseded());
     runs.add(tail);
+  }
+
+  private Tail newTail() {
+    Tail.Buffers empty = spare;
+    spare = new Tail.Buffers();
+    return new Tail(empty, emptied -> spare = emptied);
   }
 
   public static Contents empty(int shard) {
@@ -86,7 +93,7 @@ public final class Contents {
     losses = latest;
   }
 
-  /** Adds a post or a subscribe, which is later than all so far. The array is kept. */
+  /** Adds a post or a subscribe, which is later than all so far. */
   public void add(long position, byte[] record) throws IOException {
     byte[] id =
         Records.kind(record, 0) == Records.POST
@@ -261,7 +268,7 @@ public final class Contents {
   /** Ends the tail, and begins another. If the snapshot fails, the next one has that tail too. */
   public Snapshot snapshot() {
     if (tail.size() > 0) {
-      tail = new Tail();
+      tail = newTail();
       runs.add(tail);
     }
     return new Snapshot();
@@ -308,7 +315,7 @@ public final class Contents {
     }
     int at = runs.indexOf(rewrite.runs.getFirst());
     runs.removeAll(rewrite.runs);
-    segments(rewrite.runs).forEach(Segment::close);
+    rewrite.runs.forEach(Run::close);
     if (rewrite.segment != null) {
       rewrite.catchUp();
       runs.add(at, rewrite.segment);

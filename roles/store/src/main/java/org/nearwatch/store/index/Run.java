@@ -18,9 +18,9 @@ abstract sealed class Run permits Tail, Segment {
     byte[] record = {};
 
     /** Hilbert's, which has no jumps to widen a box. Only the speed of a search depends on it. */
-    static long placeOf(byte[] record) {
-      int x = Records.lonE7(record, 0) ^ Integer.MIN_VALUE;
-      int y = Records.latE7(record, 0) ^ Integer.MIN_VALUE;
+    static long placeOf(byte[] data, int at) {
+      int x = Records.lonE7(data, at) ^ Integer.MIN_VALUE;
+      int y = Records.latE7(data, at) ^ Integer.MIN_VALUE;
       long place = 0;
       for (int bit = Integer.SIZE - 1; bit >= 0; bit--) {
         int right = (x >>> bit) & 1;
@@ -56,6 +56,21 @@ abstract sealed class Run permits Tail, Segment {
   }
 
   States states = States.allLive(0);
+
+  private int users = 1;
+
+  /** It then stays open for one more {@link #close}. */
+  final void retain() {
+    users++;
+  }
+
+  final void close() {
+    if (--users == 0) {
+      release();
+    }
+  }
+
+  abstract void release();
 
   abstract int size();
 

@@ -56,8 +56,6 @@ final class Segment extends Run {
   /** So many of the first entries in the table of expiries are known to be of removed docs. */
   private int expiriesPassed;
 
-  private int users = 1;
-
   private Segment(SegmentFile file, DiskFile handle) throws IOException {
     this.file = file;
     this.handle = handle;
@@ -93,15 +91,8 @@ final class Segment extends Run {
     }
   }
 
-  /** It then stays open for one more {@link #close}. */
-  void retain() {
-    users++;
-  }
-
-  void close() {
-    if (--users > 0) {
-      return;
-    }
+  @Override
+  void release() {
     try {
       handle.close();
     } catch (IOException e) {
@@ -210,7 +201,7 @@ final class Segment extends Run {
             }
             record = record(forRows, forRecords, passed);
             position = row(forRows, passed, POSITION).readLong();
-            return take(placeOf(record), passed++);
+            return take(placeOf(record, 0), passed++);
           }
         };
       }

@@ -3,62 +3,95 @@ package org.nearwatch.store.index;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.record.IndexTerms;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.wire.WireWriter;
 
 /**
  * The newest records, on the heap, in the feed's order. A search on another thread holds the lock
  * only to learn how far the arrays are filled, since all that is in them stays.
  */
 final class Tail extends Run {
-  /** What a record takes beside its bytes: its array, keys and vector, and the lists' slack. */
-  private static final int DOC_BYTES = 128;
+  /** What a record takes beside its bytes: its keys and vector, and the lists' slack. */
+  private static final int DOC_BYTES = 112;
 
-  private final ObjectArrayList<byte[]> records = ObjectArrayList.wrap(new byte[0][]);
-  private final List<LongArrayList> keys = Key.ALL.stream().map(_ -> new LongArrayList()).toList();
-  private final Chains postings = new Chains();
-  private final Chains ids = new Chains();
-  private double[] vectors = {};
+  /** They serve one tail after another, since the collector would copy new ones several times. */
+  static final class Buffers {
+    private final WireWriter records = new WireWriter();
+    private final IntArrayList offsets = IntArrayList.of(0);
+    private final List<LongArrayList> keys =
+        Key.ALL.stream().map(_ -> new LongArrayList()).toList();
+    private final Chains postings = new Chains();
+    private final Chains ids = new Chains();
+    private double[] vectors = {};
+    private long mostBytes;
+  }
+
+  private final Buffers own;
+  private final Consumer<Buffers> reuse;
+  private int size;
+  private long lastPosition;
   private long firstExpiry = Key.NONE;
-  private long bytes;
+
+  /** {@code reuse} may be given the emptied buffers at the last {@link #close}. */
+  Tail(Buffers empty, Consumer<Buffers> reuse) {
+    own = empty;
+    this.reuse = reuse;
+  }
 
   synchronized void add(long position, byte[] record) {
-    int doc = records.size();
+    int doc = size++;
+    lastPosition = position;
     states.makeRoomFor(doc);
-    if (3 * doc == vectors.length) {
-      vectors = Arrays.copyOf(vectors, 3 * (2 * doc + 1));
+    if (3 * doc == own.vectors.length) {
+      own.vectors = Arrays.copyOf(own.vectors, 3 * (2 * doc + 1));
     }
-    records.add(record);
-    bytes += DOC_BYTES + record.length;
+    own.records.raw(record, 0, record.length);
+    own.offsets.add(own.records.size());
     Key.ALL.forEach(key -> keys(key).add(key.of(position, record)));
     if (Records.kind(record, 0) == Records.POST) {
-      Sphere.unitVector(Records.latE7(record, 0), Records.lonE7(record, 0), vectors, 3 * doc);
-      ids.add(Long.hashCode(keys(Key.ID).getLong(doc)), doc);
+      Sphere.unitVector(Records.latE7(record, 0), Records.lonE7(record, 0), own.vectors, 3 * doc);
+      own.ids.add(Long.hashCode(keys(Key.ID).getLong(doc)), doc);
       firstExpiry = Math.min(firstExpiry, keys(Key.EXPIRY).getLong(doc));
-      IndexTerms.ofPost(record, term -> postings.add(term, doc));
+      IndexTerms.ofPost(record, term -> own.postings.add(term, doc));
     }
   }
 
   /** The heap that it takes. */
   long bytes() {
-    return bytes + postings.bytes() + ids.bytes();
+    long docs = (long) DOC_BYTES * size + own.records.size() * 3L / 2;
+    return docs + own.postings.bytes() + own.ids.bytes();
+  }
+
+  /** Buffers that have been far fuller are left to the collector. */
+  @Override
+  void release() {
+    own.mostBytes = Math.max(own.mostBytes, bytes());
+    if (3 * bytes() >= 2 * own.mostBytes) {
+      own.records.clear();
+      own.offsets.size(1);
+      own.keys.forEach(LongArrayList::clear);
+      own.postings.clear();
+      own.ids.clear();
+      reuse.accept(own);
+    }
   }
 
   private LongArrayList keys(Key key) {
-    return keys.get(key.ordinal());
+    return own.keys.get(key.ordinal());
   }
 
   @Override
   int size() {
-    return records.size();
+    return size;
   }
 
   @Override
@@ -68,12 +101,16 @@ final class Tail extends Run {
 
   @Override
   byte[] record(int doc) {
-    return records.get(doc);
+    return record(own.records.array(), own.offsets.elements(), doc);
+  }
+
+  private static byte[] record(byte[] records, int[] offsets, int doc) {
+    return Arrays.copyOfRange(records, offsets[doc], offsets[doc + 1]);
   }
 
   @Override
   byte kind(int doc) {
-    return Records.kind(record(doc), 0);
+    return Records.kind(own.records.array(), own.offsets.getInt(doc));
   }
 
   @Override
@@ -88,7 +125,7 @@ final class Tail extends Run {
     }
     long[] values = keys(key).elements();
     if (key == Key.ID) {
-      for (Chains.Cursor docs = ids.of(Long.hashCode(least)); docs.hasNext(); ) {
+      for (Chains.Cursor docs = own.ids.of(Long.hashCode(least)); docs.hasNext(); ) {
         int doc = docs.next();
         if (values[doc] == least && !visitor.visit(least, doc)) {
           break;
@@ -117,21 +154,22 @@ final class Tail extends Run {
 
   @Override
   synchronized long lastPosition() {
-    return records.isEmpty() ? 0 : position(size() - 1);
+    return lastPosition;
   }
 
   /** For any thread. */
   synchronized Probe search(Search search) throws IOException {
-    int[] terms = search.rarestTerms(postings::size);
+    int[] terms = search.rarestTerms(own.postings::size);
     Chains.Cursor[] cursors = new Chains.Cursor[terms.length];
-    Arrays.setAll(cursors, term -> postings.of(terms[term]));
+    Arrays.setAll(cursors, term -> own.postings.of(terms[term]));
     return new Scan(
         search,
         cursors,
         states.shared(),
-        vectors,
+        own.vectors,
         keys(Key.POSITION).elements(),
-        records.elements());
+        own.records.array(),
+        own.offsets.elements());
   }
 
   private record Scan(
@@ -140,7 +178,8 @@ final class Tail extends Run {
       States states,
       double[] vectors,
       long[] positions,
-      byte[][] records)
+      byte[] records,
+      int[] offsets)
       implements Probe {
     @Override
     public boolean advance() {
@@ -152,7 +191,8 @@ final class Tail extends Run {
           int doc = docs.next();
           double rank = search.rank(vectors, 3 * doc);
           if (search.wants(rank) && states.isLive(doc) && search.wants(rank, positions[doc])) {
-            search.judge(rank, positions[doc], records[doc], Search.HEAP_RECORD_EFFORT);
+            search.judge(
+                rank, positions[doc], record(records, offsets, doc), Search.HEAP_RECORD_EFFORT);
           }
         }
       }
@@ -165,7 +205,9 @@ final class Tail extends Run {
     return new Pass() {
       @Override
       public Docs docs() {
-        return inOrderOf(records.stream().mapToLong(Docs::placeOf).toArray(), _ -> true);
+        long[] places = new long[size];
+        Arrays.setAll(places, doc -> Docs.placeOf(own.records.array(), own.offsets.getInt(doc)));
+        return inOrderOf(places, _ -> true);
       }
 
       @Override
@@ -176,7 +218,7 @@ final class Tail extends Run {
 
       @Override
       public Sorted postings() {
-        return postings.all();
+        return own.postings.all();
       }
     };
   }

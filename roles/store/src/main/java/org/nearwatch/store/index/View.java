@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * The runs that some contents had at one moment, to be searched on any thread. It is made and
- * closed on the loop, and keeps their files open meanwhile.
+ * closed on the loop, and keeps them open meanwhile.
  *
  * <p>A search reads the docs' states while the loop changes them. That needs no lock: a doc never
  * comes back to life, and it makes no odds whether a removal after that moment is seen.
@@ -20,11 +20,11 @@ public final class View implements AutoCloseable {
     this.shard = shard;
     this.runs = List.copyOf(runs);
     end = runs.stream().mapToLong(Run::lastPosition).max().orElse(0);
-    Contents.segments(runs).forEach(Segment::retain);
+    runs.forEach(Run::retain);
   }
 
   @Override
   public void close() {
-    Contents.segments(runs).forEach(Segment::close);
+    runs.forEach(Run::close);
   }
 }
