@@ -14,7 +14,10 @@ The cluster became healthy with none of the 50, with a post of Tuesday, and with
 | Fetch the shard from another holder, and go on | The operator would never learn that the machines had different backups, and the log nodes may be the ones with the wrong one |
 | Refuse any other backup, an earlier one too | The feed's checksums already decide those: the copy either follows the feed to the same end, or is fetched |
 
-**Test.** `MixedRestoreIT`.
+**The same kind.** When an old cluster gets its store, each machine makes the shards from its own cluster file. With `store_shards` at 16 on one and 8 on the others, the cluster was healthy, and a result had 16 of its 20 matches.
+So the mark has that number too. Machines that are given different `--lifetime` are not noticed: by reading, the posts then leave at the earliest of the times.
+
+**Tests.** `MixedRestoreIT`, `ClusterMarkTest`.
 
 **Cost.** `nearwatch-cluster` 3; the earlier versions are read.
 

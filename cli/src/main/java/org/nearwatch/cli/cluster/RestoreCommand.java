@@ -203,7 +203,9 @@ public final class RestoreCommand implements Callable<Integer> {
       Stock source = node.role() == Role.STORE ? stock() : new Stock(files, manifest.checksums());
       SortedMap<String, Long> copied = new TreeMap<>(source.checksums());
       Map<String, byte[]> made =
-          Map.ofEntries(ClusterMark.ofBackup(origin.cluster(), origin.end()));
+          Map.ofEntries(
+              ClusterMark.ofBackup(
+                  origin.cluster(), new ClusterMark.Source(origin.end(), plan.shards().size())));
       if (node.role() == Role.LOG) {
         copied.keySet().retainAll(Set.copyOf(manifest.logFiles()));
         copied.remove(FeedBackup.Origin.FILE);

@@ -24,32 +24,38 @@ import org.nearwatch.feed.ClusterKey;
 public final class ClusterMark {
   private static final String FILE = "cluster";
 
-  /** Version 1 has only the digest, and 2 lacks the backup's end. */
+  /** Version 1 has only the digest, and 2 lacks the source. */
   private static final Format FORMAT = new Format("nearwatch-cluster", 3);
 
   /** Fits whichever cluster with the same secret it next meets, as a restored folder must. */
   private static final long ANY_RESTORE = -1;
 
-  /** {@code backupEnd} is 0, but in a restored folder that has yet to meet its cluster. */
-  private record Mark(String digest, long restoredAt, long backupEnd) {
-    static Mark of(ClusterKey cluster, long restoredAt, long backupEnd) {
+  /** What a folder was restored from: a backup's end, and the number of its store's shards. */
+  public record Source(long end, int shards) {
+    /** For a folder that has met its cluster. */
+    private static final Source NONE = new Source(0, 0);
+  }
+
+  private record Mark(String digest, long restoredAt, Source source) {
+    static Mark of(ClusterKey cluster, long restoredAt, Source source) {
       return new Mark(
-          HexFormat.of().formatHex(Bytes.sha256().digest(cluster.secret())), restoredAt, backupEnd);
+          HexFormat.of().formatHex(Bytes.sha256().digest(cluster.secret())), restoredAt, source);
     }
 
     static Mark of(ClusterKey cluster) {
-      return of(cluster, cluster.restoredAt(), 0);
+      return of(cluster, cluster.restoredAt(), Source.NONE);
     }
 
     WireWriter fields() {
-      return new WireWriter().bytes(HexFormat.of().parseHex(digest)).i64(restoredAt).i64(backupEnd);
+      WireWriter out = new WireWriter().bytes(HexFormat.of().parseHex(digest));
+      return out.i64(restoredAt).varint(source.end()).varint(source.shards());
     }
 
     static Mark read(WireReader in) {
       return new Mark(
           HexFormat.of().formatHex(in.bytes()),
           in.hasMore() ? in.i64() : ANY_RESTORE,
-          in.hasMore() ? in.i64() : 0);
+          in.hasMore() ? new Source(in.varlong(), in.varint()) : Source.NONE);
     }
   }
 
@@ -62,10 +68,10 @@ public final class ClusterMark {
     mark = file.read(Mark::read);
   }
 
-  /** The file, by its name, that ties a folder to a cluster's backup through a position. */
-  public static Map.Entry<String, byte[]> ofBackup(ClusterKey cluster, long end) {
+  /** The file, by its name, that ties a folder to a cluster's backup. */
+  public static Map.Entry<String, byte[]> ofBackup(ClusterKey cluster, Source source) {
     return Map.entry(
-        FILE, MarkFile.frame(FORMAT, Mark.of(cluster, ANY_RESTORE, end).fields()).toBytes());
+        FILE, MarkFile.frame(FORMAT, Mark.of(cluster, ANY_RESTORE, source).fields()).toBytes());
   }
 
   /** Marks the disk as this cluster's, or throws if it is another's. */
@@ -79,26 +85,34 @@ public final class ClusterMark {
   }
 
   /**
-   * The same, but it also throws if the disk was restored from a backup whose end the log has lost.
-   * A store node would otherwise keep what it has of the lost writes, as it does after a forced
-   * recovery.
+   * The same for a store node, whose files must also be those that the log's restore meant. Of a
+   * later backup it would keep the lost writes, as it does after a forced recovery.
    */
-  public void require(ClusterKey cluster, Losses losses) {
+  public void require(ClusterKey cluster, Losses losses, int shards) {
     check(cluster);
-    if (mark != null && losses.isLost(mark.backupEnd())) {
-      throw new IllegalStateException(
-          ("this node's folder was restored from a later backup than the log nodes', through"
-               + " position %d and not %d; restore the same one on all machines, or give this node"
-               + " an empty folder")
-              .formatted(mark.backupEnd(), losses.lastKept(mark.backupEnd())));
+    Source source = mark == null ? Source.NONE : mark.source();
+    if (losses.isLost(source.end())) {
+      throw misrestored(
+          "from a later backup than the log nodes', through position %d and not %d"
+              .formatted(source.end(), losses.lastKept(source.end())));
+    } else if (source.shards() > 0 && source.shards() != shards) {
+      throw misrestored(
+          "with store_shards at %d, and the log nodes' with %d".formatted(source.shards(), shards));
     }
     require(cluster);
+  }
+
+  private static IllegalStateException misrestored(String how) {
+    return new IllegalStateException(
+        "this node's folder was restored "
+            + how
+            + "; restore all machines alike, or give this node an empty folder");
   }
 
   /** Throws if the disk is another cluster's, and writes nothing. */
   void check(ClusterKey cluster) {
     if (mark != null
-        && !mark.equals(Mark.of(cluster, ANY_RESTORE, mark.backupEnd()))
+        && !mark.equals(Mark.of(cluster, ANY_RESTORE, mark.source()))
         && !mark.equals(Mark.of(cluster))) {
       throw new IllegalStateException(
           "this node's folder holds the data of another cluster than the log nodes do, and a"

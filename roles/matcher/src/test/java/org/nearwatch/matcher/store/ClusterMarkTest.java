@@ -8,6 +8,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.plan.Losses;
 import org.nearwatch.feed.ClusterKey;
 import org.nearwatch.replica.ClusterMark;
 import org.nearwatch.testkit.SimWorld;
@@ -34,6 +35,17 @@ class ClusterMarkTest {
     new ClusterMark(env).require(ORIGIN.restoredAt(1000));
     assertRefuses(ORIGIN.restoredAt(2000));
     assertRefuses(ORIGIN);
+  }
+
+  @Test
+  void aStoreThatWasMadeForAnotherNumberOfShardsIsRefused() throws IOException {
+    var file = ClusterMark.ofBackup(ORIGIN, new ClusterMark.Source(70, 16));
+    env.disk().writeAtomically(file.getKey(), file.getValue(), file.getValue().length);
+    ClusterKey restored = ORIGIN.restoredAt(1000);
+
+    assertThatThrownBy(() -> new ClusterMark(env).require(restored, Losses.NONE, 8))
+        .hasMessageContaining("store_shards at 16, and the log nodes' with 8");
+    new ClusterMark(env).require(restored, Losses.NONE, 16);
   }
 
   private void assertRefuses(ClusterKey cluster) {
