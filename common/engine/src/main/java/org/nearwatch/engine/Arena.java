@@ -53,6 +53,11 @@ final class Arena extends Blocks {
     return (address & 0xffff) << 2;
   }
 
+  /** The address of the unit that has a byte of a block's page. */
+  static int address(int block, int offset) {
+    return (block & ~0xffff) | offset >> 2;
+  }
+
   @Override
   int get(int address) {
     return Bytes.getInt(page(address), at(address));

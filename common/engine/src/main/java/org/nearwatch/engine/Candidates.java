@@ -1,6 +1,6 @@
 package org.nearwatch.engine;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.nearwatch.core.record.RecordBatch;
 
 /**
@@ -29,13 +29,14 @@ final class Candidates {
   private final boolean hasFiltered;
   private final Store store;
 
-  /** Pairs of a record that is due for a gate, and the last post that it refused. */
-  private final IntArrayList refusers = new IntArrayList(0);
+  /** Pairs of a subscription that is due for a gate, and the last post that it refused. */
+  private final LongArrayList refusers = new LongArrayList(0);
 
   Candidates(
       Queues queues,
       RecordBatch batch,
       Store store,
+      TermIndex index,
       Judge judge,
       Summaries summaries,
       boolean removing) {
@@ -45,7 +46,7 @@ final class Candidates {
     this.store = store;
     this.q = queues;
     this.batch = batch;
-    this.index = store.index;
+    this.index = index;
     this.records = store.subscriptions.arena;
     this.judge = judge;
     this.summaries = summaries;
@@ -55,52 +56,100 @@ final class Candidates {
   void run() {
     int count = q.candidates.take(q.visit, q.cell);
     findRecords(count);
+    if (removing) {
+      removeAll(count);
+    } else {
+      offerAll(count);
+    }
+    refit(tighten(count));
+  }
+
+  private void offerAll(int count) {
     records.warm(q.record, count, Subscriptions.PLACING_BYTES);
     if (hasSpares || hasFiltered) {
-      warmSpares(count);
+      warmSpares(q.record, count);
     }
-    if (hasSpares && hasFiltered && !removing) {
+    if (hasSpares && hasFiltered) {
       warmFilters(count);
     }
-    refit(judgeAll(count));
+    for (int i = 0; i < count; i++) {
+      int probe = q.visitor[q.visit[i]];
+      int record = q.record[i];
+      offer(records.page(record), record, q.post[probe], q.term[probe], q.hasListWord[probe]);
+    }
   }
 
   /** They, or else any filters, lie past the list, whose length only the head tells. */
-  private void warmSpares(int count) {
+  private void warmSpares(int[] some, int count) {
     for (int i = 0; i < count; i++) {
-      int at = Arena.at(q.record[i]);
-      q.spares[i] = q.record[i] + (Subscriptions.termsEnd(records.page(q.record[i]), at) - at) / 4;
+      int end = Subscriptions.termsEnd(records.page(some[i]), Arena.at(some[i]));
+      q.part[i] = Arena.address(some[i], end);
     }
-    records.warm(q.spares, count, Spares.USUAL_BYTES);
+    records.warm(q.part, count, Spares.USUAL_BYTES);
   }
 
   private void warmFilters(int count) {
     for (int i = 0; i < count; i++) {
-      int at = Arena.at(q.record[i]);
-      q.spares[i] = q.record[i] + (Subscriptions.sparesEnd(records.page(q.record[i]), at) - at) / 4;
+      int end = Subscriptions.sparesEnd(records.page(q.record[i]), Arena.at(q.record[i]));
+      q.part[i] = Arena.address(q.record[i], end);
     }
-    records.warm(q.spares, count, Filters.USUAL_BYTES);
+    records.warm(q.part, count, Filters.USUAL_BYTES);
+  }
+
+  /** Few candidates hold the post, so only those whose marks allow it are read in full. */
+  private void removeAll(int count) {
+    judge.candidates += count;
+    records.warm(q.record, count, Subscriptions.MARKED_BYTES);
+    double[] vectors = batch.vectors();
+    int holders = 0;
+    for (int i = 0; i < count; i++) {
+      byte[] page = records.page(q.record[i]);
+      int at = Arena.at(q.record[i]);
+      int remove = q.post[q.visitor[q.visit[i]]];
+      q.key[i] = Judge.key(page, at, vectors, remove);
+      q.finalist[holders] = i;
+      q.part[holders] = q.record[i];
+      holders += Subscriptions.mayLose(page, at, q.key[i], q.words.subject(remove)) ? 1 : 0;
+    }
+    records.warm(q.part, holders, Arena.WARM_BYTES);
+    warmSpares(q.part, holders);
+    for (int f = 0; f < holders; f++) {
+      int i = q.finalist[f];
+      int remove = q.post[q.visitor[q.visit[i]]];
+      long post = q.words.subject(remove);
+      judge.reaches.remove(records.page(q.record[i]), Arena.at(q.record[i]), q.key[i], post);
+    }
   }
 
   /** Gives gates to those who have refused enough. No visit may be under way. */
   void setGates() {
     for (int i = 0; i < refusers.size(); i += 2) {
-      int record = refusers.getInt(i);
-      long gate =
-          Picky.chooseGate(
-              records.page(record), Arena.at(record), q.gates, batch, refusers.getInt(i + 1));
+      int record = store.subscriptions.find(refusers.getLong(i));
+      byte[] page = records.page(record);
+      long gate = store.rarity.gateOf(Filters.where(page, Arena.at(record)), batch);
+      if (gate == Gates.NONE) {
+        gate =
+            Picky.chooseGate(page, Arena.at(record), q.gates, batch, (int) refusers.getLong(i + 1));
+      }
       store.setGate(record, gate, summaries);
     }
   }
 
   /** Offers a post to a record, and returns the {@link Judge}'s verdict. */
-  int offer(byte[] page, int record, int post, boolean hasListWord) {
+  int offer(byte[] page, int record, int post, int term, boolean hasListWord) {
     int verdict = judge.offer(page, Arena.at(record), batch, post, hasListWord);
+    if (verdict == Judge.TAKEN) {
+      store.sieve.holdings.took(batch.position(post), term);
+    }
+    noteRefusal(verdict, record, post);
+    return verdict;
+  }
+
+  private void noteRefusal(int verdict, int record, int post) {
     if (verdict == Judge.UNFIT_AGAIN) {
-      refusers.add(record);
+      refusers.add(Subscriptions.position(records.page(record), Arena.at(record)));
       refusers.add(post);
     }
-    return verdict;
   }
 
   /**
@@ -123,18 +172,13 @@ final class Candidates {
   }
 
   /** Leaves the visits whose leaves have shrunk at the front of the queue, and counts them. */
-  private int judgeAll(int count) {
+  private int tighten(int count) {
     int shrunk = 0;
     for (int i = 0; i < count; i++) {
       int visit = q.visit[i];
       int probe = q.visitor[visit];
       byte[] page = records.page(q.record[i]);
       int at = Arena.at(q.record[i]);
-      if (removing) {
-        judge.remove(page, at, batch, q.post[probe]);
-      } else {
-        offer(page, q.record[i], q.post[probe], q.hasListWord[probe]);
-      }
       int code = Subscriptions.code(page, at);
       int old = index.leaves.swapCode(q.cell[i], code);
       summaries.noteShrunk(index, q.term[probe], q.list[probe], old, code);

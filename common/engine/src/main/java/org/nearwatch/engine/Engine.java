@@ -151,8 +151,29 @@ public final class Engine {
   private void push(RecordBatch batch, Picks picks, int fromPost, int toPost, byte kind) {
     int from = picks.firstTerm(fromPost);
     int to = picks.firstTerm(toPost);
-    if (from < to && store.size() > 0) {
-      new Push(batch, store, judge, summaries, tuning, kind).run(picks, from, to);
+    if (from == to || store.size() == 0) {
+      return;
+    }
+    Queues q = Queues.ofThisThread();
+    q.words.follow(batch);
+    boolean removing = kind == Records.REMOVE;
+    if (!removing) {
+      store.filters.count(batch, picks.terms(), from, to, summaries);
+    }
+    Sieve sieve = store.sieve;
+    long removals = judge.removals;
+    int count = sieve.sift(batch, picks, fromPost, toPost, kind);
+    // The rare go first, so that nobody who turns rare meets the batch twice.
+    push(batch, store.filters.index, removing, q.valued, q.valuedCount);
+    push(batch, store.index, removing, q.sifted, count);
+    if (removing) {
+      sieve.holdings.review(count, judge.removals - removals);
+    }
+  }
+
+  private void push(RecordBatch batch, TermIndex index, boolean removing, int[] words, int count) {
+    if (count > 0) {
+      new Push(batch, store, index, judge, summaries, tuning, removing).run(words, count);
     }
   }
 

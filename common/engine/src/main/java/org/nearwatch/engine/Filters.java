@@ -105,6 +105,11 @@ final class Filters {
         length == 0 ? NONE : where(page, at));
   }
 
+  /** The {@link Where} of a part, which may be empty. */
+  static byte[] where(byte[] part) {
+    return part.length == 0 ? NONE : Arrays.copyOfRange(part, SIZES + part[COUNT], part.length);
+  }
+
   /** A copy of the {@link Where} of a filtered record. */
   static byte[] where(byte[] page, int at) {
     int from = Subscriptions.filtersFrom(page, at);

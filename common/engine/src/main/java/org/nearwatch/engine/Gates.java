@@ -6,6 +6,7 @@ import org.nearwatch.core.record.AttributeCodes;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
+import org.nearwatch.core.record.Terms;
 
 /**
  * A <em>gate</em> is one condition of a {@code where} in eight bytes, so that a leaf can turn a
@@ -13,8 +14,8 @@ import org.nearwatch.core.record.Removal;
  * more.
  *
  * <pre>
- *   | name's hash: 15 bits | 0 | least code: 24 | greatest code: 24 |
- *   | name's hash: 15 bits | 1 | two bits for each of several codes: 48 |
+ *   | name's hash: 14 bits | rare: 1 | 0 | least code: 24 | greatest code: 24 |
+ *   | name's hash: 14 bits | rare: 1 | 1 | two bits for each of several codes: 48 |
  * </pre>
  *
  * <p>An instance has the {@link AttributeCodes} of a batch's posts and removes. Each is read when
@@ -31,7 +32,8 @@ final class Gates {
   private static final int CODE_MASK = (1 << CODE_BITS) - 1;
   private static final int SET_BITS = 2 * CODE_BITS;
   private static final long IS_SET = 1L << SET_BITS;
-  private static final int NAME_SHIFT = SET_BITS + 1;
+  private static final long IS_RARE = IS_SET << 1;
+  private static final int NAME_SHIFT = SET_BITS + 2;
 
   // In place of a post's code.
   private static final int ABSENT = -1;
@@ -55,6 +57,40 @@ final class Gates {
       gate |= IS_SET | bits(code(value));
     }
     return gate;
+  }
+
+  static boolean listsValues(AttributeCodes.Condition condition) {
+    return condition.ranges()[0] == condition.ranges()[1];
+  }
+
+  /** The gate of a condition that {@link #listsValues} which few posts have. */
+  static long ofRare(AttributeCodes.Condition condition) {
+    return listsValues(condition) ? of(condition) | IS_RARE : NONE;
+  }
+
+  static boolean isRare(long gate) {
+    return (gate & IS_RARE) != 0;
+  }
+
+  /** The key in {@link Values} for a name and a value, given as {@link AttributeCodes}. */
+  static long valueKey(int name, int code) {
+    return pair(name(name), code(code));
+  }
+
+  private static long pair(long name, int code) {
+    return Terms.mix(name << CODE_BITS | code);
+  }
+
+  /** The marks of all a post's values together. */
+  long marksOf(RecordBatch batch, int post, TermMarks marks) {
+    int from = read(batch, post);
+    int[] known = pairs.elements();
+    int to = known[from - 1];
+    long all = from == to && batch.kind(post) == Records.REMOVE ? -1 : 0;
+    for (int at = from; at < to; at += 2) {
+      all |= marks.get(pair(known[at], known[at + 1]));
+    }
+    return all;
   }
 
   private static int name(int hash) {

@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.record.Removal;
 
 /** The exact test, and the only way into a result. It also counts the work. */
 final class Judge {
@@ -42,11 +41,16 @@ final class Judge {
   int offer(byte[] page, int at, RecordBatch batch, int post, boolean hasListWord) {
     candidates++;
     long key = key(page, at, batch.vectors(), post);
-    long position = batch.position(post);
-    if (Subscriptions.compareWorst(page, at, key, position) <= 0) {
+    if (Subscriptions.compareWorst(page, at, key, batch.position(post)) <= 0) {
       return TOO_FAR;
     }
-    if (position < Subscriptions.position(page, at)) {
+    int verdict = test(page, at, batch, post, hasListWord);
+    return verdict == TAKEN ? take(page, at, batch, post, key) : verdict;
+  }
+
+  /** The part of an offer that does not depend on the list. It gives {@link #TAKEN} for a match. */
+  int test(byte[] page, int at, RecordBatch batch, int post, boolean hasListWord) {
+    if (batch.position(post) < Subscriptions.position(page, at)) {
       return UNFIT;
     }
     boolean special = Subscriptions.has(page, at, SPECIAL);
@@ -57,9 +61,12 @@ final class Judge {
         return UNFIT_AGAIN;
       }
     }
-    if (!passes) {
-      return UNFIT;
-    }
+    return passes ? TAKEN : UNFIT;
+  }
+
+  /** Inserts a match that lies within the reach, unless the list has it. */
+  int take(byte[] page, int at, RecordBatch batch, int post, long key) {
+    long position = batch.position(post);
     boolean isNew =
         Subscriptions.has(page, at, Subscriptions.SPARED)
             ? reaches.insert(page, at, key, position, Match.NO_SHARD)
@@ -76,7 +83,7 @@ final class Judge {
     int k = Subscriptions.places(page, at);
     boolean pushesOut = trail != null && Subscriptions.filled(page, at) == k;
     long leaving = pushesOut ? Subscriptions.post(page, at, k - 1) : 0;
-    if (!Subscriptions.insert(page, at, key, position)) {
+    if (Subscriptions.insert(page, at, key, position) < 0) {
       return false;
     }
     noteChange(page, at, leaving);
@@ -94,16 +101,7 @@ final class Judge {
     }
   }
 
-  /** Takes a remove's post out of the subscription's list, if it is there. */
-  void remove(byte[] page, int at, RecordBatch batch, int remove) {
-    candidates++;
-    if (Subscriptions.has(page, at, Subscriptions.SPARED)) {
-      long post = Removal.post(batch.array(remove), batch.offset(remove));
-      reaches.remove(page, at, key(page, at, batch.vectors(), remove), post);
-    }
-  }
-
-  /** The same for many removes at once, at the cost of about one. */
+  /** Takes whichever of some removed posts the list has out of it. */
   void removeAll(byte[] page, int at, LongSet posts) {
     candidates++;
     if (Subscriptions.has(page, at, Subscriptions.SPARED)) {
@@ -119,7 +117,7 @@ final class Judge {
     }
   }
 
-  private static long key(byte[] page, int at, double[] vectors, int index) {
+  static long key(byte[] page, int at, double[] vectors, int index) {
     return Results.key(
         Sphere.rank(
             Subscriptions.part(page, at, 0) - vectors[3 * index],

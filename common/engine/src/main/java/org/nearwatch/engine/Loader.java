@@ -32,7 +32,7 @@ final class Loader {
     byte[] page = subscriptions.arena.page(record);
     int at = Arena.at(record);
     balls.add(page, record, Subscriptions.code(page, at), Picky.gate(page, at));
-    for (int i = 0; i < Subscriptions.termCount(page, at); i++) {
+    for (int i = 0; i < Subscriptions.listedCount(page, at); i++) {
       terms.add(Subscriptions.term(page, at, i));
     }
     termEnds[balls.size()] = terms.size();
@@ -47,7 +47,9 @@ final class Loader {
     byte[] page = source.subscriptions.arena.page(record);
     int at = Arena.at(record);
     byte[] spelling = NONE;
-    for (int i = 0; !dictionary.disputed.isEmpty() && i < Subscriptions.termCount(page, at); i++) {
+    for (int i = 0;
+        !dictionary.disputed.isEmpty() && i < Subscriptions.listedCount(page, at);
+        i++) {
       if (dictionary.disputed.contains(Subscriptions.term(page, at, i))) {
         // Its new list may keep another word than its old one did.
         spelling = source.listWords(page, at);

@@ -27,6 +27,7 @@ final class Nearest {
   private final Candidates candidates;
   private final Gates gates = Queues.ofThisThread().gates;
   private final int count;
+  private final int term;
 
   /** The posts as the smallest of {@link Balls}, in columns. */
   private final int[] balls;
@@ -47,6 +48,7 @@ final class Nearest {
     this.scan = scan;
     this.candidates = candidates;
     count = probes.size();
+    term = batch.term(probes.getFirst().word());
     posts = new int[count];
     hasListWord = new boolean[count];
     leastDistance = new float[count];
@@ -88,7 +90,7 @@ final class Nearest {
     for (int i = 0; i < count && leastDistance[i] <= limit; ) {
       int verdict =
           gate == Gates.NONE || gates.admits(batch, posts[i], gate)
-              ? candidates.offer(page, record, posts[i], hasListWord[i])
+              ? candidates.offer(page, record, posts[i], term, hasListWord[i])
               : Judge.UNFIT;
       if (verdict == Judge.TOO_FAR) {
         futile++;

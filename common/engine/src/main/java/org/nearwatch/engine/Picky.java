@@ -8,7 +8,8 @@ import org.nearwatch.core.wire.Bytes;
 /**
  * Finds the subscriptions whose filters pass few posts. Their circles stay wide, so the index files
  * them apart from the others, behind {@link Gates}. None of this changes a result, so copies may
- * differ in it, and no snapshot has it. A {@link Subscriptions#FILTERED} record has this part:
+ * differ in it, and a snapshot has only a rare gate. A {@link Subscriptions#FILTERED} record has
+ * this part:
  *
  * <pre>
  *   gate:8  score:1
@@ -40,6 +41,11 @@ final class Picky {
     return Subscriptions.has(page, at, Subscriptions.FILTERED)
         ? Bytes.getLong(page, part(page, at))
         : Gates.NONE;
+  }
+
+  /** Whether it asks for values that few posts have. It is then spelled, and stays rare. */
+  static boolean isRare(byte[] page, int at) {
+    return Subscriptions.has(page, at, Subscriptions.SPELLED) && Gates.isRare(gate(page, at));
   }
 
   static void setGate(byte[] page, int at, long gate) {

@@ -24,7 +24,8 @@ final class Pull {
   record Probe(int post, int word, boolean hasListWord, int leaves) {}
 
   private final RecordBatch batch;
-  private final Store store;
+  private final Arena arena;
+  private final TermIndex index;
   private final Judge judge;
   private final Candidates candidates;
   private final Summaries summaries;
@@ -38,7 +39,8 @@ final class Pull {
 
   Pull(
       RecordBatch batch,
-      Store store,
+      Arena arena,
+      TermIndex index,
       Judge judge,
       Candidates candidates,
       Summaries summaries,
@@ -46,7 +48,8 @@ final class Pull {
       boolean removing) {
     this.removing = removing;
     this.batch = batch;
-    this.store = store;
+    this.arena = arena;
+    this.index = index;
     this.judge = judge;
     this.candidates = candidates;
     this.summaries = summaries;
@@ -63,8 +66,7 @@ final class Pull {
       int list = entry.getIntKey();
       Crowd crowd = entry.getValue();
       long visits = crowd.probes.stream().mapToLong(Probe::leaves).sum();
-      if (visits
-          >= (long) atVisits * store.index.directories.count(store.index.labels.root(list))) {
+      if (visits >= (long) atVisits * index.directories.count(index.labels.root(list))) {
         walk(list, crowd.term, crowd.probes);
       } else {
         crowd.probes.forEach(probe -> push.addProbe(probe.word()));
@@ -73,11 +75,10 @@ final class Pull {
   }
 
   private void walk(int list, int term, List<Probe> ofWord) {
-    int directory = store.index.labels.root(list);
-    Directories directories = store.index.directories;
-    Leaves leaves = store.index.leaves;
-    Arena arena = store.subscriptions.arena;
-    Nearest nearest = new Nearest(batch, ofWord, store.index.scan, candidates);
+    int directory = index.labels.root(list);
+    Directories directories = index.directories;
+    Leaves leaves = index.leaves;
+    Nearest nearest = new Nearest(batch, ofWord, index.scan, candidates);
     LongSet removed = removing ? removedBy(ofWord) : LongSets.emptySet();
     int[] cells = new int[Leaves.MOST];
     int[] records = new int[Leaves.MOST];
@@ -104,7 +105,7 @@ final class Pull {
         }
         int code = Subscriptions.code(page, at);
         int old = leaves.swapCode(cells[i], code);
-        summaries.noteShrunk(store.index, term, list, old, code);
+        summaries.noteShrunk(index, term, list, old, code);
         candidates.follow(records[i], old, code);
       }
       directories.refit(directory, directories.link(directory, place));

@@ -1,7 +1,6 @@
 package org.nearwatch.engine;
 
 import org.nearwatch.core.record.RecordBatch;
-import org.nearwatch.core.record.Records;
 
 /**
  * Takes a batch's posts through the index, to the results that they may change.
@@ -19,42 +18,43 @@ final class Push {
   private final Queues q = Queues.ofThisThread();
   private final RecordBatch batch;
   private final TermIndex index;
-  private final FilterIndex filters;
   private final Summaries summaries;
   private final Candidates candidates;
   private final Pull pull;
   private final Judge judge;
-
-  private final byte kind;
+  private final boolean hasFiltered;
   private int crowdLeaves;
   private int probes;
 
-  Push(RecordBatch batch, Store store, Judge judge, Summaries summaries, Tuning tuning, byte kind) {
-    boolean removing = kind == Records.REMOVE;
-    this.kind = kind;
+  Push(
+      RecordBatch batch,
+      Store store,
+      TermIndex index,
+      Judge judge,
+      Summaries summaries,
+      Tuning tuning,
+      boolean removing) {
     this.judge = judge;
     this.batch = batch;
-    this.index = store.index;
-    this.filters = store.filters;
+    this.index = index;
     this.summaries = summaries;
-    this.candidates = new Candidates(q, batch, store, judge, summaries, removing);
-    this.pull =
-        new Pull(batch, store, judge, candidates, summaries, tuning.pullAtVisits(), removing);
-    this.crowdLeaves = tuning.crowdLeaves();
+    hasFiltered = store.subscriptions.hasFiltered();
+    candidates = new Candidates(q, batch, store, index, judge, summaries, removing);
+    Arena arena = store.subscriptions.arena;
+    pull =
+        new Pull(
+            batch, arena, index, judge, candidates, summaries, tuning.pullAtVisits(), removing);
+    crowdLeaves = tuning.crowdLeaves();
   }
 
-  /** Takes those of a range of the picked terms whose records are of its kind. */
-  void run(Picks picks, int from, int to) {
+  /** Takes so many words, which are in the order of their posts. */
+  void run(int[] words, int count) {
     // A batch that threw may have left hits behind.
     q.visits.clear();
     q.candidates.clear();
-    q.words.follow(batch);
-    int count = q.words.sort(batch, picks.terms(), from, to, kind);
+    q.words.sort(words, count);
     for (int i = 0; i < count; i++) {
       addProbe(q.words.sorted(i));
-    }
-    for (int i = 0; !filters.isEmpty() && i < count; i++) {
-      filters.probe(q.words.term(q.words.sorted(i)), summaries);
     }
     runProbes();
     crowdLeaves = Integer.MAX_VALUE;
@@ -76,7 +76,7 @@ final class Push {
     index.slab.warm(q.list, found, Slab.WARM_BYTES);
     describe(found);
     for (int probe = 0; probe < found; probe++) {
-      summaries.noteProbe(index, q.term[probe], q.list[probe]);
+      summaries.noteProbes(index, q.term[probe], q.list[probe], 1);
       if (index.labels.hasDirectory(q.list[probe])) {
         scanDirectory(probe);
       } else if (q.visits.add(probe, Blocks.NONE, 1)) {
@@ -164,10 +164,22 @@ final class Push {
     findLeaves(count);
     // More than the scan reads, so that most candidates' addresses come with it.
     index.slab.warm(q.leaf, count, Slab.WARM_BYTES);
+    if (hasFiltered) {
+      warmGates(count);
+    }
     for (int visit = 0; visit < count; ) {
       visit = scanLeaves(visit, count);
       candidates.run();
     }
+  }
+
+  private void warmGates(int count) {
+    int gated = 0;
+    for (int visit = 0; visit < count; visit++) {
+      q.part[gated] = index.leaves.gates(q.leaf[visit]);
+      gated += index.leaves.isGated(q.leaf[visit]) ? 1 : 0;
+    }
+    index.slab.warm(q.part, gated, Slab.WARM_BYTES);
   }
 
   private void findLeaves(int count) {

@@ -16,6 +16,17 @@ final class Queues {
   final Gates gates = new Gates();
   final Lookahead lookahead = new Lookahead();
 
+  /** The words that have passed a {@link Sieve}. */
+  int[] sifted = {};
+
+  /** Those that go with one of their post's {@link Values}. */
+  int[] valued = {};
+
+  int valuedCount;
+
+  /** For each post in a sieve: its pick, and the {@link TermMarks} of its holders and values. */
+  long[] marked = {};
+
   // For each probe. Its word is one of the words.
   final int[] word = new int[PROBES];
   final int[] term = new int[PROBES];
@@ -38,7 +49,13 @@ final class Queues {
   final int[] visit = new int[Hits.MOST];
   final int[] cell = new int[Hits.MOST];
   final int[] record = new int[Hits.MOST];
-  final int[] spares = new int[Hits.MOST];
+  final long[] key = new long[Hits.MOST];
+
+  /** The candidates that may hold their removes' posts. */
+  final int[] finalist = new int[Hits.MOST];
+
+  /** What is to be warmed next. */
+  final int[] part = new int[Hits.MOST];
 
   private Queues() {}
 

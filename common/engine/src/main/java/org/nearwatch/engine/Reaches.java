@@ -57,8 +57,8 @@ final class Reaches {
 
   /** Inserts a match that lies within the reach, and returns false if the list has it already. */
   boolean insert(byte[] page, int at, long key, long position, int shard) {
-    int nearer = Subscriptions.nearer(page, at, key, position);
-    if (!Subscriptions.insert(page, at, key, position)) {
+    int nearer = Subscriptions.insert(page, at, key, position);
+    if (nearer < 0) {
       return false;
     }
     Spares.setShard(page, at, nearer, shard);

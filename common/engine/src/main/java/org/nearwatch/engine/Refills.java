@@ -55,6 +55,7 @@ record Refills(Store store, Judge judge, Summaries summaries) {
           judge.offerFilled(page, at, post, vectors, index);
         }
       }
+      store.sieve.holdings.tookAll(record);
       long key = Results.boundKey(entry.bound().rank());
       long past = Math.min(entry.bound().position() + 1, Results.ANY_POSITION);
       judge.reaches.close(page, at, key, key == Results.EVERYWHERE ? Results.ANY_POSITION : past);

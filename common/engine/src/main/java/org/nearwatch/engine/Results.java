@@ -153,9 +153,9 @@ final class Results {
   /**
    * Inserts a post that beats the worst entry, which it pushes out.
    *
-   * @return false if the result has the post already
+   * @return how many entries are nearer, or -1 if the result has the post already
    */
-  static boolean insert(byte[] page, int at, int k, long key, long position) {
+  static int insert(byte[] page, int at, int k, long key, long position) {
     int worst = mark(page, at, 0);
     int mark = markOf(key) | (worst & SLOT_MASK);
     int last = at + MARK_BYTES * (k - 1);
@@ -170,14 +170,26 @@ final class Results {
         if (order == 0) {
           System.arraycopy(page, at, page, at + MARK_BYTES, gap - at);
           Bytes.setInt(page, at, worst);
-          return false;
+          return -1;
         }
       }
       Bytes.setInt(page, gap, next);
     }
     Bytes.setInt(page, gap, mark);
     fill(page, slot(at, k, mark), key, position);
-    return true;
+    return (last - gap) / MARK_BYTES;
+  }
+
+  /** Whether some entry, vacant or not, may have this key. It reads only the marks. */
+  static boolean mayHave(byte[] page, int at, int k, long key) {
+    int wanted = markOf(key);
+    for (int mark = at, end = at + MARK_BYTES * k; mark != end; mark += MARK_BYTES) {
+      int excess = Bytes.getInt(page, mark) - wanted;
+      if (excess <= SLOT_MASK) {
+        return excess >= 0;
+      }
+    }
+    return false;
   }
 
   /** Makes an entry the worst, and moves those that were worse up by one. */

@@ -3,6 +3,8 @@ package org.nearwatch.engine;
 import static org.nearwatch.engine.Snapshot.require;
 
 import java.util.Arrays;
+import java.util.List;
+import org.nearwatch.core.record.AttributeCodes;
 import org.nearwatch.core.record.SubscribeFacts;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
@@ -12,7 +14,7 @@ import org.nearwatch.core.wire.WireWriter;
  * filters, an owner or a cap that is one byte. Numbers with no size are varints.
  *
  * <pre>
- * before the entries:  parts:1  [filters]  [owner]  [spares:1  cap:8]
+ * before the entries:  parts:1  [filters]  [which condition is rare]  [owner]  [spares:1  cap:8]
  * after them:          [reach: key:8  position]
  *                      [lost at  widen  [sure: key:8  position]
  *                       for each entry, 1 + its shard:1    for each match, its stamp or 0]
@@ -21,10 +23,10 @@ import org.nearwatch.core.wire.WireWriter;
  * <p>A stamp of 0 is the post's own position. What is shown, and whether that is short, follow from
  * the rest.
  */
-record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long cap) {
+record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long cap, long gate) {
   /** Those of a version before 4. */
   static final SnapshotExtras NONE =
-      new SnapshotExtras(0, Filters.NONE, Filters.NONE, 0, Results.EVERYWHERE);
+      new SnapshotExtras(0, Filters.NONE, Filters.NONE, 0, Results.EVERYWHERE, Gates.NONE);
 
   private static final int FILTERS = 1;
   private static final int SPARES = 2;
@@ -34,6 +36,7 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
   private static final int REACH = 8;
 
   private static final int OWNER = 16;
+  private static final int RARE = 32;
 
   static void writeHead(byte[] page, int at, WireWriter out) {
     int filters = Subscriptions.filtersLength(page, at);
@@ -41,12 +44,18 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
     byte[] owner = Subscriptions.owner(page, at);
     out.u8(
         (filters > 0 ? FILTERS : 0)
+            | (Picky.isRare(page, at) ? RARE : 0)
             | (owner.length > 0 ? OWNER : 0)
             | (spared ? SPARES : 0)
             | (Subscriptions.has(page, at, Subscriptions.EXISTING) ? EXISTING : 0)
             | (hasReach(page, at) ? REACH : 0));
     if (filters > 0) {
       out.u16(filters).raw(page, Subscriptions.filtersFrom(page, at), filters);
+    }
+    if (Picky.isRare(page, at)) {
+      List<Long> gates =
+          AttributeCodes.conditions(Filters.where(page, at)).stream().map(Gates::ofRare).toList();
+      out.varint(gates.indexOf(Picky.gate(page, at)));
     }
     if (owner.length > 0) {
       out.u16(owner.length).raw(owner, 0, owner.length);
@@ -88,16 +97,26 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
     }
     byte[] filters = (parts & FILTERS) == 0 ? Filters.NONE : readSection(in);
     require(filters.length == 0 || Filters.isSound(filters, fields), position, "bad filters");
+    long gate = Gates.NONE;
+    if ((parts & RARE) != 0) {
+      var conditions = AttributeCodes.conditions(Filters.where(filters));
+      int rare = in.varint();
+      require(
+          fields > 0 && rare < conditions.size() && Gates.listsValues(conditions.get(rare)),
+          position,
+          "a bad gate");
+      gate = Gates.ofRare(conditions.get(rare));
+    }
     byte[] owner = (parts & OWNER) == 0 ? Filters.NONE : readSection(in);
     int spares = (parts & SPARES) == 0 ? 0 : in.u8();
     long cap = (parts & SPARES) == 0 ? Results.EVERYWHERE : readKey(in, position);
     require(
-        parts < 2 * OWNER
+        parts < 2 * RARE
             && k + spares <= SubscribeFacts.MAX_PLACES
             && (spares > 0 || (parts & (SPARES | EXISTING)) == 0),
         position,
         "bad spares");
-    return new SnapshotExtras(parts, filters, owner, spares, cap);
+    return new SnapshotExtras(parts, filters, owner, spares, cap, gate);
   }
 
   private static byte[] readSection(WireReader in) {
@@ -114,6 +133,9 @@ record SnapshotExtras(int parts, byte[] filters, byte[] owner, int spares, long 
   void readTail(WireReader in, byte[] page, int at, long lastPosition) {
     long position = Subscriptions.position(page, at);
     int filled = Subscriptions.filled(page, at);
+    if (gate != Gates.NONE) {
+      Picky.setGate(page, at, gate);
+    }
     if ((parts & REACH) != 0) {
       long key = readKey(in, position);
       long past = readPosition(in, Results.ANY_POSITION, position);

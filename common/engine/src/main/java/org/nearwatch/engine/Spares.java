@@ -141,11 +141,12 @@ final class Spares {
 
   /** Puts a stamp in the result. The last falls out if there were k. */
   static void show(byte[] page, int at, int nearer, long stamp) {
-    int shown = Math.min(k(page, at), shown(page, at) + 1);
-    int from = stampAt(page, at, nearer);
+    int part = Subscriptions.termsEnd(page, at);
+    int shown = Math.min(page[part + K], page[part + SHOWN] + 1);
+    int from = part + bytes(nearer, Subscriptions.places(page, at));
     System.arraycopy(page, from, page, from + Long.BYTES, Long.BYTES * (shown - 1 - nearer));
     Bytes.setLong(page, from, stamp);
-    setShown(page, at, shown);
+    page[part + SHOWN] = (byte) shown;
   }
 
   /** Takes a stamp out of the result. */

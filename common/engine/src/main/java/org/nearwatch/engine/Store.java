@@ -18,17 +18,21 @@ final class Store {
   final Subscriptions subscriptions;
   final TermIndex index;
   final FilterIndex filters;
+  final Sieve sieve;
+  final Rarity rarity = new Rarity();
 
   Store(Scan scan) {
     this.subscriptions = new Subscriptions(0);
     this.index = new TermIndex(subscriptions.arena, scan, 0, 0);
     this.filters = new FilterIndex(subscriptions.arena, scan);
+    this.sieve = new Sieve(subscriptions, index);
   }
 
   Store(Subscriptions subscriptions, TermIndex index) {
     this.subscriptions = subscriptions;
     this.index = index;
     this.filters = new FilterIndex(subscriptions.arena, index.scan);
+    this.sieve = new Sieve(subscriptions, index);
     if (subscriptions.hasFiltered()) {
       subscriptions.forEachInMemory(filters::add);
     }
@@ -43,6 +47,8 @@ final class Store {
         + index.slab.reservedBytes()
         + subscriptions.byPosition.bytes()
         + index.lists.bytes()
+        + sieve.bytes()
+        + rarity.bytes()
         + (filters.isEmpty() ? 0 : filters.index.lists.bytes())
         + filters.index.slab.reservedBytes();
   }
@@ -68,19 +74,16 @@ final class Store {
     int[] terms = new int[batch.firstTerm(i + 1) - batch.firstTerm(i)];
     Subscriptions.Shape shape = shape(data, offset, batch.position(i), terms.length);
     int termCount = 0;
-    boolean spelled = Filters.dividesWords(shape.filters());
+    long rareGate = rarity.gateOf(Filters.where(shape.filters()), batch);
+    boolean spelled = Filters.dividesWords(shape.filters()) || rareGate != Gates.NONE;
     int keywordsTo = Records.keywordsTo(data, offset);
     for (int keyword = batch.firstTerm(i);
         keyword < batch.firstTerm(i + 1) && batch.termTo(keyword) <= keywordsTo;
         keyword++) {
-      int from = batch.termFrom(keyword);
-      int to = batch.termTo(keyword);
       int term = batch.term(keyword);
-      int list = index.lists.get(term);
-      if (list == Blocks.NONE) {
-        list = index.open(term, data, from, to - from, new Entries(0));
+      if (rareGate == Gates.NONE) {
+        spelled |= !openList(term, data, batch.termFrom(keyword), batch.termTo(keyword));
       }
-      spelled |= !index.labels.keeps(list, data, from, to - from);
       terms[termCount] = term;
       termCount += isRepeat(terms, termCount) ? 0 : 1;
     }
@@ -90,13 +93,32 @@ final class Store {
     byte[] page = subscriptions.arena.page(record);
     int at = Arena.at(record);
     Subscriptions.spell(page, at, data, words, spelledBytes);
-    long place = Subscriptions.curveKey(page, record);
     for (int t = 0; t < termCount; t++) {
       Subscriptions.setTerm(page, at, t, terms[t]);
-      index.add(terms[t], place, page, record);
+    }
+    if (rareGate != Gates.NONE) {
+      Picky.setGate(page, at, rareGate);
+    }
+    file(page, record);
+    return record;
+  }
+
+  /** Sees that a term has a list, and returns whether that keeps this very word. */
+  private boolean openList(int term, byte[] data, int from, int to) {
+    int list = index.lists.get(term);
+    if (list == Blocks.NONE) {
+      list = index.open(term, data, from, to - from, new Entries(0));
+    }
+    return index.labels.keeps(list, data, from, to - from);
+  }
+
+  private void file(byte[] page, int record) {
+    long place = Subscriptions.curveKey(page, record);
+    for (int t = 0; t < Subscriptions.listedCount(page, Arena.at(record)); t++) {
+      index.add(Subscriptions.term(page, Arena.at(record), t), place, page, record);
     }
     filters.add(record);
-    return record;
+    sieve.filed(record);
   }
 
   private static Subscriptions.Shape shape(byte[] data, int at, long position, int fields) {
@@ -130,11 +152,12 @@ final class Store {
 
   /** Fits all of a record's balls to its reach, as they must be at once when that has grown. */
   void resizeBalls(int record, Summaries summaries) {
+    sieve.widened(record);
     filters.resize(record, summaries);
     byte[] page = subscriptions.arena.page(record);
     int at = Arena.at(record);
     long place = Subscriptions.curveKey(page, record);
-    for (int term : Subscriptions.terms(page, at)) {
+    for (int term : Subscriptions.listedTerms(page, at)) {
       index.resizeBall(term, place, record, Subscriptions.code(page, at));
     }
   }
@@ -144,17 +167,30 @@ final class Store {
     byte[] page = subscriptions.arena.page(record);
     int code = Subscriptions.code(page, Arena.at(record));
     long place = Subscriptions.curveKey(page, record);
-    for (int term : Subscriptions.terms(page, Arena.at(record))) {
+    for (int term : Subscriptions.listedTerms(page, Arena.at(record))) {
       int old = index.resizeBall(term, place, record, code);
       summaries.noteShrunk(index, term, index.lists.get(term), old, code);
     }
   }
 
-  /** Gives a filtered record another of the {@link Gates}. Lists and leaves may move. */
+  /** Gives a filtered record another of the {@link Gates}. It may move, as may lists and leaves. */
   void setGate(int record, long gate, Summaries summaries) {
     byte[] page = subscriptions.arena.page(record);
     int at = Arena.at(record);
-    if (gate != Picky.gate(page, at)) {
+    if (gate == Picky.gate(page, at)) {
+      return;
+    }
+    if (Gates.isRare(gate)) {
+      boolean spelled = Subscriptions.has(page, at, Subscriptions.SPELLED);
+      byte[] keywords = spelled ? Filters.NONE : listWords(page, at);
+      byte[] whole = Arrays.copyOfRange(page, at, at + Subscriptions.bytes(page, at));
+      remove(record);
+      int moved =
+          subscriptions.copy(whole, 0, Subscriptions.WATCHED | Subscriptions.CHANGED, keywords);
+      Picky.setGate(subscriptions.arena.page(moved), Arena.at(moved), gate);
+      file(subscriptions.arena.page(moved), moved);
+      summaries.noteWidened(this, subscriptions.arena.page(moved), Arena.at(moved));
+    } else if (!Picky.isRare(page, at)) {
       tighten(record, summaries);
       filters.resize(record, summaries);
       long oldKey = Subscriptions.curveKey(page, record);
@@ -177,7 +213,7 @@ final class Store {
     byte[] page = subscriptions.arena.page(record);
     int at = Arena.at(record);
     long place = Subscriptions.curveKey(page, record);
-    for (int i = 0; i < Subscriptions.termCount(page, at); i++) {
+    for (int i = 0; i < Subscriptions.listedCount(page, at); i++) {
       index.remove(Subscriptions.term(page, at, i), place, record);
     }
     filters.remove(record);

@@ -67,6 +67,9 @@ final class Subscriptions {
   static final int RESULTS = 44;
   static final int HEAD_BYTES = RESULTS + Results.MARK_BYTES;
 
+  /** The head and the marks of a list of the usual length. */
+  static final int MARKED_BYTES = 128;
+
   /**
    * All that it takes to place a post, and one line more, which often has the slot that it goes to.
    * That line gains 1 to 2%, whereas warming the whole record loses 4%.
@@ -270,7 +273,7 @@ final class Subscriptions {
     return slot;
   }
 
-  private static int bytes(byte[] page, int at) {
+  static int bytes(byte[] page, int at) {
     return keywordsFrom(page, at) - 2 + sectionBytes(keywordsLength(page, at)) - at;
   }
 
@@ -404,14 +407,21 @@ final class Subscriptions {
     return nearer;
   }
 
-  /** Inserts a post that beats the worst entry, and returns false if it is there already. */
-  static boolean insert(byte[] page, int at, long key, long position) {
+  /** Inserts a post that beats the worst entry, and returns what {@link Results#insert} does. */
+  static int insert(byte[] page, int at, long key, long position) {
     int places = places(page, at);
-    if (!Results.insert(page, at + RESULTS, places, key, position)) {
-      return false;
+    int nearer = Results.insert(page, at + RESULTS, places, key, position);
+    if (nearer >= 0) {
+      setFilled(page, at, Math.min(places, filled(page, at) + 1));
     }
-    setFilled(page, at, Math.min(places, filled(page, at) + 1));
-    return true;
+    return nearer;
+  }
+
+  /** Whether it has spares, and may have a post with this key. It reads only head and marks. */
+  static boolean mayLose(byte[] page, int at, long key, long post) {
+    return has(page, at, SPARED)
+        && post > after(page, at)
+        && Results.mayHave(page, at + RESULTS, places(page, at), key);
   }
 
   /** Vacates an entry, and keeps the reach. */
@@ -497,6 +507,24 @@ final class Subscriptions {
     int[] terms = new int[termCount(page, at)];
     Arrays.setAll(terms, i -> term(page, at, i));
     return terms;
+  }
+
+  /** How many of its terms the main index has: all, or none if it {@link Picky#isRare}. */
+  static int listedCount(byte[] page, int at) {
+    return Picky.isRare(page, at) ? 0 : termCount(page, at);
+  }
+
+  static int[] listedTerms(byte[] page, int at) {
+    return Picky.isRare(page, at) ? new int[0] : terms(page, at);
+  }
+
+  /** The {@link TermMarks} of all its keywords. */
+  static long termMarks(byte[] page, int at) {
+    long marks = 0;
+    for (int i = termCount(page, at) - 1; i >= 0; i--) {
+      marks |= TermMarks.of(term(page, at, i));
+    }
+    return marks;
   }
 
   /** With those of its filters, and none twice. */

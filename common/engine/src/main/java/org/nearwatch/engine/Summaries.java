@@ -40,8 +40,8 @@ final class Summaries {
   /** Notes that routers have added a record's circle to its terms' boxes, or perhaps more. */
   void noteWidened(Store store, byte[] page, int at) {
     if (published) {
-      noteWidened(store.index, Subscriptions.terms(page, at), Subscriptions.code(page, at));
-      noteWidened(store.filters.index, Filters.terms(page, at), Subscriptions.code(page, at));
+      noteWidened(store.index, Subscriptions.listedTerms(page, at), Subscriptions.code(page, at));
+      noteWidened(store.filters.index, FilterIndex.terms(page, at), Subscriptions.code(page, at));
     }
   }
 
@@ -76,9 +76,9 @@ final class Summaries {
     return list != Blocks.NONE;
   }
 
-  void noteProbe(TermIndex index, int term, int list) {
+  void noteProbes(TermIndex index, int term, int list, int count) {
     if (published) {
-      index.labels.addProbes(list, 1);
+      index.labels.addProbes(list, count);
       if (index.labels.isStale(list) && index.labels.probes(list) >= price) {
         index.labels.setStale(list, false);
         due.add(term);
@@ -138,7 +138,7 @@ final class Summaries {
           int at = Arena.at(record);
           long box = Subscriptions.box(page, at);
           int code = Subscriptions.code(page, at);
-          for (int i = 0; i < Subscriptions.termCount(page, at); i++) {
+          for (int i = 0; i < Subscriptions.listedCount(page, at); i++) {
             int slot = lists.find(Subscriptions.term(page, at, i));
             boxes[slot] = Box.union(boxes[slot], box);
             widest[slot] = (byte) Math.max(code, widest[slot] & Balls.CODE_MASK);
@@ -206,7 +206,7 @@ final class Summaries {
           byte[] page = all.arena.page(record);
           int at = Arena.at(record);
           int terms =
-              Subscriptions.position(page, at) > since ? Subscriptions.termCount(page, at) : 0;
+              Subscriptions.position(page, at) > since ? Subscriptions.listedCount(page, at) : 0;
           for (int i = 0; i < terms; i++) {
             index.labels.setStale(index.lists.get(Subscriptions.term(page, at, i)), true);
           }

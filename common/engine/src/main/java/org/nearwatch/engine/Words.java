@@ -3,6 +3,8 @@ package org.nearwatch.engine;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Removal;
 
 /**
  * All that a probe needs to know of each word of a batch's posts and removes, in half a cache line.
@@ -22,9 +24,9 @@ final class Words {
   private @Nullable Object filling;
   private int records;
 
+  private long[] subjects = {};
   private int[] starts = {};
   private int[] sorted = {};
-  private int[] ofKind = {};
 
   /** Takes in those of a batch's posts that it does not have yet. */
   void follow(RecordBatch batch) {
@@ -42,10 +44,16 @@ final class Words {
     if (room > words.length) {
       words = Arrays.copyOf(words, room + room / 2);
     }
+    if (batch.size() > subjects.length) {
+      subjects = Arrays.copyOf(subjects, 2 * batch.size());
+    }
     double[] vectors = batch.vectors();
     for (int post = records; post < batch.size(); post++) {
       if (!batch.isPostOrRemove(post)) {
         continue;
+      }
+      if (batch.kind(post) == Records.REMOVE) {
+        subjects[post] = Removal.post(batch.array(post), batch.offset(post));
       }
       long xy = pair(Balls.coordinate(vectors[3 * post]), Balls.coordinate(vectors[3 * post + 1]));
       long zPost = pair(Balls.coordinate(vectors[3 * post + 2]), post);
@@ -61,20 +69,9 @@ final class Words {
     records = batch.size();
   }
 
-  /** Sorts those of some words whose records are of one kind, and returns how many they are. */
-  int sort(RecordBatch batch, int[] picked, int from, int to, byte kind) {
-    if (!batch.hasRemoves()) {
-      return sort(picked, from, to);
-    }
-    if (to - from > ofKind.length) {
-      ofKind = new int[2 * (to - from)];
-    }
-    int count = 0;
-    for (int i = from; i < to; i++) {
-      ofKind[count] = picked[i];
-      count += batch.kind(post(picked[i])) == kind ? 1 : 0;
-    }
-    return sort(ofKind, 0, count);
+  /** The position of the post that a remove names. */
+  long subject(int remove) {
+    return subjects[remove];
   }
 
   int sorted(int i) {
@@ -86,8 +83,7 @@ final class Words {
    * memory once for all its posts. It takes one pass of a counting sort, with about as many buckets
    * as there are words.
    */
-  private int sort(int[] picked, int from, int to) {
-    int size = to - from;
+  void sort(int[] picked, int size) {
     int buckets = Integer.highestOneBit(2 * size | 2);
     int shift = Integer.numberOfLeadingZeros(buckets - 1);
     if (buckets > starts.length) {
@@ -95,7 +91,7 @@ final class Words {
       sorted = new int[buckets];
     }
     Arrays.fill(starts, 0, buckets, 0);
-    for (int i = from; i < to; i++) {
+    for (int i = 0; i < size; i++) {
       starts[term(picked[i]) >>> shift]++;
     }
     for (int bucket = 0, start = 0; bucket < buckets; bucket++) {
@@ -103,11 +99,10 @@ final class Words {
       starts[bucket] = start;
       start += inBucket;
     }
-    for (int i = from; i < to; i++) {
+    for (int i = 0; i < size; i++) {
       int word = picked[i];
       sorted[starts[term(word) >>> shift]++] = word;
     }
-    return size;
   }
 
   int term(int word) {

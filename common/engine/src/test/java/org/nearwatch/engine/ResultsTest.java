@@ -45,7 +45,7 @@ class ResultsTest {
   private static boolean offer(byte[] page, int k, Entry post) {
     long key = Results.key(post.rank());
     return Results.compare(page, 0, k, Results.mark(page, 0, 0), key, post.position()) > 0
-        && Results.insert(page, 0, k, key, post.position());
+        && Results.insert(page, 0, k, key, post.position()) >= 0;
   }
 
   private static List<Entry> nearestFirst(byte[] page, int k, int filled) {

@@ -108,6 +108,13 @@ public record Value(String json) {
   /** Each field has its length first, so this stops within the shorter of two that differ. */
   static boolean beginsWith(byte[] data, int at, byte[] start, int from, int to) {
     int same = 0;
+    while (at + same <= data.length - Long.BYTES && from + same <= start.length - Long.BYTES) {
+      long differences = Bytes.getLong(data, at + same) ^ Bytes.getLong(start, from + same);
+      same += Long.numberOfTrailingZeros(differences) / Byte.SIZE;
+      if (differences != 0 || from + same >= to) {
+        return from + same >= to;
+      }
+    }
     while (from + same < to && data[at + same] == start[from + same]) {
       same++;
     }
