@@ -39,7 +39,7 @@ public final class Engine {
   /** The two engines of a {@link #split}. */
   public record Halves(Engine matching, Engine rest) {}
 
-  /** Hears of a post in a result whose body the engine never had kept, since a fill named it. */
+  /** Hears of a post in a result that has a {@link Match#shard}. */
   public interface BorrowedSink {
     void accept(long post, int shard);
   }
@@ -322,8 +322,8 @@ public final class Engine {
   }
 
   /**
-   * Gives the posts from fills that entered a result in the last call of {@link #apply}, with
-   * repeats. Some may have left again. A spare is given only once it moves up.
+   * Gives the posts with shards that a fill or a remove brought into a result in the last call of
+   * {@link #apply}, with repeats. Some may have left again. A spare is given only once it moves up.
    */
   public void drainBorrowed(BorrowedSink sink) {
     LongArrayList pairs = judge.reaches.borrowed;
@@ -333,13 +333,13 @@ public final class Engine {
     judge.reaches.forgetBorrowed();
   }
 
-  /** Gives all the posts from fills that are in results, with repeats. */
+  /** Gives all the posts with shards that are in results, with repeats. */
   public void forEachBorrowed(BorrowedSink sink) {
     forEachSubscription(
         view -> {
           for (int i = 0; i < view.filled(); i++) {
             if (view.shard(i) != Match.NO_SHARD) {
-              sink.accept(view.match(i).post(), view.shard(i));
+              sink.accept(view.post(i), view.shard(i));
             }
           }
         });
@@ -513,7 +513,7 @@ public final class Engine {
 
   /**
    * A fresh array with the position of every subscription, and of every match and spare but those
-   * from fills. It is in no order and has repeats, so that the caller can sort it on another
+   * with shards. It is in no order and has repeats, so that the caller can sort it on another
    * thread.
    */
   public long[] referencedPositions() {

@@ -49,7 +49,7 @@ final class Judge {
   }
 
   /** The part of an offer that does not depend on the list. It gives {@link #TAKEN} for a match. */
-  int test(byte[] page, int at, RecordBatch batch, int post, boolean hasListWord) {
+  private int test(byte[] page, int at, RecordBatch batch, int post, boolean hasListWord) {
     if (batch.position(post) < Subscriptions.position(page, at)) {
       return UNFIT;
     }
@@ -65,11 +65,11 @@ final class Judge {
   }
 
   /** Inserts a match that lies within the reach, unless the list has it. */
-  int take(byte[] page, int at, RecordBatch batch, int post, long key) {
+  private int take(byte[] page, int at, RecordBatch batch, int post, long key) {
     long position = batch.position(post);
     boolean isNew =
         Subscriptions.has(page, at, Subscriptions.SPARED)
-            ? reaches.insert(page, at, key, position, Match.NO_SHARD)
+            ? reaches.insert(page, at, key, position, batch.shard(post), position)
             : insert(page, at, key, position);
     if (!isNew) {
       return UNFIT;
@@ -96,7 +96,8 @@ final class Judge {
     long key = key(page, at, vectors, index);
     if (post.position() > Subscriptions.after(page, at)
         && Subscriptions.compareWorst(page, at, key, post.position()) > 0
-        && reaches.insert(page, at, key, post.position(), post.shard())) {
+        && reaches.insert(
+            page, at, key, post.position(), post.shard(), reaches.tickEnd | Spares.WAITED)) {
       insertions++;
     }
   }

@@ -8,10 +8,10 @@ package org.nearwatch.engine;
  *     of the tick in which it last did. It may be later than the truth, but never earlier
  * @param waited whether it entered when a fill ended a wait, so that it may have belonged there
  *     since it was posted
- * @param shard the store's shard that has its body, if it came by a fill
+ * @param shard the store's shard that has its body, if it came by a fill or was left to the store
  */
 public record Match(long post, double rank, long entered, boolean waited, int shard) {
-  /** The shard of a post that came as a record of its own, so that its body was kept. */
+  /** The shard of a post whose body was kept. */
   public static final int NO_SHARD = -1;
 
   /** The entry of a record that has so many nearer ones, with a {@link Spares} stamp. */

@@ -19,7 +19,7 @@ final class Reaches {
   /** The end of the tick that is being applied. */
   long tickEnd;
 
-  /** Pairs of a post from a fill that has entered a result, and its shard. */
+  /** Pairs of a post that has entered a result after its own tick, and its shard. */
   final LongArrayList borrowed = new LongArrayList(0);
 
   private final Judge judge;
@@ -56,7 +56,7 @@ final class Reaches {
   }
 
   /** Inserts a match that lies within the reach, and returns false if the list has it already. */
-  boolean insert(byte[] page, int at, long key, long position, int shard) {
+  boolean insert(byte[] page, int at, long key, long position, int shard, long stamp) {
     int nearer = Subscriptions.insert(page, at, key, position);
     if (nearer < 0) {
       return false;
@@ -67,7 +67,7 @@ final class Reaches {
       if (Spares.shown(page, at) == k) {
         noteLeaver(page, at, k, k - 1);
       }
-      show(page, at, nearer, shard == Match.NO_SHARD ? position : tickEnd | Spares.WAITED);
+      show(page, at, nearer, stamp);
       if (Subscriptions.has(page, at, Subscriptions.SHORT)) {
         reviewShort(page, at);
       }
@@ -170,7 +170,7 @@ final class Reaches {
   private void show(byte[] page, int at, int nearer, long stamp) {
     Spares.show(page, at, nearer, stamp);
     int shard = Spares.shard(page, at, nearer);
-    if (shard != Match.NO_SHARD) {
+    if (shard != Match.NO_SHARD && stamp != Subscriptions.post(page, at, nearer)) {
       borrowed.add(Subscriptions.post(page, at, nearer));
       borrowed.add(shard);
     }

@@ -16,7 +16,7 @@ final class SnapshotEntries {
 
   private SnapshotEntries() {}
 
-  /** Writes a record's entries, adds those that no fill gave to an array, and returns its end. */
+  /** Writes a record's entries, adds those with no shard to an array, and returns its end. */
   static int write(byte[] page, int at, WireWriter out, long[] positions, int positionsAt) {
     int k = Subscriptions.places(page, at);
     int filled = Subscriptions.filled(page, at);

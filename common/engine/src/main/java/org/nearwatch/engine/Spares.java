@@ -8,7 +8,7 @@ import org.nearwatch.core.wire.Bytes;
  *
  * <pre>
  *  0 k    1 shown    2 lost at    10 cap    18 widen    26 sure: key, position
- * 42 for each slot of the {@link Results}, a byte: 1 + the shard of a post from a fill, or else 0
+ * 42 for each slot of the {@link Results}, a byte: 1 + its {@link Match#shard}
  *    for each of the k places of the result, nearest first: a stamp
  * </pre>
  *

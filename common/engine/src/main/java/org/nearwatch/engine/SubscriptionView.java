@@ -72,6 +72,10 @@ public final class SubscriptionView {
     return Match.of(page, at, nearer, Subscriptions.stamp(page, at, nearer));
   }
 
+  long post(int nearer) {
+    return Subscriptions.post(page, at, nearer);
+  }
+
   /** That match's {@link Match#entered}. */
   public long entered(int nearer) {
     return Subscriptions.stamp(page, at, nearer) & ~Spares.WAITED;

@@ -456,7 +456,7 @@ final class Subscriptions {
     return shown;
   }
 
-  /** Writes its own position and those of its posts that no fill gave, and returns their end. */
+  /** Writes its own position and those of its posts that have no shard, and returns their end. */
   static int copyReferences(byte[] page, int at, long[] out, int from) {
     int end = from;
     out[end++] = position(page, at);

@@ -75,6 +75,11 @@ public record HeapShares(long roomBytes, long unwrittenBytes, int requests, long
     return unwrittenBytes / 8;
   }
 
+  /** For the latest long posts: at most about 2 s of 10,000 listings a second. */
+  int recentPostBytes() {
+    return (int) Math.min(2 * fileBytes(), 32 << 20);
+  }
+
   /** For the histories of changes: with 3 GiB, over 10 s at 200,000 insertions a second. */
   long historyBytes() {
     return unwrittenBytes / 4;

@@ -24,9 +24,11 @@ import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.delivery.server.DeliveryServer;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.Match;
 import org.nearwatch.engine.Picks;
 import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.matcher.refill.Borrower;
+import org.nearwatch.matcher.refill.LongPosts;
 import org.nearwatch.matcher.refill.Refiller;
 import org.nearwatch.matcher.refill.Stock;
 import org.nearwatch.matcher.store.BodyStore;
@@ -61,6 +63,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private final Mender mender;
   private final StoreClient store;
   private final Borrower borrower;
+  private final LongPosts longPosts;
   private final Stock stock;
   private final Supplier<Refiller> newRefiller;
   private final Revival revival;
@@ -92,6 +95,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private @Nullable Refiller refiller;
 
   private long planPosition;
+  private int shards;
   private Losses losses = Plan.EMPTY.losses();
   private BooleanSupplier shortOfDisk = () -> false;
   private LongConsumer leapt = _ -> {};
@@ -125,7 +129,8 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     routes = new RouteClient(env, cluster, this);
     store = new StoreClient(env, STORE_PATIENCE_MILLIS);
     mender = new Mender(env, cluster.logAddresses(), store, self, storage, copies, this::isHeld);
-    borrower = new Borrower(loop, store, mender, bodies);
+    longPosts = new LongPosts(room.heap().recentPostBytes());
+    borrower = new Borrower(loop, store, mender, bodies, longPosts);
     stock = new Stock(loop, store, bodies, this::mayStock);
     newRefiller = () -> new Refiller(loop, new FeedWriter(env, cluster.logAddresses()), store);
     room.countWants(() -> refiller == null ? 0 : refiller.bytes());
@@ -144,6 +149,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
 
   void follow(Plan plan) {
     planPosition = plan.position();
+    shards = plan.shards().size();
     losses = plan.losses();
     retiredAt.values().removeIf(position -> position <= planPosition);
     delivery.leapt(plan.losses().leaptTo());
@@ -259,6 +265,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     }
     while (step.nextBatch()) {
       RecordBatch batch = step.batch();
+      LongPosts.leaveToStore(batch, shards);
       applyAll(step);
       for (int i = batch.resumes() ? 1 : 0; i < batch.size(); i++) {
         postsReceived += batch.kind(i) == Records.POST ? 1 : 0;
@@ -279,10 +286,18 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     for (int i = 0; i < batch.size(); i++) {
       if (batch.isKept(i) && Records.isLong(batch.array(i), batch.offset(i))) {
         byte[] post = Records.shortened(batch.array(i), batch.offset(i), batch.length(i));
-        bodies.put(batch.position(i), post, 0, post.length);
+        storeBody(batch, i, post, 0, post.length);
       } else if (batch.isKept(i)) {
-        bodies.put(batch.position(i), batch.array(i), batch.offset(i), batch.length(i));
+        storeBody(batch, i, batch.array(i), batch.offset(i), batch.length(i));
       }
+    }
+  }
+
+  private void storeBody(RecordBatch batch, int i, byte[] data, int from, int length) {
+    if (batch.shard(i) == Match.NO_SHARD) {
+      bodies.put(batch.position(i), data, from, length);
+    } else {
+      longPosts.put(batch.position(i), data, from, length);
     }
   }
 

@@ -28,6 +28,7 @@ import org.nearwatch.core.record.WholeTick;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Fates;
 import org.nearwatch.feed.FeedReader;
+import org.nearwatch.matcher.refill.LongPosts;
 import org.nearwatch.matcher.store.FeedMark;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -297,6 +298,7 @@ final class Rebuilder {
     }
 
     private void applyBatch() {
+      LongPosts.leaveToStore(batch, plan.shards().size());
       @Nullable Part[] owners = new Part[batch.size()];
       for (int i = 0; i < owners.length; i++) {
         if (hasOwner(i)) {

@@ -64,8 +64,12 @@ final class Bazaar {
 
   /** A lamp so many steps to the east, whose id is that number. */
   static Write lamp(int steps) {
+    return lampOf(steps, 4);
+  }
+
+  static Write lampOf(int steps, int dataBytes) {
     String id = Integer.toString(steps);
-    byte[] body = Traffic.bodyWithId(id, new byte[4]);
+    byte[] body = Traffic.bodyWithId(id, new byte[dataBytes]);
     return new Write(
         Records.post(0, steps * STEP_E7, "lamp".getBytes(UTF_8), body), id.getBytes(UTF_8));
   }

@@ -27,6 +27,10 @@ public final class RecordBatch {
   private long[] positions = new long[16];
   private byte[] kinds = new byte[16];
   private boolean[] kept = new boolean[16];
+
+  /** 1 + the shard of a post that is left to the store, or else 0. */
+  private byte[] shards = new byte[16];
+
   private double[] vectors = new double[3 * 16];
   private int[] termStarts = new int[16 + 1];
   private int[] terms = new int[64];
@@ -218,6 +222,7 @@ public final class RecordBatch {
     hasRemoves |= kinds[i] == Records.REMOVE;
     hasSpares |= kinds[i] == Records.SUBSCRIBE && SubscribeFacts.spares(data, at) > 0;
     kept[i] = false;
+    shards[i] = 0;
     termStarts[size] = termCount;
     return i;
   }
@@ -262,6 +267,7 @@ public final class RecordBatch {
     positions = Arrays.copyOf(positions, capacity);
     kinds = Arrays.copyOf(kinds, capacity);
     kept = Arrays.copyOf(kept, capacity);
+    shards = Arrays.copyOf(shards, capacity);
     vectors = Arrays.copyOf(vectors, 3 * capacity);
     termStarts = Arrays.copyOf(termStarts, capacity + 1);
   }
@@ -358,9 +364,19 @@ public final class RecordBatch {
     return termTos[t];
   }
 
-  /** Notes that an engine refers to this record, so its body must be stored. */
+  /** Notes that an engine refers to this record, so its body may be asked for. */
   public void keep(int i) {
     kept[i] = true;
+  }
+
+  /** Says, before any engine takes a post, that only this shard of the store will have its body. */
+  public void leaveToStore(int i, int shard) {
+    shards[i] = (byte) (shard + 1);
+  }
+
+  /** That shard, or -1. */
+  public int shard(int i) {
+    return Byte.toUnsignedInt(shards[i]) - 1;
   }
 
   public boolean isKept(int i) {

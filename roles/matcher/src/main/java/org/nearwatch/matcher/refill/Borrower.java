@@ -22,8 +22,8 @@ import org.nearwatch.matcher.store.BodyStore;
 import org.nearwatch.storage.StoreClient;
 
 /**
- * A matcher's own bodies, and those of the posts that came by fills. One of those that the {@link
- * Stock} lacks is asked of its shard when a reader needs it.
+ * A matcher's own bodies, and those of the posts that came by fills or are {@link LongPosts}. One
+ * of those that the {@link Stock} lacks is asked of its shard when a reader needs it.
  *
  * <p>A copy that lags may name a post whose body the store has dropped. That is no damage, and
  * nothing is searched: the reader gets null, and waits until the copy has passed the removal.
@@ -40,6 +40,7 @@ public final class Borrower implements Bodies {
   private final StoreClient store;
   private final Bodies own;
   private final BodyStore stored;
+  private final LongPosts recent;
 
   /** Those who wait for each post. The callers of {@link #fetch} bound them. */
   private final Long2ObjectMap<List<Consumer<byte @Nullable []>>> awaited =
@@ -54,7 +55,8 @@ public final class Borrower implements Bodies {
   private long borrowed;
   private long gone;
 
-  public Borrower(Loop loop, StoreClient store, Bodies own, BodyStore stored) {
+  public Borrower(Loop loop, StoreClient store, Bodies own, BodyStore stored, LongPosts recent) {
+    this.recent = recent;
     this.loop = loop;
     this.store = store;
     this.own = own;
@@ -63,7 +65,8 @@ public final class Borrower implements Bodies {
 
   @Override
   public byte @Nullable [] peek(int group, long position) {
-    return own.peek(group, position);
+    byte[] record = recent.peek(position);
+    return record == null ? own.peek(group, position) : record;
   }
 
   @Override

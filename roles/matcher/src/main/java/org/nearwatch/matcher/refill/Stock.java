@@ -21,8 +21,8 @@ import org.nearwatch.matcher.store.PositionList;
 import org.nearwatch.storage.StoreClient;
 
 /**
- * Keeps the bodies of the posts from fills that are in results, so that those results can be shown
- * while a shard is down. Confined to the loop. See journal/bodies-from-fills.md.
+ * Keeps the bodies of the short posts from fills that are in results, so that those results can be
+ * shown while a shard is down. Confined to the loop. See journal/bodies-from-fills.md.
  *
  * <p>It is only a cache. No checkpoint names these bodies, and one that is not here is no damage. A
  * post is asked for when it enters a result. A survey of each copy, at its start and after each
@@ -37,6 +37,9 @@ public final class Stock {
 
   /** With so many waiting, the rest is left to a survey, and that waits too. */
   private static final int MOST_QUEUED = 1 << 16;
+
+  /** Only the answer shows that a post is too long to keep, so such reads must stay few. */
+  private static final long LONG_POST_REST_MILLIS = 100;
 
   /** The posts from fills that one copy's results may have. */
   private static final class Shelf {
@@ -101,7 +104,7 @@ public final class Stock {
 
   private void order(long post, int shard) {
     Supply supply = supplies.computeIfAbsent(shard, Supply::new);
-    if (!supply.isDown) {
+    if (!supply.isDown && !supply.isFutile) {
       supply.queue.enqueue(post);
       queued++;
     }
@@ -173,6 +176,9 @@ public final class Stock {
     /** It then queues nothing, and repeats its last call until that is answered. */
     boolean isDown;
 
+    /** Its last answer was mostly of {@link LongPosts}, so it queues nothing while it rests. */
+    boolean isFutile;
+
     private final int shard;
     private final LongSet asked = new LongLinkedOpenHashSet();
     private long askedAtMillis;
@@ -183,6 +189,7 @@ public final class Stock {
     }
 
     void ask() {
+      isFutile = isFutile && loop.nowMillis() < restUntilMillis;
       if (queue.isEmpty()
           || !asked.isEmpty()
           || loop.nowMillis() < restUntilMillis
@@ -209,7 +216,15 @@ public final class Stock {
     @Override
     public void onAnswer(SortedMap<Long, byte[]> answer, long position) {
       asked.clear();
-      restUntilMillis = 2 * loop.nowMillis() - askedAtMillis;
+      int all = answer.size();
+      answer.values().removeIf(post -> LongPosts.isLong(post, 0, post.length));
+      restUntilMillis =
+          2 * loop.nowMillis() - askedAtMillis + LONG_POST_REST_MILLIS * (all - answer.size());
+      isFutile = 2 * answer.size() < all;
+      if (isFutile) {
+        queued -= queue.size();
+        queue.clear();
+      }
       stocked += answer.size();
       answer.forEach(
           (post, whole) -> {
