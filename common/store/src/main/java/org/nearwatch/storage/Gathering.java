@@ -26,7 +26,8 @@ final class Gathering {
   }
 
   Question forEachShard() {
-    return new Question(question.subscribe(), question.after(), question.reach(), share);
+    return new Question(
+        question.subscribe(), question.after(), question.reach(), share, question.withAttributes());
   }
 
   void add(Optional<List<Match>> answer) {

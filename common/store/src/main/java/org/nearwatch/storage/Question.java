@@ -14,8 +14,10 @@ import org.nearwatch.core.wire.WireWriter;
  * @param after only posts at later positions count
  * @param reach only posts within it count
  * @param count how many are wanted at most, from 1 to {@link #MAX_COUNT}
+ * @param withAttributes whether the matches should have theirs, for an asker who filters them
  */
-public record Question(byte[] subscribe, long after, Reach reach, int count) {
+public record Question(
+    byte[] subscribe, long after, Reach reach, int count, boolean withAttributes) {
   /** Leaves room for neighbours who share a question. */
   public static final int MAX_COUNT = 1024;
 
@@ -26,12 +28,16 @@ public record Question(byte[] subscribe, long after, Reach reach, int count) {
     }
   }
 
+  public Question(byte[] subscribe, long after, Reach reach, int count) {
+    this(subscribe, after, reach, count, /* withAttributes= */ false);
+  }
+
   public void write(WireWriter out) {
     reach.write(out.bytes(subscribe, 0, Records.bodyFrom(subscribe, 0)).varint(after));
-    out.varint(count);
+    out.varint(count).bool(withAttributes);
   }
 
   public static Question read(WireReader in) {
-    return new Question(in.bytes(), in.varlong(), Reach.read(in), in.varint());
+    return new Question(in.bytes(), in.varlong(), Reach.read(in), in.varint(), in.bool());
   }
 }

@@ -18,6 +18,7 @@ import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.storage.StoreProtocol.Call;
+import org.nearwatch.storage.StoreProtocol.Pace;
 
 /**
  * Asks the store. Every call names a least position, and is answered by copies that have come at
@@ -81,7 +82,13 @@ public final class StoreClient {
    */
   public void nearest(
       List<Question> questions, long leastPosition, Reply<List<Optional<List<Match>>>> reply) {
-    search(questions, /* atAnyCost= */ false, leastPosition, answers -> answers, reply);
+    search(questions, Pace.IN_TURN, leastPosition, answers -> answers, reply);
+  }
+
+  /** The same, ahead of those. */
+  public void nearestPromptly(
+      List<Question> questions, long leastPosition, Reply<List<Optional<List<Match>>>> reply) {
+    search(questions, Pace.PROMPT, leastPosition, answers -> answers, reply);
   }
 
   /**
@@ -91,7 +98,7 @@ public final class StoreClient {
   public void nearestAtAnyCost(Question question, long leastPosition, Reply<List<Match>> reply) {
     search(
         List.of(question),
-        /* atAnyCost= */ true,
+        Pace.AT_ANY_COST,
         leastPosition,
         answers -> answers.getFirst().orElseThrow(),
         reply);
@@ -99,13 +106,13 @@ public final class StoreClient {
 
   private <T> void search(
       List<Question> questions,
-      boolean atAnyCost,
+      Pace pace,
       long leastPosition,
       Function<List<Optional<List<Match>>>, T> answer,
       Reply<T> reply) {
     List<Gathering> all =
         questions.stream()
-            .map(each -> new Gathering(each, atAnyCost ? 1 : asker.shards()))
+            .map(each -> new Gathering(each, pace == Pace.AT_ANY_COST ? 1 : asker.shards()))
             .toList();
     Supplier<T> whole = () -> answer.apply(all.stream().map(Gathering::nearest).toList());
     Reply<List<Gathering>> shares =
@@ -119,7 +126,7 @@ public final class StoreClient {
             unsure.forEach(Gathering::askInFull);
             Parts<T> again = new Parts<>(whole, leastPosition, reply);
             again.position = position;
-            gather(unsure, atAnyCost, again);
+            gather(unsure, pace, again);
           }
 
           @Override
@@ -128,16 +135,17 @@ public final class StoreClient {
           }
         };
     Supplier<List<Gathering>> unsure = () -> all.stream().filter(Gathering::mayLackOne).toList();
-    gather(all, atAnyCost, new Parts<>(unsure, leastPosition, shares));
+    gather(all, pace, new Parts<>(unsure, leastPosition, shares));
   }
 
-  private void gather(List<Gathering> all, boolean atAnyCost, Parts<?> parts) {
+  private void gather(List<Gathering> all, Pace pace, Parts<?> parts) {
+    boolean atAnyCost = pace == Pace.AT_ANY_COST;
     for (int from = 0; from < all.size(); from += StoreProtocol.MAX_ITEMS) {
       List<Gathering> some =
           all.subList(from, Math.min(all.size(), from + StoreProtocol.MAX_ITEMS));
       WireWriter ask = new WireWriter().u8(Call.NEAREST.ordinal());
       ask.list(some.stream().map(Gathering::forEachShard).toList(), Question::write)
-          .bool(atAnyCost);
+          .u8(pace.ordinal());
       for (int shard = 0; shard < asker.shards(); shard++) {
         int asked = shard;
         parts.ask(

@@ -35,13 +35,22 @@ public final class StoreProtocol {
     }
   }
 
+  /** When a search has its turn. */
+  public enum Pace {
+    /** Somebody is watching, so it goes first. Costly questions are left out. */
+    PROMPT,
+    /** Costly questions are left out. */
+    IN_TURN,
+    AT_ANY_COST
+  }
+
   /** What is asked, and the contents of the ask and of its answer. */
   public enum Call {
     /** A {@link Lookup}; for each of its first ids, a list of {@link Stored}. */
     LOOK_UP,
     /**
-     * A list of {@link Question}, and whether to answer costly ones too; for each, whether it was
-     * answered, and a list of {@link Match}.
+     * A list of {@link Question}, and a {@link Pace}; for each, whether it was answered, and a list
+     * of {@link Match}.
      */
     NEAREST,
     /** A list of positions; a list of {@link Stored}. */

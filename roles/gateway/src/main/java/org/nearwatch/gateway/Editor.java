@@ -3,6 +3,7 @@ package org.nearwatch.gateway;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -43,6 +44,12 @@ final class Editor {
   /** The most lookups of one run. Their removes are held until the log has answered. */
   private static final int RUN_LOOKUPS = Lookup.MAX_IDS;
 
+  /** Longer runs take turns, so that a dealer's heap leaves room in each tick for others. */
+  private static final int SHORT_RUN_LOOKUPS = 512;
+
+  /** The lookups of the long runs that may go together. */
+  private static final int TURN_LOOKUPS = 3000;
+
   /** For the answers of one run, which are longer than its removes. */
   private static final int ANSWER_BYTES = 3 << 19;
 
@@ -61,6 +68,11 @@ final class Editor {
   private final LongPredicate mayBeAbandoned;
   private long racesLost;
   private long heldBytes;
+
+  /** Bounded by the memory for requests. */
+  private final ArrayDeque<Job> awaitingTurn = new ArrayDeque<>();
+
+  private int inTurn;
 
   /** {@code mayBeAbandoned} says of a batch of some age whether its caller may have given it up. */
   Editor(
@@ -93,6 +105,14 @@ final class Editor {
     }
   }
 
+  private void giveTurns() {
+    while (!awaitingTurn.isEmpty()
+        && (inTurn == 0 || inTurn + awaitingTurn.getFirst().turn <= TURN_LOOKUPS)) {
+      inTurn += awaitingTurn.getFirst().turn;
+      loop.execute(awaitingTurn.removeFirst()::lookUpAll);
+    }
+  }
+
   private static Edit edit(Write.Draft draft, List<Stored> live, long readAt, boolean leads) {
     byte[] post = draft.post();
     if (post != null
@@ -118,6 +138,9 @@ final class Editor {
     private int openLookups;
     private long runBytes;
 
+    /** What the run takes of a turn. */
+    private int turn;
+
     /** How much of the run can be sent, and why no more; null if the rest can follow. */
     private int sendable;
 
@@ -142,6 +165,20 @@ final class Editor {
       }
       sendable = run.size();
       obstacle = null;
+      if (ids.size() <= SHORT_RUN_LOOKUPS) {
+        lookUpAll();
+      } else {
+        turn = ids.size();
+        awaitingTurn.addLast(this);
+        giveTurns();
+      }
+    }
+
+    private void lookUpAll() {
+      if (turn > 0 && isOutOfTime()) {
+        end(new Outcome(Status.NO_STORE, 0, null, "too many large batches of edits are waiting"));
+        return;
+      }
       Map<Integer, IntList> byShard = new LinkedHashMap<>();
       for (int i = 0; i < run.size(); i++) {
         Write.Draft draft = run.get(i).draft();
@@ -212,6 +249,13 @@ final class Editor {
     private void release() {
       heldBytes -= runBytes;
       runBytes = 0;
+      inTurn -= turn;
+      turn = 0;
+      giveTurns();
+    }
+
+    private boolean isOutOfTime() {
+      return loop.nowMillis() - beganMillis >= GatewayNode.PATIENCE_MILLIS;
     }
 
     private void stopAt(int index, @Nullable String why) {
@@ -245,8 +289,7 @@ final class Editor {
         end(stop);
       } else if (!lostRace && obstacle != null) {
         end(new Outcome(Status.NO_STORE, 0, null, obstacle));
-      } else if (outcomes.size() < writes.size()
-          && loop.nowMillis() - beganMillis < GatewayNode.PATIENCE_MILLIS) {
+      } else if (outcomes.size() < writes.size() && !isOutOfTime()) {
         startRun();
       } else {
         end(new Outcome(Status.STALE, 0, null));

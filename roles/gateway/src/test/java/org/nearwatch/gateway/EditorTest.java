@@ -152,6 +152,25 @@ class EditorTest {
   }
 
   @Test
+  void largeBatchesTakeTurnsAndASmallOnePassesThem() {
+    var gateway = new Gateway(1);
+    List<String> heap = new ArrayList<>();
+    for (int first = 0; first < 10_000; first += 2000) {
+      gateway.send(
+          heap,
+          IntStream.range(first, first + 2000)
+              .mapToObj(i -> withdraw("p" + i))
+              .toArray(String[]::new));
+    }
+
+    gateway.run(put("a", "x"));
+
+    assertThat(heap.size()).isLessThanOrEqualTo(2000);
+    world.await("the rest", 10_000, () -> heap.size() == 10_000);
+    assertThat(heap).doesNotContain("503");
+  }
+
+  @Test
   void aBatchWithdrawsLongPostsAFewAtATime() {
     var gateway = new Gateway(1);
     String[] lines = putLongPosts(gateway);

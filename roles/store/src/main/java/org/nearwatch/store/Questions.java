@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
+import org.nearwatch.storage.StoreProtocol.Pace;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.Inquiry;
 import org.nearwatch.store.index.View;
@@ -16,8 +17,7 @@ final class Questions {
   /** One or two milliseconds. A question that needs more than one such step is costly. */
   private static final long STEP_EFFORT = 1 << 20;
 
-  /** Whether costly questions are answered too. */
-  final boolean atAnyCost;
+  final Pace pace;
 
   private final ArrayDeque<Question> left;
   private final WireWriter answers = new WireWriter();
@@ -25,9 +25,9 @@ final class Questions {
   private @Nullable Inquiry inquiry;
   private long beganAt = Long.MAX_VALUE;
 
-  Questions(List<Question> questions, boolean atAnyCost) {
+  Questions(List<Question> questions, Pace pace) {
     left = new ArrayDeque<>(questions);
-    this.atAnyCost = atAnyCost;
+    this.pace = pace;
   }
 
   boolean areAnswered() {
@@ -56,7 +56,7 @@ final class Questions {
     while (!left.isEmpty()) {
       inquiry = inquiry == null ? new Inquiry(left.getFirst(), view) : inquiry;
       boolean done = inquiry.advance(view, STEP_EFFORT);
-      if (!done && atAnyCost) {
+      if (!done && pace == Pace.AT_ANY_COST) {
         return;
       }
       answers.bool(done).list(done ? inquiry.matches() : List.of(), Match::write);

@@ -1,11 +1,13 @@
 package org.nearwatch.store;
 
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ import org.nearwatch.storage.Pins;
 import org.nearwatch.storage.Question;
 import org.nearwatch.storage.StoreProtocol;
 import org.nearwatch.storage.StoreProtocol.Call;
+import org.nearwatch.storage.StoreProtocol.Pace;
 import org.nearwatch.storage.StoreProtocol.Word;
 import org.nearwatch.storage.Stored;
 import org.nearwatch.store.index.Contents;
@@ -62,6 +65,8 @@ final class StoreServer implements LinkHandler {
 
   private record Ask(
       Link link, long number, int shard, long leastPosition, Task task, long cameAtMillis) {}
+
+  private record Turn(boolean mayWait, long number, Ask ask) {}
 
   private final Loop loop;
   private final Map<Integer, ShardCopy> copies;
@@ -118,7 +123,8 @@ final class StoreServer implements LinkHandler {
     } else if (copy.position() >= ask.leastPosition()) {
       switch (ask.task()) {
         case Answer answer -> answer(ask, copy, copy.position(), answer);
-        case Nearest(Questions questions) -> (questions.atAnyCost ? lengthy : brief).add(ask);
+        case Nearest(Questions questions) ->
+            (questions.pace == Pace.AT_ANY_COST ? lengthy : brief).add(ask);
         case Page _ -> pages.add(ask);
       }
     } else if (loop.nowMillis() < ask.cameAtMillis() + WAIT_MILLIS
@@ -130,12 +136,15 @@ final class StoreServer implements LinkHandler {
   }
 
   /**
-   * Asks that take turns, oldest first. One that needs another turn goes to the back. None is
-   * refused while the queue moves: askers bound their calls, and one refusal would waste the work
-   * of all shards.
+   * Asks that take turns, the prompt and then the oldest first. One that needs another turn goes to
+   * the back. None is refused while the queue moves: askers bound their calls, and one refusal
+   * would waste the work of all shards.
    */
   private final class Lane {
-    private final ArrayDeque<Ask> queued = new ArrayDeque<>();
+    private final Queue<Turn> queued =
+        new PriorityQueue<>(Comparator.comparing(Turn::mayWait).thenComparingLong(Turn::number));
+
+    private long turns;
 
     /** With the time at which each is stuck. */
     private final Map<Ask, Long> running = new LinkedHashMap<>();
@@ -152,9 +161,14 @@ final class StoreServer implements LinkHandler {
       if (queued.size() >= MOST_WAITING) {
         refuse(ask);
       } else {
-        queued.addLast(ask);
+        enqueue(ask);
         advance();
       }
+    }
+
+    private void enqueue(Ask ask) {
+      boolean isPrompt = ask.task() instanceof Nearest(Questions all) && all.pace == Pace.PROMPT;
+      queued.add(new Turn(!isPrompt, turns++, ask));
     }
 
     void reassure() {
@@ -165,16 +179,16 @@ final class StoreServer implements LinkHandler {
               .map(Map.Entry::getKey)
               .toList();
       while (moving.isEmpty() && !queued.isEmpty()) {
-        refuse(queued.removeFirst());
+        refuse(queued.remove().ask());
       }
-      Stream.concat(moving.stream(), queued.stream())
+      Stream.concat(moving.stream(), queued.stream().map(Turn::ask))
           .filter(ask -> now - ask.cameAtMillis() >= WAIT_MILLIS / 2)
           .forEach(ask -> ask.link().send(Word.WORKING.on(ask.number())));
     }
 
     private void advance() {
       while (running.size() < width && !queued.isEmpty()) {
-        Ask ask = queued.removeFirst();
+        Ask ask = queued.remove().ask();
         ShardCopy copy = copyFor(ask);
         if (copy == null
             || copy.position() < ask.leastPosition()
@@ -215,7 +229,7 @@ final class StoreServer implements LinkHandler {
       } else if (questions.areAnswered()) {
         answer(ask, copy, questions.beganAt(), (_, out) -> questions.write(out));
       } else {
-        queued.addLast(ask);
+        enqueue(ask);
       }
       endTurn(ask);
     }
@@ -245,7 +259,7 @@ final class StoreServer implements LinkHandler {
   private static Task readCall(WireReader in) {
     return switch (in.oneOf(Call.values())) {
       case LOOK_UP -> lookUp(Lookup.read(in));
-      case NEAREST -> nearest(in.list(Question::read), in.bool());
+      case NEAREST -> nearest(in.list(Question::read), in.oneOf(Pace.values()));
       case BODIES -> bodies(in.longs());
       case LIST -> list(in);
       case PINS -> pins(Extent.read(in), Pins.Cursor.read(in));
@@ -257,9 +271,9 @@ final class StoreServer implements LinkHandler {
         lookup.answer(contents::lookUp).forEach(live -> out.list(live, Stored::write));
   }
 
-  private static Task nearest(List<Question> questions, boolean atAnyCost) {
+  private static Task nearest(List<Question> questions, Pace pace) {
     requireFew(questions.size());
-    return new Nearest(new Questions(questions, atAnyCost));
+    return new Nearest(new Questions(questions, pace));
   }
 
   private static Task pins(Extent extent, Pins.Cursor after) {

@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -52,7 +51,10 @@ final class Sweeper {
   /** A removal that has been due for longer breaks the promise. */
   private static final long LATE_MILLIS = 2000;
 
-  private static final int MOST_POSTS = 4000;
+  /**
+   * For the sweeps of all shards, so that a heap leaves room in each tick; or of one that is late.
+   */
+  private static final int MOST_POSTS = 6000;
 
   /** The longest post after so much still fits into an edit. */
   private static final int ENOUGH_BYTES = Write.MAX_EDIT_BYTES / 2;
@@ -71,6 +73,9 @@ final class Sweeper {
 
     /** Since when each sweep has been full. */
     @Nullable Long backlogSinceMillis;
+
+    /** The time of day then. Posts that expire later need not wait for that heap. */
+    long backlogTime;
 
     boolean isLate() {
       long since = backlogSinceMillis == null ? headSinceMillis : backlogSinceMillis;
@@ -115,7 +120,10 @@ final class Sweeper {
       endLongRest(copy.position());
       Round round = rounds.computeIfAbsent(copy.shard, _ -> new Round());
       if (!round.writing && copy.position() >= round.sweptAt) {
-        var _ = copy.read(contents -> poll(round, copy, contents, () -> turn(plan, shard)));
+        var _ =
+            copy.read(
+                contents ->
+                    poll(round, copy, contents, plan.shards().size(), () -> turn(plan, shard)));
       }
     }
   }
@@ -160,43 +168,54 @@ final class Sweeper {
     return Math.max(0, live.indexOf(self.name()));
   }
 
-  private void poll(Round round, ShardCopy copy, Contents contents, IntSupplier turn)
+  private void poll(Round round, ShardCopy copy, Contents contents, int shards, IntSupplier turn)
       throws IOException {
     long now = loop.nowMillis();
     long time = Math.min(copy.feedMillis(), Math.min(loop.wallMillis(), otherClockMillis));
-    long head = due(contents, time, 1).keySet().stream().findFirst().orElse(0L);
+    long head =
+        due(contents, Long.MIN_VALUE, time, 1, ENOUGH_BYTES).keySet().stream()
+            .findFirst()
+            .orElse(0L);
     round.headSinceMillis = head == round.head ? round.headSinceMillis : now;
     round.head = head;
     if (head == 0) {
       round.backlogSinceMillis = null;
     } else if (round.backlogSinceMillis != null
         || now - round.headSinceMillis >= turn.getAsInt() * DEFER_MILLIS) {
-      sweep(round, copy.position(), due(contents, time, MOST_POSTS));
+      int most = round.isLate() ? MOST_POSTS : MOST_POSTS / shards;
+      SortedMap<Long, byte[]> removes = due(contents, Long.MIN_VALUE, time, most, ENOUGH_BYTES);
+      int room = ENOUGH_BYTES - removes.values().stream().mapToInt(each -> each.length).sum();
+      if (removes.size() < most && room > 0) {
+        round.backlogSinceMillis = null;
+      } else if (round.backlogSinceMillis == null) {
+        round.backlogSinceMillis = now;
+        round.backlogTime = time;
+      } else if (room > 0 && !round.isLate()) {
+        removes.putAll(due(contents, round.backlogTime + 1, time, most, room));
+      }
+      sweep(round, copy.position(), removes);
     }
   }
 
   /** The removes of so many posts at most, by position. */
-  private static SortedMap<Long, byte[]> due(Contents contents, long time, int most)
-      throws IOException {
+  private static SortedMap<Long, byte[]> due(
+      Contents contents, long from, long time, int most, int enoughBytes) throws IOException {
     SortedMap<Long, byte[]> removes = new TreeMap<>();
     int[] bytes = {0};
     BiPredicate<Stored, Removal.Reason> add =
         (post, reason) -> {
           byte[] remove = Removal.of(post.position(), post.record(), reason);
           bytes[0] += removes.putIfAbsent(post.position(), remove) == null ? remove.length : 0;
-          return removes.size() < most && bytes[0] < ENOUGH_BYTES;
+          return removes.size() < most && bytes[0] < enoughBytes;
         };
     if (contents.visitSuperseded(post -> add.test(post, Removal.Reason.REPLACED))) {
-      var _ = contents.visitExpired(time, post -> add.test(post, Removal.Reason.EXPIRED));
+      var _ = contents.visitExpired(from, time, post -> add.test(post, Removal.Reason.EXPIRED));
     }
     return removes;
   }
 
   private void sweep(Round round, long readAt, SortedMap<Long, byte[]> removes) {
     byte[] edit = Edit.sweep(readAt, List.copyOf(removes.values())).toRecord();
-    boolean full = removes.size() == MOST_POSTS || edit.length >= ENOUGH_BYTES;
-    round.backlogSinceMillis =
-        full ? Objects.requireNonNullElse(round.backlogSinceMillis, loop.nowMillis()) : null;
     round.writing =
         writer.append(
             List.of(new Write(edit, null)),

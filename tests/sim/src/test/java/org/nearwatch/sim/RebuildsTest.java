@@ -249,7 +249,7 @@ class RebuildsTest {
   void aResultThatIsWaitedForIsFilledBeforeTheRest() {
     begin();
     for (int first = 0; first < 6000; first += 150) {
-      bazaar.write(each(first, first + 149, north -> search(north * 100, true)));
+      bazaar.write(each(first, first + 149, north -> search(north * 140_000, true)));
       bazaar.world.runFor(200);
     }
     bazaar.awaitTrimmed(bazaar.feed.end());

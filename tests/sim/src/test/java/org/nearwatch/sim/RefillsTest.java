@@ -143,10 +143,29 @@ class RefillsTest {
   }
 
   @Test
+  void neighboursShareQuestionsAndThoseLeftWithoutAskForThemselves() {
+    Bazaar bazaar = new Bazaar();
+    List<Long> crowd =
+        new ArrayList<>(bazaar.write(each(1, 150, north -> search(100 * north, false))));
+    for (int first = 3; first < 1200; first += 100) {
+      bazaar.write(each(first, first + 99, Bazaar::lamp));
+    }
+    crowd.addAll(bazaar.write(each(1, 3, north -> search(north, false))));
+    bazaar.write(each(1, 2, Bazaar::lamp));
+    bazaar.write(lamp(1500));
+    long asked = bazaar.cluster.total("fill_questions_total");
+
+    bazaar.write(each(1, 2, Bazaar::withdrawal));
+
+    crowd.forEach(each -> assertThat(bazaar.result(bazaar.feed.subscription(each))).hasSize(1));
+    assertThat(bazaar.cluster.total("fill_questions_total") - asked).isBetween(4L, 15L);
+  }
+
+  @Test
   void aBacklogOfThoseWhoOnlyLackSparesHoldsUpNoResultThatWaits() {
     Bazaar bazaar = new Bazaar();
     for (int first = 0; first < 1500; first += 150) {
-      bazaar.write(each(first, first + 149, north -> search(north, false)));
+      bazaar.write(each(first, first + 149, north -> search(north * 140_000, false)));
       bazaar.world.runFor(200);
     }
     bazaar.write(each(1, 4, Bazaar::lamp));

@@ -10,10 +10,17 @@ import org.nearwatch.storage.Match;
 
 /** Gathers one group's fill, which names each post once. */
 final class FillDraft {
+  /** With a round's wants, it keeps the fill within the longest record. */
+  private static final int MOST_POSTS = 8192;
+
   final List<Want> wants = new ArrayList<>();
   private final List<Fill.Post> posts = new ArrayList<>();
   private final List<Fill.Entry> entries = new ArrayList<>();
   private final Long2IntMap indexes = new Long2IntOpenHashMap();
+
+  boolean isFull() {
+    return posts.size() >= MOST_POSTS;
+  }
 
   void add(Want want, SharedQuestion.Share share) {
     int[] picked = share.matches().stream().mapToInt(this::indexOf).toArray();

@@ -72,6 +72,9 @@ final class Needs {
   private final LongOpenHashSet asked = new LongOpenHashSet(0);
   private final List<Written> written = new ArrayList<>();
 
+  /** Those that a survey has failed, and that ask for themselves next. */
+  private final LongOpenHashSet apart = new LongOpenHashSet(0);
+
   /** Of those that were short when last looked at, oldest first. */
   private final Long2ObjectLinkedOpenHashMap<Spell> spells = new Long2ObjectLinkedOpenHashMap<>(0);
 
@@ -123,6 +126,7 @@ final class Needs {
       queue.due.trim();
     }
     asked.trim();
+    apart.trim();
     spells.trim();
   }
 
@@ -158,6 +162,14 @@ final class Needs {
       }
     }
     return null;
+  }
+
+  void setApart(Want want) {
+    apart.add(want.subscription());
+  }
+
+  boolean takeApart(Want want) {
+    return apart.remove(want.subscription());
   }
 
   /** Whether the widen for which a want was taken is still open. */
@@ -199,6 +211,9 @@ final class Needs {
   private @Nullable Want current(long subscription, long nowMillis) {
     Want want = engine.want(subscription);
     noteShort(subscription, want, nowMillis);
+    if (want == null) {
+      apart.remove(subscription);
+    }
     return want;
   }
 

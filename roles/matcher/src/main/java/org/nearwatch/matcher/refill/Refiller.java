@@ -65,8 +65,8 @@ public final class Refiller {
   private final StoreClient store;
   private final SortedMap<Integer, Needs> byGroup = new TreeMap<>();
 
-  private final Lane urgent =
-      new Lane(List.of(Urgency.SHORT_AND_WATCHED, Urgency.SHORT, Urgency.WATCHED), false);
+  private final Lane awaited = new Lane(List.of(Urgency.SHORT_AND_WATCHED), false);
+  private final Lane urgent = new Lane(List.of(Urgency.SHORT, Urgency.WATCHED), false);
 
   private final Lane routine = new Lane(List.of(Urgency.ROUTINE), true);
 
@@ -107,12 +107,14 @@ public final class Refiller {
         wanting.add(needs);
       }
     }
+    awaited.advance();
     urgent.advance();
     routine.advance();
     askCostly();
   }
 
   private void askCostly() {
+    askCostly(awaited.passedOver);
     askCostly(urgent.passedOver);
     askCostly(routine.passedOver);
   }
@@ -233,7 +235,11 @@ public final class Refiller {
         return;
       }
       questions += asked.size();
-      store.nearest(asked, round.leastPosition(), open(round, answers -> answers));
+      if (equals(awaited)) {
+        store.nearestPromptly(asked, round.leastPosition(), open(round, answers -> answers));
+      } else {
+        store.nearest(asked, round.leastPosition(), open(round, answers -> answers));
+      }
     }
 
     /** Counts a call as open, until the reply hears of it. */
@@ -301,6 +307,7 @@ public final class Refiller {
     needs.onWritten(wants, outcome.position());
     if (isRunning(needs)) {
       needs.review(loop.nowMillis());
+      awaited.advance();
       urgent.advance();
     }
   }

@@ -5,17 +5,22 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.engine.Want;
 import org.nearwatch.storage.Match;
 import org.nearwatch.storage.Question;
 
 /** The wants that are asked for together, of any groups: a widen for each, and one call. */
 final class Round {
-  /** A store's loop answers so many in some tens of milliseconds, even if it has all shards. */
+  /**
+   * A store answers so many in some milliseconds. One that a survey may yet answer is not counted.
+   */
   private static final int MOST_QUESTIONS = 64;
 
   /** With the next, it keeps a widen and a fill within the longest record. */
@@ -23,15 +28,28 @@ final class Round {
 
   private static final int MOST_TERMS = 1 << 15;
 
-  private record Asking(Needs needs, Want want, int question) {}
+  private record Asking(Needs needs, Want want, Asked question) {}
+
+  /** A question, and who will answer it: its surveys, or else this answer of the call. */
+  private static final class Asked {
+    final SharedQuestion shared;
+    final List<Survey> surveys = new ArrayList<>();
+    int answer = -1;
+
+    Asked(Want first) {
+      shared = new SharedQuestion(first);
+    }
+  }
 
   /** What the store's answer came to for one group. */
   record Answered(FillDraft fill, List<Want> unserved) {}
 
   final Map<Needs, List<Want>> widening = new LinkedHashMap<>();
   private final List<Asking> asking = new ArrayList<>();
-  private final List<SharedQuestion> questions = new ArrayList<>();
-  private final Map<ByteBuffer, Integer> indexBySubscribe = new HashMap<>();
+  private final Map<ByteBuffer, Asked> bySubscribe = new LinkedHashMap<>();
+  private final Map<Survey.Subject, Survey> bySubject = new HashMap<>();
+  private final Set<Survey> surveys = new LinkedHashSet<>();
+  private int strangers;
   private int size;
   private int terms;
   private long lastWiden;
@@ -43,15 +61,31 @@ final class Round {
       terms += want.terms().length;
       return;
     }
-    int index =
-        indexBySubscribe.computeIfAbsent(ByteBuffer.wrap(want.subscribe()), _ -> questions.size());
-    if (index == questions.size()) {
-      questions.add(new SharedQuestion(want));
+    ByteBuffer subscribe = ByteBuffer.wrap(want.subscribe());
+    Asked question = bySubscribe.get(subscribe);
+    boolean isApart = needs.takeApart(want);
+    if (question == null) {
+      question = new Asked(want);
+      bySubscribe.put(subscribe, question);
+      strangers += isApart || !findNeighbours(question, want) ? 1 : 0;
     } else {
-      questions.get(index).join(want);
+      question.shared.join(want);
     }
-    asking.add(new Asking(needs, want, index));
+    if (isApart) {
+      question.surveys.clear();
+    }
+    asking.add(new Asking(needs, want, question));
     lastWiden = Math.max(lastWiden, want.widen());
+  }
+
+  /** Says whether each of its keywords has some. */
+  private boolean findNeighbours(Asked question, Want want) {
+    boolean hasAll = true;
+    for (Survey.Subject subject : Survey.Subject.of(want)) {
+      question.surveys.add(bySubject.computeIfAbsent(subject, Survey::new));
+      hasAll &= !question.surveys.getLast().join(question.shared);
+    }
+    return hasAll && !question.surveys.isEmpty();
   }
 
   int size() {
@@ -59,11 +93,22 @@ final class Round {
   }
 
   boolean isFull() {
-    return questions.size() >= MOST_QUESTIONS || size >= MOST_WANTS || terms >= MOST_TERMS;
+    return strangers >= MOST_QUESTIONS || size >= MOST_WANTS || terms >= MOST_TERMS;
   }
 
+  /** Call it once, when all have been added. The surveys come last. */
   List<Question> questions() {
-    return questions.stream().map(SharedQuestion::question).toList();
+    List<Question> questions = new ArrayList<>();
+    for (Asked each : bySubscribe.values()) {
+      if (!each.surveys.isEmpty() && each.surveys.stream().allMatch(Survey::isWorthAsking)) {
+        surveys.addAll(each.surveys);
+      } else {
+        each.answer = questions.size();
+        questions.add(each.shared.question());
+      }
+    }
+    surveys.forEach(survey -> questions.add(survey.question()));
+    return questions;
   }
 
   /**
@@ -84,13 +129,30 @@ final class Round {
 
   /** A round of its own for each question that was too costly to be answered with the others. */
   Collection<Round> passedOver(List<Optional<List<Match>>> answers) {
-    Map<Integer, Round> rounds = new LinkedHashMap<>();
+    Map<Asked, Round> rounds = new LinkedHashMap<>();
     for (Asking each : asking) {
-      if (answers.get(each.question()).isEmpty()) {
+      if (isPassedOver(each, answers)) {
         rounds.computeIfAbsent(each.question(), _ -> new Round()).add(each.needs(), each.want());
       }
     }
     return rounds.values();
+  }
+
+  private static boolean isPassedOver(Asking asking, List<Optional<List<Match>>> answers) {
+    return asking.question().answer >= 0 && answers.get(asking.question().answer).isEmpty();
+  }
+
+  private static SharedQuestion.@Nullable Share shareOf(
+      Asking asking, List<Optional<List<Match>>> answers) {
+    Asked question = asking.question();
+    if (question.answer >= 0) {
+      return question.shared.shareOf(asking.want(), answers.get(question.answer).orElseThrow());
+    }
+    SharedQuestion.Share share = Survey.shareOf(asking.want(), question.surveys);
+    if (share == null) {
+      asking.needs().setApart(asking.want());
+    }
+    return share;
   }
 
   /** Whether any of its wants still stands, and has not been met by another copy's fill. */
@@ -100,16 +162,17 @@ final class Round {
   }
 
   Map<Needs, Answered> shareOut(List<Optional<List<Match>>> answers) {
+    var last = answers.listIterator(answers.size() - surveys.size());
+    surveys.forEach(survey -> survey.take(last.next()));
     Map<Needs, Answered> byGroup = new LinkedHashMap<>();
     for (Asking each : asking) {
-      List<Match> answer = answers.get(each.question()).orElse(null);
-      if (answer == null) {
+      if (isPassedOver(each, answers)) {
         continue;
       }
       Answered answered =
           byGroup.computeIfAbsent(
               each.needs(), _ -> new Answered(new FillDraft(), new ArrayList<>()));
-      SharedQuestion.Share share = questions.get(each.question()).shareOf(each.want(), answer);
+      SharedQuestion.Share share = answered.fill().isFull() ? null : shareOf(each, answers);
       if (share == null) {
         answered.unserved().add(each.want());
       } else {

@@ -174,7 +174,13 @@ public final class Contents {
    * says true, and says whether it always did.
    */
   public boolean visitExpired(long wallMillis, Predicate<Stored> visitor) throws IOException {
-    return visit(Key.EXPIRY, Long.MIN_VALUE, 0, wallMillis, visitor);
+    return visitExpired(Long.MIN_VALUE, wallMillis, visitor);
+  }
+
+  /** The same, from another time on. */
+  public boolean visitExpired(long fromMillis, long wallMillis, Predicate<Stored> visitor)
+      throws IOException {
+    return visit(Key.EXPIRY, fromMillis, 0, wallMillis, visitor);
   }
 
   /** The same for the live posts whose id a later post has taken, even one that has since left. */

@@ -241,7 +241,14 @@ final class Search {
   void judge(double rank, long position, byte[] post, int effort) {
     effortLeft -= effort;
     if (matches(post)) {
-      found.add(new Match(rank, position, Records.latE7(post, 0), Records.lonE7(post, 0), shard));
+      found.add(
+          new Match(
+              rank,
+              position,
+              Records.latE7(post, 0),
+              Records.lonE7(post, 0),
+              shard,
+              question.withAttributes() ? Match.attributesOf(post) : null));
       if (found.size() > question.count()) {
         found.removeLast();
       }

@@ -1,0 +1,175 @@
+package org.nearwatch.matcher.refill;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.Reach;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.Terms;
+import org.nearwatch.engine.Want;
+import org.nearwatch.storage.Match;
+import org.nearwatch.storage.Question;
+
+/**
+ * One question for a crowd of neighbours: the posts with one keyword round their middle. One whose
+ * keywords have all been surveyed picks its matches from those, whatever its k, age and filter.
+ */
+final class Survey {
+  /** The smallest survey costs the store about as much as half so many questions. */
+  private static final int CROWD = 16;
+
+  private static final int POSTS_A_MEMBER = 16;
+
+  /** Neighbours share a cell of about 1.5 km. */
+  private static final int CELL_BITS = 17;
+
+  /** Of the Earth's radius. Far more than distances are rounded by. */
+  private static final double MARGIN = 1e-9;
+
+  /** Those that take older posts find theirs much nearer, so they are kept apart. */
+  record Subject(int latCell, int lonCell, boolean takesOlder, String keyword) {
+    /** Those that a subscription needs, or none if it needs more than a keyword of a post. */
+    static List<Subject> of(Want want) {
+      byte[] subscribe = want.subscribe();
+      int latCell = Records.latE7(subscribe, 0) >> CELL_BITS;
+      int lonCell = Records.lonE7(subscribe, 0) >> CELL_BITS;
+      List<Subject> all = new ArrayList<>();
+      int to = Records.wordsTo(subscribe, 0);
+      for (int start = Records.wordsFrom(subscribe, 0), end; start < to; start = end + 1) {
+        end = Terms.fieldEnd(subscribe, start, to);
+        String keyword = new String(subscribe, start, end - start, StandardCharsets.ISO_8859_1);
+        all.add(new Subject(latCell, lonCell, want.after() == 0, keyword));
+      }
+      return all.size() == SubscribeFacts.of(subscribe, 0).keywords()
+          ? all.stream().distinct().toList()
+          : List.of();
+    }
+  }
+
+  private final String keyword;
+  private final List<SharedQuestion> members = new ArrayList<>(1);
+  private double[] middle = {};
+
+  /** The answer has every post that is nearer to the middle. Distances here are chords. */
+  private double radius;
+
+  private List<Match> posts = List.of();
+  private double[] vectors = {};
+
+  Survey(Subject subject) {
+    keyword = subject.keyword();
+  }
+
+  /** Says whether it is the first. */
+  boolean join(SharedQuestion member) {
+    return members.add(member) && members.size() == 1;
+  }
+
+  boolean isWorthAsking() {
+    return members.size() >= CROWD;
+  }
+
+  private int count() {
+    return Math.min(Question.MAX_COUNT, POSTS_A_MEMBER * members.size());
+  }
+
+  Question question() {
+    List<Question> all = members.stream().map(SharedQuestion::question).toList();
+    int latE7 = mean(all, each -> Records.latE7(each.subscribe(), 0));
+    int lonE7 = mean(all, each -> Records.lonE7(each.subscribe(), 0));
+    byte[] words = keyword.getBytes(StandardCharsets.ISO_8859_1);
+    byte[] subscribe = Records.subscribe(latE7, lonE7, 1, words, new byte[0]);
+    middle = pin(subscribe);
+    long after = Long.MAX_VALUE;
+    for (Question each : all) {
+      double offset = Math.sqrt(rank(pin(each.subscribe()), middle, 0));
+      radius = Math.max(radius, offset + Math.sqrt(each.reach().rank()) + 2 * MARGIN);
+      after = Math.min(after, each.after());
+    }
+    return new Question(
+        subscribe, after, Reach.through(radius * radius), count(), /* withAttributes= */ true);
+  }
+
+  /** It is empty if the question was too costly. */
+  void take(Optional<List<Match>> answer) {
+    posts = answer.orElse(List.of());
+    if (answer.isEmpty() || posts.size() == count()) {
+      radius = answer.isEmpty() ? 0 : Math.sqrt(posts.getLast().rank());
+    }
+    vectors = new double[3 * posts.size()];
+    for (int i = 0; i < posts.size(); i++) {
+      Sphere.unitVector(posts.get(i).latE7(), posts.get(i).lonE7(), vectors, 3 * i);
+    }
+  }
+
+  /** What the surveys of all its keywords have for a member, or null if that is too little. */
+  static SharedQuestion.@Nullable Share shareOf(Want want, List<Survey> surveys) {
+    double[] pin = pin(want.subscribe());
+    double sure = Double.POSITIVE_INFINITY;
+    for (Survey survey : surveys) {
+      sure = Math.min(sure, survey.radius - Math.sqrt(rank(pin, survey.middle, 0)) - MARGIN);
+    }
+    SubscribeFacts facts = SubscribeFacts.of(want.subscribe(), 0);
+    double wanted = Math.min(want.rank(), facts.cap());
+    List<Match> own = new ArrayList<>(want.places() + 1);
+    Reach reach = sure < 0 ? null : Reach.through(Math.min(wanted, sure * sure));
+    for (int i = 0; i < surveys.size() && reach != null; i++) {
+      reach = surveys.get(i).pick(want, pin, facts.where(), reach, own);
+    }
+    if (reach == null || (own.size() < want.places() && sure * sure < wanted)) {
+      return null;
+    }
+    return new SharedQuestion.Share(own, reach);
+  }
+
+  /** Adds to a member's nearest, and gives their reach; or null if a post cannot be judged. */
+  private @Nullable Reach pick(Want want, double[] pin, byte[] where, Reach from, List<Match> own) {
+    double offset = Math.sqrt(rank(pin, middle, 0)) + MARGIN;
+    Reach reach = from;
+    double far = offset + Math.sqrt(reach.rank());
+    for (int i = 0; i < posts.size() && posts.get(i).rank() <= far * far; i++) {
+      Match post = posts.get(i);
+      double rank = rank(pin, vectors, 3 * i);
+      if (!reach.includes(rank, post.position()) || post.position() <= want.after()) {
+        continue;
+      }
+      Boolean passes = post.passes(where);
+      if (passes == null) {
+        return null;
+      }
+      Match match = new Match(rank, post.position(), post.latE7(), post.lonE7(), post.shard());
+      int found = passes ? Collections.binarySearch(own, match) : 0;
+      if (found < 0) {
+        own.add(-found - 1, match);
+      }
+      if (own.size() > want.places()) {
+        own.removeLast();
+      }
+      if (own.size() == want.places()) {
+        reach = new Reach(own.getLast().rank(), own.getLast().position());
+        far = offset + Math.sqrt(reach.rank());
+      }
+    }
+    return reach;
+  }
+
+  private static int mean(List<Question> all, ToIntFunction<Question> degrees) {
+    return (int) all.stream().mapToInt(degrees).average().orElseThrow();
+  }
+
+  private static double[] pin(byte[] subscribe) {
+    double[] pin = new double[3];
+    Sphere.unitVector(Records.latE7(subscribe, 0), Records.lonE7(subscribe, 0), pin, 0);
+    return pin;
+  }
+
+  private static double rank(double[] pin, double[] vectors, int at) {
+    return Sphere.rank(pin[0] - vectors[at], pin[1] - vectors[at + 1], pin[2] - vectors[at + 2]);
+  }
+}

@@ -1,0 +1,140 @@
+package org.nearwatch.matcher.refill;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.record.PostFacts;
+import org.nearwatch.core.record.PostWords;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscribeFacts;
+import org.nearwatch.core.record.Value;
+import org.nearwatch.core.record.Where;
+import org.nearwatch.engine.Want;
+import org.nearwatch.storage.Match;
+import org.nearwatch.storage.Question;
+
+class SurveyTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final List<byte[]> posts = new ArrayList<>();
+
+  @Test
+  void aShareIsWhatTheMembersOwnQuestionWouldHaveGiven() {
+    int served = 0;
+    int failed = 0;
+    for (int round = 0; round < 60; round++) {
+      // A coarse grid gives ties, and a fine one distances within the margin.
+      int step = 1 << random.nextInt(11);
+      posts.clear();
+      for (int left = random.nextInt(3000); left > 0; left--) {
+        posts.add(post(step));
+      }
+      Map<Survey.Subject, Survey> surveys = new HashMap<>();
+      List<Want> crowd = Stream.generate(() -> want(step)).limit(60).toList();
+      for (Want want : crowd) {
+        Survey.Subject.of(want)
+            .forEach(
+                each -> surveys.computeIfAbsent(each, Survey::new).join(new SharedQuestion(want)));
+      }
+      surveys.values().forEach(survey -> survey.take(Optional.of(answer(survey.question()))));
+
+      for (Want want : crowd) {
+        var share =
+            Survey.shareOf(want, Survey.Subject.of(want).stream().map(surveys::get).toList());
+        var own = new SharedQuestion(want);
+        if (share == null) {
+          failed++;
+        } else {
+          assertThat(share).isEqualTo(own.shareOf(want, answer(own.question())));
+          served++;
+        }
+      }
+    }
+    assertThat(served).isGreaterThan(2000);
+    assertThat(failed).isGreaterThan(200);
+  }
+
+  private byte[] post(int step) {
+    List<PostFacts.Attribute> attributes = new ArrayList<>();
+    attributes.add(new PostFacts.Attribute("price", new Value("" + random.nextInt(10))));
+    for (int left = random.nextInt(500) == 0 ? 10 : 0; left > 0; left--) {
+      attributes.add(new PostFacts.Attribute("a" + left, new Value('"' + "x".repeat(50) + '"')));
+    }
+    var facts = new PostFacts(false, PostFacts.NEVER, "", attributes);
+    return Records.post(
+        step * random.nextInt(60), step * random.nextInt(60), words(" "), facts, new byte[1]);
+  }
+
+  private Want want(int step) {
+    Where where =
+        random.nextBoolean()
+            ? new Where()
+            : new Where().between("price", null, new Value("" + random.nextInt(10)));
+    double cap = rank(step);
+    var facts = new SubscribeFacts(4, false, cap, 2, new int[0], new byte[0], where.toBytes());
+    byte[] subscribe =
+        Records.subscribe(
+            step * random.nextInt(20, 40),
+            step * random.nextInt(20, 40),
+            1,
+            words("\n"),
+            facts,
+            new byte[0]);
+    long after = random.nextBoolean() ? 0 : random.nextInt(posts.size() + 1);
+    return new Want(
+        1,
+        1,
+        Math.min(cap, rank(step)),
+        random.nextInt(1, 33),
+        after,
+        subscribe,
+        new int[0],
+        true,
+        false);
+  }
+
+  private double rank(int step) {
+    return random.nextBoolean()
+        ? Double.POSITIVE_INFINITY
+        : Sphere.rank(0, 0, 0, step * random.nextInt(30));
+  }
+
+  private byte[] words(String between) {
+    return ("w" + random.nextInt(3) + between + "w" + random.nextInt(3)).getBytes(UTF_8);
+  }
+
+  private List<Match> answer(Question question) {
+    byte[] asked = question.subscribe();
+    byte[] where = SubscribeFacts.of(asked, 0).where();
+    int from = Records.wordsFrom(asked, 0);
+    String keywords = new String(asked, from, Records.wordsTo(asked, 0) - from, UTF_8);
+    List<Match> all = new ArrayList<>();
+    for (int position = (int) question.after() + 1; position <= posts.size(); position++) {
+      byte[] post = posts.get(position - 1);
+      int latE7 = Records.latE7(post, 0);
+      int lonE7 = Records.lonE7(post, 0);
+      double rank = Sphere.rank(Records.latE7(asked, 0), Records.lonE7(asked, 0), latE7, lonE7);
+      if (question.reach().includes(rank, position)
+          && keywords.lines().anyMatch(new PostWords(post)::mentions)
+          && Where.passes(where, 0, where.length, post, 0)) {
+        all.add(
+            new Match(
+                rank,
+                position,
+                latE7,
+                lonE7,
+                0,
+                question.withAttributes() ? Match.attributesOf(post) : null));
+      }
+    }
+    return all.stream().sorted().limit(question.count()).toList();
+  }
+}
