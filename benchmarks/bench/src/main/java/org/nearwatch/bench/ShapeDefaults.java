@@ -63,7 +63,7 @@ final class ShapeDefaults implements IDefaultValueProvider {
       case "--reads" -> count(rate * 2_000);
       case "--surge" -> market ? count(rate * 300_000) : null;
       case "--load-rate" -> count(rate * 200_000);
-      case "--stock-rate" -> count(rate * (market ? 100_000 : 15_000));
+      case "--stock-rate" -> count(rate * (market ? 70_000 : 15_000));
       case "--load-post-rate" -> "0";
       case "--edit-share" -> market ? null : "0.5";
       case "--equal-edit-share" -> market ? null : "0.1";

@@ -107,7 +107,7 @@ class BackupWithStoreIT {
         await("a shard's file", () -> !process.isAlive() || !files(backup, "shard-").isEmpty());
         cluster.node("store-2").kill();
         assertThat(process.waitFor()).as("see %s", output).isZero();
-        assertThat(output).content().contains("backed up 8 shards");
+        assertThat(output).content().contains("backed up 4 shards");
         assertThat(files(backup, "checkpoint-")).as("matchers' files").isEmpty();
       } finally {
         going.set(false);

@@ -44,7 +44,7 @@ class StoreNodesIT {
       cluster.awaitDown(wiped);
       wiped.wipe();
       wiped.start();
-      cluster.awaitNode(wiped, "to fetch", node -> node.path("copies_fetched_total").asInt() == 8);
+      cluster.awaitNode(wiped, "to fetch", node -> node.path("copies_fetched_total").asInt() == 4);
       cluster.awaitHealthy();
       cluster.node("store-2").kill();
 
@@ -59,7 +59,7 @@ class StoreNodesIT {
       assertThat(listed.findValuesAsText("id")).containsExactly(id);
       cluster.awaitStatus(
           "the risk",
-          status -> status.toString().contains("8 of 8 shards of the store have fewer"));
+          status -> status.toString().contains("4 of 4 shards of the store have fewer"));
 
       String description = "--cluster=" + dir.resolve("description.json");
       Process backup =
@@ -68,7 +68,7 @@ class StoreNodesIT {
                       "backup", dir.resolve("backup").toString(), description, "--keys=" + keys))
               .start();
       assertThat(new String(backup.getInputStream().readAllBytes(), UTF_8))
-          .contains("backed up 8 shards");
+          .contains("backed up 4 shards");
       assertThat(backup.waitFor()).isZero();
     }
   }

@@ -12,7 +12,7 @@ public enum Setting {
   COPIES(2, 1, 3),
 
   /** How many shards the store has. Only a cluster's first plan goes by it. */
-  STORE_SHARDS(8, 1, 255),
+  STORE_SHARDS(4, 1, 255),
   /** After how long a post with no expiry of its own leaves; 0 for never. It needs a store. */
   POST_LIFETIME_SECONDS(0, 0, 1L << 32),
 

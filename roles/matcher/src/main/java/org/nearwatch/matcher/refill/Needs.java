@@ -60,7 +60,7 @@ final class Needs {
   }
 
   /** Subscriptions for which a record is in the feed, and the copy has yet to come there. */
-  private record Written(long position, List<Want> wants) {}
+  private record Written(long position, List<Want> wants, Runnable applied) {}
 
   /** One spell of being short: the position at which it began, and when that was first seen. */
   private record Spell(long since, long seenAtMillis) {}
@@ -99,6 +99,7 @@ final class Needs {
       Written each = all.next();
       if (each.position() <= standing.position()) {
         all.remove();
+        each.applied().run();
         resume(each.wants(), nowMillis);
       }
     }
@@ -184,8 +185,14 @@ final class Needs {
   }
 
   /** A record for these stands at this position. They are looked at again from there. */
-  void onWritten(List<Want> wants, long position) {
-    written.add(new Written(position, wants));
+  void onWritten(List<Want> wants, long position, Runnable applied) {
+    written.add(new Written(position, wants, applied));
+  }
+
+  /** The copy has stopped, so nothing is waited for. */
+  void close() {
+    written.forEach(each -> each.applied().run());
+    written.clear();
   }
 
   /** Nothing may have been written for these. */

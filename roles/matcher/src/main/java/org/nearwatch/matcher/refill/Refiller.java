@@ -51,7 +51,10 @@ public final class Refiller {
   /** Half of the 2 s within which a result is promised. */
   private static final long LATE_MILLIS = 1000;
 
-  /** So many subscriptions of one lane may be on their way through the log. */
+  /**
+   * So many subscriptions of one lane may be on their way through the log and back. A widened one
+   * is costly to match until its fill, so a copy that lags must not go on widening.
+   */
   private static final int MOST_WRITING = 4096;
 
   /** A surge may fall to one matcher, which must then keep all the store's threads busy. */
@@ -92,11 +95,16 @@ public final class Refiller {
   }
 
   public void add(int group, Engine engine, Standing standing) {
+    remove(group);
     byGroup.put(group, new Needs(group, engine, standing));
   }
 
   public void remove(int group) {
-    wanting.remove(byGroup.remove(group));
+    Needs needs = byGroup.remove(group);
+    if (needs != null) {
+      wanting.remove(needs);
+      needs.close();
+    }
   }
 
   /** Call it after each step, and often while the feed rests. */
@@ -280,10 +288,8 @@ public final class Refiller {
       boolean taken =
           writer.append(
               List.of(new Write(record, null)),
-              outcomes -> {
-                writing -= wants.size();
-                onOutcome(needs, wants, outcomes.getFirst());
-              });
+              outcomes ->
+                  onOutcome(needs, wants, outcomes.getFirst(), () -> writing -= wants.size()));
       if (taken) {
         writing += wants.size();
       } else {
@@ -292,8 +298,9 @@ public final class Refiller {
     }
   }
 
-  private void onOutcome(Needs needs, List<Want> wants, Outcome outcome) {
+  private void onOutcome(Needs needs, List<Want> wants, Outcome outcome, Runnable back) {
     if (!outcome.isInFeed()) {
+      back.run();
       fail(needs, wants, "the log has not taken the last fills");
       return;
     }
@@ -304,8 +311,10 @@ public final class Refiller {
       fills += wants.size();
       shortFills += wants.stream().filter(Want::isShort).count();
     }
-    needs.onWritten(wants, outcome.position());
-    if (isRunning(needs)) {
+    if (!isRunning(needs)) {
+      back.run();
+    } else {
+      needs.onWritten(wants, outcome.position(), back);
       needs.review(loop.nowMillis());
       awaited.advance();
       urgent.advance();

@@ -17,6 +17,9 @@ import org.nearwatch.core.io.DiskFile;
 public final class Rewrite {
   private static final int LEFT_OUT = Integer.MIN_VALUE;
 
+  /** Docs are renumbered so many at once, so that the misses of the processor's cache overlap. */
+  private static final int BATCH = 512;
+
   final List<Run> runs;
 
   /** For each run, as they were when it began. */
@@ -105,16 +108,36 @@ public final class Rewrite {
       throws IOException {
     Sorted.Merged all = new Sorted.Merged(passes.stream().map(part).toList());
     int[][] byRun = numbers.toArray(int[][]::new);
+    int least = removedToo ? LEFT_OUT + 1 : 0;
     return new Sorted() {
+      private final long[] keys = new long[BATCH];
+      private final int[] sources = new int[BATCH];
+      private final int[] docs = new int[BATCH];
+      private int count;
+      private int passed;
+
       @Override
       boolean next() throws IOException {
-        while (all.next()) {
-          int number = byRun[all.run][all.doc];
-          if (number >= 0 || (removedToo && number != LEFT_OUT)) {
-            return take(all.key, Math.max(number, ~number));
+        while (passed < count || readBatch()) {
+          int number = docs[passed++];
+          if (number >= least) {
+            return take(keys[passed - 1], Math.max(number, ~number));
           }
         }
         return false;
+      }
+
+      private boolean readBatch() throws IOException {
+        for (count = 0; count < BATCH && all.next(); count++) {
+          keys[count] = all.key;
+          sources[count] = all.run;
+          docs[count] = all.doc;
+        }
+        for (int i = 0; i < count; i++) {
+          docs[i] = byRun[sources[i]][docs[i]];
+        }
+        passed = 0;
+        return count > 0;
       }
     };
   }
