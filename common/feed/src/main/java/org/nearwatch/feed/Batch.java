@@ -27,6 +27,9 @@ final class Batch {
   final long bytes;
   long end;
 
+  /** See {@link FeedWriter#floor}. */
+  long floor;
+
   Batch(
       List<Write> writes,
       @Nullable String refusal,

@@ -60,6 +60,8 @@ public final class FeedWriter {
    */
   private static final long BARRIER_MILLIS = 10;
 
+  private static final long URGENT_BARRIER_MILLIS = 2;
+
   /** How late a request may be given up, and how long a busy leader is left alone. */
   private static final long SWEEP_MILLIS = 50;
 
@@ -77,7 +79,8 @@ public final class FeedWriter {
   private final Map<Link, History> told = new HashMap<>();
   private final long ownKeyCheck;
   private Consumer<History> historyListener = _ -> {};
-  private List<LongConsumer> barriers = new ArrayList<>();
+  private List<Consumer<Batch>> barriers = new ArrayList<>();
+  private Loop.Timer barrierTimer = () -> {};
   private @Nullable Link leader;
   private long leaderTerm;
   private long leaderHeardAtMillis;
@@ -86,7 +89,8 @@ public final class FeedWriter {
   /** Only a writer that asks for barriers is meant to know the end, and can tell that it slept. */
   private boolean followsEnd;
 
-  private long nextBarrierAtMillis;
+  private long lastBarrierMillis;
+  private long barrierDueMillis = Long.MAX_VALUE;
   private long nextId;
   private long nextWrite;
   private Closed closed = new Closed(List.of(), Status.UNSERVED, "");
@@ -96,7 +100,7 @@ public final class FeedWriter {
 
   public FeedWriter(Env env, List<Address> logs) {
     loop = env.loop();
-    nextBarrierAtMillis = loop.nowMillis();
+    lastBarrierMillis = loop.nowMillis() - BARRIER_MILLIS;
     pauses = new Pauses(loop.nowMillis());
     nextWrite = loop.random().nextLong();
     ownKeyCheck = Fingerprint.check(loop.random().nextInt(1 << 16), 0);
@@ -168,11 +172,30 @@ public final class FeedWriter {
    * the end of a tick. Calls that come close together share a message.
    */
   public void barrier(LongConsumer done) {
-    if (barriers.isEmpty()) {
-      loop.schedule(Math.max(0, nextBarrierAtMillis - loop.nowMillis()), this::sendBarrier);
+    barrier(BARRIER_MILLIS, batch -> done.accept(batch.end));
+  }
+
+  private void barrier(long gapMillis, Consumer<Batch> done) {
+    long dueMillis = Math.max(loop.nowMillis(), lastBarrierMillis + gapMillis);
+    if (dueMillis < barrierDueMillis) {
+      barrierDueMillis = dueMillis;
+      barrierTimer.cancel();
+      barrierTimer = loop.schedule(Math.max(0, dueMillis - loop.nowMillis()), this::sendBarrier);
     }
     barriers.add(done);
     followsEnd = true;
+  }
+
+  /**
+   * The same promise as {@link #barrier}, by where the feed ended before the barrier's own entry.
+   * Nothing in that was committed before this call, and matchers have yet to get it.
+   *
+   * @param urgent whether it is worth a message of its own not to miss the next entry
+   */
+  public void floor(boolean urgent, LongConsumer done) {
+    barrier(
+        urgent ? URGENT_BARRIER_MILLIS : BARRIER_MILLIS,
+        batch -> done.accept(Math.min(batch.floor, batch.end)));
   }
 
   /** Whether {@link #append} would refuse. */
@@ -231,10 +254,11 @@ public final class FeedWriter {
   }
 
   private void sendBarrier() {
-    List<LongConsumer> waiting = barriers;
+    List<Consumer<Batch>> waiting = barriers;
     barriers = new ArrayList<>();
-    nextBarrierAtMillis = loop.nowMillis() + BARRIER_MILLIS;
-    begin(List.of(), null, batch -> waiting.forEach(each -> each.accept(batch.end)));
+    lastBarrierMillis = loop.nowMillis();
+    barrierDueMillis = Long.MAX_VALUE;
+    begin(List.of(), null, batch -> waiting.forEach(each -> each.accept(batch)));
   }
 
   private void begin(List<Write> writes, @Nullable String refusal, Consumer<Batch> done) {
@@ -360,6 +384,7 @@ public final class FeedWriter {
     for (Write write : batch.writes.subList(batch.outcomes.size(), request.to)) {
       outcomes.add(batch.readOutcome(in, write, request.sends > 1, request.seen));
     }
+    batch.floor = request.isBarrier() ? in.varlong() : end;
     take(id);
     arrivals.answered();
     if (doubts.isContradicted(request.seen, end, outcomes)) {

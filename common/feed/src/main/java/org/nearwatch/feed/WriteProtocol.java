@@ -19,8 +19,9 @@ import org.nearwatch.core.wire.Format;
  *   HISTORY        before a DONE, if the link has not had them: the {@link Runs}, the plan's gaps
  * </pre>
  *
- * <p>A request with no writes is a barrier. Anchor and lane follow a subscribe that is in the feed,
- * and an {@link Edit.Effect} follows an edit that is.
+ * <p>A request with no writes is a barrier, and is answered with its {@link FeedWriter#floor}.
+ * Anchor and lane follow a subscribe that is in the feed, and an {@link Edit.Effect} follows an
+ * edit that is.
  */
 public final class WriteProtocol {
   public static final Format SERVICE = new Format("feed-write", 7);

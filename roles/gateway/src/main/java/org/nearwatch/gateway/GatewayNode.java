@@ -316,7 +316,7 @@ public final class GatewayNode implements Node {
         new Streamer(
             env.loop(),
             loop,
-            this::barrier,
+            done -> floor(/* urgent= */ true, done),
             () -> new DeliveryClient(channels, seat, limits.sharedBy(threads), watches),
             new ChangeClient(env, changeStreams, Runtime.getRuntime().maxMemory()));
     loop.execute(
@@ -506,7 +506,8 @@ public final class GatewayNode implements Node {
       then.accept(Math.max(1, minPosition));
       return;
     }
-    barrier(
+    floor(
+        /* urgent= */ false,
         position -> {
           if (position == FeedWriter.NO_ANSWER) {
             noLeader.run();
@@ -519,18 +520,20 @@ public final class GatewayNode implements Node {
   /** The barriers that prove freshness also tell the streams whether the feed rests. */
   private void proofBarrier(LongConsumer done) {
     long askedAtMillis = loop.nowMillis();
-    barrier(
+    writer.barrier(
         position -> {
           if (position != FeedWriter.NO_ANSWER) {
+            delivery.committed(position);
             streamers.forEach(streamer -> streamer.feedEnded(position, askedAtMillis));
           }
           done.accept(position);
         });
   }
 
-  /** Asks the log where the feed ends. */
-  private void barrier(LongConsumer done) {
-    writer.barrier(
+  /** Asks the log for the least position that a default read or stream may have. */
+  private void floor(boolean urgent, LongConsumer done) {
+    writer.floor(
+        urgent,
         position -> {
           if (position != FeedWriter.NO_ANSWER) {
             delivery.committed(position);

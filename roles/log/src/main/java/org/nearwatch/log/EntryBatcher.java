@@ -72,6 +72,10 @@ final class EntryBatcher {
       int from,
       int to,
       WireWriter verdicts) {
+    boolean isBarrier() {
+      return data[from] == 0;
+    }
+
     int cost() {
       return head.length + to - from + REQUEST_OVERHEAD_BYTES;
     }
@@ -166,8 +170,10 @@ final class EntryBatcher {
     return null;
   }
 
-  void applied(long entryId, History after) {
+  void applied(long entryId, History before, History after) {
     long endPosition = after.end();
+    // Copies of a history that this entry ends may stand past the old end.
+    long floor = hasSamePast(before, after) ? before.end() : endPosition;
     Proposal oldest = proposed.peekFirst();
     if (oldest == null || oldest.id() != entryId) {
       if (proposed.stream().anyMatch(later -> later.id() == entryId)) {
@@ -188,6 +194,9 @@ final class EntryBatcher {
     Map<Link, WireWriter> answers = new LinkedHashMap<>();
     for (Request request : oldest.requests()) {
       WireWriter verdicts = request.verdicts();
+      if (request.isBarrier()) {
+        verdicts.varint(floor);
+      }
       answers
           .computeIfAbsent(
               request.link(), _ -> new WireWriter().u8(Reply.DONE.ordinal()).varint(endPosition))
@@ -201,8 +210,12 @@ final class EntryBatcher {
     }
   }
 
+  private static boolean hasSamePast(History one, History other) {
+    return one.runs().equals(other.runs()) && one.gaps().equals(other.gaps());
+  }
+
   private void tellHistory(Set<Link> links, History latest) {
-    if (!latest.runs().equals(history.runs()) || !latest.gaps().equals(history.gaps())) {
+    if (!hasSamePast(latest, history)) {
       history = latest;
       told.clear();
     }

@@ -212,11 +212,13 @@ public final class LogNode implements Node {
   /** Files what one entry gives, and keeps it for those who may hear of it later. */
   private final class Publisher implements FeedState.Effects {
     private final Ledger ledger;
+    private final History before;
     private final List<Runnable> announcements = new ArrayList<>();
     private int planChecksum;
 
     Publisher(Ledger ledger) {
       this.ledger = ledger;
+      before = ledger.state().history();
       planChecksum = ledger.state().planChecksum();
     }
 
@@ -249,7 +251,7 @@ public final class LogNode implements Node {
           readers.publish(end);
         }
         announcements.forEach(Runnable::run);
-        gatherer.applied(entryId, history);
+        gatherer.applied(entryId, before, history);
         appliedAtMillis = env.loop().nowMillis();
         // A plan from before a leap that has been applied would contradict its followers.
         boolean leapt = plan.losses().leaptTo() < state.plan().losses().leaptTo();

@@ -40,8 +40,11 @@ final class ReadCalls {
   /** It covers a visit to a page, and a token that leaks is soon worthless. */
   private static final int READ_TOKEN_SECONDS = 3600;
 
-  /** A watch this long takes about 0.3 ms to parse and unseal, and hundreds may come at once. */
-  private static final int SHORT_WATCH_BYTES = 4 << 10;
+  /**
+   * A watch this long has 170 ids. It takes about 0.5 ms to parse and unseal, and hundreds may come
+   * at once.
+   */
+  private static final int SHORT_WATCH_BYTES = 8 << 10;
 
   /** What an id takes, besides its text, until its stream starts and delivery counts it. */
   private static final int ID_BYTES = 60;
