@@ -18,7 +18,8 @@ public interface EventSink {
   /**
    * The exact result as of {@code position}. Neither argument may be changed or kept.
    *
-   * @param order the positions of the result's posts, nearest first
+   * @param order the positions of the result's posts, nearest first; a compact stream may get 0 for
+   *     those that are not in {@code matches}
    * @param matches those posts in the same order; on a delta stream, only the ones that this
    *     subscription's previous event lacked, and on a compact one all that are past a removed one
    */

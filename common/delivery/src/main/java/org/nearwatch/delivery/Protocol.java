@@ -29,7 +29,8 @@ import org.nearwatch.core.wire.Format;
  *   POSITIONS taken tick highest count behind*    every other copy has sent all up to highest
  *   CUT       tick position (position - before)   applies to the entries after it in this frame
  *   RESULT    id result                           it has changed since known
- *   SAME      id                                  it has not
+ *   GAINED    id count mask body*                 the same, as insertions into the last result
+ *   SAME      id                                  it has not changed
  *   HOLD      id                                  it has changed or is short; an answer follows
  *   FOUND     id subscribe result                 the answer to a READ
  *   GONE      id
@@ -44,7 +45,7 @@ import org.nearwatch.core.wire.Format;
  *   taken     the last id that has come, less the requests that wait for their turn; ids count up
  *   check     four bytes: the {@link SubscriptionKey#check} of the id
  *   behind    index (highest - position) (position - sent), in the order of COPIES
- *   body      0 record, or n for the nth body of this frame
+ *   body      0 (position - post) record, or n for the nth body of this frame
  * </pre>
  *
  * <p>A CUT says that its entries are true at {@code position}, and that the watches among them that
@@ -73,6 +74,7 @@ public final class Protocol {
   public static final int LEAPT = 26;
   public static final int OTHER = 27;
   public static final int ENDED = 28;
+  public static final int GAINED = 29;
 
   /** A flag of WATCH: its reader was being served, so it goes before those that start. */
   public static final int RESUMES = 1;

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -92,7 +93,9 @@ final class CheckedSink implements EventSink {
   public void result(int index, long at, long[] order, List<Post> matches) {
     event(index, at);
     results++;
-    List<Long> shown = Arrays.stream(order).boxed().toList();
+    Iterator<Long> old = latest.getOrDefault(index, List.of()).iterator();
+    List<Long> shown =
+        Arrays.stream(order).map(post -> compact && post == 0 ? old.next() : post).boxed().toList();
     requireExact(index, shown, at);
     List<Long> before = latest.put(index, shown);
     added = matches.stream().map(Post::position).toList();

@@ -42,7 +42,10 @@ final class Arrivals {
       // Looked up again, since one result may have ended another's watch.
       Interest interest = asked.get(ids[i]);
       if (interest != null) {
-        interest.result(arrival.cut(), null, arrival.version());
+        switch (arrival.version()) {
+          case Gain gain -> interest.gained(arrival.cut(), gain);
+          case Whole whole -> interest.result(arrival.cut(), null, whole);
+        }
       }
     }
     waiting.clear();

@@ -1,7 +1,12 @@
 package org.nearwatch.delivery.client;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.delivery.Limits;
+import org.nearwatch.delivery.Post;
 
 /** What one client holds, against its limits, and what it has done. */
 final class ClientTally {
@@ -24,6 +29,13 @@ final class ClientTally {
 
   /** Means nothing, but keeps the compiler from leaving out loads that warm the cache. */
   long touched;
+
+  /** An array of each length that a result can have, to be lent to a sink. */
+  final long[][] blankOrders =
+      IntStream.rangeClosed(0, Records.MAX_K).mapToObj(long[]::new).toArray(long[][]::new);
+
+  /** The same for a result's matches. */
+  final List<Post> matches = new ArrayList<>();
 
   ClientTally(Limits limits, AtomicInteger watches) {
     this.limits = limits;

@@ -44,7 +44,12 @@ abstract class Interest implements WarmedMap.Value {
    *
    * @param subscribe the subscribe record, in the answer to a read
    */
-  abstract void result(Cut cut, byte @Nullable [] subscribe, Version version);
+  abstract void result(Cut cut, byte @Nullable [] subscribe, Whole version);
+
+  /** The last result has gained posts. */
+  void gained(Cut cut, Gain gain) {
+    throw new MalformedException("only a watch can gain posts");
+  }
 
   abstract void gone(Cut cut);
 

@@ -159,7 +159,7 @@ final class MatcherLink implements LinkHandler {
     Arrivals arrivals = new Arrivals(asked, tally);
     while (in.hasMore() && !pastUnknownLeap) {
       int kind = in.u8();
-      if (kind != Protocol.RESULT) {
+      if (kind != Protocol.RESULT && kind != Protocol.GAINED) {
         arrivals.handOver();
       }
       switch (kind) {
@@ -168,6 +168,7 @@ final class MatcherLink implements LinkHandler {
         case Protocol.POSITIONS -> readPositions(in);
         case Protocol.CUT -> readCut(in);
         case Protocol.RESULT, Protocol.FOUND -> readResult(kind == Protocol.FOUND, in, arrivals);
+        case Protocol.GAINED -> readGained(in, arrivals);
         case Protocol.SAME -> tell(asked.get(in.varlong()), Interest::same);
         case Protocol.HOLD -> tell(asked.get(in.varlong()), Interest::held);
         case Protocol.GONE -> tell(asked.remove(in.varlong()), Interest::gone);
@@ -242,18 +243,15 @@ final class MatcherLink implements LinkHandler {
     int head = in.u8();
     int count = head & ~Protocol.DATED;
     long changedAt = head == count ? 0 : at.position() - in.varlong();
-    if (count > Records.MAX_K) {
-      throw new MalformedException("a result cannot have " + count + " posts");
-    }
     long[] order = new long[count];
     for (int rank = 0; rank < count; rank++) {
       order[rank] = at.position() - in.varlong();
     }
     @Nullable Post[] bodies = readBodies(in, order);
-    Version version =
+    Whole version =
         head == count
-            ? Version.result(at.tick(), order, bodies)
-            : Version.dated(at.tick(), changedAt, order, bodies);
+            ? Whole.result(at.tick(), order, bodies)
+            : Whole.dated(at.tick(), changedAt, order, bodies);
     tally.changes++;
     if (!ofRead) {
       arrivals.add(id, at, version);
@@ -265,25 +263,50 @@ final class MatcherLink implements LinkHandler {
     }
   }
 
-  private @Nullable Post[] readBodies(WireReader in, long[] order) {
-    int mask = in.varint();
-    if (mask >>> order.length != 0) {
-      throw new MalformedException("a result of " + order.length + " cannot have mask " + mask);
+  private void readGained(WireReader in, Arrivals arrivals) {
+    Cut at = cut();
+    long id = in.varlong();
+    int count = in.u8();
+    int ranks = readMask(in, count);
+    Post[] gained = new Post[Integer.bitCount(ranks)];
+    for (int i = 0; i < gained.length; i++) {
+      gained[i] = readBody(in);
     }
+    tally.changes++;
+    arrivals.add(id, at, new Gain(at.tick(), count, ranks, gained));
+  }
+
+  private @Nullable Post[] readBodies(WireReader in, long[] order) {
     @Nullable Post[] bodies = new Post[order.length];
-    for (int left = mask; left != 0; left &= left - 1) {
+    for (int left = readMask(in, order.length); left != 0; left &= left - 1) {
       int rank = Integer.numberOfTrailingZeros(left);
-      int number = in.varint();
-      if (number == 0) {
-        frameBodies.add(posts.read(order[rank], in));
-        number = frameBodies.size();
+      Post body = readBody(in);
+      if (body.position() != order[rank]) {
+        throw new MalformedException("body " + body.position() + " came for post " + order[rank]);
       }
-      if (number > frameBodies.size() || frameBodies.get(number - 1).position() != order[rank]) {
-        throw new MalformedException("body " + number + " of this frame is not " + order[rank]);
-      }
-      bodies[rank] = frameBodies.get(number - 1);
+      bodies[rank] = body;
     }
     return bodies;
+  }
+
+  private static int readMask(WireReader in, int count) {
+    int mask = in.varint();
+    if (count > Records.MAX_K || mask >>> count != 0) {
+      throw new MalformedException("a result cannot have " + count + " posts and mask " + mask);
+    }
+    return mask;
+  }
+
+  private Post readBody(WireReader in) {
+    int number = in.varint();
+    if (number == 0) {
+      frameBodies.add(posts.read(cut().position() - in.varlong(), in));
+      return frameBodies.getLast();
+    }
+    if (number > frameBodies.size()) {
+      throw new MalformedException("this frame has no body " + number);
+    }
+    return frameBodies.get(number - 1);
   }
 
   private void tell(@Nullable Interest interest, BiConsumer<Interest, Cut> news) {

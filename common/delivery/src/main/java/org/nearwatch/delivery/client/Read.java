@@ -56,7 +56,7 @@ final class Read extends Interest {
   }
 
   @Override
-  void result(Cut cut, byte @Nullable [] subscribe, Version version) {
+  void result(Cut cut, byte @Nullable [] subscribe, Whole version) {
     List<Post> matches = Arrays.stream(version.posts).filter(Objects::nonNull).toList();
     if (subscribe == null || matches.size() < version.order.length) {
       throw new MalformedException("the answer to a read lacks bodies");

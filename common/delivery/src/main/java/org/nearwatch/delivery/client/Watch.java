@@ -2,8 +2,10 @@ package org.nearwatch.delivery.client;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.delivery.EventSink.Ending;
 import org.nearwatch.delivery.Post;
 import org.nearwatch.delivery.Protocol;
@@ -21,7 +23,8 @@ import org.nearwatch.delivery.Protocol;
  *
  * <p>Only while it is CURRENT does its copy's position count for it. A new version overwrites the
  * {@link #due} one. But while the stream stands at a cut, versions from beyond that cut overwrite
- * {@link #later} instead. If further cuts are lined up, one more version is kept beyond each.
+ * {@link #later} instead. If further cuts are lined up, one more version is kept beyond each. A
+ * {@link Gain} waits only behind other gains.
  */
 final class Watch extends Interest {
   enum State {
@@ -78,14 +81,16 @@ final class Watch extends Interest {
   /** The reader has the result as of this position, or 0 if it has none. */
   private long known;
 
-  /** The order that the reader was last sent, if that is needed to tell what is news to it. */
+  /**
+   * The order that the reader was last sent on this stream. A compact one needs none for a gain.
+   */
   private long @Nullable [] shown;
 
   /** The newest version, sent or not, is exact at least this far; 0 until a copy has answered. */
   private long exactThrough;
 
   /** Without deltas, the last version that the reader got, while there is room for its bodies. */
-  private @Nullable Version kept;
+  private @Nullable Whole kept;
 
   /** There was no such room, so the matcher sends every body each time. */
   private boolean keepsNone;
@@ -160,28 +165,32 @@ final class Watch extends Interest {
   }
 
   /**
-   * Takes the due version, and adds to {@code matches} the bodies that the reader needs. It is null
-   * if the reader has just that result, as when a post has come and gone.
+   * Takes the due version, gives its order, and adds to {@code matches} the bodies that the reader
+   * needs. It gives null if the reader has just that result, as when a post has come and gone.
    */
-  @Nullable Version take(List<Post> matches) {
-    Version version = due;
-    if (version == null) {
-      throw new IllegalStateException("nothing is due");
-    }
+  long @Nullable [] take(List<Post> matches) {
+    Version version = Objects.requireNonNull(due, "a due version");
     due = release(version);
     long[] last = shown;
-    if (owner.isDelta() && last != null) {
-      version.addPostsSince(last, owner.isCompact(), matches);
+    long lastKnown = known;
+    known = version.from;
+    if (version instanceof Gain gain) {
+      gain.addPosts(matches);
+      shown = owner.isCompact() ? null : gain.applyTo(shownOrder());
+      return shown == null ? gain.newRanks(tally.blankOrders) : shown;
+    }
+    Whole whole = (Whole) version;
+    if (owner.isDelta() && whole.isDated && last != null) {
+      whole.addPostsSince(last, owner.isCompact(), matches);
     } else {
       // A dated version that is the first on its stream has just the bodies that are news.
-      version.addPostsAfter(owner.isDelta() && !version.isDated ? known : 0, matches);
+      whole.addPostsAfter(owner.isDelta() && !whole.isDated ? lastKnown : 0, matches);
     }
-    known = version.from;
-    shown = version.isDated || version.order.length == 0 ? version.order : null;
+    shown = whole.order;
     if (!owner.isDelta() && !keepsNone) {
-      keep(version);
+      keep(whole);
     }
-    return version.isDated && Arrays.equals(last, version.order) ? null : version;
+    return whole.isDated && Arrays.equals(last, whole.order) ? null : whole.order;
   }
 
   void close() {
@@ -223,16 +232,22 @@ final class Watch extends Interest {
   @Override
   void same(Cut cut) {
     if (known == 0 && due == null && later == null) {
-      put(Version.empty(key.position(), cut.tick()), cut);
+      put(Whole.empty(key.position(), cut.tick()), cut);
     }
     heard(cut, State.CURRENT);
   }
 
   @Override
-  void result(Cut cut, byte @Nullable [] subscribe, Version version) {
+  void result(Cut cut, byte @Nullable [] subscribe, Whole version) {
     Version unsent = newestUnsent();
-    Version base = unsent != null ? unsent : kept;
-    if (version.from <= (base == null ? known : base.from)
+    if (due instanceof Gain gain) {
+      gain.lendTo(version);
+    }
+    for (Version each = later; each instanceof Gain gain; each = each.next) {
+      gain.lendTo(version);
+    }
+    Whole base = unsent instanceof Whole whole ? whole : kept;
+    if (version.from <= (unsent == null ? known : unsent.from)
         || !version.inherit(base, owner.isDelta() ? known : 0)) {
       owner.refuse("a result does not follow from the last, so this stream must begin again");
       return;
@@ -242,12 +257,32 @@ final class Watch extends Interest {
   }
 
   @Override
+  void gained(Cut cut, Gain gain) {
+    Version unsent = newestUnsent();
+    if (gain.from <= (unsent == null ? known : unsent.from)) {
+      throw new MalformedException("a result has gained no post that is new");
+    }
+    if (unsent instanceof Whole whole) {
+      result(cut, null, gain.whole(whole.order));
+    } else if (!owner.isDelta()) {
+      result(cut, null, gain.whole(shownOrder()));
+    } else {
+      put(gain, cut);
+      heard(cut, State.CURRENT);
+    }
+  }
+
+  private long[] shownOrder() {
+    return Objects.requireNonNull(shown, "the order that a gain follows");
+  }
+
+  @Override
   void gone(Cut cut) {
     end(cut, lostAt > 0 ? Ending.LOST : Ending.UNSUBSCRIBED);
   }
 
   void end(Cut cut, Ending ending) {
-    put(Version.end(ending, cut.tick(), cut.position()), cut);
+    put(Whole.end(ending, cut.tick(), cut.position()), cut);
     heard(cut, State.ENDED);
     detach();
   }
@@ -300,9 +335,8 @@ final class Watch extends Interest {
     if (overwritten == null) {
       owner.hasLater(this, version);
     } else {
-      version.before = overwritten.before;
       version.cutTick = overwritten.cutTick;
-      release(overwritten);
+      overwrite(overwritten, version);
     }
   }
 
@@ -326,8 +360,17 @@ final class Watch extends Interest {
     if (overwritten == null) {
       owner.hasDue(this);
     } else {
-      version.before = overwritten.before;
-      release(overwritten);
+      overwrite(overwritten, version);
+    }
+  }
+
+  private void overwrite(Version old, Version version) {
+    version.before = old.before;
+    release(old);
+    if (version instanceof Gain gain) {
+      release(gain);
+      gain.absorb((Gain) old);
+      tally.unsentBytes += gain.bytes;
     }
   }
 
@@ -354,7 +397,7 @@ final class Watch extends Interest {
     owner.changed(wasAsking);
   }
 
-  private void keep(Version version) {
+  private void keep(Whole version) {
     tally.keptBytes -= kept == null ? 0 : kept.bytes;
     keepsNone = tally.keptBytes + version.bytes > tally.limits.keptBytes();
     kept = keepsNone ? null : version;

@@ -420,25 +420,27 @@ public final class WatchStream {
 
   private void send(Watch watch) {
     Version due = Objects.requireNonNull(watch.due);
+    EventSink.Ending ending = due instanceof Whole whole ? whole.ending : null;
     if (due.from > position) {
       position = slots.sharedPosition(watch);
       isPositionGiven = false;
-    } else if (isPositionGiven && due.ending == null && directory.hasStore()) {
+    } else if (isPositionGiven && ending == null && directory.hasStore()) {
       position = slots.firstCutFrom(position, watch);
       isPositionGiven = false;
     }
-    List<Post> matches = new ArrayList<>();
-    Version version = watch.take(matches);
-    if (version == null) {
+    List<Post> matches = tally.matches;
+    matches.clear();
+    long[] order = watch.take(matches);
+    if (order == null) {
       return;
     }
-    if (version.ending == null) {
+    if (ending == null) {
       unflushed++;
-      sink.changedAt(version.from);
-      sink.result(watch.index, position, version.order, matches);
+      sink.changedAt(due.from);
+      sink.result(watch.index, position, order, matches);
     } else {
       watch.close();
-      end(watch.index, version.ending);
+      end(watch.index, ending);
     }
   }
 

@@ -51,6 +51,7 @@ final class FrameWriter {
   private final long[] order = new long[Records.MAX_K];
   private final long[] stamps = new long[Records.MAX_K];
   private final byte[] @Nullable [] records = new byte[Records.MAX_K][];
+  private final int[] numbers = new int[Records.MAX_K];
   private final LongArrayList missing = new LongArrayList();
   private final IntArrayList missingShards = new IntArrayList();
   private WireWriter out = new WireWriter(FIRST_BYTES);
@@ -124,8 +125,9 @@ final class FrameWriter {
     for (int rank = 0; rank < count; rank++) {
       if (entered[rank] > bodiesAfter) {
         mask |= 1 << rank;
-        boolean inFrame = bodyNumbers.containsKey(order[rank]);
-        records[rank] = inFrame ? null : find(request, order[rank], view.shard(rank), fetched);
+        numbers[rank] = bodyNumbers.get(order[rank]);
+        records[rank] =
+            numbers[rank] > 0 ? null : find(request, order[rank], view.shard(rank), fetched);
       }
     }
     if (!missing.isEmpty()) {
@@ -133,7 +135,9 @@ final class FrameWriter {
     }
     int start = out.size();
     cut(request.copy, before);
-    out.u8(request.isRead ? Protocol.FOUND : Protocol.RESULT).varint(request.id);
+    boolean onlyGained = !isDated && request.hasOrder && !request.has(Protocol.ALL_BODIES);
+    out.u8(request.isRead ? Protocol.FOUND : onlyGained ? Protocol.GAINED : Protocol.RESULT);
+    out.varint(request.id);
     if (subscribe != null) {
       out.bytes(subscribe);
     }
@@ -142,7 +146,10 @@ final class FrameWriter {
     } else {
       out.u8(count);
     }
-    writeMatches(count, mask);
+    for (int rank = 0; rank < count && !onlyGained; rank++) {
+      out.varint(cutPosition - order[rank]);
+    }
+    writeBodies(mask);
     credit.spendOnResult(out.size() - start, Integer.bitCount(mask), isChange);
     request.sent(changedAt);
     tally.results++;
@@ -236,18 +243,15 @@ final class FrameWriter {
     return record;
   }
 
-  private void writeMatches(int count, int mask) {
-    for (int rank = 0; rank < count; rank++) {
-      out.varint(cutPosition - order[rank]);
-    }
+  private void writeBodies(int mask) {
     out.varint(mask);
     for (int left = mask; left != 0; left &= left - 1) {
       int rank = Integer.numberOfTrailingZeros(left);
       byte[] record = records[rank];
       if (record == null) {
-        out.varint(bodyNumbers.get(order[rank]));
+        out.varint(numbers[rank]);
       } else {
-        out.varint(0).bytes(record);
+        out.varint(0).varint(cutPosition - order[rank]).bytes(record);
         bodyNumbers.put(order[rank], bodyNumbers.size() + 1);
         bodyBytes += record.length;
         tally.bodies++;

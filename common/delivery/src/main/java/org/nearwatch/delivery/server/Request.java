@@ -53,6 +53,9 @@ final class Request implements WarmedMap.Value {
   /** Those of {@link Protocol#WATCH}. */
   int flags;
 
+  /** The gateway has had a result's order in answer to it. */
+  boolean hasOrder;
+
   /** It came here because another copy had failed. */
   boolean isInherited;
 
@@ -98,6 +101,7 @@ final class Request implements WarmedMap.Value {
   /** Notes that a result was sent, which last changed at this position. */
   void sent(long changedAt) {
     known = changedAt;
+    hasOrder = true;
     if (!has(Protocol.KEEPS_NO_BODIES)) {
       flags &= ~Protocol.ALL_BODIES;
     }
