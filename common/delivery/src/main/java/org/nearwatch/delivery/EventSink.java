@@ -25,6 +25,11 @@ public interface EventSink {
    */
   void result(int index, long position, long[] order, List<Post> matches);
 
+  /** A result may follow, so the sink can load what it needs. The value means nothing. */
+  default long touch(int index) {
+    return 0;
+  }
+
   /** Precedes a result, with the position at which that last changed. It is for measuring. */
   default void changedAt(long position) {}
 

@@ -65,6 +65,11 @@ final class Readers {
       }
 
       @Override
+      public long touch(int index) {
+        return events.touch(index);
+      }
+
+      @Override
       public void end(int index, long position, Ending reason) {
         throw new IllegalStateException("no subscription ends in this run");
       }

@@ -1,10 +1,12 @@
 package org.nearwatch.delivery.client;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.delivery.EventSink;
 
 /**
  * The watches of one stream that have something unsent, and the cuts at which the stream stands.
@@ -104,16 +106,52 @@ final class Slots {
     return least;
   }
 
-  void beginPass(ClientTally tally) {
+  /** Loads what the next pass will need into the processor's cache. The value means nothing. */
+  long touch(EventSink sink) {
+    long sum = 0;
+    for (int i = 0; i < waiting.size(); i++) {
+      sum += waiting.get(i).touch();
+    }
+    for (int i = 0; i < waiting.size(); i++) {
+      sum += waiting.get(i).touchDue() + sink.touch(waiting.get(i).index);
+    }
+    return sum;
+  }
+
+  void beginPass(long position) {
     List<Watch> done = pass;
     done.clear();
     pass = waiting;
     waiting = done;
     cursor = 0;
-    for (int i = 0; i < pass.size(); i++) {
-      tally.touched += pass.get(i).touchDue();
+    // Groups mostly stand at one cut or at two.
+    int placed = gather(gather(0, position), position);
+    pass.subList(placed, pass.size()).sort(OLDEST_FIRST);
+  }
+
+  /**
+   * Of the pass from an index on, puts first the versions that can be sent without overtaking any,
+   * and gives the index after them.
+   */
+  private int gather(int from, long position) {
+    long through = leastThrough(from, position);
+    int end = from;
+    for (int i = from; i < pass.size(); i++) {
+      if (Objects.requireNonNull(pass.get(i).due).from <= through && end++ < i) {
+        Collections.swap(pass, end - 1, i);
+      }
     }
-    pass.sort(OLDEST_FIRST);
+    return end;
+  }
+
+  /** How far the versions of the pass from an index on all hold, but for those overtaken. */
+  private long leastThrough(int from, long position) {
+    long least = Long.MAX_VALUE;
+    for (int i = from; i < pass.size(); i++) {
+      long through = pass.get(i).dueThrough();
+      least = through < position ? least : Math.min(least, through);
+    }
+    return least;
   }
 
   /** The next watch of this pass whose due version holds at or past a position, if any. */
@@ -132,14 +170,12 @@ final class Slots {
    * The position at which to show the version that {@link #next} just gave. As many of this pass as
    * can will share it, which the compact form needs, and none of them is overtaken by it.
    */
-  long sharedPosition(Watch watch) {
+  long sharedPosition(long position, Watch watch) {
     long newest = Objects.requireNonNull(watch.due).from;
-    long through = watch.dueThrough();
     for (int i = cursor; i < pass.size(); i++) {
       newest = Math.max(newest, Objects.requireNonNull(pass.get(i).due).from);
-      through = Math.min(through, pass.get(i).dueThrough());
     }
-    return Math.max(watch.due.from, Math.min(newest, through));
+    return Math.max(watch.due.from, Math.min(newest, firstCutFrom(position, watch)));
   }
 
   /**
@@ -147,12 +183,7 @@ final class Slots {
    * gave. It overtakes no more of this pass than that position does.
    */
   long firstCutFrom(long position, Watch watch) {
-    long cut = watch.dueThrough();
-    for (int i = cursor; i < pass.size(); i++) {
-      long through = pass.get(i).dueThrough();
-      cut = through < position ? cut : Math.min(cut, through);
-    }
-    return cut;
+    return Math.min(watch.dueThrough(), leastThrough(cursor, position));
   }
 
   /** The last position at which no unsent version is news to the reader. */

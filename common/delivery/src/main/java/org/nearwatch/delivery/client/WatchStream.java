@@ -41,6 +41,7 @@ public final class WatchStream {
   /** An ended watch keeps some 50 bytes of arrays, here and in the sink, against 300 if live. */
   private static final int ENDED_A_PLACE = 6;
 
+  private static final Source[] NO_GROUPS = {};
   private static final SubscriptionKey NEVER_ISSUED = new SubscriptionKey(0, 0, 0, 0, 0);
 
   private final Watching request;
@@ -62,6 +63,9 @@ public final class WatchStream {
 
   /** The groups that it watches, each with its number of watches. */
   private final Object2IntLinkedOpenHashMap<Source> sources = new Object2IntLinkedOpenHashMap<>(1);
+
+  /** The same groups, which each progress goes through; empty from a change until the next. */
+  private Source[] groups = NO_GROUPS;
 
   /** The group that progress last waited for. While it is behind, no other need be looked at. */
   private @Nullable Source lastGroup;
@@ -248,8 +252,9 @@ public final class WatchStream {
   private boolean sendAllThatIsKnown() {
     while (true) {
       if (!slots.isInPass()) {
+        tally.touched += slots.touch(sink);
         sendProgress();
-        slots.beginPass(tally);
+        slots.beginPass(position);
         newsMillis = slots.isInPass() ? now() : newsMillis;
       }
       while (slots.isInPass() && mayGoOn()) {
@@ -407,7 +412,8 @@ public final class WatchStream {
     }
     Source last = null;
     long least = Long.MAX_VALUE;
-    for (Source source : sources.keySet()) {
+    groups = groups.length == 0 ? sources.keySet().toArray(groups) : groups;
+    for (Source source : groups) {
       long through = source.sentThrough();
       if (through < least) {
         last = source;
@@ -422,7 +428,7 @@ public final class WatchStream {
     Version due = Objects.requireNonNull(watch.due);
     EventSink.Ending ending = due instanceof Whole whole ? whole.ending : null;
     if (due.from > position) {
-      position = slots.sharedPosition(watch);
+      position = slots.sharedPosition(position, watch);
       isPositionGiven = false;
     } else if (isPositionGiven && ending == null && directory.hasStore()) {
       position = slots.firstCutFrom(position, watch);
@@ -589,6 +595,7 @@ public final class WatchStream {
 
     @Override
     public void uses(Source source, int change) {
+      groups = NO_GROUPS;
       if (sources.addTo(source, change) + change == 0) {
         sources.removeInt(source);
         lastGroup = null;

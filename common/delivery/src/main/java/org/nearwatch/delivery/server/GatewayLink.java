@@ -244,7 +244,15 @@ final class GatewayLink {
     if (server.places.take(request)) {
       requests.put(id, request);
       tally.requests++;
-      copy.admit(request);
+      if (floor > copy.position) {
+        copy.awaitFloor(request);
+      } else if (owed.size() == 0 && credit.isLeft()) {
+        copy.owe(request);
+        answer(request, NOTHING_FETCHED, _ -> false);
+        server.wake();
+      } else {
+        owe(request);
+      }
     } else {
       tally.refusals++;
       frame.full(id);

@@ -64,12 +64,8 @@ final class ServedCopy {
     unanswered.add(request);
   }
 
-  void admit(Request request) {
-    if (request.floor <= position) {
-      request.gateway.owe(request);
-    } else {
-      early.add(request);
-    }
+  void awaitFloor(Request request) {
+    early.add(request);
   }
 
   void advance(long toTick, long toPosition) {

@@ -3,6 +3,7 @@ package org.nearwatch.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOption;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
@@ -118,6 +119,11 @@ final class EventStream implements EventSink {
   }
 
   @Override
+  public long touch(int index) {
+    return events == null ? 0 : events.touch(index);
+  }
+
+  @Override
   public void changedAt(long position) {
     if (newestChange <= firstPosition) {
       newestChange = Math.max(newestChange, position);
@@ -215,11 +221,14 @@ final class EventStream implements EventSink {
     if (unsentBytes == 0) {
       movedAtNanos = System.nanoTime();
     }
-    unsentBytes += length;
-    unsent.enqueue(length);
-    boolean hasRoom = !shared.unsentBytes().isOverdrawn();
-    shared.unsentBytes().take(length);
-    outlet.writeEvents(bytes, length, hasRoom).addListener(onSent);
+    ChannelFuture written = outlet.writeEvents(bytes, length, !shared.unsentBytes().isOverdrawn());
+    // Most leave at once, and keep off the budget, which every loop reads for each event.
+    if (!written.isDone() || wasFull) {
+      unsentBytes += length;
+      unsent.enqueue(length);
+      shared.unsentBytes().take(length);
+      written.addListener(onSent);
+    }
   }
 
   private void sent() {

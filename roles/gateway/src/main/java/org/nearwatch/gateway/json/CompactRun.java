@@ -46,7 +46,7 @@ final class CompactRun {
       out.raw(',');
     }
     empty = false;
-    out.raw('[').number(index).raw(',').number(order.length);
+    out.count('[', index).count(',', order.length);
     int rank = 0;
     for (int i = 0; i < added.size(); i++) {
       Post post = added.get(i);
@@ -54,7 +54,7 @@ final class CompactRun {
         rank++;
       }
       Rendering rendering = results.rendering(post);
-      out.raw(',').number(rank).raw(',').number(numberOf(rendering));
+      out.count(',', rank).count(',', numberOf(rendering));
       out.raw(',').tenths(rendering.metersTo(pins, 3 * index));
     }
     out.raw(']');

@@ -61,6 +61,11 @@ public final class Events {
     return compact;
   }
 
+  /** Loads a subscription's place into the processor's cache. The value means nothing. */
+  public long touch(int index) {
+    return Double.doubleToRawLongBits(pins[3 * index] + pins[3 * index + 2]);
+  }
+
   public void result(
       JsonOut out, Results results, int index, long position, long[] order, List<Post> matches) {
     if (compact) {

@@ -78,6 +78,21 @@ public final class JsonOut {
     return this;
   }
 
+  /** A mark, and then a number that is not negative and mostly has one or two digits. */
+  JsonOut count(char before, int value) {
+    if (value >= 100) {
+      return raw(before).number(value);
+    }
+    ensure(3);
+    // Without a branch, since the number of digits cannot be foretold.
+    int last = size + 1 + ((9 - value) >>> 31);
+    data[size] = (byte) before;
+    data[size + 1] = (byte) ('0' + value / 10);
+    data[last] = (byte) ('0' + value % 10);
+    size = last + 1;
+    return this;
+  }
+
   /** A coordinate, with no trailing zeros. */
   public JsonOut degrees(int e7) {
     if (e7 < 0) {
