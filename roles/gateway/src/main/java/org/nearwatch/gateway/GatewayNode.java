@@ -311,7 +311,7 @@ public final class GatewayNode implements Node {
    * @param threads how many share the gateway's memory
    */
   public Streamer addStreamer(Env env, int threads) {
-    Env channels = trunks.lendTo(env);
+    Trunks.Berth channels = trunks.lendTo(env);
     Streamer streamer =
         new Streamer(
             env.loop(),

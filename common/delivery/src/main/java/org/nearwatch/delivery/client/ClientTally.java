@@ -22,6 +22,9 @@ final class ClientTally {
   /** Results that came from matchers. */
   long changes;
 
+  /** Since the last review. */
+  int framesOfResults;
+
   long events;
   long writes;
   long switches;

@@ -26,6 +26,7 @@ public final class DeliveryClient {
   private static final int REVIEW_MILLIS = 100;
 
   private final Loop loop;
+  private final Inbox inbox;
   private final ClientTally tally;
   private final Directory directory;
   private final Streams streams;
@@ -49,18 +50,16 @@ public final class DeliveryClient {
     this(new Trunks(env).own(), seat, limits, new AtomicInteger());
   }
 
-  /**
-   * One of several clients, each on its own loop, that count their watches together.
-   *
-   * @param env as their {@link Trunks} give it
-   */
-  public DeliveryClient(Env env, int seat, Limits limits, AtomicInteger watches) {
+  /** One of several clients, each on its own loop, that count their watches together. */
+  public DeliveryClient(Trunks.Berth berth, int seat, Limits limits, AtomicInteger watches) {
+    Env env = berth.env;
+    inbox = berth.inbox;
     loop = env.loop();
     tally = new ClientTally(limits, watches);
-    streams = new Streams(loop, tally);
+    streams = new Streams(loop, inbox, tally);
     directory = new Directory(env, seat, tally, streams.scheduler::afterTurns);
     clock = new FeedClock(loop.nowMillis());
-    passes = loop.every(Directory.PASS_MILLIS, directory::pass);
+    passes = loop.every(Directory.PASS_MILLIS, this::pass);
     reviews = loop.every(REVIEW_MILLIS, this::review);
   }
 
@@ -221,10 +220,19 @@ public final class DeliveryClient {
     directory.close();
   }
 
+  private void pass() {
+    inbox.drain();
+    directory.pass();
+    streams.scheduler.reviewWaking();
+  }
+
   private void review() {
+    inbox.drain();
     clock.note(directory.feedEnd(), loop.nowMillis());
     directory.review(clock);
     long received = directory.served();
+    streams.scheduler.framesCame(streams.size() == 0 ? 0 : tally.framesOfResults, REVIEW_MILLIS);
+    tally.framesOfResults = 0;
     streams.scheduler.linger.review(tally.writes, loop.nowMillis());
     streams.scheduler.afterLingering(
         () -> {

@@ -190,6 +190,7 @@ final class MatcherLink implements LinkHandler {
       }
     }
     arrivals.handOver();
+    tally.framesOfResults += cut == null ? 0 : 1;
     frameBodies.clear();
   }
 

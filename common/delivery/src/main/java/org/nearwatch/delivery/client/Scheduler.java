@@ -20,6 +20,7 @@ final class Scheduler {
   final Linger linger;
 
   private final Loop loop;
+  private final Inbox inbox;
   private final Slicer slicer;
   private final ArrayDeque<IntSupplier> turns = new ArrayDeque<>();
   private final ArrayDeque<IntSupplier> firstTurns = new ArrayDeque<>();
@@ -30,10 +31,61 @@ final class Scheduler {
 
   private boolean isNewNext;
 
-  Scheduler(Loop loop, Runnable afterSlice) {
+  /** The streams that are at their first results. */
+  private int starting;
+
+  /** Until when some stream waits for a group to move. */
+  private long awaitedMillis = Long.MIN_VALUE;
+
+  /** Results do not wake the thread, which looks for them at each time on the grid. */
+  private boolean polls;
+
+  private boolean framesAreMany;
+
+  Scheduler(Loop loop, Inbox inbox, Runnable afterSlice) {
+    this.inbox = inbox;
     this.loop = loop;
     linger = new Linger(loop.nowMillis());
-    slicer = new Slicer(loop, this::takeTurn, afterSlice);
+    slicer =
+        new Slicer(
+            loop,
+            this::takeTurn,
+            () -> {
+              afterSlice.run();
+              reviewWaking();
+            });
+  }
+
+  /** A stream begins (1) or ceases (-1) to be at its first results. */
+  void starts(int change) {
+    starting += change;
+  }
+
+  /** A stream has something to send as soon as a group moves, which may be up to this time. */
+  void awaitsGroup(long untilMillis) {
+    awaitedMillis = Math.max(awaitedMillis, untilMillis);
+  }
+
+  /** So many frames had results in so much time. From two for each alarm, polling is cheaper. */
+  void framesCame(int frames, int millis) {
+    framesAreMany = frames * ALARM_MILLIS >= 2 * millis;
+  }
+
+  /** Decides which frames are worth waking the thread for. */
+  void reviewWaking() {
+    polls = starting == 0 && framesAreMany;
+    if (polls) {
+      inbox.wakeFor(Inbox.News.LINK);
+      tasksAt(onGrid(nowMillis() + 1));
+    } else {
+      boolean waits = starting > 0 || nowMillis() < awaitedMillis;
+      inbox.wakeFor(waits ? Inbox.News.POSITIONS : Inbox.News.RESULTS);
+    }
+  }
+
+  /** When news that the thread finds now may have come. */
+  long arrivalMillis() {
+    return nowMillis() - (polls ? ALARM_MILLIS : 0);
   }
 
   long nowMillis() {
@@ -87,14 +139,22 @@ final class Scheduler {
 
   /** Runs a task at a time that is {@link #onGrid}. */
   void at(long millis, Runnable task) {
+    tasksAt(millis).add(task);
+  }
+
+  private List<Runnable> tasksAt(long millis) {
     List<Runnable> due = alarms.get(millis);
     if (due == null) {
       due = new ArrayList<>();
       alarms.put(millis, due);
-      loop.schedule(
-          Math.max(0, millis - nowMillis()), () -> alarms.remove(millis).forEach(Runnable::run));
+      loop.schedule(Math.max(0, millis - nowMillis()), () -> ring(millis));
     }
-    due.add(task);
+    return due;
+  }
+
+  private void ring(long millis) {
+    inbox.drain();
+    alarms.remove(millis).forEach(Runnable::run);
   }
 
   private int takeTurn() {

@@ -15,9 +15,9 @@ final class Streams {
   /** Those that ended a turn with something left, the one that has been so for longest first. */
   private final SequencedSet<WatchStream> unsettled = new LinkedHashSet<>();
 
-  Streams(Loop loop, ClientTally tally) {
+  Streams(Loop loop, Inbox inbox, ClientTally tally) {
     this.tally = tally;
-    scheduler = new Scheduler(loop, this::makeRoom);
+    scheduler = new Scheduler(loop, inbox, this::makeRoom);
   }
 
   List<WatchStream> all() {

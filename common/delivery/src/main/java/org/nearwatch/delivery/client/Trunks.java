@@ -13,12 +13,12 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.LinkHandler;
-import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.io.Network;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.delivery.Parcels;
+import org.nearwatch.delivery.Protocol;
 
 /**
  * Lets all the threads of a gateway reach each matcher over one link, a <em>trunk</em>. A packet
@@ -35,6 +35,19 @@ import org.nearwatch.delivery.Parcels;
 public final class Trunks {
   private static final byte[] NOTHING = {};
 
+  /** A thread's place on the trunks, for one {@link DeliveryClient} at a time. */
+  public static final class Berth {
+    /** The thread's world, with a network whose links are channels. */
+    final Env env;
+
+    final Inbox inbox;
+
+    private Berth(Env env, Inbox inbox) {
+      this.env = env;
+      this.inbox = inbox;
+    }
+  }
+
   private final Env owner;
   private final AtomicInteger borrowers = new AtomicInteger();
   private final Map<Address, Trunk> trunks = new HashMap<>();
@@ -44,22 +57,23 @@ public final class Trunks {
     this.owner = owner;
   }
 
-  /** The owner's world, with a network whose links are channels. */
-  public Env own() {
+  /** The owner's place. */
+  public Berth own() {
     return through(owner, 0);
   }
 
   /** The same for another thread, to be called once for each. Safe on any. */
-  public Env lendTo(Env thread) {
+  public Berth lendTo(Env thread) {
     return through(thread, borrowers.incrementAndGet());
   }
 
-  private Env through(Env thread, int seat) {
+  private Berth through(Env thread, int seat) {
+    Inbox inbox = new Inbox(thread.loop());
     Network channels =
         new Network() {
           @Override
           public Link connect(Address address, Format service, LinkHandler handler) {
-            Channel channel = new Channel(seat == 0 ? null : thread.loop(), handler);
+            Channel channel = new Channel(seat == 0 ? null : inbox, handler);
             owner.loop().execute(() -> trunkTo(address, service).add(channel, seat));
             return channel;
           }
@@ -69,7 +83,7 @@ public final class Trunks {
             thread.network().serve(service, acceptor);
           }
         };
-    return new Env(thread.loop(), channels, thread.disk());
+    return new Berth(new Env(thread.loop(), channels, thread.disk()), inbox);
   }
 
   private Trunk trunkTo(Address address, Format service) {
@@ -137,13 +151,13 @@ public final class Trunks {
       if (!closed) {
         closed = true;
         trunks.remove(address);
-        channels.values().forEach(channel -> channel.hand(channel::lose));
+        channels.values().forEach(channel -> channel.hand(channel::lose, Inbox.News.LINK));
       }
     }
 
     private void announce(Channel channel) {
       send(channel, NOTHING);
-      channel.hand(channel::open);
+      channel.hand(channel::open, Inbox.News.LINK);
     }
 
     private void receive(int number, WireReader frame) {
@@ -151,14 +165,15 @@ public final class Trunks {
       if (channel == null) {
         throw new MalformedException("channel " + number + " was never opened");
       }
-      channel.hand(() -> channel.read(frame));
+      boolean isBare = frame.hasMore() && frame.array()[frame.offset()] == Protocol.POSITIONS;
+      channel.hand(() -> channel.read(frame), isBare ? Inbox.News.POSITIONS : Inbox.News.RESULTS);
     }
   }
 
   /** Confined to its thread's loop, but where it says otherwise. */
   private final class Channel implements Link {
     /** Null for the owner's own, which hears its frames at once. */
-    private final @Nullable Loop loop;
+    private final @Nullable Inbox inbox;
 
     private final LinkHandler handler;
     private boolean open;
@@ -168,8 +183,8 @@ public final class Trunks {
     private @Nullable Trunk trunk;
     private int number;
 
-    Channel(@Nullable Loop loop, LinkHandler handler) {
-      this.loop = loop;
+    Channel(@Nullable Inbox inbox, LinkHandler handler) {
+      this.inbox = inbox;
       this.handler = handler;
     }
 
@@ -213,12 +228,12 @@ public final class Trunks {
     }
 
     /** Has its thread run a task. Called on the owner's loop. */
-    void hand(Runnable task) {
-      if (loop == null) {
+    void hand(Runnable task, Inbox.News brings) {
+      if (inbox == null) {
         task.run();
         return;
       }
-      loop.execute(
+      inbox.add(
           () -> {
             try {
               task.run();
@@ -226,7 +241,8 @@ public final class Trunks {
               lose();
               onTrunk(its -> its.malformed = e);
             }
-          });
+          },
+          brings);
     }
 
     void lose() {

@@ -10,6 +10,7 @@ import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.delivery.EventSink;
 import org.nearwatch.delivery.Post;
+import org.nearwatch.delivery.Protocol;
 import org.nearwatch.delivery.Watching;
 
 /**
@@ -123,6 +124,7 @@ public final class WatchStream {
     excuse();
     tally.watches.addAndGet(places());
     streams.opened(this);
+    streams.scheduler.starts(1);
   }
 
   /** Says that the reader has room again. */
@@ -166,6 +168,7 @@ public final class WatchStream {
     directory.stopWaiting(waker);
     tally.watches.addAndGet(-places());
     streams.closed(this);
+    streams.scheduler.starts(progress.hasBegun() ? 0 : -1);
   }
 
   void refuse(String reason) {
@@ -364,6 +367,7 @@ public final class WatchStream {
     long stoppedAt = source.stoppedAtMillis(mustWait);
     if (now < stoppedAt) {
       alarm.set(stoppedAt);
+      streams.scheduler.awaitsGroup(Math.min(stoppedAt, now + 2 * Protocol.QUIET_MILLIS));
     }
     return now < stoppedAt;
   }
@@ -398,6 +402,7 @@ public final class WatchStream {
     }
     position = through;
     isPositionGiven = false;
+    streams.scheduler.starts(progress.hasBegun() ? 0 : -1);
     progress.sent(through, now);
     stride = Math.max(1, stride / 2);
     unflushed++;
@@ -589,7 +594,7 @@ public final class WatchStream {
       } else if (!queued && !lingering.isSet()) {
         long now = now();
         boolean pays = streams.scheduler.linger.paysAfter(now - newsMillis);
-        lingerFrom(pays ? now : newsMillis);
+        lingerFrom(pays ? streams.scheduler.arrivalMillis() : newsMillis);
       }
     }
 
