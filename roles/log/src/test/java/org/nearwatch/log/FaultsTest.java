@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -82,9 +83,9 @@ class FaultsTest {
     List<Write> writes = Samples.posts(batch + " ", 1 + world.random().nextInt(8));
     writers.forEach(writer -> send(writer, writes));
     long before = highestAcknowledged;
-    writers
-        .getFirst()
-        .barrier(end -> assertThat(end == FeedWriter.NO_ANSWER || end >= before).isTrue());
+    LongConsumer covers = end -> assertThat(end == FeedWriter.NO_ANSWER || end >= before).isTrue();
+    writers.getFirst().barrier(covers);
+    writers.getFirst().floor(/* urgent= */ false, covers);
     world.after(world.random().nextInt(40), () -> keepWriting(writers, batch + 1));
   }
 

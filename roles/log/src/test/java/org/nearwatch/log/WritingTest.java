@@ -180,6 +180,18 @@ class WritingTest {
   }
 
   @Test
+  void aFloorCoversWhatWasCommittedButNotTheWritesOfItsOwnEntry() {
+    log.append(posts("earlier", 3));
+    List<Long> ends = new ArrayList<>();
+    log.writer().append(posts("beside", 2), _ -> {});
+    log.writer().floor(/* urgent= */ true, ends::add);
+    log.writer().barrier(ends::add);
+    world.await("both answers", 1000, () -> ends.size() == 2);
+
+    assertThat(ends).containsExactly(3L, 5L);
+  }
+
+  @Test
   void aDeposedLeaderAnswersNoBarrier() {
     FeedWriter nearOld = new FeedWriter(client, List.of(leader.address()));
     world.await("a leader", 1000, nearOld::hasLeader);
