@@ -40,7 +40,6 @@ public final class DeliveryServer {
   private final Int2ObjectMap<ServedCopy> byGroup = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<ServedCopy> bySerial = new Int2ObjectOpenHashMap<>();
   private final List<GatewayTrunk> gateways = new ArrayList<>();
-  private final List<GatewayLink> changedLinks = new ArrayList<>();
   private final ServerTally tally = new ServerTally();
   private final Slicer answers;
   private final Loop.Timer patrol;
@@ -84,16 +83,9 @@ public final class DeliveryServer {
   public void advanced(int group, long tick, long position) {
     ServedCopy copy = byGroup.get(group);
     if (copy != null && copy.position != position) {
-      copy.advance(tick, position);
+      copy.advance(tick, position, loop.nowMillis());
       steps++;
-      changedLinks.forEach(link -> link.advanced(copy, loop.nowMillis()));
-      changedLinks.clear();
     }
-  }
-
-  /** Notes, once for each, the channels for which the advancing copy has changes. */
-  void hasChanges(GatewayLink link) {
-    changedLinks.add(link);
   }
 
   /**

@@ -11,10 +11,8 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
@@ -54,9 +52,6 @@ final class GatewayLink {
 
   /** Owed too, and known to need the disk. */
   private final Owed cold = new Owed();
-
-  /** Those of the copy that is advancing, once it has had a change here. */
-  private @Nullable Changes stepping;
 
   private long lastId;
   private int fetches;
@@ -118,26 +113,20 @@ final class GatewayLink {
     server.wake();
   }
 
-  /** Notes a watch that has turned dirty, while its copy still shows where the step began. */
-  void changed(Request watch) {
-    if (stepping == null) {
-      stepping =
-          dirty.computeIfAbsent(
-              watch.copy, copy -> new Changes(copy.tick, copy.position, new ArrayList<>()));
-      server.hasChanges(this);
-    }
-    stepping.watches().add(watch);
-  }
-
   /**
-   * Writes the changes of a copy that has just advanced, if they are due, while the processor's
-   * cache still has its results.
+   * Takes a watch that its copy's latest step has made dirty. If that is due it is written at once,
+   * while the processor's cache has its result.
    */
-  void advanced(ServedCopy copy, long nowMillis) {
-    if (writeIfDue(copy, Objects.requireNonNull(stepping), stride(nowMillis, 1))) {
-      dirty.remove(copy);
+  void changed(Request watch, ServedCopy.Step step) {
+    if (isDue(watch.copy, step.fromTick(), stride(step.atMillis(), 1))) {
+      sendChange(watch, step.fromPosition());
+    } else {
+      dirty
+          .computeIfAbsent(
+              watch.copy, _ -> new Changes(step.fromTick(), step.fromPosition(), new ArrayList<>()))
+          .watches()
+          .add(watch);
     }
-    stepping = null;
   }
 
   /** Takes up the next request that is owed, if there is credit, and says whether there was one. */
@@ -197,8 +186,12 @@ final class GatewayLink {
     return Math.max(credit.stride(nowMillis), mayWait ? 2 : 1);
   }
 
+  private static boolean isDue(ServedCopy copy, long sinceTick, int stride) {
+    return stride == 1 || copy.tick / stride != sinceTick / stride;
+  }
+
   private boolean writeIfDue(ServedCopy copy, Changes changes, int stride) {
-    if (stride > 1 && copy.tick / stride == changes.tick() / stride) {
+    if (!isDue(copy, changes.tick(), stride)) {
       return false;
     }
     for (Request watch : changes.watches()) {
@@ -212,6 +205,7 @@ final class GatewayLink {
     if (watch.state != State.DIRTY) {
       return;
     }
+    unreported = true;
     if (credit.isOverdrawn() || !settle(watch, frame.answer(watch, before, NOTHING_FETCHED))) {
       frame.hold(watch, before);
       watch.copy.drop(watch);

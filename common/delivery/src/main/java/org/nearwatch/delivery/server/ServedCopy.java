@@ -13,6 +13,9 @@ import org.nearwatch.engine.SubscriptionView;
 
 /** One group's copy on a matcher, with the requests that it serves. */
 final class ServedCopy {
+  /** Where a copy stood before a step, and when that ended. */
+  record Step(long fromTick, long fromPosition, long atMillis) {}
+
   final int serial;
   final int group;
   final Engine engine;
@@ -33,6 +36,7 @@ final class ServedCopy {
 
   private final LongConsumer collect = this::collect;
   private final long[] changed = new long[WarmedMap.AT_A_TIME];
+  private Step step = new Step(0, 0, 0);
   private int changedCount;
   private int watchers;
 
@@ -68,15 +72,16 @@ final class ServedCopy {
     early.add(request);
   }
 
-  void advance(long toTick, long toPosition) {
+  void advance(long toTick, long toPosition, long nowMillis) {
     if (toPosition < position) {
       throw new IllegalStateException(
           "group %d went back from %d to %d".formatted(group, position, toPosition));
     }
-    engine.drainChanged(collect);
-    noteChanges();
+    step = new Step(tick, position, nowMillis);
     position = toPosition;
     tick = toTick;
+    engine.drainChanged(collect);
+    noteChanges();
     for (Request request : relieved) {
       unlink(request);
       request.gateway.owe(request);
@@ -133,11 +138,12 @@ final class ServedCopy {
     changedCount = 0;
   }
 
+  /** A watch that is sent may leave the chain, but still points to the next. */
   private void noteChange(long subscription) {
     for (Request watch = watched.get(subscription); watch != null; watch = watch.next) {
       if (watch.state == State.CLEAN) {
         watch.state = State.DIRTY;
-        watch.gateway.changed(watch);
+        watch.gateway.changed(watch, step);
       } else if (watch.state == State.SHORT && !isShort(subscription)) {
         relieved.add(watch);
       }
