@@ -10,13 +10,14 @@ import org.nearwatch.delivery.Post;
 /**
  * Lets frames from any matcher share the {@link Post} of a recent position, and so its rendering.
  * Each position has one slot, which the next post to need it takes over. Large posts have few
- * slots, so the records held stay near 16 MiB at most.
+ * slots, so the records held stay near 9 MiB at most. More slots would only give the collector more
+ * to copy.
  */
 final class PostCache {
-  /** With it, the small slots hold at most 8 MiB. */
+  /** With it, the small slots hold at most 1 MiB. */
   private static final int LARGE_BYTES = 1024;
 
-  private final @Nullable Post[] small = new Post[8192];
+  private final @Nullable Post[] small = new Post[1024];
   private final @Nullable Post[] large = new Post[256];
 
   /** Reads the record at a position. */

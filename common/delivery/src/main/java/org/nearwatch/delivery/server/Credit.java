@@ -14,8 +14,11 @@ import org.nearwatch.delivery.Protocol;
  * the link, where they share their bodies, and long on the streams.
  */
 final class Credit {
-  /** A link that sends less work than this between cuts needs no answer at each. */
-  private static final int MARK_BYTES = 16 << 10;
+  /** Each answer is a packet and wakes two threads, so one is asked for only after so much work. */
+  private static final int MOST_UNMARKED_BYTES = 64 << 10;
+
+  /** Or after this part of a smaller credit. */
+  private static final int MARKS_A_CREDIT = 8;
 
   /** The changes of one cut go out whole up to here, since a part of them proves no position. */
   private static final int OVERDRAFT_BYTES = 8 << 20;
@@ -73,7 +76,7 @@ final class Credit {
     linkBytes += bytes;
     total.bytes += bytes;
     if (unmarkedWork + linkBytes - (marks.isEmpty() ? repaid : marks.getLast()).linkBytes()
-        < MARK_BYTES) {
+        < Math.min(MOST_UNMARKED_BYTES, grantedBytes / MARKS_A_CREDIT)) {
       return false;
     }
     marks.add(new Mark(nowMillis, firstWork, linkBytes));

@@ -32,6 +32,9 @@ public final class DeliveryServer {
   /** Requests may take a sixteenth of the heap, so this makes an eighth. */
   private static final long UNPAID_BYTES_A_REQUEST = 256;
 
+  /** Several reads of bodies that the kernel has in memory. */
+  private static final int SHARING_MILLIS = 2;
+
   final Places places;
   final Credit.Total unpaid;
 
@@ -49,6 +52,7 @@ public final class DeliveryServer {
   private int copiesVersion;
   private long steps;
   private long leaptTo;
+  private boolean wakesSoon;
   private boolean closed;
 
   /** Starts to accept gateways. */
@@ -180,6 +184,19 @@ public final class DeliveryServer {
   /** Has first answers and due frames sent soon. */
   void wake() {
     answers.wake();
+  }
+
+  /** The same, once answers that are about to be ready have had time to share the packet. */
+  void wakeSoon() {
+    if (!wakesSoon) {
+      wakesSoon = true;
+      loop.schedule(
+          SHARING_MILLIS,
+          () -> {
+            wakesSoon = false;
+            wake();
+          });
+    }
   }
 
   private void copiesChanged() {

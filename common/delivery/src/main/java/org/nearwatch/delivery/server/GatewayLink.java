@@ -95,7 +95,9 @@ final class GatewayLink {
         }
         case Protocol.CREDIT -> {
           credit.repay();
-          server.wake();
+          if (owed.size() + cold.size() > 0 || !dirty.isEmpty()) {
+            server.wake();
+          }
         }
         default -> throw new MalformedException(kind + " is no kind of delivery request");
       }
@@ -309,7 +311,11 @@ final class GatewayLink {
                 at -> fetched.getOrDefault(at, earlier.get(at)),
                 at -> fetched.containsKey(at) && fetched.get(at) == null);
           }
-          server.wake();
+          if (fetches == 0 || cold.size() > 0) {
+            server.wake();
+          } else {
+            server.wakeSoon();
+          }
         });
   }
 
