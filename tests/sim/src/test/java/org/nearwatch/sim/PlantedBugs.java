@@ -143,8 +143,8 @@ final class PlantedBugs {
           continue;
         }
         long first = in.varlong();
-        out.u8(kind)
-            .varint(kind == Protocol.RESULT && !answered.add(List.of(channel, first)) ? 0 : first);
+        boolean isResult = kind == Protocol.RESULT || kind == Protocol.GAINED;
+        out.u8(kind).varint(isResult && !answered.add(List.of(channel, first)) ? 0 : first);
         int rest = in.offset();
         skipRestOfEntry(in, kind);
         out.raw(frame, rest, in.offset() - rest);
@@ -155,11 +155,13 @@ final class PlantedBugs {
     private static void skipRestOfEntry(WireReader in, int kind) {
       if (kind == Protocol.CUT) {
         skipNumbers(in, 2);
-      } else if (kind == Protocol.RESULT || kind == Protocol.FOUND) {
+      } else if (kind == Protocol.RESULT || kind == Protocol.GAINED || kind == Protocol.FOUND) {
         in.skip(kind == Protocol.FOUND ? in.varint() : 0);
-        skipNumbers(in, in.u8());
+        int count = in.u8();
+        skipNumbers(in, kind == Protocol.GAINED ? 0 : count);
         for (int bodies = Integer.bitCount(in.varint()); bodies > 0; bodies--) {
           if (in.varint() == 0) {
+            skipNumbers(in, 1);
             in.skip(in.varint());
           }
         }

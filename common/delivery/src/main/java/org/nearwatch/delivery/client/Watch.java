@@ -259,8 +259,9 @@ final class Watch extends Interest {
   @Override
   void gained(Cut cut, Gain gain) {
     Version unsent = newestUnsent();
-    if (gain.from <= (unsent == null ? known : unsent.from)) {
-      throw new MalformedException("a result has gained no post that is new");
+    boolean hasBase = unsent != null || (owner.isCompact() ? known > 0 : shown != null);
+    if (!hasBase || gain.from <= (unsent == null ? known : unsent.from)) {
+      throw new MalformedException("a gain follows no result, or has no post that is new");
     }
     if (unsent instanceof Whole whole) {
       result(cut, null, gain.whole(whole.order));
