@@ -160,6 +160,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [files-as-exported](files-as-exported.md): Reading files as other programs export them.
 - [import-checks-whole-file](import-checks-whole-file.md): Why an import checks the whole file first, and guesses at no cut row.
 - [import-by-id](import-by-id.md): What a nightly load withdraws, and how columns get their types.
+- [timing-the-store-calls](timing-the-store-calls.md): Each new call, timed through each interface. An id that repeats in a batch is the worst gap.
 - [kafka-sink](kafka-sink.md): Which retry keys make a replay of a topic safe.
 - [files-and-operating-trial](files-and-operating-trial.md): Resuming an import, faster clients, and folders in the wrong place.
 - [web-demo-and-clients](web-demo-and-clients.md): The demo's buttons, and faults found by writing a second client.

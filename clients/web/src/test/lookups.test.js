@@ -14,7 +14,7 @@ test("the list goes on over an empty page and a failed one, to the page without 
   assert.deepEqual(ids, ["a", "b"]);
   assert.deepEqual(
     requests.map(({ url }) => url.split("?")[1]),
-    ["", "&cursor=1", "&cursor=2", "&cursor=2"].map((cursor) => `owner=a%2Bb%26c${cursor}`),
+    ["", "&cursor=1", "&cursor=2", "&cursor=2"].map((cursor) => `owner=a%2Bb%26c${cursor}&limit=1000`),
   );
 });
 

@@ -349,7 +349,7 @@ export declare class Nearwatch {
      * @param {object} [query]
      * @param {string} [query.owner] If left out, everyone's, which needs the operator's token. It may not be given
      *   as `undefined`, since a mistake in deleting one account would then delete all.
-     * @param {number} [query.limit] 100, and at most 1,000.
+     * @param {number} [query.limit] 1,000, which is also the most.
      * @param {string} [query.cursor] From the page before. The last page has none.
      * @returns {Promise<{subscriptions: Subscribed[], cursor?: string}>}
      */

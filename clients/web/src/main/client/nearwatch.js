@@ -202,7 +202,7 @@ export class Nearwatch {
    * @param {object} [query]
    * @param {string} [query.owner] If left out, everyone's, which needs the operator's token. It may not be given
    *   as `undefined`, since a mistake in deleting one account would then delete all.
-   * @param {number} [query.limit] 100, and at most 1,000.
+   * @param {number} [query.limit] 1,000, which is also the most.
    * @param {string} [query.cursor] From the page before. The last page has none.
    * @returns {Promise<{subscriptions: Subscribed[], cursor?: string}>}
    */
@@ -210,7 +210,8 @@ export class Nearwatch {
     if (typeof query !== "object" || ("owner" in query && typeof query.owner !== "string")) {
       throw new TypeError("give {owner} with a string, or leave the owner out to list all subscriptions");
     }
-    return this.call("GET", `/v1/subscriptions?${queryOf(query)}`);
+    // Each page waits for a tick of the log, so ask for the largest.
+    return this.call("GET", `/v1/subscriptions?${queryOf({ ...query, limit: query.limit ?? 1000 })}`);
   }
 
   /**

@@ -99,12 +99,12 @@ test("the walk-through for a listings site", async (t) => {
   await t.test("deleting an account ends its searches, over many pages, and no others", async () => {
     const everyone = async () => {
       const ids = [];
-      for await (const { id } of client.subscriptions()) ids.push(id);
+      for await (const { id } of client.subscriptions({ limit: 100 })) ids.push(id);
       return ids;
     };
     assert.deepEqual(await type(next("sh")), [{ subscriptions: [] }]);
     assert.deepEqual((await everyone()).sort(), bobs.toSorted());
-    for await (const { id } of client.subscriptions({ owner: "bob & co" })) await client.unsubscribe(id);
+    for await (const { id } of client.subscriptions({ owner: "bob & co", limit: 100 })) await client.unsubscribe(id);
     assert.deepEqual(await everyone(), []);
   });
 
