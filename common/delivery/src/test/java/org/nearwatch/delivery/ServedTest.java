@@ -75,6 +75,30 @@ class ServedTest {
   }
 
   @Test
+  void parentsThatLagServeUntilTheirChildrenExist() {
+    Branch halves = new Branch.Fork(new Split.Hash(1), new Branch.Leaf(2), new Branch.Leaf(3));
+    CheckedSink sink = rig.watch(keys);
+    rig.matchers.forEach(matcher -> matcher.lagTicks = 4000 / Rig.TICK_MILLIS);
+    for (Step step :
+        List.of(new Step.SplitGroup(1, halves, "test"), new Step.MergeGroups(2, 3, 4, "test"))) {
+      rig.world.runFor(6000);
+      long earlier = rig.feed.position();
+      rig.world.runFor(2000);
+      rig.change(0, step);
+      rig.world.runFor(3000);
+
+      assertThat(sink.progress).isGreaterThanOrEqualTo(earlier);
+      assertThat(rig.client.served()).isGreaterThanOrEqualTo(earlier);
+      assertThat(rig.client.groupsWithoutCopy()).isZero();
+      assertThat(rig.client.reachesEveryGroup()).isTrue();
+      long askedAt = rig.gatewayMillis();
+      keys.forEach(key -> assertThat(rig.read(key, earlier)).isInstanceOf(ReadOutcome.Found.class));
+      assertThat(rig.gatewayMillis() - askedAt).isLessThan(500);
+      rig.awaitFresh(sink, 4500);
+    }
+  }
+
+  @Test
   void aStreamThatClosesWhileItResumesDoesNotHoldItBack() {
     CheckedSink sink = rig.watch(keys);
     rig.awaitFresh(sink, 1000);

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
@@ -26,6 +27,7 @@ import org.nearwatch.delivery.Protocol;
  *
  * <p>The plan may be older or newer than the matchers' own. A group covers the same keys all its
  * life and never reports past its retirement, so asking the wrong generation only means waiting.
+ * Until a group has a copy on offer, its parents serve in its place.
  *
  * <p>It reviews only <em>restless</em> sources: those that have lately changed, or have a copy that
  * is behind or silent. So a sound cluster costs a thread the same however many groups it has.
@@ -256,13 +258,38 @@ final class Directory implements Source.Attention {
 
   void attach(Interest interest) {
     interest.lostAt = plan.losses().lostAt(interest.key);
+    home(interest).add(interest);
+  }
+
+  private Source home(Interest interest) {
     Group group = plan.answerer(interest.key);
-    source(group == null ? NOWHERE : group.id()).add(interest);
+    Source own = source(group == null ? NOWHERE : group.id());
+    if (!own.hasCopies()) {
+      for (Source parent : own.parents) {
+        if (parent.hasCopies() && parent.covered.test(interest.key)) {
+          return parent;
+        }
+      }
+    }
+    return own;
+  }
+
+  @Override
+  public void offersChanged(Source source) {
+    stir(source);
+    source.parents.forEach(this::vacate);
+    if (!source.hasCopies() && !planned.contains(source.group)) {
+      vacate(source);
+    }
+  }
+
+  private void vacate(Source retired) {
+    retired.evict(interest -> !home(interest).equals(retired)).forEach(this::attach);
   }
 
   /** How many of the plan's groups cannot be read just now. */
   int groupsWithoutCopy() {
-    return (int) restlessGroups().filter(source -> !source.hasCopies()).count();
+    return (int) restlessGroups().filter(source -> !source.isOnOffer()).count();
   }
 
   /** The groups on offer from each matcher that speaks. */
@@ -285,6 +312,7 @@ final class Directory implements Source.Attention {
       return;
     }
     int firstNew = plan.nextGroupId();
+    Plan former = plan;
     plan = next;
     planned = new IntOpenHashSet(plan.groups().keySet());
     relink();
@@ -303,25 +331,32 @@ final class Directory implements Source.Attention {
       if (group.id() >= firstNew) {
         stir(source(group.id()));
         source(group.id()).served = inherited(group, firstNew);
-      }
-      for (int parent : group.parents()) {
-        Source retired = sources.get(parent);
-        if (retired != null && !retired.heirs.contains(source(group.id()))) {
-          retired.heirs.add(source(group.id()));
-        }
+        succeed(group, former);
       }
     }
-    List<Interest> homeless = new ArrayList<>();
     for (Source source : List.copyOf(sources.values())) {
       if (!planned.contains(source.group)) {
-        homeless.addAll(source.evict());
-        if (!source.hasCopies()) {
+        vacate(source);
+        if (!source.hasCopies() && source.group != NOWHERE) {
+          source.covered = _ -> false;
           sources.remove(source.group);
           restless.remove(source);
         }
       }
     }
-    homeless.forEach(this::attach);
+  }
+
+  /** Parents can stand in only if a plan here has told which keys each of them has. */
+  private void succeed(Group group, Plan former) {
+    for (int parent : group.parents()) {
+      Source retired = source(parent);
+      retired.heirs.add(source(group.id()));
+      retired.parents.clear();
+      if (former.groups().keySet().containsAll(group.parents())) {
+        retired.covered = key -> Objects.equals(former.answerer(key), former.groups().get(parent));
+        source(group.id()).parents.add(retired);
+      }
+    }
   }
 
   /**

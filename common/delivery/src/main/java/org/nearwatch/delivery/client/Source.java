@@ -5,7 +5,9 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.delivery.CopyLag;
 
 /**
@@ -23,6 +25,9 @@ final class Source {
   interface Attention {
     /** It is to be reviewed until it is calm again. */
     void stir(Source source);
+
+    /** A copy has been offered or withdrawn. */
+    void offersChanged(Source source);
 
     void setReading(Source source, boolean has);
   }
@@ -49,6 +54,12 @@ final class Source {
 
   /** The groups that it became, once it has retired. */
   final List<Source> heirs = new ArrayList<>(0);
+
+  /** Those that it was made from, until it retires too. */
+  final List<Source> parents = new ArrayList<>(0);
+
+  /** The keys that it had, while it may stand in for its heirs. This keeps an old plan. */
+  Predicate<SubscriptionKey> covered = _ -> false;
 
   /** The furthest that a copy in use has come, here or for the group's parents. */
   long served;
@@ -114,6 +125,11 @@ final class Source {
 
   boolean hasCopies() {
     return !copies.isEmpty();
+  }
+
+  /** Whether it has copies, or all its parents do. */
+  boolean isOnOffer() {
+    return hasCopies() || (!parents.isEmpty() && parents.stream().allMatch(Source::hasCopies));
   }
 
   /** Whether the preferred copy has failed, or is the only one that has not. */
@@ -182,9 +198,9 @@ final class Source {
     interest.left(this);
   }
 
-  /** Removes and returns every interest, for a group that the plan no longer has. */
-  List<Interest> evict() {
-    List<Interest> evicted = List.copyOf(interests);
+  /** Removes and returns some interests, for a group that the plan no longer has. */
+  List<Interest> evict(Predicate<Interest> leaves) {
+    List<Interest> evicted = interests.stream().filter(leaves).toList();
     for (Interest interest : evicted) {
       interest.recall();
       remove(interest);
@@ -193,19 +209,19 @@ final class Source {
   }
 
   void offer(RemoteCopy offered) {
-    attention.stir(this);
     copies.add(offered);
     choose();
+    attention.offersChanged(this);
   }
 
   void withdraw(RemoteCopy withdrawn) {
-    attention.stir(this);
     copies.remove(withdrawn);
     if (copy == withdrawn) {
       use(null);
       choose();
     }
     steerReads();
+    attention.offersChanged(this);
   }
 
   void review(long expected, FeedClock clock) {
@@ -218,10 +234,19 @@ final class Source {
       each.stride.review(each.position(), clock);
     }
     choose();
-    served = Math.max(served, sentThrough());
     reviewsOnCopy = Math.min(reviewsOnCopy + 1, SETTLING_REVIEWS);
-    boolean speaks = copy != null && !copy.link.isSilent();
+    long sent = sentThrough();
+    boolean speaks = speaks();
+    if (!hasCopies() && isOnOffer()) {
+      sent = parents.stream().mapToLong(Source::sentThrough).min().orElseThrow();
+      speaks = parents.stream().allMatch(Source::speaks);
+    }
+    served = Math.max(served, sent);
     unservedReviews = speaks ? 0 : Math.min(unservedReviews + 1, OUT_OF_REACH_REVIEWS);
+  }
+
+  private boolean speaks() {
+    return copy != null && !copy.link.isSilent();
   }
 
   /**
