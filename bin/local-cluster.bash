@@ -6,18 +6,20 @@
 client=$(dirname "${BASH_SOURCE[0]}")/nearwatch
 declare -A pids
 
-# Usage: describe_cluster DIR GATEWAYS ROUTERS MATCHERS. Makes the folder, with keys and a cluster
-# file that also has three log nodes and a planner, and exports what a client needs.
+# Usage: describe_cluster DIR GATEWAYS ROUTERS MATCHERS [STORES PLANNERS LOGS]. Makes the folder, with keys
+# and a cluster file, and exports what a client needs. The last three are 0, 1 and 3 unless given.
 describe_cluster() {
   cluster_dir=$1
   mkdir "$cluster_dir"
   "$client" keys "$cluster_dir/keys" >/dev/null
-  jq -n --argjson port "${PORT:-7700}" --argjson gateways "$2" --argjson routers "$3" --argjson matchers "$4" '
+  jq -n --argjson port "${PORT:-7700}" --argjson gateways "$2" --argjson routers "$3" --argjson matchers "$4" \
+    --argjson stores "${5:-0}" --argjson planners "${6:-1}" --argjson logs "${7:-3}" '
     def nodes($role; $count; $first; $step): range($count) as $n
       | {name: "\($role)-\($n + 1)", role: $role, address: "127.0.0.1:\($port + $first + $n * $step)"}
         + if $role == "gateway" then {http_port: ($port + $n)} else {} end;
-    {nodes: [nodes("log"; 3; 100; 20), nodes("planner"; 1; 190; 1), nodes("gateway"; $gateways; 200; 1),
-      nodes("router"; $routers; 300; 1), nodes("matcher"; $matchers; 400; 1)]}' >"$cluster_dir/cluster.json"
+    {nodes: [nodes("log"; $logs; 100; 20), nodes("planner"; $planners; 290; 1), nodes("gateway"; $gateways; 200; 1),
+      nodes("router"; $routers; 300; 1), nodes("matcher"; $matchers; 400; 1), nodes("store"; $stores; 900; 1)]}' \
+    >"$cluster_dir/cluster.json"
   NEARWATCH_URL=$(jq -r '[.nodes[].http_port | values | "https://127.0.0.1:\(.)"] | join(",")' "$cluster_dir/cluster.json")
   NEARWATCH_TOKEN=$(head -1 "$cluster_dir/keys/operate.tokens")
   export NEARWATCH_URL NEARWATCH_TOKEN NEARWATCH_CA=$cluster_dir/keys/ca.crt
