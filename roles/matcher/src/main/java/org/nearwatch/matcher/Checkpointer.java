@@ -2,9 +2,10 @@ package org.nearwatch.matcher;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.matcher.store.Checkpoint;
@@ -15,21 +16,13 @@ import org.nearwatch.matcher.store.Storage;
  * Decides when each copy is checkpointed.
  *
  * <p>One checkpoint is under way at a time, since taking its snapshot holds the loop. A live copy
- * with none of its own goes first, and then a stranded half of a merge. The others take turns at an
- * even pace, oldest first, so that the work never comes in a wave. While the {@link Reclaimer} is
- * behind, all copies go without waiting, even inexact ones and halves. A disk that has refused a
- * write is tried again even while the feed rests, since only that shows it mended. Copies whose
- * bodies have been shed go round in turn, since any of them may be the one that fits.
+ * with none of its own goes first, and then a stranded half of a merge. The others take {@link
+ * Turns}, so that the work never comes in a wave. While the {@link Reclaimer} is behind, all copies
+ * go without waiting, even inexact ones and halves. A disk that has refused a write is tried again
+ * even while the feed rests, since only that shows it mended. Copies whose bodies have been shed go
+ * round in turn, since any of them may be the one that fits.
  */
 final class Checkpointer {
-  /**
-   * A faster feed than this in a period brings checkpoints forward, to bound a restart's replay.
-   */
-  private static final long MAX_REPLAY_POSITIONS = 8_000_000;
-
-  /** Makes up for a slow write or a late timer, but not for a long stall all at once. */
-  private static final int MOST_TURNS_SAVED = 8;
-
   /** A new copy waits this long for its first checkpoint, and a held feed for the first of all. */
   private static final long LONGEST_POLL_MILLIS = 100;
 
@@ -45,8 +38,8 @@ final class Checkpointer {
   private final Loop loop;
   private final Storage storage;
   private final Copies copies;
-  private final long periodMillis;
-  private final LongSupplier planPosition;
+  private final Turns turns;
+  private final Supplier<Plan> plan;
   private final Reclaimer reclaimer;
   private WireWriter buffer = new WireWriter();
   private final Bodies bodies;
@@ -60,29 +53,22 @@ final class Checkpointer {
 
   private boolean roundFailed;
 
-  /** How many checkpoints are owed. Each copy earns one in a period. */
-  private double turns;
-
-  private long pacedAtMillis;
-  private long pacedAtPosition;
-  private long pacedAtBytes;
-
   Checkpointer(
       Loop loop,
       Storage storage,
       Copies copies,
+      String self,
       long periodMillis,
-      LongSupplier planPosition,
+      Supplier<Plan> plan,
       Reclaimer reclaimer,
       Bodies bodies) {
     this.bodies = bodies;
     this.loop = loop;
     this.storage = storage;
     this.copies = copies;
-    this.periodMillis = periodMillis;
-    this.planPosition = planPosition;
+    turns = new Turns(self, periodMillis);
+    this.plan = plan;
     this.reclaimer = reclaimer;
-    pacedAtMillis = loop.nowMillis();
     loop.every(Math.min(periodMillis, LONGEST_POLL_MILLIS), this::review);
   }
 
@@ -129,7 +115,7 @@ final class Checkpointer {
         snapshot,
         copy.durablePosition,
         (positions, done) -> bodies.fetch(copy.group, positions, done),
-        planPosition.getAsLong(),
+        plan.get().position(),
         checkpoint -> onSaved(copy, checkpoint, stored),
         () -> {
           roundFailed = true;
@@ -162,7 +148,7 @@ final class Checkpointer {
     long stored = storage.bodies().storedBytes();
     storage.save(
         snapshot(copy),
-        planPosition.getAsLong(),
+        plan.get().position(),
         checkpoint -> onSaved(copy, checkpoint, stored),
         () -> resumeAfter(RETRY_MILLIS));
   }
@@ -203,23 +189,12 @@ final class Checkpointer {
           .min(Comparator.comparingLong(copy -> copy.storedAtBasis))
           .orElse(null);
     }
-    long position = running.stream().mapToLong(copy -> copy.position).max().orElse(0);
-    long stored = storage.bodies().storedBytes();
-    double byTime = (double) (loop.nowMillis() - pacedAtMillis) / (double) periodMillis;
-    double byFeed = (double) (position - pacedAtPosition) / MAX_REPLAY_POSITIONS;
-    double byBytes = (double) (stored - pacedAtBytes) / (double) reclaimer.periodBytes();
-    turns += running.size() * Math.max(byTime, Math.max(byFeed, byBytes));
-    pacedAtBytes = stored;
-    turns = Math.min(turns, Math.min(running.size(), MOST_TURNS_SAVED));
-    pacedAtMillis = loop.nowMillis();
-    pacedAtPosition = position;
-    if (turns < 1 && !storage.isFailing()) {
-      return null;
+    if (storage.isFailing()) {
+      return running.stream()
+          .min(Comparator.comparingLong(copy -> copy.durablePosition))
+          .orElse(null);
     }
-    turns = Math.max(0, turns - 1);
-    return running.stream()
-        .filter(copy -> storage.isFailing() || copy.position > copy.durablePosition)
-        .min(Comparator.comparingLong(copy -> copy.durablePosition))
-        .orElse(null);
+    long stored = storage.bodies().storedBytes();
+    return turns.next(running, plan.get(), loop.wallMillis(), stored, reclaimer.periodBytes());
   }
 }

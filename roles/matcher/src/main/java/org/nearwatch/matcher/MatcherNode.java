@@ -108,8 +108,9 @@ public final class MatcherNode implements Node {
           env.loop(),
           storage,
           copies,
+          self,
           period,
-          () -> reconciler.plan().position(),
+          reconciler::plan,
           reclaimer,
           matching.mender());
       new Stranding(env, cluster.logAddresses(), self, copies, reconciler::plan);

@@ -1,6 +1,7 @@
 package org.nearwatch.matcher;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
@@ -199,7 +200,7 @@ final class Reconciler implements GroupFetcher.Listener, Handover.Listener {
     remnants.keep(plan, this::drop);
     forebears.needless().forEach(this::drop);
     List<Group> spares = new ArrayList<>();
-
+    List<Copy> stored = new ArrayList<>();
     for (Group heir : forebears.awaitedHeirs()) {
       if (heir.holder(self) == null && copies.get(heir.id()) == null) {
         spares.add(heir);
@@ -223,10 +224,11 @@ final class Reconciler implements GroupFetcher.Listener, Handover.Listener {
         spares.add(group);
       }
       boolean waits = group != null && !mine && isInGrace();
-      if (copy.state == Copy.State.STORED && !waits && loads < MAX_LOADS && matching.fits(copy)) {
-        load(copy);
+      if (copy.state == Copy.State.STORED && !waits) {
+        stored.add(copy);
       }
     }
+    loadNewestFirst(stored);
     if (loop.nowMillis() >= nextOfferAtMillis) {
       nextOfferAtMillis = loop.nowMillis() + PASS_MILLIS / 2;
       handover.offer(plan, spares.stream().collect(Collectors.toMap(Group::id, Group::matchers)));
@@ -293,6 +295,16 @@ final class Reconciler implements GroupFetcher.Listener, Handover.Listener {
                     && !copy.isBroken()
                     && !plan.groups().containsKey(copy.group))
         .toList();
+  }
+
+  /** So when all matchers start together, each group's foremost copy becomes its source. */
+  private void loadNewestFirst(List<Copy> stored) {
+    stored.sort(Comparator.comparingLong(copy -> -copy.position));
+    for (Copy copy : stored) {
+      if (loads < MAX_LOADS && matching.fits(copy)) {
+        load(copy);
+      }
+    }
   }
 
   private void load(Copy copy) {
