@@ -2,6 +2,7 @@ package org.nearwatch.routing;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -235,7 +236,11 @@ final class Pool {
     graceMillis = 2 * typicalWait(isLive ? 0 : 1, null);
     spareMillis = Math.min(spareMillis + REVIEW_MILLIS, MOST_SPARE_MILLIS);
     long spare = spareMillis;
-    unanswered.values().forEach(ask -> moveIfLate(ask, newest, longest, spare));
+    double[] typical = new double[longest.length];
+    Arrays.setAll(
+        typical,
+        cell -> longest[cell] > PATIENCE_MILLIS ? typicalWait(cell % 2, links.get(cell / 2)) : 0);
+    unanswered.values().forEach(ask -> moveIfLate(ask, newest, longest, typical, spare));
     for (RouterLink link : links) {
       link.age(REVIEW_MILLIS, graceMillis);
       link.unflushedMillis += link.hasUnflushed() ? REVIEW_MILLIS : 0;
@@ -268,7 +273,7 @@ final class Pool {
    * has not sent. If its network is the limit, the rest is on its way, and to seize that only adds
    * to the load.
    */
-  private void moveIfLate(Ask ask, long newest, long[] longest, long spare) {
+  private void moveIfLate(Ask ask, long newest, long[] longest, double[] typical, long spare) {
     RouterLink from = ask.link;
     if (from == null || (ask.tick > newest && isHeard(from))) {
       return;
@@ -280,7 +285,7 @@ final class Pool {
     RouterLink to;
     if (!isHeard(from) && (ask.moves == 0 || ask.tick > newest)) {
       to = first(ask, this::isHeard);
-    } else if (waited > patience && waited > patience + 2 * typicalWait(kind, from)) {
+    } else if (waited > patience + 2 * typical[cell(from, ask, newest)]) {
       to =
           first(
               ask,

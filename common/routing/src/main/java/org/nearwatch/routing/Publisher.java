@@ -1,7 +1,10 @@
 package org.nearwatch.routing;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.routing.RouteProtocol.Request;
@@ -54,6 +57,14 @@ final class Publisher {
     if (route.audience.remove(link) != null && route.audience.isEmpty()) {
       route.engine.stopSummaries();
     }
+  }
+
+  /** The routes that some router has chosen as a source. */
+  Set<ClientRoute> sourcesAmong(List<ClientRoute> routes) {
+    Set<ClientRoute> ordered = orders.stream().map(Order::route).collect(toSet());
+    return routes.stream()
+        .filter(route -> !route.audience.isEmpty() || ordered.contains(route))
+        .collect(toSet());
   }
 
   /**

@@ -114,8 +114,8 @@ public final class RouteClient {
     listedRouters = cluster.withRole(Role.ROUTER);
     Replies replies = new Replies();
     pool = new Pool(router -> new RouterLink(env, router, replies));
-    window = new Window(pool);
     publisher = new Publisher(loop);
+    window = new Window(pool, publisher);
     everyRouter = listedRouters;
     chooseRouters();
     loop.every(Pool.REVIEW_MILLIS, this::review);

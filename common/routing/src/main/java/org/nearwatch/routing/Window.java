@@ -5,13 +5,17 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Decides which ticks a matcher asks for. That is all the flow control that there is: a router
  * sends nothing unasked.
  *
  * <p>Each copy near the front has a window of its own. Those further behind share one that starts
- * at the oldest, so a hundred copies at a hundred checkpoints replay in one pass.
+ * at the oldest, so a hundred copies at a hundred checkpoints replay in one pass. But while any of
+ * them is its group's source, the pass is for the sources alone: no other copy of their groups is
+ * much further on, so readers wait for these.
  *
  * <p>A window is sized by the latest tick messages, and the next may be far larger. One that finds
  * no room is <em>shelved</em>: thrown away, and asked for again when there is.
@@ -30,6 +34,7 @@ final class Window {
   static final long STEP_BYTES = MOST_BYTES / 4;
 
   private final Pool pool;
+  private final Publisher publisher;
 
   /** The asks whose tick messages are here, or have room kept for them. */
   private final List<Ask> admitted = new ArrayList<>();
@@ -39,7 +44,11 @@ final class Window {
   private long lastId;
   private long usualBytes;
 
-  Window(Pool pool) {
+  /** Until some copy has been near the newest tick there is no front, and all are in the pass. */
+  private boolean hasKeptUp;
+
+  Window(Pool pool, Publisher publisher) {
+    this.publisher = publisher;
     this.pool = pool;
   }
 
@@ -96,21 +105,25 @@ final class Window {
   void fill(Collection<ClientRoute> all) {
     unshelve();
     long front = -1;
-    long rear = Long.MAX_VALUE;
+    for (ClientRoute route : all) {
+      front = Math.max(front, route.tick);
+    }
+    long newest = pool.newestTick();
+    hasKeptUp |= Math.min(front, newest) >= 0 && front >= newest - RouteProtocol.LIVE_TICKS;
+    long liveFrom = hasKeptUp ? front - RouteProtocol.LIVE_TICKS : Long.MAX_VALUE;
+    List<ClientRoute> wanting = new ArrayList<>();
+    List<ClientRoute> pass = new ArrayList<>();
     for (ClientRoute route : all) {
       if (route.tick != ClientRoute.UNKNOWN) {
-        front = Math.max(front, route.tick);
-        rear = Math.min(rear, route.tick);
+        (route.tick >= liveFrom ? wanting : pass).add(route);
       }
     }
+    long rear = pass.isEmpty() ? 0 : choose(pass);
+    wanting.addAll(pass);
     int ticks = ticks();
-    List<ClientRoute> wanting = new ArrayList<>();
-    for (ClientRoute route : all) {
-      if (route.tick != ClientRoute.UNKNOWN
-          && route.askedThrough() < base(route, front, rear) + ticks) {
-        wanting.add(route);
-      }
-    }
+    Predicate<ClientRoute> isFull =
+        route -> route.askedThrough() >= (route.tick >= liveFrom ? route.tick : rear) + ticks;
+    wanting.removeIf(isFull);
     List<ClientRoute> previous = List.of();
     while (!wanting.isEmpty()) {
       long tick = 1 + wanting.stream().mapToLong(ClientRoute::askedThrough).min().orElseThrow();
@@ -118,14 +131,17 @@ final class Window {
           wanting.stream().filter(route -> route.askedThrough() < tick).toList();
       previous = routes.equals(previous) ? previous : routes;
       ask(tick, previous);
-      long first = front;
-      long last = rear;
-      wanting.removeIf(route -> route.askedThrough() >= base(route, first, last) + ticks);
+      wanting.removeIf(isFull);
     }
   }
 
-  private static long base(ClientRoute route, long front, long rear) {
-    return route.tick >= front - RouteProtocol.LIVE_TICKS ? route.tick : rear;
+  /** Leaves those whose turn it is to replay, and returns the tick of the hindmost. */
+  private long choose(List<ClientRoute> behind) {
+    Set<ClientRoute> sources = publisher.sourcesAmong(behind);
+    if (!sources.isEmpty()) {
+      behind.retainAll(sources);
+    }
+    return behind.stream().mapToLong(route -> route.tick).min().orElseThrow();
   }
 
   private void ask(long tick, List<ClientRoute> routes) {

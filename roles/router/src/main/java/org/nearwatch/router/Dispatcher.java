@@ -1,14 +1,18 @@
 package org.nearwatch.router;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -30,8 +34,9 @@ import org.nearwatch.routing.RouteProtocol.Reply;
  * <p>The <em>front</em> goes first: the ticks near the highest that it has routed, and beyond. That
  * is the newest tick when all is well, and wherever most matchers stand when they are overloaded.
  * Each of those is routed for every group that is near, and kept. Any other ask is a
- * <em>replay</em>, which is routed only for its own groups, in the time that is left. The oldest
- * goes first, so replays that wait are swept up into one pass over the feed.
+ * <em>replay</em>, which is done in the time that is left. It is routed only for the <em>pack</em>
+ * of copies that are about to need it, and kept for those that have yet to ask. The oldest goes
+ * first, so whenever routers are the limit, all matchers close up into one pack.
  */
 final class Dispatcher implements TickFetcher.Listener {
   /** Of the front, and of replays. That hides the way to the log, and holds a few megabytes. */
@@ -45,6 +50,9 @@ final class Dispatcher implements TickFetcher.Listener {
   /** Asks are few if they name less than one in so many of the table's groups. */
   private static final int GROUPS_TO_AN_ASKED_ONE = 8;
 
+  /** Replays may take one part in so many of the room for kept ticks. */
+  private static final int REPLAYS_PART = 8;
+
   private final Loop loop;
   private final SummaryTable table;
   private final Outline outline;
@@ -57,6 +65,9 @@ final class Dispatcher implements TickFetcher.Listener {
   private final LongSet fetching = new LongOpenHashSet();
   private final NavigableMap<Long, Tick> fetched = new TreeMap<>();
   private final KeptTicks kept;
+
+  /** Apart from the front's, which a pass would push out just before it comes to them. */
+  private final KeptTicks keptReplays;
 
   /** For ticks of the front, how often each has been routed for just a few asks. */
   private final NavigableMap<Long, Integer> narrowRoutings = new TreeMap<>();
@@ -86,6 +97,7 @@ final class Dispatcher implements TickFetcher.Listener {
     this.coverage = coverage;
     this.maxKeptBytes = maxKeptBytes;
     kept = new KeptTicks(roomToKeep(), RouterHeap.OWN.chunkBytes());
+    keptReplays = new KeptTicks(roomToKeep() / REPLAYS_PART, RouterHeap.OWN.chunkBytes());
     loop = env.loop();
     fetcher = new TickFetcher(env, logs, this);
   }
@@ -128,10 +140,13 @@ final class Dispatcher implements TickFetcher.Listener {
     }
   }
 
+  boolean isLive(long tick) {
+    return outline.newestTick() >= 0 && tick >= outline.newestTick() - RouteProtocol.LIVE_TICKS;
+  }
+
   /** Whether any copy waits for a tick that is not live. */
   boolean isReplaying() {
-    return !waiting.isEmpty()
-        && waiting.firstKey() < outline.newestTick() - RouteProtocol.LIVE_TICKS;
+    return !waiting.isEmpty() && !isLive(waiting.firstKey());
   }
 
   /** Forgets all that it has of the feed. No ask may be waiting. */
@@ -182,12 +197,16 @@ final class Dispatcher implements TickFetcher.Listener {
         tick != null && tick < to;
         tick = waiting.higherKey(tick)) {
       long number = tick;
-      boolean needed =
-          isWanted(number) && (!kept.has(number) || answer(kept.get(number), /* fresh= */ false));
+      boolean needed = isWanted(number) && outlasts(keptReplays, number) && outlasts(kept, number);
       if (needed && inHand++ < TICKS_IN_HAND && !fetched.containsKey(number)) {
         fetch(number);
       }
     }
+  }
+
+  /** Answers the asks that a ring serves, and returns whether the tick is still needed. */
+  private boolean outlasts(KeptTicks ring, long tick) {
+    return !ring.has(tick) || answer(ring.get(tick), /* fresh= */ false);
   }
 
   private boolean isWanted(long tick) {
@@ -230,16 +249,17 @@ final class Dispatcher implements TickFetcher.Listener {
     if (asks.isEmpty()) {
       return;
     }
-    IntArrayList wanted = new IntArrayList();
     long number = tick.number();
     ticksRouted++;
-    boolean isFront = number >= frontStart() && !kept.has(number);
+    boolean isFront =
+        number >= frontStart()
+            && !kept.has(number)
+            && asks.stream().anyMatch(ask -> ask.session().hasKeptUp);
     if (!isFront || isAskedByFew(number, asks)) {
-      ticksReplayed++;
-      asks.forEach(ask -> wanted.addElements(wanted.size(), ask.groups()));
-      var _ = answer(table.routeOnly(tick, wanted), /* fresh= */ true);
+      replay(tick, asks);
       return;
     }
+    IntArrayList wanted = new IntArrayList();
     // A group that has asked for this tick is near it.
     coverage.sources.addGroupsNear(tick, wanted);
     RoutedTick routed = table.route(tick, wanted);
@@ -247,6 +267,23 @@ final class Dispatcher implements TickFetcher.Listener {
     postsRouted += routed.posts;
     var _ = answer(routed, /* fresh= */ true);
     kept.add(routed);
+  }
+
+  private void replay(Tick tick, List<Ask> asks) {
+    ticksReplayed++;
+    IntSet wanted = new IntLinkedOpenHashSet();
+    Set<Session> askers = new HashSet<>();
+    for (Ask ask : asks) {
+      wanted.addAll(IntArrayList.wrap(ask.groups()));
+      askers.add(ask.session());
+    }
+    List<Holder> pack = coverage.sources.packBefore(tick.number());
+    pack.forEach(holder -> wanted.add(holder.group));
+    RoutedTick routed = table.routeOnly(tick, wanted);
+    var _ = answer(routed, /* fresh= */ true);
+    if (!pack.stream().allMatch(holder -> askers.contains(holder.session))) {
+      keptReplays.add(routed);
+    }
   }
 
   /** Among hundreds of matchers, one or two often turn to a stand-in while the others do not. */
@@ -293,7 +330,8 @@ final class Dispatcher implements TickFetcher.Listener {
   /** Weighs the table, which goes through every group, and makes room for it. */
   void weighTable() {
     tableBytes = table.bytes();
-    kept.limitTo(roomToKeep());
+    keptReplays.limitTo(roomToKeep() / REPLAYS_PART);
+    kept.limitTo(roomToKeep() - keptReplays.bytes());
   }
 
   private long roomToKeep() {
@@ -311,6 +349,6 @@ final class Dispatcher implements TickFetcher.Listener {
         .figure("deliveries_total", deliveries)
         .figure("route_bytes_total", bytesSent)
         .figure("ticks_waiting", waiting.headMap(outline.newestTick(), true).size())
-        .figure("ring_bytes", kept.bytes());
+        .figure("ring_bytes", kept.bytes() + keptReplays.bytes());
   }
 }

@@ -1,5 +1,7 @@
 package org.nearwatch.router;
 
+import org.nearwatch.routing.RouteProtocol;
+
 /** One matcher's copy of one group, as a router knows it. */
 final class Holder {
   final Session session;
@@ -20,5 +22,10 @@ final class Holder {
     this.group = group;
     this.openedAt = openedAt;
     this.rank = rank;
+  }
+
+  /** Whether it is on its way from a checkpoint, and does not just lag with its matcher. */
+  boolean isReplaying() {
+    return !session.hasKeptUp || tick < session.tick - RouteProtocol.LIVE_TICKS;
   }
 }

@@ -32,6 +32,9 @@ final class Session implements LinkHandler {
   /** The highest tick that any of its copies is known to have applied. */
   long tick;
 
+  /** Whether any of its copies has been near the newest tick. After a restart, none has. */
+  boolean hasKeptUp;
+
   private final Link link;
   private final Coverage coverage;
   private final Dispatcher dispatcher;
@@ -115,6 +118,7 @@ final class Session implements LinkHandler {
     long position = position(in);
     long applied = position(in);
     tick = Math.max(tick, applied);
+    hasKeptUp |= dispatcher.isLive(applied);
     int[] groups = new int[in.count(1)];
     for (int i = 0; i < groups.length; i++) {
       groups[i] = in.varint();

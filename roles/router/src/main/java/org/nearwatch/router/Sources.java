@@ -49,9 +49,15 @@ final class Sources {
   /**
    * A group is widened for a tick if a copy is within this many. Otherwise the kept tick lacks it,
    * and is routed again for all of that matcher's groups. Gateways refuse posts once a group is 10
-   * s behind, so it is mostly copies that start from a checkpoint that pay that.
+   * s behind, so that is rare.
    */
   private static final int NEAR_TICKS = 1500;
+
+  /**
+   * The same for a copy that replays. A group is sent every post with a word of its newcomers up to
+   * the furthest tick that is routed for it, so a wider pack would slow its own stragglers.
+   */
+  private static final int PACK_TICKS = 2 * RouteProtocol.WINDOW_TICKS;
 
   /** A summary that no copy has open is kept for so many sweeps, for an heir or a quick return. */
   private static final int IDLE_SWEEPS = 10;
@@ -258,12 +264,26 @@ final class Sources {
       List<Holder> holders = holders(group);
       boolean near = holders.isEmpty();
       for (int i = 0; i < holders.size(); i++) {
-        near |= holders.get(i).tick >= tick.number() - NEAR_TICKS;
+        Holder holder = holders.get(i);
+        near |= holder.tick >= tick.number() - (holder.isReplaying() ? PACK_TICKS : NEAR_TICKS);
       }
       if (near) {
         groups.add(group);
       }
     }
+  }
+
+  /** The copies that replay, and need a tick now or soon. */
+  List<Holder> packBefore(long tick) {
+    List<Holder> pack = new ArrayList<>();
+    for (Copies copies : byGroup.values()) {
+      for (Holder holder : copies.holders) {
+        if (holder.tick < tick && holder.tick >= tick - PACK_TICKS && holder.isReplaying()) {
+          pack.add(holder);
+        }
+      }
+    }
+    return pack;
   }
 
   /** Whether the summary that it narrows is still there, and has not been dropped. */

@@ -159,6 +159,32 @@ class RoutesTest {
   }
 
   @Test
+  void whenAllRestartEachGroupsForemostCopyGoesFirstAndMatchersShareTheirReplays() {
+    RoutingCluster roomy = new RoutingCluster(3, 8, 1L << 30);
+    List<Matcher> matchers =
+        IntStream.range(0, 8).mapToObj(i -> roomy.matcher(i + 1, (i + 1) % 8 + 1)).toList();
+    roomy.awaitExact();
+    for (int elder = 1; elder >= 0; elder--) {
+      for (int i = 0; i < 8; i++) {
+        roomy.play(10);
+        matchers.get(i).client.close((i + elder) % 8 + 1);
+      }
+      roomy.play(1000);
+    }
+    roomy.routers.forEach(router -> roomy.node(router).kill());
+    roomy.routers.forEach(roomy::start);
+    matchers.forEach(Matcher::restart);
+
+    roomy.world.await(
+        "a live copy of each group",
+        60_000,
+        () -> IntStream.range(0, 8).allMatch(i -> matchers.get(i).client.isCaughtUp(i + 1)));
+    assertThat(roomy.total("ticks_routed_total")).isLessThan(2 * 1000);
+    roomy.awaitExact();
+    assertThat(roomy.total("ticks_routed_total")).isLessThan(2 * (1000 + 2000));
+  }
+
+  @Test
   void trapCopiesThatSkipTicksStillMeet() {
     Matcher matcher = caughtUp(1);
     cluster.play(3);

@@ -213,7 +213,7 @@ final class RoutingCluster {
 
   final class Matcher implements RouteClient.Listener {
     final NodeSpec spec;
-    final RouteClient client;
+    RouteClient client;
     final List<String> events = new ArrayList<>();
     int mostTermsInABatch;
     boolean held;
@@ -223,6 +223,14 @@ final class RoutingCluster {
     private Matcher(NodeSpec spec) {
       this.spec = spec;
       client = new RouteClient(node(spec).boot(), cluster, this);
+    }
+
+    /** Starts again, with each copy where it stood. */
+    void restart() {
+      node(spec).kill();
+      client = new RouteClient(node(spec).boot(), cluster, this);
+      copies.values().forEach(copy -> copy.engine.stopSummaries());
+      copies.keySet().forEach(this::open);
     }
 
     Copy copy(int group) {
