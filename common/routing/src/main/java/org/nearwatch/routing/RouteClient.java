@@ -52,6 +52,11 @@ public final class RouteClient {
       return true;
     }
 
+    /** Whether more routes are about to be opened. */
+    default boolean isLoading() {
+      return false;
+    }
+
     /** No step is taken while this is true. The routes stay open, and their windows fill. */
     default boolean isHeld() {
       return false;
@@ -115,7 +120,7 @@ public final class RouteClient {
     Replies replies = new Replies();
     pool = new Pool(router -> new RouterLink(env, router, replies));
     publisher = new Publisher(loop);
-    window = new Window(pool, publisher);
+    window = new Window(pool, publisher, listener::isLoading);
     everyRouter = listedRouters;
     chooseRouters();
     loop.every(Pool.REVIEW_MILLIS, this::review);

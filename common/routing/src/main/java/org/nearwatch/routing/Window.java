@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -35,6 +36,7 @@ final class Window {
 
   private final Pool pool;
   private final Publisher publisher;
+  private final BooleanSupplier isLoading;
 
   /** The asks whose tick messages are here, or have room kept for them. */
   private final List<Ask> admitted = new ArrayList<>();
@@ -44,10 +46,13 @@ final class Window {
   private long lastId;
   private long usualBytes;
 
-  /** Until some copy has been near the newest tick there is no front, and all are in the pass. */
+  /**
+   * Until the first pass is over there is no front, for which routers would do every tick twice.
+   */
   private boolean hasKeptUp;
 
-  Window(Pool pool, Publisher publisher) {
+  Window(Pool pool, Publisher publisher, BooleanSupplier isLoading) {
+    this.isLoading = isLoading;
     this.publisher = publisher;
     this.pool = pool;
   }
@@ -104,22 +109,18 @@ final class Window {
   /** Asks for each tick that has come into a window, once for all the copies that need it. */
   void fill(Collection<ClientRoute> all) {
     unshelve();
+    List<ClientRoute> wanting = new ArrayList<>(all);
+    wanting.removeIf(route -> route.tick == ClientRoute.UNKNOWN);
     long front = -1;
-    for (ClientRoute route : all) {
+    for (ClientRoute route : wanting) {
       front = Math.max(front, route.tick);
     }
-    long newest = pool.newestTick();
-    hasKeptUp |= Math.min(front, newest) >= 0 && front >= newest - RouteProtocol.LIVE_TICKS;
+    hasKeptUp =
+        hasKeptUp || (isLive(front) && awaited(wanting).isEmpty() && !isLoading.getAsBoolean());
     long liveFrom = hasKeptUp ? front - RouteProtocol.LIVE_TICKS : Long.MAX_VALUE;
-    List<ClientRoute> wanting = new ArrayList<>();
-    List<ClientRoute> pass = new ArrayList<>();
-    for (ClientRoute route : all) {
-      if (route.tick != ClientRoute.UNKNOWN) {
-        (route.tick >= liveFrom ? wanting : pass).add(route);
-      }
-    }
-    long rear = pass.isEmpty() ? 0 : choose(pass);
-    wanting.addAll(pass);
+    List<ClientRoute> behind = new ArrayList<>(wanting);
+    behind.removeIf(route -> route.tick >= liveFrom);
+    long rear = behind.isEmpty() ? 0 : choosePass(behind, wanting);
     int ticks = ticks();
     Predicate<ClientRoute> isFull =
         route -> route.askedThrough() >= (route.tick >= liveFrom ? route.tick : rear) + ticks;
@@ -135,13 +136,29 @@ final class Window {
     }
   }
 
-  /** Leaves those whose turn it is to replay, and returns the tick of the hindmost. */
-  private long choose(List<ClientRoute> behind) {
-    Set<ClientRoute> sources = publisher.sourcesAmong(behind);
-    if (!sources.isEmpty()) {
-      behind.retainAll(sources);
+  /** Takes those that must wait for the next pass from the others, and says where this one is. */
+  private long choosePass(List<ClientRoute> behind, List<ClientRoute> wanting) {
+    Set<ClientRoute> awaited = awaited(behind);
+    long rear = Long.MAX_VALUE;
+    for (ClientRoute route : behind) {
+      if (awaited.isEmpty() || awaited.contains(route)) {
+        rear = Math.min(rear, route.tick);
+      } else {
+        wanting.remove(route);
+      }
     }
-    return behind.stream().mapToLong(route -> route.tick).min().orElseThrow();
+    return rear;
+  }
+
+  /** The sources among some routes, unless they are all near the newest tick. */
+  private Set<ClientRoute> awaited(List<ClientRoute> routes) {
+    Set<ClientRoute> sources = publisher.sourcesAmong(routes);
+    return sources.stream().allMatch(route -> isLive(route.tick)) ? Set.of() : sources;
+  }
+
+  private boolean isLive(long tick) {
+    long newest = pool.newestTick();
+    return Math.min(tick, newest) >= 0 && tick >= newest - RouteProtocol.LIVE_TICKS;
   }
 
   private void ask(long tick, List<ClientRoute> routes) {

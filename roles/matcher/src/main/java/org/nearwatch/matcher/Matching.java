@@ -310,6 +310,11 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     shortOfDisk = condition;
   }
 
+  @Override
+  public boolean isLoading() {
+    return copies.all().stream().anyMatch(copy -> copy.state == Copy.State.FORMING);
+  }
+
   /** Whether the disk must catch up before more bodies are stored. */
   @Override
   public boolean isHeld() {

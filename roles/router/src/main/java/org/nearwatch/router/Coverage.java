@@ -74,6 +74,7 @@ final class Coverage {
     }
     holder.located = true;
     holder.tick = Math.max(holder.tick, stop.tick());
+    holder.session.hasKeptUp = !holder.isReplaying();
     holder.session.send(
         Session.reply(Reply.LOCATED)
             .varint(holder.group)

@@ -69,6 +69,9 @@ final class Dispatcher implements TickFetcher.Listener {
   /** Apart from the front's, which a pass would push out just before it comes to them. */
   private final KeptTicks keptReplays;
 
+  /** The waiting ticks that the rings were found not to serve. Each look copies a whole tick. */
+  private final LongSet unkept = new LongOpenHashSet();
+
   /** For ticks of the front, how often each has been routed for just a few asks. */
   private final NavigableMap<Long, Integer> narrowRoutings = new TreeMap<>();
 
@@ -104,6 +107,7 @@ final class Dispatcher implements TickFetcher.Listener {
 
   void add(Ask ask) {
     waiting.computeIfAbsent(ask.tick(), _ -> new ArrayList<>()).add(ask);
+    unkept.remove(ask.tick());
     if (ask.tick() <= outline.newestTick()) {
       wake();
     }
@@ -176,6 +180,7 @@ final class Dispatcher implements TickFetcher.Listener {
   private void work() {
     awake = false;
     fetched.keySet().removeIf(tick -> !waiting.containsKey(tick));
+    unkept.retainAll(waiting.keySet());
     prepare(frontStart(), outline.newestTick() + 1);
     prepare(Long.MIN_VALUE, frontStart());
     Map.Entry<Long, Tick> next = fetched.ceilingEntry(frontStart());
@@ -183,6 +188,7 @@ final class Dispatcher implements TickFetcher.Listener {
     if (next != null) {
       Tick tick = next.getValue();
       fetched.remove(tick.number());
+      unkept.remove(tick.number());
       route(tick);
       if (!waiting.isEmpty() && waiting.firstKey() <= outline.newestTick()) {
         wake();
@@ -197,11 +203,16 @@ final class Dispatcher implements TickFetcher.Listener {
         tick != null && tick < to;
         tick = waiting.higherKey(tick)) {
       long number = tick;
-      boolean needed = isWanted(number) && outlasts(keptReplays, number) && outlasts(kept, number);
+      boolean needed = isWanted(number) && needsRouting(number);
       if (needed && inHand++ < TICKS_IN_HAND && !fetched.containsKey(number)) {
         fetch(number);
       }
     }
+  }
+
+  private boolean needsRouting(long tick) {
+    return unkept.contains(tick)
+        || (outlasts(keptReplays, tick) && outlasts(kept, tick) && unkept.add(tick));
   }
 
   /** Answers the asks that a ring serves, and returns whether the tick is still needed. */

@@ -32,7 +32,7 @@ final class Session implements LinkHandler {
   /** The highest tick that any of its copies is known to have applied. */
   long tick;
 
-  /** Whether any of its copies has been near the newest tick. After a restart, none has. */
+  /** Whether it has asked for live ticks, since it last opened a copy that was far behind. */
   boolean hasKeptUp;
 
   private final Link link;

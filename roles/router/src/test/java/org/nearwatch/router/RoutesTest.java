@@ -114,6 +114,12 @@ class RoutesTest {
     matcher.awaitExact();
   }
 
+  private static void playPosts(RoutingCluster on, int ticks) {
+    for (int tick = 0; tick < ticks; tick++) {
+      on.publish(on.feed.next(1, 15));
+    }
+  }
+
   private void playPosts(int ticks, int latE7) {
     for (int tick = 0; tick < ticks; tick++) {
       writes.post(latE7, 0, "bike");
@@ -160,28 +166,31 @@ class RoutesTest {
 
   @Test
   void whenAllRestartEachGroupsForemostCopyGoesFirstAndMatchersShareTheirReplays() {
-    RoutingCluster roomy = new RoutingCluster(3, 8, 1L << 30);
-    List<Matcher> matchers =
-        IntStream.range(0, 8).mapToObj(i -> roomy.matcher(i + 1, (i + 1) % 8 + 1)).toList();
-    roomy.awaitExact();
-    for (int elder = 1; elder >= 0; elder--) {
-      for (int i = 0; i < 8; i++) {
-        roomy.play(10);
-        matchers.get(i).client.close((i + elder) % 8 + 1);
-      }
-      roomy.play(1000);
+    RoutingCluster roomy = new RoutingCluster(2, 80, 1L << 30);
+    List<Matcher> matchers = IntStream.range(0, 8).mapToObj(_ -> roomy.matcher()).toList();
+    for (int copy = 0; copy < 160; copy++) {
+      matchers.get((copy + copy / 80) % 8).open(copy % 80 + 1);
     }
-    roomy.routers.forEach(router -> roomy.node(router).kill());
-    roomy.routers.forEach(roomy::start);
-    matchers.forEach(Matcher::restart);
+    for (int copy = 0; copy < 160; copy++) {
+      playPosts(roomy, 25);
+      matchers.get((copy + copy / 80) % 8).client.close(copy % 80 + 1);
+    }
+    for (NodeSpec router : roomy.routers) {
+      roomy.node(router).kill();
+      roomy.startSlow(router, 6);
+    }
+    long restartedAt = roomy.newestTick();
+    for (Matcher matcher : matchers) {
+      matcher.restart();
+      playPosts(roomy, 50);
+    }
 
-    roomy.world.await(
-        "a live copy of each group",
-        60_000,
-        () -> IntStream.range(0, 8).allMatch(i -> matchers.get(i).client.isCaughtUp(i + 1)));
-    assertThat(roomy.total("ticks_routed_total")).isLessThan(2 * 1000);
+    while (!IntStream.range(0, 80)
+        .allMatch(i -> matchers.get((i + 1) % 8).client.isCaughtUp(i + 1))) {
+      playPosts(roomy, 10);
+      assertThat(roomy.newestTick() - restartedAt).isLessThan(2000);
+    }
     roomy.awaitExact();
-    assertThat(roomy.total("ticks_routed_total")).isLessThan(2 * (1000 + 2000));
   }
 
   @Test

@@ -2,6 +2,8 @@ package org.nearwatch.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -20,6 +22,7 @@ import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.PlanChange;
@@ -93,6 +96,21 @@ final class RoutingCluster {
 
   void start(NodeSpec router, Env env) {
     running.put(router, new RouterNode(env, cluster, router));
+  }
+
+  /** Each tick takes it so long, since it routes one in each task that it schedules for at once. */
+  void startSlow(NodeSpec router, long millisATick) {
+    Env env = node(router).boot();
+    InvocationHandler slowly =
+        (_, method, arguments) -> {
+          if (method.getName().equals("schedule")) {
+            arguments[0] = Math.max((Long) arguments[0], millisATick);
+          }
+          return method.invoke(env.loop(), arguments);
+        };
+    Object loop =
+        Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Loop.class}, slowly);
+    start(router, new Env((Loop) loop, env.network(), env.disk()));
   }
 
   long figure(NodeSpec router, String name) {
