@@ -32,9 +32,9 @@ final class Bazaar {
   final SimWorld world = new SimWorld(1);
   final Cluster cluster;
   final Feed feed;
-  private final Readers readers;
+  final Readers readers;
   private final Recovery recovery;
-  private final NodeSpec gateway;
+  final NodeSpec gateway;
 
   Bazaar() {
     this(UnaryOperator.identity());

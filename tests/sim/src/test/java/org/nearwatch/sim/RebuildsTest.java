@@ -18,6 +18,7 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
+import org.nearwatch.core.io.Link;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.Records;
@@ -262,13 +263,22 @@ class RebuildsTest {
         () ->
             matchers().stream()
                 .allMatch(each -> cluster.status(each).figures().get("copies_lacking") == 0));
+    // A store refuses what a tiny link has no room for, and each refusal costs a round by chance.
+    bazaar.world.network().setWritableBytes(Link.WRITABLE_BYTES);
     bazaar.delay(Role.STORE, Role.MATCHER, 400);
 
     bazaar.join(matchers(), Role.ROUTER);
     bazaar.await("the first fills", () -> cluster.total("fills_total") > before);
-    bazaar.result(bazaar.feed.standing().get(3000));
+    List<ReadOutcome> reads = new ArrayList<>();
+    for (int i = 0; i < 6000; i += 300) {
+      Subscription each = bazaar.feed.standing().get(i);
+      bazaar.readers.read(bazaar.gateway, each, GatewayNode.NEWEST, reads::add);
+    }
+    // One round for the questions that are open, one for these, and one for their bodies.
+    bazaar.world.runFor(3 * 400 + 200);
 
-    assertThat(cluster.total("fills_total") - before).isLessThan(2000);
+    assertThat(reads).hasSize(20).hasOnlyElementsOfType(ReadOutcome.Found.class);
+    assertThat(cluster.total("subscriptions_short")).isPositive();
   }
 
   @Test
