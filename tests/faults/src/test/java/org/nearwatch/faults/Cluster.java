@@ -263,6 +263,17 @@ final class Cluster implements AutoCloseable {
         .orElse(MissingNode.getInstance());
   }
 
+  /** Kills every node at once, and starts them again. */
+  void restartAll() throws Exception {
+    nodes.forEach(NodeProcess::strike);
+    for (NodeProcess node : nodes) {
+      node.kill();
+    }
+    for (NodeProcess node : nodes) {
+      node.start();
+    }
+  }
+
   void strikeAll() {
     nodes.forEach(NodeProcess::strike);
     up.descendants().forEach(ProcessHandle::destroyForcibly);

@@ -36,7 +36,7 @@ class CrashIT {
         }
       }
       cluster.drain(cluster.busiest("matcher"));
-      killAll(cluster);
+      cluster.restartAll();
       load.awaitService();
       JsonNode status = cluster.awaitHealthy();
       load.assertPromisesKept();
@@ -69,15 +69,5 @@ class CrashIT {
       victim.start();
     }
     cluster.awaitHealthy();
-  }
-
-  private static void killAll(Cluster cluster) throws Exception {
-    cluster.nodes.forEach(NodeProcess::strike);
-    for (NodeProcess node : cluster.nodes) {
-      node.kill();
-    }
-    for (NodeProcess node : cluster.nodes) {
-      node.start();
-    }
   }
 }
