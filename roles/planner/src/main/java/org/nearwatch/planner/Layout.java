@@ -321,6 +321,7 @@ final class Layout {
 
   private void add(PlannedGroup group, String from, PlannedMatcher to, String reason) {
     place(group, to);
+    to.spareSeconds -= SpareTime.price(group);
     moves.record(group, from, to);
     steps.add(new Step.AddCopy(group.id(), to.name, reason));
   }

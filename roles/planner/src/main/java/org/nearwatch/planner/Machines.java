@@ -1,6 +1,7 @@
 package org.nearwatch.planner;
 
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,10 +27,7 @@ import org.nearwatch.core.cluster.Roster;
  * everywhere, all loops are busy for the same part of theirs.
  */
 final class Machines {
-  /** Other roles' use is averaged over this long, so that a surge or a restart moves nothing. */
-  private static final double MEMORY_MILLIS = 30_000;
-
-  /** The standard error of that average, as a share of it. */
+  /** The standard error of the other roles' average use, as a share of it. */
   private static final double NOISE = 0.03;
 
   /** No share is further than this from the mean, since groups bring their bytes with them. */
@@ -55,19 +53,30 @@ final class Machines {
   private final Map<String, Use> processes = new HashMap<>();
   private final Map<String, Use> loops = new HashMap<>();
   private final Map<String, Machine> machines = new HashMap<>();
+
+  /** The cores that each of a machine's matchers uses, by host. */
+  private final Map<String, DoubleSummaryStatistics> matching = new HashMap<>();
+
+  private final double memoryMillis;
   private double seconds;
   private long lastMillis = Long.MIN_VALUE / 2;
 
   /** The cores that a matcher's process uses for each that its loop does. */
   private double overhead = 1;
 
+  /** Use is averaged over {@code memoryMillis}. */
+  Machines(long memoryMillis) {
+    this.memoryMillis = (double) memoryMillis;
+  }
+
   void observe(Roster roster, long now) {
-    double kept = StrictMath.exp((lastMillis - now) / MEMORY_MILLIS);
+    double kept = StrictMath.exp((lastMillis - now) / memoryMillis);
     seconds = processes.isEmpty() ? 0 : seconds * kept + (now - lastMillis) / 1e3;
     lastMillis = now;
     processes.keySet().retainAll(roster.sightings().keySet());
     loops.keySet().retainAll(roster.sightings().keySet());
     machines.clear();
+    matching.clear();
     double inMatchers = 0;
     double inLoops = 0;
     for (Roster.Sighting sighting : roster.sightings().values()) {
@@ -77,6 +86,9 @@ final class Machines {
       boolean matches = node.role() == Role.MATCHER;
       if (matches) {
         inMatchers += used;
+        matching
+            .computeIfAbsent(node.host(), _ -> new DoubleSummaryStatistics())
+            .accept(used / Math.max(seconds, 1));
         inLoops += lately(loops, node, figures.get("loop_cpu_seconds_total"), kept);
       }
       double others = matches ? 0 : used / Math.max(seconds, 1);
@@ -93,6 +105,19 @@ final class Machines {
     Use use = uses.computeIfAbsent(node.name(), _ -> new Use());
     use.advance(total == null ? use.total : total, kept);
     return use.lately;
+  }
+
+  /** The cores that a matcher could add before its loop, or its part of its machine, is full. */
+  double spare(PlannedMatcher matcher) {
+    double busy = loops.getOrDefault(matcher.name, new Use()).lately / Math.max(seconds, 1);
+    double inLoop = SATURATED * matcher.core - busy;
+    Machine machine = machines.get(matcher.member.node().host());
+    DoubleSummaryStatistics matchers = matching.get(matcher.member.node().host());
+    if (machine == null || matchers == null || machine.cores() == 0) {
+      return inLoop;
+    }
+    double free = SATURATED * machine.cores() - machine.others() - matchers.getSum();
+    return Math.min(inLoop, free / (double) matchers.getCount());
   }
 
   /**

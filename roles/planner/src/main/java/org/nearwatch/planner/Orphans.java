@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.nearwatch.core.cluster.Domain;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
@@ -21,8 +22,16 @@ final class Orphans {
   /** So many hosts may be lost for good. When more are silent, the patience for an outage holds. */
   private static final int HOSTS_LOST = 2;
 
+  /** What a store with few cores gives. Each rebuilt subscription needs one. */
+  private static final int FILLS_A_SECOND = 2500;
+
   private final Set<String> ready = new HashSet<>();
-  private final Set<Integer> due = new HashSet<>();
+
+  /** Those with a holder that is starting or only just silent, and those with one that is dead. */
+  private final Set<Integer> awaited = new HashSet<>();
+
+  private final Set<Integer> bereft = new HashSet<>();
+  private final Set<Integer> inOutage = new HashSet<>();
   private Map<Integer, Long> sinceMillis = new HashMap<>();
   private long lastMillis;
 
@@ -32,7 +41,9 @@ final class Orphans {
         nowMillis - lastMillis > Liveness.LONGEST_GAP_MILLIS ? Map.of() : sinceMillis;
     lastMillis = nowMillis;
     sinceMillis = new HashMap<>();
-    due.clear();
+    awaited.clear();
+    bereft.clear();
+    inOutage.clear();
     ready.clear();
     if (!plan.hasStore()) {
       return;
@@ -57,16 +68,13 @@ final class Orphans {
       if (states.isLive(group) || mayCome(group, states, oldestPosition)) {
         continue;
       }
-      long since = before.getOrDefault(group.id(), nowMillis);
-      sinceMillis.put(group.id(), since);
-      List<String> awaited =
-          group.matchers().stream()
-              .filter(name -> !ready.contains(name) && !liveness.isDead(name))
-              .toList();
-      long patience =
-          awaited.isEmpty() ? GroupStates.SURE_AFTER_MILLIS : Liveness.STARTING_PATIENCE_MILLIS;
-      if (nowMillis - since >= patience && !(outage && awaited.stream().anyMatch(down::contains))) {
-        due.add(group.id());
+      sinceMillis.put(group.id(), before.getOrDefault(group.id(), nowMillis));
+      for (String holder : group.matchers()) {
+        if (liveness.isDead(holder)) {
+          bereft.add(group.id());
+        } else if (!ready.contains(holder)) {
+          (outage && down.contains(holder) ? inOutage : awaited).add(group.id());
+        }
       }
     }
   }
@@ -81,8 +89,26 @@ final class Orphans {
             && group.matchers().stream().anyMatch(ready::contains));
   }
 
-  boolean isDue(PlannedGroup group) {
-    return due.contains(group.id());
+  /**
+   * A holder that is taken for dead may be only frozen, and its copy is of no use once the group
+   * has been rebuilt. So it is given as long as the rebuilding would take, which never costs more
+   * than twice the best choice.
+   */
+  Predicate<PlannedGroup> due(List<PlannedGroup> groups) {
+    long fills =
+        groups.stream()
+            .filter(each -> sinceMillis.containsKey(each.id()))
+            .mapToLong(PlannedGroup::size)
+            .sum();
+    long least = GroupStates.SURE_AFTER_MILLIS;
+    long most = Liveness.STARTING_PATIENCE_MILLIS;
+    long rebuilding = Math.clamp(1000 * fills / FILLS_A_SECOND, least, most);
+    return group -> {
+      int id = group.id();
+      long patience = awaited.contains(id) ? most : bereft.contains(id) ? rebuilding : least;
+      return lastMillis - sinceMillis.getOrDefault(id, lastMillis) >= patience
+          && !inOutage.contains(id);
+    };
   }
 
   /** Whether a holder of such a group can hold the next. */

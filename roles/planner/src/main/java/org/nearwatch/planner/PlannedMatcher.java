@@ -70,6 +70,9 @@ final class PlannedMatcher {
   int incoming;
   int outgoing;
 
+  /** Its balance of {@link SpareTime}. */
+  double spareSeconds = Double.POSITIVE_INFINITY;
+
   /** It is overloaded, and none of its groups fits anywhere. */
   boolean stuck;
 
@@ -95,7 +98,7 @@ final class PlannedMatcher {
   }
 
   boolean canReceive() {
-    return isUsable() && !diskFailing && incoming < INCOMING_BULK;
+    return isUsable() && !diskFailing && incoming < INCOMING_BULK && spareSeconds > 0;
   }
 
   /** Whether it and the cluster keep up, so that nothing is lost by giving them more to do. */

@@ -37,6 +37,9 @@ public final class Planner {
   /** A bulk load comes in fits, and a pause should not end it. */
   private static final long GROWING_MILLIS = 45_000;
 
+  /** Other roles' use is averaged over this long, so that a surge or a restart moves nothing. */
+  private static final long SHARES_MILLIS = 30_000;
+
   /** A request to one matcher. */
   public record Ask(String matcher, SplitAsk split) {}
 
@@ -51,7 +54,8 @@ public final class Planner {
   private final Liveness liveness = new Liveness();
   private final Orphans orphans = new Orphans();
   private final NodeLag lag = new NodeLag();
-  private final Machines machines = new Machines();
+  private final Machines machines = new Machines(SHARES_MILLIS);
+  private final SpareTime spareTime = new SpareTime();
   private final LoadBook book = new LoadBook();
   private final Moves moves = new Moves();
   private final Balance balance = new Balance();
@@ -61,7 +65,10 @@ public final class Planner {
   private final Screening screening = new Screening();
   private long firstRound = Long.MAX_VALUE;
   private long lastCalm;
-  private long grownTo;
+
+  /** Negative until it has counted the subscriptions once. Those that it finds have not grown. */
+  private long grownTo = -1;
+
   private long grownAt = Long.MIN_VALUE / 2;
   private double imbalance = 1;
   private double useAfterLoss;
@@ -110,6 +117,7 @@ public final class Planner {
     orphans.observe(plan, roster, liveness, nowMillis);
     lag.observe(plan, roster, nowMillis);
     machines.observe(roster, nowMillis);
+    spareTime.observe(roster, nowMillis);
   }
 
   /**
@@ -124,6 +132,7 @@ public final class Planner {
     }
     if (!plan.planner().equals(self)) {
       lastCalm = nowMillis;
+      grownTo = -1;
       return roster.isUp(self) && shouldTakeOver(plan) ? takeOver(plan, roster) : Decision.NOTHING;
     }
     List<Step> members = Membership.steps(plan, roster, List.of(), liveness);
@@ -174,6 +183,7 @@ public final class Planner {
     steps.add(new Step.SetPlanner(self));
     steps.add(new Step.SetCopies(layout.copies));
     steps.addAll(layout.steps);
+    grownTo = 0;
     lastCalm = now;
     return propose(plan, steps);
   }
@@ -185,7 +195,6 @@ public final class Planner {
     }
     book.strain.review(layout, lag, now);
     layout.steps.addAll(new ShardPlacement(plan, roster, liveness).steps());
-    new Repair(layout).run(orphans);
     List<Ask> asks = List.of();
     layout.growing = isGrowing(layout, now);
     boolean crowding =
@@ -194,6 +203,8 @@ public final class Planner {
             .anyMatch(copy -> copy.report() != null && copy.report().crowding());
     boolean surge = isRidingOutSurge(crowding, now);
     layout.surging = surge;
+    spareTime.grant(layout, now);
+    new Repair(layout).run(orphans);
     if (surge && !plan.paused()) {
       balance.run(layout, _ -> false, now);
       asks = splitting.run(layout, group -> group.lane == 0, _ -> false, now);
@@ -205,6 +216,7 @@ public final class Planner {
       merging.run(layout, now);
       LaneSpread.run(layout);
     }
+    spareTime.settle(layout);
     boolean loaded = layout.meanLoad > 0 && !layout.lightestFirst.isEmpty();
     imbalance = loaded ? 1 + layout.lightestFirst.last().excess() / layout.meanLoad : 1;
     useAfterLoss = machines.useAfterLoss(layout.workingMatchers());
@@ -216,7 +228,9 @@ public final class Planner {
   private boolean isGrowing(Layout layout, long now) {
     long atHome =
         layout.groups.stream().filter(group -> group.lane == 0).mapToLong(PlannedGroup::size).sum();
-    if (atHome > GROWTH * grownTo) {
+    if (grownTo < 0) {
+      grownTo = layout.busiestFirst().isEmpty() ? -1 : atHome;
+    } else if (atHome > GROWTH * grownTo) {
       grownAt = now;
       grownTo = atHome;
     } else if (atHome < grownTo / 2) {

@@ -165,7 +165,7 @@ final class Rig {
               .figure("disk_failing", diskFailing.contains(node.name()) ? 1 : 0)
               .leader(node.name().equals("log0"))
               .position(Math.max(0, now - lagMillis(node.name())))
-              .liveGroups(node.role() == Role.MATCHER ? new int[] {1} : new int[0])
+              .liveGroups(liveGroups(node))
               .build();
       long age = down.contains(node.name()) ? Roster.DOWN_AFTER_MILLIS : 0;
       roster.sightings().put(node.name(), new Roster.Sighting(status, age));
@@ -183,6 +183,14 @@ final class Rig {
             }
           }
         });
+  }
+
+  /** Only a planner with a store asks which they are. A matcher with none would have no lag. */
+  private int[] liveGroups(NodeSpec node) {
+    if (plan.hasStore()) {
+      return groupsOn(node.name()).stream().mapToInt(Group::id).toArray();
+    }
+    return node.role() == Role.MATCHER ? new int[] {1} : new int[0];
   }
 
   private long lagMillis(String node) {
