@@ -93,6 +93,8 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [aged-state](aged-state.md): What changes when subscriptions are old.
 - [room](room.md): When to refuse subscribes so that matchers do not fill.
 - [full-disk](full-disk.md): Keeping garbage from filling a matcher's disk, and getting out of a full one.
+- [restart-in-one-pass](restart-in-one-pass.md): After a restart of everything, matchers share one replay, of half the length and half the copies.
+- [recovery-by-spare-time](recovery-by-spare-time.md): Pacing repairs and moves, waiting for frozen holders, and serving from a split's parents.
 - [restart-and-checkpoints](restart-and-checkpoints.md): What checkpoints cost, why they are not paced by work, and where a restart's time goes.
 - [lost-groups](lost-groups.md): Rebuilding, refusing and giving up groups whose copies are all gone.
 
