@@ -76,6 +76,11 @@ public final class PlacementBench implements Callable<Integer> {
   @Option(names = "--tick-millis", description = "10, 20, 25, 50 or 100 (${DEFAULT-VALUE}).")
   int tickMillis = 25;
 
+  @Option(
+      names = "--box-millis",
+      description = "How long a narrower box takes to reach the routers, if more than a tick.")
+  int boxMillis;
+
   @Option(names = "--threads", description = "Threads that do the work (${DEFAULT-VALUE}).")
   int threads = Math.min(12, Runtime.getRuntime().availableProcessors());
 
@@ -171,6 +176,7 @@ public final class PlacementBench implements Callable<Integer> {
       WorkloadOptions.require("--matchers", matchers, SimCluster.COPIES, 5_000);
       WorkloadOptions.require("--warm-up", warmUp, 0, 1e5);
       WorkloadOptions.require("--seconds", seconds, warmUp + Recording.WINDOW_SECONDS, 1e5);
+      WorkloadOptions.require("--box-millis", boxMillis, 0, 10_000);
       WorkloadOptions.require("--threads", threads, 1, 1024);
       WorkloadOptions.require("--dead-band", deadBand, 0, 10);
       WorkloadOptions.require("--affinity", affinity, 1, 1e3);
@@ -195,6 +201,7 @@ public final class PlacementBench implements Callable<Integer> {
         new SimCluster(
             StaticPlacement.matchersRun(strategy, matchers),
             strategy == Strategy.HASH_BROADCAST,
+            boxMillis,
             pool,
             -1000L * traffic.loadSeconds());
     Placement placement =

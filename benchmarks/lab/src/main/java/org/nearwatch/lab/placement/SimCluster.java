@@ -26,6 +26,7 @@ final class SimCluster {
 
   private final ForkJoinPool pool;
   private final boolean broadcast;
+  private final int boxMillis;
   private final List<SimRouter> routers = new ArrayList<>();
   private final Int2ObjectLinkedOpenHashMap<SimGroup> groups = new Int2ObjectLinkedOpenHashMap<>();
   private final BoxPrice price;
@@ -33,7 +34,8 @@ final class SimCluster {
   private long position;
   private long nowMillis;
 
-  SimCluster(int matcherCount, boolean broadcast, ForkJoinPool pool, long now) {
+  SimCluster(int matcherCount, boolean broadcast, int boxMillis, ForkJoinPool pool, long now) {
+    this.boxMillis = boxMillis;
     this.broadcast = broadcast;
     this.pool = pool;
     nowMillis = now;
@@ -97,9 +99,9 @@ final class SimCluster {
       inParallel(all, group -> pickEveryPost(batch, group));
     } else if (batch.size() > 0) {
       Tick tick = tickOf(batch, end);
-      inParallel(routers, router -> router.route(tick, batch));
+      inParallel(routers, router -> router.route(tick, batch, endMillis));
     }
-    inParallel(all, group -> group.match(batch, end, price));
+    inParallel(all, group -> group.match(batch, end, price, endMillis + boxMillis));
     int narrowed = all.stream().mapToInt(SimGroup::narrowed).sum();
     price.count(narrowed, endMillis);
     boxes += narrowed;

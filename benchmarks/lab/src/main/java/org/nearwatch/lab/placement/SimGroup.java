@@ -1,5 +1,7 @@
 package org.nearwatch.lab.placement;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Picks;
@@ -19,10 +21,10 @@ final class SimGroup {
 
   long narrowNanos;
 
-  /** On their way to the router: they arrive a tick late. */
-  private final Boxes narrowings = new Boxes();
+  private record Narrowings(long dueMillis, long stamp, Boxes boxes) {}
 
-  private long stamp;
+  private final Queue<Narrowings> onTheWay = new ArrayDeque<>();
+  private int narrowed;
   private boolean summarized;
 
   SimGroup(int id, Engine engine) {
@@ -30,10 +32,13 @@ final class SimGroup {
     this.engine = engine;
   }
 
-  /** Gives the table this group's summary, or else its latest narrowings. */
-  void inform(SummaryTable table, long position) {
+  /** Gives the table this group's summary, or else the narrowings that have arrived. */
+  void inform(SummaryTable table, long position, long nowMillis) {
     if (summarized) {
-      table.narrow(id, stamp, narrowings);
+      while (!onTheWay.isEmpty() && onTheWay.element().dueMillis() <= nowMillis) {
+        Narrowings arrived = onTheWay.remove();
+        table.narrow(id, arrived.stamp(), arrived.boxes());
+      }
     } else {
       Boxes boxes = new Boxes();
       engine.summarize(boxes);
@@ -41,18 +46,17 @@ final class SimGroup {
       draft.add(boxes);
       engine.forEachPhrase(draft::addPhrase);
       table.install(id, position, draft);
-      stamp = position;
       summarized = true;
     }
-    narrowings.clear();
   }
 
   /** How many boxes the last tick gave. */
   int narrowed() {
-    return narrowings.size();
+    return narrowed;
   }
 
-  void match(RecordBatch batch, long endPosition, BoxPrice price) {
+  void match(RecordBatch batch, long endPosition, BoxPrice price, long boxesDueMillis) {
+    narrowed = 0;
     applyNanos = 0;
     narrowNanos = 0;
     if (picks.size() == 0) {
@@ -63,8 +67,10 @@ final class SimGroup {
     long applied = CpuClock.nanos();
     applyNanos = applied - start;
     if (summarized && engine.hasNarrowings()) {
-      engine.drainNarrowings(price.asking(narrowings));
-      stamp = endPosition;
+      Boxes boxes = new Boxes();
+      engine.drainNarrowings(price.asking(boxes));
+      narrowed = boxes.size();
+      onTheWay.add(new Narrowings(boxesDueMillis, endPosition, boxes));
       narrowNanos = CpuClock.nanos() - applied;
     }
   }

@@ -24,11 +24,11 @@ final class SimRouter {
   }
 
   /** Fills each group's picks from a tick, whose records the batch holds. */
-  void route(Tick tick, RecordBatch batch) {
+  void route(Tick tick, RecordBatch batch, long nowMillis) {
     table.sweep();
     IntArrayList ids = new IntArrayList();
     for (SimGroup group : groups) {
-      group.inform(table, tick.startPosition());
+      group.inform(table, tick.startPosition(), nowMillis);
       ids.add(group.id);
     }
     table.read(previous, tick);
