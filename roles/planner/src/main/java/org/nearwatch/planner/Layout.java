@@ -62,6 +62,12 @@ final class Layout {
   /** How many matchers are neither dead nor draining. The means are over those. */
   final long working;
 
+  /**
+   * Scales every bound on what load is too slight to act on. Among hundreds of matchers each has
+   * little to do even at the peak, and bounds that suit a few would hide all of it.
+   */
+  final double grain;
+
   final double meanLoad;
 
   final long population;
@@ -128,8 +134,9 @@ final class Layout {
     if (annex != null) {
       addTree(annex.tree(), Annexing.isSorted(annex) ? 0 : PlannedGroup.UNSORTED);
     }
-    weigh();
     working = Math.max(1, matchers.stream().filter(PlannedMatcher::isWorking).count());
+    grain = Math.min(1, (double) Splitting.FEW_MATCHERS / working);
+    weigh();
     meanLoad = matchers.stream().mapToDouble(matcher -> matcher.load).sum() / working;
     idle =
         groups.stream().mapToDouble(group -> group.estimate.forecast().get(Cause.PROBE)).sum()
@@ -141,7 +148,7 @@ final class Layout {
     population = groups.stream().mapToLong(PlannedGroup::size).sum();
     meanSize = (double) copies * population / working;
     meanBytes = (double) copies * groups.stream().mapToLong(PlannedGroup::bytes).sum() / working;
-    unit = Math.max(Math.max(meanLoad, rules.leastUnit()), Double.MIN_NORMAL);
+    unit = Math.max(Math.max(meanLoad, grain * rules.leastUnit()), Double.MIN_NORMAL);
   }
 
   List<PlannedMatcher> workingMatchers() {
@@ -258,7 +265,8 @@ final class Layout {
       }
     }
     double sharing = receipts > 0 ? received / receipts : 1;
-    double reserve = Math.max(0, RESERVE_A_SUBSCRIPTION - (other + received) / Math.max(1, size));
+    double reserve =
+        Math.max(0, grain * RESERVE_A_SUBSCRIPTION - (other + received) / Math.max(1, size));
     for (PlannedGroup group : groups) {
       double unshared = model.cost(group.estimate.forecast()) + reserve * group.size();
       group.load = unshared - (1 - sharing) * receiptLoad(group);

@@ -55,7 +55,8 @@ final class Score {
 
   /** By how much moving the copy would lower the score. */
   static double gain(Layout layout, PlannedGroup group, PlannedMatcher from, PlannedMatcher to) {
-    double load = group.load < LEAST_LOAD_A_BULK * group.bulk() ? 0 : CAUTION * group.load;
+    double least = layout.grain * LEAST_LOAD_A_BULK * group.bulk();
+    double load = group.load < least ? 0 : CAUTION * group.load;
     long bytes = (long) (CAUTION * group.bytes());
     double before = of(layout, from, 0, 0) + of(layout, to, 0, 0);
     return (before - of(layout, from, -load, -bytes) - of(layout, to, load, bytes)) / CAUTION;

@@ -53,6 +53,21 @@ class BalanceTest {
     assertThat(rig.imbalance()).isLessThan(5);
   }
 
+  @Test
+  void manyMatchersGetEqualWorkThoughEachHasLittle() {
+    Rig rig = new Rig(100, 100, 6);
+    rig.blockSize = 600;
+    rig.loadOfBlock = _ -> EVEN / 40;
+    rig.run(180);
+    assertThat(rig.imbalance()).isLessThan(1.25);
+
+    rig.loadOfBlock = block -> (block < 200 ? 8 : 1) * EVEN / 40;
+    assertThat(rig.imbalance()).isGreaterThan(1.4);
+    rig.run(40);
+
+    assertThat(rig.imbalance()).isLessThan(1.25);
+  }
+
   private static double shareBesideANeighbour(Rig rig) {
     List<Integer> order = rig.plan.lanes().getFirst().groups();
     int together = 0;
