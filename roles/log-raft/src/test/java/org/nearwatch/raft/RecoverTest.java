@@ -15,6 +15,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.log.Forks;
+import org.nearwatch.log.LogPoint;
 import org.nearwatch.runtime.NodeRuntime;
 
 /** Forced recoveries that were mistakes, or that meet further faults. No disk gives up a write. */
@@ -98,6 +99,20 @@ class RecoverTest {
   }
 
   @Test
+  void aSurvivorThatLacksOnlyEmptyEntriesNamesTheLongerToo() throws IOException {
+    try (RealLog log = startWithWrites()) {
+      log.stop(B);
+      long entries = log.figure(C, "feed_entries_total");
+      log.await("more entries", () -> log.figure(C, "feed_entries_total") > entries + 10);
+      log.stop(A, C);
+      log.start(C);
+      log.startWithout(B, Set.of("log-0"));
+
+      log.awaitTrouble(B, "log-2 has more of the log");
+    }
+  }
+
+  @Test
   void anEarlierSurvivorKeepsItsWritesAndNeverHoldsUpTheLogThatServes() throws IOException {
     try (RealLog log = startWithWrites()) {
       log.stop(A, B, C);
@@ -145,9 +160,10 @@ class RecoverTest {
 
       // The writer may have seen the image's later leap, which only another can pass.
       log.stop(A, B, C);
-      // Either may have stopped with one more entry than the other, and that one goes on.
-      log.startWithout(B, Set.of("log-0"));
-      log.startWithout(C, Set.of("log-0"));
+      // The leader adds an empty entry if it stops last, and a shorter log drops its order.
+      int longer = endOf(log, B).isBefore(endOf(log, C)) ? C : B;
+      log.startWithout(longer, Set.of("log-0"));
+      log.start(B + C - longer);
       log.awaitReady(B, C);
       log.assertNothingLost(0, B, C);
     }
@@ -309,6 +325,14 @@ class RecoverTest {
   private static void awaitCheckpoint(RealLog log, int node, long position) {
     Path checkpoint = log.folder(node).resolve("files/feed.checkpoint");
     log.await("a checkpoint", () -> Forks.checkpointedPosition(checkpoint) >= position);
+  }
+
+  /** Where the Raft log of a stopped node ends. */
+  private static LogPoint endOf(RealLog log, int node) throws IOException {
+    try (NodeRuntime runtime = new NodeRuntime(log.folder(node), null, _ -> {})) {
+      Disk disk = runtime.start(Env::disk);
+      return new PeerStore("log-" + node, disk, log.folder(node), List.of()).inspect().end();
+    }
   }
 
   private static PeerFile peerFile(RealLog log, int node) throws IOException {
