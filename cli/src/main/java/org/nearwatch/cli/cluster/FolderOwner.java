@@ -17,8 +17,10 @@ final class FolderOwner {
 
   private FolderOwner() {}
 
-  /** Marks the folder as this node's, or throws if it is another's. */
-  static void claim(Path folder, String node) throws IOException {
+  /**
+   * Marks the folder as this node's, or throws if it is another's. Says whether it was nobody's.
+   */
+  static boolean claim(Path folder, String node) throws IOException {
     // Files.exists would take a disk's error for a no.
     List<String> owners = new ArrayList<>();
     try (DirectoryStream<Path> marks = Files.newDirectoryStream(folder, PREFIX + "*")) {
@@ -33,5 +35,6 @@ final class FolderOwner {
           "%s holds the data of %s; give %s a --dir of its own"
               .formatted(folder, owners.getFirst(), node));
     }
+    return owners.isEmpty();
   }
 }

@@ -88,7 +88,10 @@ final class NodeProcesses {
     }
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
     // Not in the launcher, where the JVM's warning about it would be the first thing a user sees.
-    command.add("--add-modules=jdk.incubator.vector");
+    // Only where it is used, since a JVM with it cannot start from the archive of its modules.
+    if (role == Role.MATCHER || role == Role.ROUTER) {
+      command.add("--add-modules=jdk.incubator.vector");
+    }
     command.add("-jar");
     command.add(Path.of(System.getProperty("java.class.path")).toAbsolutePath().toString());
     return command;

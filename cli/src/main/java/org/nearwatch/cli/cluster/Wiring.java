@@ -1,11 +1,13 @@
 package org.nearwatch.cli.cluster;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.ClusterSpec;
@@ -16,6 +18,7 @@ import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Env;
+import org.nearwatch.engine.Rehearsal;
 import org.nearwatch.engine.WarmUp;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.access.Certificates;
@@ -26,6 +29,7 @@ import org.nearwatch.planner.PlannerNode;
 import org.nearwatch.raft.RaftLogNode;
 import org.nearwatch.router.RouterNode;
 import org.nearwatch.router.RouterWarmUp;
+import org.nearwatch.runtime.Niceness;
 import org.nearwatch.runtime.NodeRuntime;
 import org.nearwatch.runtime.ProcessFigures;
 import org.nearwatch.store.StoreNode;
@@ -49,11 +53,12 @@ record Wiring(
     warmUp();
     LogAddresses logs = new LogAddresses(cluster);
     NameClaim claim = claimName(runtime, logs, fatal);
-    FolderOwner.claim(dir, self.name());
+    boolean isNew = FolderOwner.claim(dir, self.name());
     Node node = runtime.start(env -> boot(logs.followedIn(env)));
     runtime.listen(self);
     if (node instanceof GatewayNode gateway) {
-      HttpFront front = new HttpFront(gateway, runtime::envOn, self, keys, origins, demo);
+      HttpFront front = new HttpFront(gateway, runtime::envOn, self, keys, origins, demo, isNew);
+      yieldCompiler();
       Runtime.getRuntime().addShutdownHook(new Thread(front::close));
     }
     // Last, so that the cluster never counts as healthy with a gateway that does not listen yet.
@@ -61,11 +66,37 @@ record Wiring(
     LoggerFactory.getLogger(Wiring.class).info("{} listens on {}", self.name(), self.address());
   }
 
-  private void warmUp() {
+  private void warmUp() throws IOException {
     switch (self.role()) {
-      case MATCHER -> WarmUp.run(System::nanoTime);
-      case ROUTER -> RouterWarmUp.run(System::nanoTime);
-      case LOG, GATEWAY, PLANNER, STORE -> {}
+      case MATCHER -> {
+        WarmUp.run(new ThisThread());
+        yieldCompiler();
+        Rehearsal.run(!cluster.withRole(Role.STORE).isEmpty());
+      }
+      case ROUTER -> {
+        RouterWarmUp.run(new ThisThread());
+        yieldCompiler();
+      }
+      case LOG, PLANNER, STORE -> yieldCompiler();
+      case GATEWAY -> {}
+    }
+  }
+
+  private static void yieldCompiler() throws IOException {
+    if (System.getProperty(ProcessFigures.MACHINE_CORES) != null) {
+      Niceness.lowerCompiler();
+    }
+  }
+
+  private static final class ThisThread implements WarmUp.Runner {
+    @Override
+    public long cpuNanos() {
+      return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+
+    @Override
+    public void rest(long nanos) {
+      LockSupport.parkNanos(nanos);
     }
   }
 

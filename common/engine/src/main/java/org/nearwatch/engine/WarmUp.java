@@ -2,7 +2,6 @@ package org.nearwatch.engine;
 
 import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
-import java.util.function.LongSupplier;
 
 /**
  * Until the optimising compiler has seen it, vector code is far slower than its scalar twin. Under
@@ -13,22 +12,31 @@ public final class WarmUp {
   /** Enough that a compiled round takes far longer than reading the clock does. */
   private static final int CALLS_A_ROUND = 500;
 
-  /** It takes about 0.7 s. A machine too slow ever to look hot must still start. */
-  private static final long GIVE_UP_NANOS = 5_000_000_000L;
+  /** It takes about a tenth of this. A machine too slow ever to look hot must still start. */
+  private static final long GIVE_UP_NANOS = 2_000_000_000L;
 
   /** Compiled, a few scans take tens of nanoseconds; before that, several microseconds. */
   private static final long HOT_NANOS_A_CALL = 500;
 
+  /** The thread that warms up. */
+  public interface Runner {
+    /** Its processor time. By the clock, a crowded machine would be given up on. */
+    long cpuNanos();
+
+    /** Leaves the core to the compiler for a while. */
+    void rest(long nanos);
+  }
+
   private WarmUp() {}
 
   /** Blocks until the engine's scans are compiled. */
-  public static long run(LongSupplier nanos) {
+  public static long run(Runner runner) {
     SplittableRandom random = new SplittableRandom(1);
     int stride = Scan.WIDTH;
     int[] memory = random.ints(4L * stride).toArray();
     Scan scan = Tuning.DEFAULT.scan();
     return run(
-        nanos,
+        runner,
         i -> {
           int count = 1 + random.nextInt(Scan.WIDTH);
           int cells = 1 + random.nextInt(Leaves.MOST);
@@ -42,17 +50,18 @@ public final class WarmUp {
    * Repeats a call that makes a few short scans until it is compiled, and returns a value that
    * depends on all its work.
    */
-  public static long run(LongSupplier nanos, IntToLongFunction call) {
+  public static long run(Runner runner, IntToLongFunction call) {
     long sum = 0;
-    long deadline = nanos.getAsLong() + GIVE_UP_NANOS;
+    long deadline = runner.cpuNanos() + GIVE_UP_NANOS;
     long took;
     do {
-      long start = nanos.getAsLong();
+      long start = runner.cpuNanos();
       for (int i = 0; i < CALLS_A_ROUND; i++) {
         sum += call.applyAsLong(i);
       }
-      took = nanos.getAsLong() - start;
-    } while (took > CALLS_A_ROUND * HOT_NANOS_A_CALL && nanos.getAsLong() - deadline < 0);
+      took = runner.cpuNanos() - start;
+      runner.rest(took);
+    } while (took > CALLS_A_ROUND * HOT_NANOS_A_CALL && runner.cpuNanos() - deadline < 0);
     return sum;
   }
 }

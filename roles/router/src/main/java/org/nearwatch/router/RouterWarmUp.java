@@ -1,6 +1,5 @@
 package org.nearwatch.router;
 
-import java.util.function.LongSupplier;
 import org.nearwatch.core.geo.Box;
 import org.nearwatch.engine.WarmUp;
 
@@ -12,7 +11,7 @@ public final class RouterWarmUp {
   private RouterWarmUp() {}
 
   /** Blocks until the scans of lists and rolls are compiled. */
-  public static long run(LongSupplier nanos) {
+  public static long run(WarmUp.Runner runner) {
     short[] list = someBoxes();
     int[] masks = new int[SLOTS];
     int[] hits = new int[SLOTS];
@@ -21,7 +20,7 @@ public final class RouterWarmUp {
     byte[] rings = new byte[homes.limit()];
     byte[] roll = BoxRoll.of(SLOTS);
     return WarmUp.run(
-        nanos,
+        runner,
         i -> {
           homes.rings(i, i, 0, rings);
           return BoxRoll.mask(roll, rings, 0)

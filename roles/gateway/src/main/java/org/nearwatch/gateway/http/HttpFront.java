@@ -39,6 +39,7 @@ import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Trouble;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.gateway.GatewayNode;
+import org.nearwatch.gateway.Keeping;
 import org.nearwatch.gateway.access.Origins;
 import org.nearwatch.gateway.access.Tokens;
 import org.nearwatch.gateway.json.ParserWarmUp;
@@ -60,6 +61,14 @@ public final class HttpFront implements AutoCloseable {
    * events than a machine's network carries.
    */
   private static final int LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 8);
+
+  /** How far a gateway warms up before it listens. */
+  enum Warmth {
+    NONE,
+    /** Only briefly if the cluster has no plan yet, since no crowd can then be waiting. */
+    BY_NEED,
+    FULL
+  }
 
   /**
    * Does the cryptography of handshakes, so that a crowd of newcomers waits here and not in front
@@ -89,6 +98,7 @@ public final class HttpFront implements AutoCloseable {
    * @param keys turn on TLS and tokens; without them only loopback is served
    * @param allowedOrigins web origins that may call, besides the gateway's own
    * @param demo null except in the demo
+   * @param isNew the node has not run in its folder before
    */
   public HttpFront(
       GatewayNode node,
@@ -96,7 +106,8 @@ public final class HttpFront implements AutoCloseable {
       NodeSpec self,
       @Nullable Keys keys,
       List<String> allowedOrigins,
-      @Nullable DemoControls demo)
+      @Nullable DemoControls demo,
+      boolean isNew)
       throws IOException {
     this(
         node,
@@ -107,7 +118,7 @@ public final class HttpFront implements AutoCloseable {
         demo,
         Capacity.ofThisProcess(),
         new HandshakeThreads(Math.ceilDiv(LOOPS, 2), threads("http-handshake")),
-        /* warmsUp= */ demo == null);
+        demo != null ? Warmth.NONE : isNew && keys == null ? Warmth.BY_NEED : Warmth.FULL);
   }
 
   HttpFront(
@@ -119,7 +130,7 @@ public final class HttpFront implements AutoCloseable {
       @Nullable DemoControls demo,
       Capacity capacity,
       ExecutorService handshakes,
-      boolean warmsUp)
+      Warmth warmth)
       throws IOException {
     this.handshakes = handshakes;
     var address = new InetSocketAddress(self.address().host(), self.httpPort());
@@ -147,9 +158,14 @@ public final class HttpFront implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(1, threads("http-accept"), NioIoHandler.newFactory());
     // ICU loads its tables on first use, which would otherwise hold up an event loop.
     worker.execute(() -> Words.of("é 自転車 จักรยาน"));
-    if (warmsUp) {
-      ParserWarmUp.run();
-      rehearse();
+    if (warmth == Warmth.BY_NEED) {
+      ParserWarmUp.run(ParserWarmUp.FEW_BATCHES);
+      rehearse(Rehearsal.FEW_CONNECTIONS);
+    }
+    if (warmth == Warmth.FULL
+        || (warmth == Warmth.BY_NEED && node.keeping().store() != Keeping.Store.UNDECIDED)) {
+      ParserWarmUp.run(ParserWarmUp.BATCHES);
+      rehearse(Rehearsal.CONNECTIONS);
     }
     listener = listen(address);
     worker.scheduleWithFixedDelay(this::reloadTokens, 1, 1, SECONDS);
@@ -209,11 +225,11 @@ public final class HttpFront implements AutoCloseable {
   }
 
   /** Serves a {@link Rehearsal} on a loopback port of its own, by the same rules as the API. */
-  int rehearse() throws IOException {
+  int rehearse(int count) throws IOException {
     SslContext client =
         tls == null ? null : ApiTls.trustingClient(SslContext.defaultClientProvider());
     Channel stage = listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-    int answered = Rehearsal.run(loops, stage.localAddress(), client);
+    int answered = Rehearsal.run(loops, stage.localAddress(), client, count);
     stage.close().awaitUninterruptibly();
     return answered;
   }

@@ -37,6 +37,9 @@ final class Rehearsal {
    */
   static final int CONNECTIONS = 400;
 
+  /** Enough to load the classes, and for the quick compiler. */
+  static final int FEW_CONNECTIONS = 24;
+
   /** Calls on an open connection take other paths than its first, and must be compiled too. */
   static final int CALLS_A_CONNECTION = 10;
 
@@ -52,7 +55,7 @@ final class Rehearsal {
   private Rehearsal() {}
 
   /** Blocks for a second or two, and returns how many calls were answered. */
-  static int run(EventLoopGroup loops, SocketAddress server, @Nullable SslContext tls) {
+  static int run(EventLoopGroup loops, SocketAddress server, @Nullable SslContext tls, int count) {
     var answers = new AtomicInteger();
     Bootstrap bootstrap =
         new Bootstrap()
@@ -71,7 +74,7 @@ final class Rehearsal {
                   }
                 });
     long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(MOST_SECONDS);
-    for (int made = 0; made < CONNECTIONS && System.nanoTime() < deadline; made += AT_ONCE) {
+    for (int made = 0; made < count && System.nanoTime() < deadline; made += AT_ONCE) {
       List<Channel> channels = new ArrayList<>();
       while (channels.size() < AT_ONCE) {
         channels.add(bootstrap.connect(server).channel());

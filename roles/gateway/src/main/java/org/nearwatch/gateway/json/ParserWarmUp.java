@@ -2,7 +2,9 @@ package org.nearwatch.gateway.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.SplittableRandom;
+import org.nearwatch.gateway.Keeping;
 import org.nearwatch.gateway.Seal;
 
 /**
@@ -11,7 +13,10 @@ import org.nearwatch.gateway.Seal;
  */
 public final class ParserWarmUp {
   /** Enough calls for the compiler to optimise the parser before the first user's batch. */
-  static final int BATCHES = 2000;
+  public static final int BATCHES = 2000;
+
+  /** Enough for the quick compiler. */
+  public static final int FEW_BATCHES = 60;
 
   /** Enough to make the loop over a batch's lines hot. */
   static final int LINES = 50;
@@ -29,23 +34,38 @@ public final class ParserWarmUp {
       """
       {"op":"subscribe","key":"s%s","lat":%s,"lon":%s,"keywords":["bike","red"],"k":10}
       """;
+  private static final String FILTERED =
+      SUBSCRIBE.replace(
+          "10}",
+          "10,\"existing\":true,\"within_m\":5000,"
+              + "\"where\":{\"condition\":[\"new\",\"used\"],\"price\":{\"max\":100}}}");
+  private static final String PUT =
+      """
+      {"op":"put","id":"p%s","key":"k1","lat":%s,"lon":%s,"text":"blue bike",\
+      "attributes":{"price":120,"condition":"used"},"expires_at":"2099-01-31T18:00:00.250Z"}
+      """;
+  private static final String WITHDRAW =
+      """
+      {"op":"withdraw","id":"p%s","key":"k2"}
+      """;
+  private static final List<String> MIX =
+      List.of(SUBSCRIBE, LISTING, POST, PUT, POST, FILTERED, POST, WITHDRAW, POST, POST);
 
   private ParserWarmUp() {}
 
-  /** Blocks for about a second, and returns how many lines were good. */
-  public static long run() {
+  /** Blocks, and returns how many lines were good. */
+  public static long run(int batches) {
     SplittableRandom random = new SplittableRandom(1);
     StringBuilder text = new StringBuilder();
     for (int line = 0; line < LINES; line++) {
       double lat = random.nextInt(800_000_000) / 1e7;
       double lon = random.nextInt(1_800_000_000) / -1e7;
-      String post = line % 10 == 1 ? LISTING : POST;
-      text.append((line % 5 == 0 ? SUBSCRIBE : post).formatted(random.nextInt(), lat, lon));
+      text.append(MIX.get(line % MIX.size()).formatted(random.nextInt(), lat, lon));
     }
     byte[] bytes = text.toString().getBytes(UTF_8);
-    WriteParser parser = new WriteParser(random, ParserWarmUp::noSeal);
+    WriteParser parser = new WriteParser(random, ParserWarmUp::noSeal, () -> Keeping.STORE);
     long good = 0;
-    for (int round = 0; round < BATCHES; round++) {
+    for (int round = 0; round < batches; round++) {
       BatchParser batch = new BatchParser(parser, _ -> {});
       batch.accept(bytes, 0, bytes.length);
       good += batch.finish().stream().filter(Line.Good.class::isInstance).count();

@@ -87,7 +87,7 @@ class HandshakeTest {
     try (var fresh = new TestCluster(keys, TestCluster.ROOMY);
         var client = new Client(fresh, trust())) {
       // A slow machine may run out of time before it has made them all.
-      assertThat(fresh.front.rehearse())
+      assertThat(fresh.front.rehearse(Rehearsal.CONNECTIONS))
           .isBetween(
               Rehearsal.CALLS_A_CONNECTION, Rehearsal.CONNECTIONS * Rehearsal.CALLS_A_CONNECTION);
       client.get("/healthz").expect(200);

@@ -185,7 +185,7 @@ class SecurityTest {
   @Test
   void withoutKeysItWillNotListenOffLoopback() {
     var everywhere = new NodeSpec("g", Role.GATEWAY, "g", new Address("0.0.0.0", 7000), 0);
-    assertThatThrownBy(() -> new HttpFront(null, null, everywhere, null, List.of(), null))
+    assertThatThrownBy(() -> new HttpFront(null, null, everywhere, null, List.of(), null, false))
         .hasMessageContaining("only on loopback");
   }
 

@@ -123,7 +123,7 @@ final class TestCluster implements AutoCloseable {
             null,
             capacity,
             handshakes,
-            /* warmsUp= */ false);
+            HttpFront.Warmth.NONE);
     driver =
         CompletableFuture.runAsync(this::drive, task -> Thread.ofPlatform().daemon().start(task));
   }

@@ -8,6 +8,7 @@ class ParserWarmUpTest {
   /** Otherwise it would train the compiler on the refusals. */
   @Test
   void everyLineIsGood() {
-    assertThat(ParserWarmUp.run()).isEqualTo(ParserWarmUp.BATCHES * ParserWarmUp.LINES);
+    assertThat(ParserWarmUp.run(ParserWarmUp.BATCHES))
+        .isEqualTo(ParserWarmUp.BATCHES * ParserWarmUp.LINES);
   }
 }
