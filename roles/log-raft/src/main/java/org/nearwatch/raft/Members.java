@@ -10,6 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.io.Address;
@@ -57,6 +58,7 @@ final class Members {
   private final SortedMap<String, Long> heardAtMillis = new TreeMap<>();
   private final Map<Address, Long> visits = new HashMap<>();
   private final Fence fence = new Fence();
+  private final Margins margins = new Margins();
   private @Nullable Question lastQuestion;
   private long visit;
   private long round;
@@ -109,6 +111,13 @@ final class Members {
         .toList();
   }
 
+  /** The answers of the nodes that have applied more than their {@link Margins} past an index. */
+  Stream<Answer> farAheadOf(long applied) {
+    return answers.entrySet().stream()
+        .filter(each -> each.getValue().appliedIndex() > applied + margins.of(each.getKey()))
+        .map(Map.Entry::getValue);
+  }
+
   /** Whether every other node is still answering. */
   boolean allAnswer() {
     return recentAnswers(_ -> true).size() == links.size();
@@ -144,6 +153,9 @@ final class Members {
     long now = env.loop().nowMillis();
     long silenceMillis = now - heardAtMillis.getOrDefault(name, now);
     heardAtMillis.put(name, now);
-    listener.answered(answer, answers.put(name, answer), silenceMillis);
+    Answer before = answers.put(name, answer);
+    long advance = before == null ? 0 : answer.appliedIndex() - before.appliedIndex();
+    margins.advanced(name, advance, silenceMillis);
+    listener.answered(answer, before, silenceMillis);
   }
 }

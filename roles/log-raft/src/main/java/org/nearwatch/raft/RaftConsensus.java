@@ -54,9 +54,6 @@ final class RaftConsensus implements Consensus {
   /** Time for a node that is up to be dialled and to answer. */
   private static final long GONE_AFTER_MILLIS = 3000;
 
-  /** Under load this is up to a second, or half of what a result may be late. */
-  private static final long BEHIND_INDEXES = 50;
-
   private interface Step {
     void run() throws IOException;
   }
@@ -169,10 +166,7 @@ final class RaftConsensus implements Consensus {
   @Override
   public boolean isBehind() {
     long applied = running == null ? -1 : running.appliedIndex();
-    return members.answers().values().stream()
-        .anyMatch(
-            answer ->
-                answer.isOf(store.descent()) && answer.appliedIndex() > applied + BEHIND_INDEXES);
+    return members.farAheadOf(applied).anyMatch(answer -> answer.isOf(store.descent()));
   }
 
   @Override

@@ -91,9 +91,10 @@ final class RatisRun {
     this.store = store;
     Parameters parameters = new Parameters();
     parameters.put(Sender.Transport.SYNCS, relay.data(), Syncs.class);
-    commits = new Commits(relay.data());
+    commits = new Commits(relay);
     parameters.put(Sender.Transport.COMMITS, commits, Commits.class);
-    GrpcConfigKeys.Server.setServicesCustomizer(parameters, (port, _) -> port.intercept(guard));
+    GrpcConfigKeys.Server.setServicesCustomizer(
+        parameters, (port, _) -> port.intercept(guard).intercept(new Shortcuts.ReadAhead()));
     if (keys != null) {
       GrpcConfigKeys.TLS.setConf(parameters, NodeTrust.mutualTls(keys));
     }
@@ -112,6 +113,7 @@ final class RatisRun {
     dialBy(whereabouts);
     server.start();
     division = server.getDivision(RatisSettings.GROUP);
+    Shortcuts.answerAfterSync(division, relay.data());
     relay.data().attach(division.getRaftLog());
     commits.attach(division);
     elections = new Elections(division);
@@ -124,7 +126,8 @@ final class RatisRun {
     Object proxies = ((RaftServerRpcWithProxy<?, ?>) server.getServerRpc()).getProxies();
     var dial = (CheckedFunction<RaftPeer, ?, IOException>) Reach.get(proxies, "createProxy");
     CheckedFunction<RaftPeer, ?, IOException> followed =
-        member -> dial.apply(whereabouts.find(Peer.of(member)).toRaft());
+        member ->
+            Shortcuts.hearSuccessAtOnce(dial.apply(whereabouts.find(Peer.of(member)).toRaft()));
     Reach.set(proxies, "createProxy", followed);
   }
 

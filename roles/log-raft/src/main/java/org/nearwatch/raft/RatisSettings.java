@@ -74,7 +74,10 @@ final class RatisSettings {
     // Preallocation writes filler first, so a large step would double the disk's work.
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf("4KB"));
 
-    // A new peer counts only once it is within half a second of the leader.
+    // No proposal is ever sent again, so a minute of replies would only fill the heap.
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(1000));
+
+    // A new peer counts only once it is within 30 ticks of the leader.
     RaftServerConfigKeys.setStagingCatchupGap(properties, 30);
     RaftServerConfigKeys.setStagingTimeout(properties, millis(3000));
     return properties;

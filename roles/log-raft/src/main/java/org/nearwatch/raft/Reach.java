@@ -49,8 +49,12 @@ final class Reach {
   }
 
   static void set(Object owner, String name, Object value) {
+    set(owner.getClass(), owner, name, value);
+  }
+
+  static void set(Class<?> declaring, Object owner, String name, Object value) {
     try {
-      field(owner.getClass(), name).set(owner, value);
+      field(declaring, name).set(owner, value);
     } catch (IllegalAccessException e) {
       throw changed(e);
     }

@@ -43,19 +43,19 @@ final class Receiver implements Reach.Around {
   private final Syncs syncs;
   private final Newcomers newcomers;
   private final Object turn = new Object();
-  private final Runnable synced;
+  private final Commits commits;
   private final Semaphore room = new Semaphore(MOST_UNSYNCED_BYTES);
 
-  private Receiver(RaftServer server, Syncs syncs, Runnable synced) {
-    this.synced = synced;
+  private Receiver(RaftServer server, Syncs syncs, Commits commits) {
+    this.commits = commits;
     this.server = server;
     this.syncs = syncs;
     newcomers = new Newcomers(server);
   }
 
-  /** The server as the transport must see it. {@code synced} runs before each success leaves. */
-  static RaftServer before(RaftServer server, Syncs syncs, Runnable synced) {
-    return Reach.wrap(RaftServer.class, server, new Receiver(server, syncs, synced));
+  /** The server as the transport must see it. */
+  static RaftServer before(RaftServer server, Syncs syncs, Commits commits) {
+    return Reach.wrap(RaftServer.class, server, new Receiver(server, syncs, commits));
   }
 
   @Override
@@ -93,6 +93,7 @@ final class Receiver implements Reach.Around {
     if (!room.tryAcquire(bytes, PATIENCE_MILLIS, TimeUnit.MILLISECONDS)) {
       throw new IOException("the disk has too many entries still to take");
     }
+    request.getEntriesList().forEach(commits::remember);
     CompletableFuture<AppendEntriesReplyProto> reply;
     try {
       synchronized (turn) {
@@ -113,7 +114,7 @@ final class Receiver implements Reach.Around {
     }
     return syncs
         .whenSynced(reply.getMatchIndex())
-        .thenRun(synced)
+        .thenRun(commits::advance)
         .thenApply(_ -> info.getCurrentTerm())
         .thenApply(term -> term == leaderTerm ? reply : refusal(reply, term));
   }

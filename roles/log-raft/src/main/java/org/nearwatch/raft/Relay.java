@@ -43,7 +43,13 @@ final class Relay extends BaseStateMachine {
   /** Ratis takes up a copy only if the leader that asked for it asks again. */
   private static final long TAKE_UP_MILLIS = 3000;
 
-  private record Committed(LogPoint point, byte[] entry) {}
+  private record Committed(LogPoint point, byte[] entry) {
+    static Committed of(LogEntryProto entry) {
+      return new Committed(
+          new LogPoint(entry.getTerm(), entry.getIndex()),
+          Packing.unpack(entry.getStateMachineLogEntry().getLogData().toByteArray()));
+    }
+  }
 
   private final Loop loop;
   private final Consensus.Replica replica;
@@ -58,7 +64,7 @@ final class Relay extends BaseStateMachine {
   private volatile long firstSnapshotIndex;
   private volatile long copiesMade;
   private volatile long copiesTakenUp;
-  private LogPoint applied = LogPoint.NONE;
+  private volatile LogPoint applied = LogPoint.NONE;
   private boolean retrying;
   private boolean copying;
 
@@ -158,10 +164,14 @@ final class Relay extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    Committed committed =
-        new Committed(
-            new LogPoint(entry.getTerm(), entry.getIndex()),
-            Packing.unpack(entry.getStateMachineLogEntry().getLogData().toByteArray()));
+    if (entry.getIndex() > applied.index()) {
+      enqueue(Committed.of(entry));
+    }
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  private void enqueue(Committed committed) {
     try {
       while (!detached) {
         if (queue.offer(committed, RETRY_MILLIS, TimeUnit.MILLISECONDS)) {
@@ -171,17 +181,31 @@ final class Relay extends BaseStateMachine {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new IllegalStateException("interrupted with entry " + entry.getIndex() + " in hand", e);
+      throw new IllegalStateException("interrupted with " + committed.point() + " in hand", e);
     }
-    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  /**
+   * Offers the replica the committed entry that follows {@link #applied}, before Ratis brings it.
+   * Says whether it was taken. For the loop.
+   */
+  boolean applyAhead(LogEntryProto entry) {
+    return !detached && !retrying && apply(Committed.of(entry));
+  }
+
+  private boolean apply(Committed next) {
+    boolean taken = replica.apply(next.point(), next.entry());
+    if (taken) {
+      applied = next.point();
+    }
+    return taken;
   }
 
   private void drain() {
     for (int left = queue.size(); left > 0 && !detached && !retrying; left--) {
       Committed next = queue.element();
-      if (replica.apply(next.point(), next.entry())) {
-        applied = queue.remove().point();
+      if (next.point().index() <= applied.index() || apply(next)) {
+        queue.remove();
       } else {
         retrying = true;
         loop.schedule(RETRY_MILLIS, this::retry);

@@ -110,12 +110,18 @@ final class Running {
   /** {@code lost} runs once for all the proposals that are outstanding when one fails. */
   void propose(byte[] entry, Runnable lost) {
     long doubtsBefore = doubts;
-    call(
-        () -> ratis.propose(entry),
-        succeeded -> {
-          if (!succeeded && doubts == doubtsBefore) {
+    Runnable doubt =
+        () -> {
+          if (doubts == doubtsBefore) {
             doubts++;
             lost.run();
+          }
+        };
+    callOffLoop(
+        () -> ratis.propose(entry),
+        succeeded -> {
+          if (!succeeded) {
+            ratis.relay().onLoop(doubt);
           }
         });
   }
@@ -370,8 +376,12 @@ final class Running {
         });
   }
 
-  /** Calls start in order, off the loop. */
   private void call(Call call, Consumer<Boolean> done) {
+    callOffLoop(call, succeeded -> ratis.relay().onLoop(() -> done.accept(succeeded)));
+  }
+
+  /** Calls start in order, off the loop. {@code done} runs on any thread. */
+  private void callOffLoop(Call call, Consumer<Boolean> done) {
     control.execute(
         () -> {
           CompletableFuture<RaftClientReply> reply;
@@ -386,8 +396,7 @@ final class Running {
             reply = CompletableFuture.failedFuture(e);
           }
           reply.whenComplete(
-              (answer, failure) ->
-                  ratis.relay().onLoop(() -> done.accept(failure == null && answer.isSuccess())));
+              (answer, failure) -> done.accept(failure == null && answer.isSuccess()));
         });
   }
 }

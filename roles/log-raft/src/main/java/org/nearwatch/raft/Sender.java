@@ -18,6 +18,7 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.server.raftlog.RaftLogIndex;
+import org.apache.ratis.util.TimeoutExecutor;
 import org.apache.ratis.util.Timestamp;
 import org.jspecify.annotations.Nullable;
 
@@ -51,14 +52,14 @@ final class Sender extends GrpcLogAppender {
       return new GrpcFactory(parameters) {
         @Override
         public GrpcServices newRaftServerRpc(RaftServer server) {
-          return super.newRaftServerRpc(Receiver.before(server, syncs, commits::advance));
+          return super.newRaftServerRpc(Receiver.before(server, syncs, commits));
         }
 
         @Override
         public LogAppender newLogAppender(
             RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
           Reach.set(follower, "nextIndex", new NextIndex(follower.getNextIndex()));
-          return new Sender(server, leader, follower);
+          return new Sender(server, Shortcuts.withoutRecounts(leader, server, follower), follower);
         }
       };
     }
@@ -90,6 +91,9 @@ final class Sender extends GrpcLogAppender {
   Sender(RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
     super(server, leader, follower);
     syncs = (Syncs) server.getStateMachine().data();
+    var deadlines =
+        new Deadlines(TimeoutExecutor.getInstance(), () -> System.nanoTime() / 1_000_000);
+    Reach.set(GrpcLogAppender.class, this, "scheduler", deadlines);
   }
 
   /**

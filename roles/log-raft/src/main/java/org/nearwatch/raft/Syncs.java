@@ -38,6 +38,8 @@ final class Syncs implements StateMachine.DataApi {
   private final List<Waiter> waiters = new ArrayList<>();
   private long flushedIndex = RaftLog.INVALID_LOG_INDEX;
 
+  private volatile @Nullable Thread syncingThread;
+
   // For the thread of Ratis's log worker.
   private @Nullable Object stream;
   private @Nullable Path segment;
@@ -80,6 +82,10 @@ final class Syncs implements StateMachine.DataApi {
     return index;
   }
 
+  boolean isSyncingThread() {
+    return Thread.currentThread().equals(syncingThread);
+  }
+
   /** Whether Ratis's own mark may be too high. */
   synchronized boolean isTruncating() {
     return !truncations.isEmpty();
@@ -113,6 +119,7 @@ final class Syncs implements StateMachine.DataApi {
 
   @Override
   public CompletableFuture<Void> flush(long index) {
+    syncingThread = Thread.currentThread();
     try {
       syncFiles();
     } catch (IOException e) {

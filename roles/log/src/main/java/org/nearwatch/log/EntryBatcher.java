@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -56,7 +57,7 @@ final class EntryBatcher {
   private static final int ENTRY_BYTES =
       Math.clamp(Runtime.getRuntime().maxMemory() / 4096, 1 << 20, 3 << 19);
 
-  /** Over a second of ticks. It bounds what a deposed leader leaves to be truncated. */
+  /** Over a second of full ticks. It bounds what a deposed leader leaves to be truncated. */
   private static final int MAX_PROPOSED_ENTRIES = 64;
 
   /** About the heap of a request's objects, so that barriers count too. */
@@ -84,13 +85,15 @@ final class EntryBatcher {
   private record Proposal(
       long id,
       long sinceMillis,
+      long atMillis,
       List<Request> requests,
       int bytes,
       @Nullable NodeStatus suspicion) {}
 
   private final Loop loop;
   private final Consensus consensus;
-  private final long tickMillis;
+  private final TickLength length;
+  private final DoubleSupplier strain;
   private final Rules rules;
   private final BooleanSupplier needsSealKey;
   private final DiskSpace space;
@@ -127,12 +130,14 @@ final class EntryBatcher {
       BooleanSupplier needsSealKey,
       DiskSpace space,
       LongSupplier feedEnd,
+      DoubleSupplier strain,
       Shortfall shortfall) {
     this.feedEnd = feedEnd;
     this.shortfall = shortfall;
     this.loop = env.loop();
     this.consensus = consensus;
-    tickMillis = settings.get(Setting.TICK_MILLIS);
+    this.strain = strain;
+    length = new TickLength(settings.get(Setting.TICK_MILLIS), loop.nowMillis());
     rules = Rules.proposed(settings);
     this.needsSealKey = needsSealKey;
     this.space = space;
@@ -190,6 +195,7 @@ final class EntryBatcher {
     boolean wasBlocked = !hasRoom();
     proposed.removeFirst();
     proposedBytes -= oldest.bytes();
+    length.committed(loop.nowMillis() - oldest.atMillis());
     pace.answered(oldest.bytes(), loop.nowMillis() - oldest.sinceMillis(), loop.nowMillis());
     Map<Link, WireWriter> answers = new LinkedHashMap<>();
     for (Request request : oldest.requests()) {
@@ -269,8 +275,8 @@ final class EntryBatcher {
       timer = null;
     }
     if (term > 0 && hasRoom()) {
-      long gap = waiting.isEmpty() ? HEARTBEAT_MILLIS : tickMillis;
-      timer = loop.schedule(Math.max(0, proposedAtMillis + gap - loop.nowMillis()), this::tick);
+      long due = waiting.isEmpty() ? proposedAtMillis + HEARTBEAT_MILLIS : length.nextMillis();
+      timer = loop.schedule(Math.max(0, due - loop.nowMillis()), this::tick);
     }
   }
 
@@ -280,6 +286,7 @@ final class EntryBatcher {
     do {
       propose(suspicion);
     } while (suspicion == null && !waiting.isEmpty() && hasRoom());
+    length.ticked(strain.getAsDouble(), proposedAtMillis);
     arm();
   }
 
@@ -307,7 +314,9 @@ final class EntryBatcher {
       entry.raw(request.data(), request.from(), request.to() - request.from());
     }
     long sinceMillis = requests.isEmpty() ? loop.nowMillis() : requests.getFirst().atMillis();
-    proposed.addLast(new Proposal(nextId++, sinceMillis, requests, bytes, suspicion));
+    proposed.addLast(
+        new Proposal(nextId++, sinceMillis, proposedAtMillis, requests, bytes, suspicion));
+    length.proposed(bytes, proposedAtMillis);
     proposedBytes += bytes;
     consensus.propose(entry.toBytes());
   }

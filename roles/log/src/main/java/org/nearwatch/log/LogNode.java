@@ -94,6 +94,7 @@ public final class LogNode implements Node {
             this::needsSealKey,
             space,
             this::appliedPosition,
+            new Strain(env.loop(), board)::get,
             shortfall);
     copies = new FetchServer(env, keeper, escrow, () -> consensus.leadingTerm() > 0);
     DetourServer.start(env.network(), peers);

@@ -1,6 +1,5 @@
 package org.nearwatch.log;
 
-import java.util.Comparator;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 
@@ -9,12 +8,9 @@ public record LogPoint(long term, long index) implements Comparable<LogPoint> {
   /** The end of an empty log. */
   public static final LogPoint NONE = new LogPoint(0, -1);
 
-  private static final Comparator<LogPoint> ORDER =
-      Comparator.comparingLong(LogPoint::term).thenComparingLong(LogPoint::index);
-
   @Override
   public int compareTo(LogPoint other) {
-    return ORDER.compare(this, other);
+    return term == other.term ? Long.compare(index, other.index) : Long.compare(term, other.term);
   }
 
   public boolean isBefore(LogPoint other) {

@@ -164,7 +164,9 @@ class KeepingTest {
 
   @Test
   void aNodeThatRejoinsNeedsNoRoomForTwoFeeds() {
-    long end = write(10_000);
+    // Entries are released only up to a checkpoint that many follow. Or it would fetch nothing.
+    write(5000);
+    long end = write(5000);
     machine.disk().setCapacityBytes(machine.disk().usedBytes() * 3 / 2);
     machine.kill();
     log.consensus().rejoin(victim.address());
