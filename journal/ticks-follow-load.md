@@ -1,7 +1,5 @@
 # Cheaper ticks, and ticks that follow the load
 
-**Not in the product.** The code is in the commits d32eb0c0 and f242cc73. With them `KeepingTest.aNodeThatRejoinsNeedsNoRoomForTwoFeeds` fails, for a cause that is not known, and no fault test on real processes has run.
-
 A write waited 10 ms for its tick even on a light feed. Shorter ticks cost processor time in every role, most of it in the log.
 
 ## Fewer threads for an entry
@@ -30,12 +28,36 @@ Each cluster and its bench had ten cores of an AMD EPYC, beside two others. Each
 | 20 ms, before | 26, 25, 25 | 45, 40, 39 | 17, 16, 16 | 33.7, 31.2, 29.6 | 12.4, 11.6, 11.1 |
 | 5 ms, before | 15, 14, 14 | 43, 25, 24 | 6, 6, 5 | 45.8, 41.3, 38.2 | 18.4, 17.6, 16.8 |
 | 5 ms, fewer threads | 14, 12, 12 | 25, 23, 23 | 6, 5, 5 | 40.1, 38.3, 37.0 | 16.4, 15.6, 14.7 |
-| By `TickLength`, fewer threads | 18, 18, 19 | 34, 29, 31 | 12, 12, 12 | 36.8, 32.2, 33.0 | 13.6, 11.9, 11.9 |
+| By the first `TickLength`, fewer threads | 18, 18, 19 | 34, 29, 31 | 12, 12, 12 | 36.8, 32.2, 33.0 | 13.6, 11.9, 11.9 |
 
 At 60,000 posts a second the log took 22.5, 16.8 and 15.3 s before, and 17.6, 15.3 and 15.1 after, which is within the noise.
 
-`TickLength` did not come down to 5 ms. The likely cause is its floor of twice a commit's time; a floor of one commit has not been tried.
+`TickLength` did not come down to 5 ms. The likely cause is its floor of twice a commit's time.
 Even at 5 ms, 7 ms of the median pass after the acknowledgement.
+
+## The second try
+
+That build was taken back, since `KeepingTest.aNodeThatRejoinsNeedsNoRoomForTwoFeeds` failed. Its writes had come to take under a second, so no checkpoint fell among them, no entry was released, and the node replayed instead of fetching. The test now pauses halfway.
+
+Three things changed:
+
+- The floor is one commit's time, not two.
+- Two short ticks that went unused may be spent at once, since writes come in clumps. The mean length holds.
+- Ticks have their full length while any node is down or not ready, or a matcher is 100 ms behind (`Strain`). About ten limits in routers and matchers count ticks: a window of 64 would cover only 320 ms, and a copy would leave service after 1 s and not 4. One rule at the source seemed safer than ten conversions to time.
+
+Three alternating runs on a quiet machine of 32 cores, with `--settle 20`:
+
+| | before | after |
+|---|---|---|
+| freshness p50, ms | 20, 18, 19 | 10, 9, 11 |
+| p99 | 43, 31, 31 | 19, 17, 18 |
+| acknowledgement p50 | 17, 16, 16 | 8, 8, 9 |
+| first result p50 | 39, 40, 40 | 17, 20, 20 |
+| CPU seconds | 49.9, 45.6, 47.4 | 57.7, 57.9, 66.9 |
+| of those, log; gateways; matchers, in the median | 12.8; 15.2; 16.0 | 18.0; 18.8; 18.0 |
+
+**Half the wait costs a fifth more processor time**, which a cluster spends only while it has it to spare. The aims of 8 ms and no more time are both missed.
+In a profile at 5 ms, the optimising compiler still had a quarter of all time, gRPC about 38% of the log's own threads, and writes to watchers' sockets a third of the gateways'.
 
 ## Not built
 
