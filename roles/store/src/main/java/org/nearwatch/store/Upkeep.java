@@ -23,6 +23,9 @@ final class Upkeep {
   /** A chunk so often is 5 MB/s for each copy, or 18 GB an hour. */
   private static final long SCRUB_MILLIS = 50;
 
+  /** The first pass reads so many at a time, since it also fills the system's cache. */
+  private static final int WARMING_CHUNKS = 40;
+
   private final Workshop shop;
   private final Loop loop;
   private final Shelf shelf;
@@ -42,6 +45,7 @@ final class Upkeep {
   private final ArrayDeque<SegmentFile> unscrubbed = new ArrayDeque<>();
   private long scrubAtMillis;
   private int scrubbedBlocks;
+  private int scrubChunks = WARMING_CHUNKS;
   private boolean scrubbing;
 
   /** Whether the pass under way began after the last damage was met. */
@@ -222,6 +226,7 @@ final class Upkeep {
       return;
     }
     int first = scrubbedBlocks;
+    int last = Math.min(file.blocks(), first + scrubChunks * SegmentFile.CHUNK_BLOCKS);
     scrubbing = true;
     shelf.hold(List.of(file));
     Runnable end =
@@ -231,10 +236,15 @@ final class Upkeep {
           shelf.release(file.name());
         };
     loop.offloadChore(
-        () -> file.readChunk(shop.env.disk(), first),
+        () -> {
+          for (int block = first; block < last; block += SegmentFile.CHUNK_BLOCKS) {
+            var _ = file.readChunk(shop.env.disk(), block);
+          }
+          return file;
+        },
         _ -> {
           end.run();
-          scrubbedBlocks += SegmentFile.CHUNK_BLOCKS;
+          scrubbedBlocks = last;
           if (scrubbedBlocks >= file.blocks()) {
             endFile();
           }
@@ -250,6 +260,7 @@ final class Upkeep {
     unscrubbed.pollFirst();
     scrubbedBlocks = 0;
     if (unscrubbed.isEmpty()) {
+      scrubChunks = 1;
       damaged &= !passClears;
       scrubAtMillis = loop.nowMillis() + (damaged ? RETRY_MILLIS : SCRUB_PAUSE_MILLIS);
     }

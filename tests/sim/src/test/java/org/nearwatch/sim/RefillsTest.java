@@ -15,6 +15,7 @@ import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.store.StoreSizes;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 
 /** How matchers get the next nearest posts, and their bodies, from the store. */
@@ -228,6 +229,25 @@ class RefillsTest {
     bazaar.world.runFor(5000);
 
     assertThat(bazaar.result(nearest)).containsExactly(lamp);
+  }
+
+  @Test
+  @KnownBug(
+      value = "strangers who all need a fill at once wait their turns at a slow store",
+      failsWith = "[short after 2 s]")
+  void aHeapOfStrangersIsFilledWithinThePromise() {
+    Bazaar bazaar = new Bazaar();
+    for (int first = 0; first < 6000; first += 150) {
+      bazaar.write(each(first, first + 149, north -> search(north * 140_000, false)));
+      bazaar.world.runFor(200);
+    }
+    bazaar.write(each(1, 4, Bazaar::lamp));
+    bazaar.delay(Role.STORE, Role.MATCHER, 800);
+
+    bazaar.write(each(1, 2, Bazaar::withdrawal));
+    bazaar.world.runFor(2000);
+
+    assertThat(bazaar.cluster.total("subscriptions_short")).as("short after 2 s").isZero();
   }
 
   @Test

@@ -25,6 +25,7 @@ final class Survey {
   private static final int CROWD = 16;
 
   private static final int POSTS_A_MEMBER = 16;
+  private static final int MOST_POSTS = 512;
 
   /** Neighbours share a cell of about 1.5 km. */
   private static final int CELL_BITS = 17;
@@ -76,7 +77,7 @@ final class Survey {
   }
 
   private int count() {
-    return Math.min(Question.MAX_COUNT, POSTS_A_MEMBER * members.size());
+    return Math.min(MOST_POSTS, POSTS_A_MEMBER * members.size());
   }
 
   Question question() {
