@@ -3,7 +3,6 @@ package org.nearwatch.gateway;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -47,8 +46,10 @@ final class Editor {
   /** Longer runs take turns, so that a dealer's heap leaves room in each tick for others. */
   private static final int SHORT_RUN_LOOKUPS = 512;
 
-  /** The lookups of the long runs that may go together. */
-  private static final int TURN_LOOKUPS = 3000;
+  private static final int LOOKUPS_A_MILLISECOND = 80;
+
+  /** A greater heap is not paced further, or its requests would run out of time. */
+  private static final long LONGEST_WAIT_MILLIS = 1500;
 
   /** For the answers of one run, which are longer than its removes. */
   private static final int ANSWER_BYTES = 3 << 19;
@@ -69,10 +70,7 @@ final class Editor {
   private long racesLost;
   private long heldBytes;
 
-  /** Bounded by the memory for requests. */
-  private final ArrayDeque<Job> awaitingTurn = new ArrayDeque<>();
-
-  private int inTurn;
+  private long nextTurnMillis = Long.MIN_VALUE;
 
   /** {@code mayBeAbandoned} says of a batch of some age whether its caller may have given it up. */
   Editor(
@@ -105,12 +103,12 @@ final class Editor {
     }
   }
 
-  private void giveTurns() {
-    while (!awaitingTurn.isEmpty()
-        && (inTurn == 0 || inTurn + awaitingTurn.getFirst().turn <= TURN_LOOKUPS)) {
-      inTurn += awaitingTurn.getFirst().turn;
-      loop.execute(awaitingTurn.removeFirst()::lookUpAll);
-    }
+  /** How long a long run waits. */
+  private long takeTurn(int lookups) {
+    long now = loop.nowMillis();
+    long turn = Math.clamp(nextTurnMillis, now, now + LONGEST_WAIT_MILLIS);
+    nextTurnMillis = turn + lookups / LOOKUPS_A_MILLISECOND;
+    return turn - now;
   }
 
   private static Edit edit(Write.Draft draft, List<Stored> live, long readAt, boolean leads) {
@@ -137,9 +135,6 @@ final class Editor {
     private List<Write> run = List.of();
     private int openLookups;
     private long runBytes;
-
-    /** What the run takes of a turn. */
-    private int turn;
 
     /** How much of the run can be sent, and why no more; null if the rest can follow. */
     private int sendable;
@@ -168,17 +163,12 @@ final class Editor {
       if (ids.size() <= SHORT_RUN_LOOKUPS) {
         lookUpAll();
       } else {
-        turn = ids.size();
-        awaitingTurn.addLast(this);
-        giveTurns();
+        long leftMillis = beganMillis + LONGEST_WAIT_MILLIS - loop.nowMillis();
+        loop.schedule(Math.clamp(leftMillis, 0, takeTurn(ids.size())), this::lookUpAll);
       }
     }
 
     private void lookUpAll() {
-      if (turn > 0 && isOutOfTime()) {
-        end(new Outcome(Status.NO_STORE, 0, null, "too many large batches of edits are waiting"));
-        return;
-      }
       Map<Integer, IntList> byShard = new LinkedHashMap<>();
       for (int i = 0; i < run.size(); i++) {
         Write.Draft draft = run.get(i).draft();
@@ -249,13 +239,6 @@ final class Editor {
     private void release() {
       heldBytes -= runBytes;
       runBytes = 0;
-      inTurn -= turn;
-      turn = 0;
-      giveTurns();
-    }
-
-    private boolean isOutOfTime() {
-      return loop.nowMillis() - beganMillis >= GatewayNode.PATIENCE_MILLIS;
     }
 
     private void stopAt(int index, @Nullable String why) {
@@ -289,7 +272,8 @@ final class Editor {
         end(stop);
       } else if (!lostRace && obstacle != null) {
         end(new Outcome(Status.NO_STORE, 0, null, obstacle));
-      } else if (outcomes.size() < writes.size() && !isOutOfTime()) {
+      } else if (outcomes.size() < writes.size()
+          && loop.nowMillis() - beganMillis < GatewayNode.PATIENCE_MILLIS) {
         startRun();
       } else {
         end(new Outcome(Status.STALE, 0, null));
