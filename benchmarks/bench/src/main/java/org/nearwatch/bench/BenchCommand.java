@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.bench.figures.Figures;
 import org.nearwatch.bench.figures.Printout;
 import org.nearwatch.bench.http.Gateways;
@@ -53,6 +54,9 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Mixin Credentials credentials;
 
+  @Option(names = "--flood-token", description = "With keys: the token of the poster who floods.")
+  @Nullable String floodToken;
+
   @Option(
       names = "--share",
       paramLabel = "I/N",
@@ -79,6 +83,9 @@ public final class BenchCommand implements Callable<Integer> {
     try {
       scales.validate(workload.wording.shape);
       run.validate();
+      if (run.flood > 0 && credentials.token != null && floodToken == null) {
+        throw new IllegalArgumentException("--flood needs --flood-token, since a token is given");
+      }
       workload.market = market;
       var tidewell = new Tidewell(workload);
       Share part = Share.parse(share);
@@ -131,6 +138,7 @@ public final class BenchCommand implements Callable<Integer> {
         Run.perform(
             new Run.Request(
                 new Gateways(gateways, credentials.token, credentials.authority, run.faults),
+                new Gateways(gateways, floodToken, credentials.authority, run.faults),
                 tidewell,
                 run,
                 part,

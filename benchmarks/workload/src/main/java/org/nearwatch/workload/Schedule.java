@@ -6,6 +6,7 @@ package org.nearwatch.workload;
  * <pre>
  * posts          0, 1, ...                           after loading
  *                FIRST_LOAD_POST, +1, ...            while loading
+ *                FIRST_FLOOD_POST, +1, ...           the flood
  *                higher ones                         the stock and the heaps of {@link Lives}
  * subscriptions  0 to subscriptions - 1              loaded
  *                subscriptions, +1, ...              newcomers
@@ -19,6 +20,9 @@ package org.nearwatch.workload;
 public final class Schedule {
   /** The number of the first post sent while loading. */
   public static final long FIRST_LOAD_POST = 1_000_000_000_000L;
+
+  /** The number of the flood's first post. */
+  public static final long FIRST_FLOOD_POST = 3 * FIRST_LOAD_POST / 2;
 
   /** The number of the surge's first subscription. */
   public static final long FIRST_SURGE_SUBSCRIPTION = 1_000_000_000_000L;
@@ -71,6 +75,11 @@ public final class Schedule {
     return options.burstAt
         + inBurst / options.burstRate
         + (sinceBurst - inBurst) / options.postRate;
+  }
+
+  /** Tells whether a number is that of a post of the flood. No other write has such a number. */
+  public static boolean inFlood(long number) {
+    return number >= FIRST_FLOOD_POST && number < 2 * FIRST_LOAD_POST;
   }
 
   /** Tells whether a time is in the burst. */

@@ -65,6 +65,9 @@ public final class Tidewell {
     if (lives.inHeap(number)) {
       return inHeap(number);
     }
+    if (Schedule.inFlood(number)) {
+      return inFlood(number);
+    }
     long listing = lives.listingOf(number);
     return post(listing, schedule.secondsOfPost(listing));
   }
@@ -76,6 +79,13 @@ public final class Tidewell {
     int city = hot ? atlas.hotspotCity(seconds) : atlas.drawCity(dice, Math.max(0, seconds));
     Location location = hot ? atlas.roundHotspot(city, dice) : atlas.inCity(city, dice);
     return worded(number, location, city, Math.max(0, seconds), dice);
+  }
+
+  private Post inFlood(long number) {
+    var dice = diceOf(Dice.Purpose.POST, number);
+    Location location = atlas.inCity(atlas.drawCity(dice, 0), dice);
+    return new Post(
+        number, location.latE7(), location.lonE7(), Vocabulary.drawForFlood(dice), Post.NO_MARKS);
   }
 
   private Post inHeap(long number) {

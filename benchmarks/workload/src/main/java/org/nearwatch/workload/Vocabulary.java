@@ -12,6 +12,11 @@ final class Vocabulary {
   private static final int NEW_WORDS_A_SECOND = 1_000;
   private static final int SURGE_WORDS = 10;
 
+  /** They make a text of 900 bytes. */
+  private static final int FLOOD_POST_WORDS = 128;
+
+  private static final int FLOOD_WORDS = 200;
+
   private final WorkloadOptions options;
   private final ZipfTable frequency;
 
@@ -38,6 +43,16 @@ final class Vocabulary {
     int filled = 0;
     while (filled < words.length) {
       filled = addIfNew(words, filled, dice.below(SURGE_WORDS));
+    }
+    return words;
+  }
+
+  static int[] drawForFlood(Dice dice) {
+    var words = new int[FLOOD_POST_WORDS];
+    for (int word = 0, filled = 0; filled < words.length; word++) {
+      if (dice.below(FLOOD_WORDS - word) < words.length - filled) {
+        words[filled++] = word;
+      }
     }
     return words;
   }

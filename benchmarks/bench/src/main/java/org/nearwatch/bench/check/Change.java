@@ -9,7 +9,8 @@ record Change(long position, Cause cause, int dueMillis, boolean leavesInHeap) {
     POST,
     EDIT,
     WITHDRAWAL,
-    EXPIRY
+    EXPIRY,
+    FLOOD
   }
 
   Change at(long other) {

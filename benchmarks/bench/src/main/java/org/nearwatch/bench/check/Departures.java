@@ -10,6 +10,7 @@ import org.nearwatch.bench.report.Report.Op;
 import org.nearwatch.bench.report.Report.Shown;
 import org.nearwatch.bench.report.Report.Stored;
 import org.nearwatch.workload.Lives;
+import org.nearwatch.workload.Schedule;
 import org.nearwatch.workload.Tidewell;
 
 /**
@@ -92,7 +93,8 @@ final class Departures {
 
   /** Returns the coming of a post that was acknowledged, and otherwise {@link Change#NEVER}. */
   Change arrivalOf(long number) {
-    return written(Op.POST, number, lives.isEdit(number) ? Cause.EDIT : Cause.POST, 0);
+    Cause ordinary = lives.isEdit(number) ? Cause.EDIT : Cause.POST;
+    return written(Op.POST, number, Schedule.inFlood(number) ? Cause.FLOOD : ordinary, 0);
   }
 
   /** Returns the going of the post at a position, which has this number. */

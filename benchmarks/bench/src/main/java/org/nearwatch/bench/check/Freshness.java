@@ -25,7 +25,7 @@ import org.nearwatch.workload.Tidewell;
 public final class Freshness {
   /** The classes that are reported. A wait counts in every class that describes it. */
   public enum Kind {
-    /** Every wait but those of slow readers. */
+    /** Every wait but those of slow readers and of the flood. */
     ALL,
     /** Neither in the hotspot nor in the surge. */
     ORDINARY,
@@ -61,7 +61,9 @@ public final class Freshness {
     /** The leaving of one of the dealer's posts, or of those among the crowd. */
     HEAP,
     /** Due within two seconds after a heap left, for a subscription that loses nothing by any. */
-    BYSTANDERS
+    BYSTANDERS,
+    /** A post of the flood, from when it was first sent. Such a wait is in no other class. */
+    FLOOD
   }
 
   /** The promised freshness: a move that is this near in time may have caused the wait. */
@@ -159,6 +161,9 @@ public final class Freshness {
       boolean bystander,
       int joinedMillis,
       boolean broke) {
+    if (change.cause() == Change.Cause.FLOOD) {
+      return kind == Kind.FLOOD;
+    }
     int dueMillis = change.dueMillis();
     boolean surge = subscription.number() >= Schedule.FIRST_SURGE_SUBSCRIPTION;
     double seconds = (dueMillis - runMillis) / 1e3;
@@ -172,7 +177,7 @@ public final class Freshness {
       case MOVED_OR_FAILED_OVER -> disturbed.get((int) seconds);
       case RECONNECTED -> broke;
       case KEPT_CONNECTION -> !broke;
-      case SLOW_READERS -> false;
+      case SLOW_READERS, FLOOD -> false;
       case POST -> change.cause() == Change.Cause.POST && lives.postsLeave();
       case EDIT -> change.cause() == Change.Cause.EDIT;
       case WITHDRAWAL -> change.cause() == Change.Cause.WITHDRAWAL;

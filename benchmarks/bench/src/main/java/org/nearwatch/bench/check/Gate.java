@@ -147,6 +147,7 @@ public final class Gate {
     // Giving up on silence is the client's choice, and shows in the waits instead.
     if (report.run().faults
         || refusal.reason().equals("silent")
+        || refusal.call().equals("flood")
         || refusal.call().equals("slow watch")) {
       return true;
     }

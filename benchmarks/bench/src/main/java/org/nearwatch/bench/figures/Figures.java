@@ -22,6 +22,7 @@ import org.nearwatch.bench.report.Report.Stored;
 import org.nearwatch.bench.report.RunOptions;
 import org.nearwatch.bench.report.Violations.Broken;
 import org.nearwatch.bench.report.Violations.Promise;
+import org.nearwatch.workload.Schedule;
 import org.nearwatch.workload.Tidewell;
 import org.nearwatch.workload.WorkloadOptions;
 
@@ -90,7 +91,11 @@ public record Figures(
     int from = first.run().settle;
     int to = first.run().seconds();
     int runMillis = first.times().runMillis();
-    List<Stored> stored = reports.stream().flatMap(r -> r.stored().stream()).toList();
+    List<Stored> stored =
+        reports.stream()
+            .flatMap(r -> r.stored().stream())
+            .filter(run -> !Schedule.inFlood(run.number()))
+            .toList();
     Latencies acks = acknowledgements(stored, runMillis);
     List<Stored> posts = stored.stream().filter(run -> run.op() == Op.POST).toList();
     var refusals = new TreeMap<String, Long>();

@@ -69,6 +69,13 @@ public final class Printout {
         format(
             "loaded in %.1f s beside %,d posts/s; watchers had their results at %.1f s",
             figures.loadSeconds(), figures.workload().loadPostRate, figures.caughtUpSeconds()));
+    if (figures.run().flood > 0) {
+      line(
+          format(
+              "a flood on %d connections stored %,d posts/s",
+              figures.run().flood,
+              figures.counts().getOrDefault(Counter.FLOOD_POSTS, 0L) / figures.run().measure));
+    }
     long stock = figures.workload().market.stock;
     if (stock > 0) {
       line(

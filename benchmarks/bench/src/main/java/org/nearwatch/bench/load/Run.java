@@ -60,7 +60,12 @@ public final class Run {
    * @param startAt the common start of all shares, in seconds since 1970; unused by a lone share
    */
   public record Request(
-      Gateways gateways, Tidewell tidewell, RunOptions options, Share share, long startAt) {}
+      Gateways gateways,
+      Gateways flooder,
+      Tidewell tidewell,
+      RunOptions options,
+      Share share,
+      long startAt) {}
 
   private final Context context;
   private final RunClock clock;
@@ -79,6 +84,7 @@ public final class Run {
 
   private Run(
       Context context,
+      Gateways flooder,
       BlockingClient client,
       EventLoop driver,
       EventLoopGroup streamLoops,
@@ -95,7 +101,7 @@ public final class Run {
     var reader = new Reader(context, seen, driver);
     followers = new Followers(context, seen, changeLoops);
     population = new Population(context, seen, watchers, followers, reader);
-    writer = new Writer(context, seen, driver, population);
+    writer = new Writer(context, seen, driver, flooder, population);
     traffic = new Traffic(context, seen, driver, population, watchers, writer, reader);
     cluster = new ClusterWatch(context, client);
     rendezvous = new Rendezvous(context, client);
@@ -133,7 +139,8 @@ public final class Run {
               request.gateways(),
               clock);
       ReadinessProbe.startAll(driverLoop.next(), request.gateways());
-      return new Run(context, client, driverLoop.next(), streamLoops, changeLoops, out)
+      return new Run(
+              context, request.flooder(), client, driverLoop.next(), streamLoops, changeLoops, out)
           .phases(request);
     } finally {
       driverLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).await();

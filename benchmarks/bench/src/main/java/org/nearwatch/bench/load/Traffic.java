@@ -170,6 +170,9 @@ final class Traffic {
 
   private void sendSlot(int slot) {
     int dueMillis = runMillis + slot * slotMillis;
+    if (slot == Math.ceilDiv(1000 * context.options().settle, slotMillis)) {
+      writer.floodUntil(runMillis + 1000 * context.options().seconds());
+    }
     if (slot % SLOTS_PER_CHURN_BATCH == 0 && share.owns(slot / SLOTS_PER_CHURN_BATCH)) {
       sendChurn(seconds(slot), seconds(slot + SLOTS_PER_CHURN_BATCH), dueMillis);
     }

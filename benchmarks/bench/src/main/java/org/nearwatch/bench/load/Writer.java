@@ -13,6 +13,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.nearwatch.bench.http.Gateways;
 import org.nearwatch.bench.http.RequestPool;
 import org.nearwatch.bench.load.Answers.Ack;
 import org.nearwatch.bench.report.Report.Counter;
@@ -21,6 +22,7 @@ import org.nearwatch.bench.report.Report.Stored;
 import org.nearwatch.bench.report.Violations.Promise;
 import org.nearwatch.workload.BatchLines;
 import org.nearwatch.workload.Lives;
+import org.nearwatch.workload.Schedule;
 import org.nearwatch.workload.Tidewell;
 
 /**
@@ -33,6 +35,8 @@ final class Writer {
 
   /** So many posts of the greatest size, 16 KiB, stay within a batch's 16 MiB. */
   private static final int MAX_LONG_POSTS = 1_000;
+
+  private static final int FLOOD_LINES = 500;
 
   /** Writes are open loop, so a stall opens connections. This keeps it from becoming a storm. */
   private static final int MAX_CONNECTIONS = 256;
@@ -65,12 +69,15 @@ final class Writer {
   private final EventLoop loop;
   private final Listener listener;
   private final RequestPool pool;
+  private final RequestPool floodPool;
   private final List<Stored> stored = new ArrayList<>();
   private long unacknowledged;
   private long unacknowledgedStock;
   private long unsubscribes;
+  private long floodBatches;
+  private int floodEndMillis;
 
-  Writer(Context context, Observations seen, EventLoop loop, Listener listener) {
+  Writer(Context context, Observations seen, EventLoop loop, Gateways flooder, Listener listener) {
     this.context = context;
     this.seen = seen;
     this.loop = loop;
@@ -78,6 +85,25 @@ final class Writer {
     pool =
         new RequestPool(
             loop, context.gateways(), context.gateways()::pick, MAX_CONNECTIONS, TIMEOUT_MILLIS);
+    floodPool =
+        new RequestPool(loop, flooder, flooder::pick, context.options().flood, TIMEOUT_MILLIS);
+  }
+
+  /** Keeps a batch under way on each of this share's connections of the flood, until a time. */
+  void floodUntil(int endMillis) {
+    floodEndMillis = endMillis;
+    for (int i = 0; i < context.share().partOf(context.options().flood); i++) {
+      sendFlood();
+    }
+  }
+
+  private void sendFlood() {
+    int nowMillis = context.clock().millis();
+    if (nowMillis < floodEndMillis) {
+      long batch = floodBatches++ * context.share().count() + context.share().index();
+      long first = Schedule.FIRST_FLOOD_POST + batch * FLOOD_LINES;
+      post(LongStream.range(first, first + FLOOD_LINES), nowMillis, true);
+    }
   }
 
   /** Sends posts or edits. Those that {@code mayShed} are given up if the first answer is a 429. */
@@ -114,7 +140,7 @@ final class Writer {
     int lines = mayBeLong(op) ? MAX_LONG_POSTS : MAX_LINES;
     for (int from = 0; from < numbers.length; from += lines) {
       long[] part = Arrays.copyOfRange(numbers, from, Math.min(numbers.length, from + lines));
-      pool.send(new Batch(order, part, mayShed, 0));
+      new Batch(order, part, mayShed, 0).send();
     }
   }
 
@@ -154,6 +180,20 @@ final class Writer {
       this.attempt = attempt;
     }
 
+    void send() {
+      (isOfFlood() ? floodPool : pool).send(this);
+    }
+
+    private boolean isOfFlood() {
+      return Schedule.inFlood(order.firstNumber());
+    }
+
+    private void onEnded() {
+      if (isOfFlood() && attempt == 0) {
+        sendFlood();
+      }
+    }
+
     @Override
     public String path() {
       return "/v1/batch";
@@ -176,11 +216,12 @@ final class Writer {
 
     @Override
     public Executor bodyMaker() {
-      return mayBeLong(order.op()) ? ForkJoinPool.commonPool() : Runnable::run;
+      return mayBeLong(order.op()) || isOfFlood() ? ForkJoinPool.commonPool() : Runnable::run;
     }
 
     @Override
     public void onAnswer(int status, byte[] body) {
+      onEnded();
       seen.guard(
           () -> {
             if (Observations.isRefusal(status)) {
@@ -203,6 +244,7 @@ final class Writer {
 
     @Override
     public void onFailure(String reason) {
+      onEnded();
       retry(numbers, reason);
     }
 
@@ -286,6 +328,10 @@ final class Writer {
       unacknowledged -= run.count();
       unacknowledgedStock -= Lives.inStock(run.number()) ? run.count() : 0;
       seen.saw(run.end() - 1);
+      if (isOfFlood()) {
+        seen.count(Counter.FLOOD_POSTS, run.count());
+        return;
+      }
       seen.recentAcks.add(run.ackMillis() / 1000, run.ackMillis() - run.dueMillis(), run.count());
       if (run.op() == Op.POST || run.op() == Op.SUBSCRIBE) {
         seen.count(
@@ -311,7 +357,7 @@ final class Writer {
     }
 
     private void retry(long[] again, String reason) {
-      seen.refused("write", reason);
+      seen.refused(isOfFlood() ? "flood" : "write", reason);
       if (mayShed && reason.equals("429")) {
         unacknowledged -= again.length;
         seen.count(Counter.SHED_POSTS, again.length);
@@ -323,7 +369,7 @@ final class Writer {
               ? MAX_BACKOFF_MILLIS
               : Math.min(MAX_BACKOFF_MILLIS, 20 * (attempt + 1));
       loop.schedule(
-          () -> pool.send(new Batch(order, again, false, attempt + 1)),
+          new Batch(order, again, false, attempt + 1)::send,
           ThreadLocalRandom.current().nextInt(mostMillis / 2, mostMillis),
           TimeUnit.MILLISECONDS);
     }

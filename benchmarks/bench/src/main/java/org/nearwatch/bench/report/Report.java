@@ -149,7 +149,7 @@ public record Report(
   /**
    * How often one call failed in one way in one second since the start.
    *
-   * @param call "write", "read", "changes", "watch" or "slow watch"
+   * @param call "write", "flood", "read", "changes", "watch" or "slow watch"
    * @param reason an HTTP status, "closed", "unreachable", or "silent" when the client gave up
    */
   public record Refusal(int second, String call, String reason, long count) {}
@@ -171,6 +171,7 @@ public record Report(
     ACKNOWLEDGED_SUBSCRIBES,
     RETRIED_WRITES,
     SHED_POSTS,
+    FLOOD_POSTS,
     WATCHED,
     STREAMS,
     RESULT_EVENTS,

@@ -64,6 +64,13 @@ public final class RunOptions {
               + " (${DEFAULT-VALUE}).")
   public int awaySeconds = 0;
 
+  @Option(
+      names = "--flood",
+      description =
+          "Connections on which, while measuring, one more poster sends 900-byte posts of the most"
+              + " subscribed words as fast as it can (${DEFAULT-VALUE}).")
+  public int flood = 0;
+
   @Option(names = "--reads", description = "Default reads a second (${DEFAULT-VALUE}).")
   public int reads = 2_000;
 
@@ -99,6 +106,7 @@ public final class RunOptions {
     require("--slow-every", slowEvery, 0, 1e9);
     require("--followers", followers, 0, 4096);
     require("--away-seconds", awaySeconds, 0, measure - 1);
+    require("--flood", flood, 0, 1_000);
     require("--reads", reads, 0, 1e7);
     require("--checked", checked, 2_500, 1e7);
     require("--copies", copies, 1, 9);
