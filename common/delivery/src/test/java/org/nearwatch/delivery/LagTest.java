@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.testkit.KnownBug;
 
 class LagTest {
   private static final int TICKS_A_SECOND = 1000 / Rig.TICK_MILLIS;
@@ -16,12 +15,11 @@ class LagTest {
     Rig rig = busyRig(2, 1);
     rig.matchers.getFirst().lagTicks = 2 * TICKS_A_SECOND;
     rig.world.runFor(5000);
-    assertThat(rig.client.slowestCopy().ageMillis()).isBetween(1800L, 2200L);
-    assertThat(rig.client.slowestCopy().backlogSeconds()).isBetween(1.6, 2.6);
-    assertThat(rig.client.slowestGroup().ageMillis()).isLessThan(300);
+    assertThat(rig.client.lags().slowestCopy()).isBetween(1800L, 2200L);
+    assertThat(rig.client.lags().slowestGroup()).isLessThan(300);
     rig.matchers.getLast().lagTicks = TICKS_A_SECOND;
     rig.world.runFor(3000);
-    assertThat(rig.client.slowestGroup().ageMillis()).isBetween(800L, 1200L);
+    assertThat(rig.client.lags().slowestGroup()).isBetween(800L, 1200L);
   }
 
   @Test
@@ -29,11 +27,11 @@ class LagTest {
     Rig rig = busyRig(5, 5);
     rig.matchers.subList(0, 3).forEach(matcher -> matcher.lagTicks = TICKS_A_SECOND);
     rig.world.runFor(4000);
-    assertThat(rig.client.slowestGroup().ageMillis()).isGreaterThan(800);
-    assertThat(rig.client.medianGroup().ageMillis()).isLessThan(300);
+    assertThat(rig.client.lags().slowestGroup()).isGreaterThan(800);
+    assertThat(rig.client.lags().medianGroup()).isLessThan(300);
     rig.matchers.get(3).lagTicks = TICKS_A_SECOND;
     rig.world.runFor(4000);
-    assertThat(rig.client.medianGroup().ageMillis()).isBetween(800L, 1200L);
+    assertThat(rig.client.lags().medianGroup()).isBetween(800L, 1200L);
   }
 
   @Test
@@ -43,65 +41,51 @@ class LagTest {
     rig.matchers.get(2).node.cutPower();
     for (int n = 0; n < 100; n++) {
       rig.world.runFor(100);
-      assertThat(rig.client.slowestCopy().ageMillis()).isLessThan(800);
-      assertThat(rig.client.slowestGroup().ageMillis()).isLessThan(300);
+      assertThat(rig.client.lags().slowestCopy()).isLessThan(800);
+      assertThat(rig.client.lags().slowestGroup()).isLessThan(300);
     }
   }
 
   @Test
-  void aGroupWithNoRouterIsNotOverloaded() {
-    Rig rig = busyRig(2, 1);
-    rig.matchers.forEach(matcher -> matcher.stalled = true);
-    for (int n = 0; n < 100; n++) {
-      rig.world.runFor(100);
-      assertThat(rig.client.slowestGroup().ageMillis()).isLessThan(300);
-    }
-    assertThat(rig.client.slowestCopy().ageMillis()).isGreaterThan(9000);
-  }
-
-  @Test
-  void aGroupWhoseStepsTakeSecondsIsOverloaded() {
-    Rig rig = busyRig(2, 1);
-    for (int step = 1; step <= 8; step++) {
-      rig.matchers.forEach(matcher -> matcher.stalled = true);
-      rig.world.runFor(4000);
-      if (step > 4) {
-        assertThat(rig.client.slowestGroup().ageMillis()).isGreaterThan(2500L * (step - 1));
-        assertThat(rig.client.slowestGroup().perSecond()).isBetween(10L, 25L);
-      }
-      for (TestMatcher matcher : rig.matchers) {
-        matcher.lagTicks = 3 * TICKS_A_SECOND * step;
-        matcher.stalled = false;
-      }
-      rig.world.runFor(10);
-    }
-    rig.matchers.forEach(matcher -> matcher.stalled = true);
-    rig.world.runFor(10_000);
-    assertThat(rig.client.slowestGroup()).as("once it has stopped").isEqualTo(CopyLag.NONE);
+  void aPositionIsMatchedOnceEachGroupHasOneCopyThere() {
+    Rig rig = busyRig(4, 4);
+    rig.matchers.subList(0, 2).forEach(matcher -> matcher.stalled = true);
+    long position = positionSoon(rig);
+    rig.world.runFor(30_000);
+    assertThat(rig.client.hasMatched(position)).isFalse();
+    assertThat(rig.client.lags().slowestGroup()).isGreaterThan(29_000);
+    rig.matchers.getFirst().stalled = false;
+    rig.world.await("the position", 300, () -> rig.client.hasMatched(position));
   }
 
   /** A matcher says nothing during a step. In each 8 s these get through 2 s of the feed. */
   @Test
-  @KnownBug(
-      value =
-          "a step of over 5 s closes a matcher's links, so it counts as a fault and not as load",
-      failsWith = "seconds of over 20 s of lag in which posts pass freely")
-  void aGroupWhoseStepsOutlastItsLinksIsOverloaded() {
-    Rig rig = busyRig(2, 1);
-    int unnoticed = 0;
+  void aGroupWhoseStepsOutlastItsLinksIsBehindAllTheWhile() {
+    Rig rig = busyRig(4, 4);
+    List<TestMatcher> slow = rig.matchers.subList(0, 2);
     for (int step = 1; step <= 8; step++) {
-      rig.matchers.forEach(matcher -> matcher.node.setPaused(true));
-      for (int second = 0; second < 7; second++) {
-        rig.world.runFor(1000);
-        unnoticed += step > 4 && rig.client.slowestGroup().ageMillis() < 10_000 ? 1 : 0;
-      }
-      for (TestMatcher matcher : rig.matchers) {
-        matcher.lagTicks = (6 * step + 1) * TICKS_A_SECOND;
+      slow.forEach(matcher -> matcher.node.setPaused(true));
+      long position = positionSoon(rig);
+      assertThat(rig.world.runUntil(() -> rig.client.hasMatched(position), 6900)).isFalse();
+      for (TestMatcher matcher : slow) {
+        matcher.lagTicks = (6 * step + 3) * TICKS_A_SECOND;
         matcher.node.setPaused(false);
       }
-      rig.world.runFor(1000);
+      assertThat(rig.world.runUntil(() -> rig.client.hasMatched(position), 1000)).isFalse();
     }
-    assertThat(unnoticed).as("seconds of over 20 s of lag in which posts pass freely").isZero();
+  }
+
+  @Test
+  void aGroupThatStaysWithoutACopyHoldsNothingBack() {
+    Rig rig = busyRig(4, 4);
+    rig.matchers.subList(0, 2).forEach(matcher -> matcher.node.kill());
+    long position = positionSoon(rig);
+    rig.world.await("the position", 16_000, () -> rig.client.hasMatched(position));
+  }
+
+  private static long positionSoon(Rig rig) {
+    rig.world.runFor(100);
+    return rig.feed.position();
   }
 
   @Test

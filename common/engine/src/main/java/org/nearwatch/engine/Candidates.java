@@ -106,6 +106,7 @@ final class Candidates {
       byte[] page = records.page(q.record[i]);
       int at = Arena.at(q.record[i]);
       int remove = q.post[q.visitor[q.visit[i]]];
+      batch.noteTest(remove);
       q.key[i] = Judge.key(page, at, vectors, remove);
       q.finalist[holders] = i;
       q.part[holders] = q.record[i];

@@ -40,6 +40,7 @@ final class Judge {
    */
   int offer(byte[] page, int at, RecordBatch batch, int post, boolean hasListWord) {
     candidates++;
+    batch.noteTest(post);
     long key = key(page, at, batch.vectors(), post);
     if (Subscriptions.compareWorst(page, at, key, batch.position(post)) <= 0) {
       return TOO_FAR;

@@ -38,6 +38,8 @@ public record Outcome(
     STALE,
     /** The store did not answer a lookup, for this write or one before it. Nothing was stored. */
     NO_STORE,
+    /** It waited too long for its caller's share of the cluster. Nothing was stored. */
+    OVER_SHARE,
     /** No leader answered in time. It may have been stored, or may yet be. */
     UNKNOWN
   }
@@ -60,6 +62,7 @@ public record Outcome(
     return status == Status.UNKNOWN
         || status == Status.STALE
         || status == Status.NO_STORE
+        || status == Status.OVER_SHARE
         || status == Status.DISK_FULL;
   }
 }

@@ -210,6 +210,15 @@ public final class StoreClient {
     asker.ask(shard, extent.positions().most(), ask, Pins::read, reply);
   }
 
+  /** Answers with a position once every shard has a copy that has reached it. */
+  public void reach(long position, Reply<Long> reply) {
+    Parts<Long> parts = new Parts<>(() -> position, position, reply);
+    WireWriter ask = new WireWriter().u8(Call.BODIES.ordinal()).longs(new long[0], 0);
+    for (int shard = 0; shard < asker.shards(); shard++) {
+      parts.ask(shard, ask, in -> in.list(Stored::read), _ -> {});
+    }
+  }
+
   /** Open calls hear nothing more. */
   public void close() {
     asker.close();

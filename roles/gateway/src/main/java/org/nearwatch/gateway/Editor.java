@@ -24,6 +24,7 @@ import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Outcome.Status;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.json.RecordJson;
+import org.nearwatch.gateway.share.FairShare;
 import org.nearwatch.storage.Lookup;
 import org.nearwatch.storage.StoreClient;
 import org.nearwatch.storage.Stored;
@@ -95,7 +96,7 @@ final class Editor {
   }
 
   /** Sends writes in their order, and gives an outcome for each. */
-  void send(List<Write> writes, long beganMillis, LongPosts.Log log, Consumer<List<Outcome>> done) {
+  void send(List<Write> writes, long beganMillis, FairShare.Log log, Consumer<List<Outcome>> done) {
     if (writes.stream().allMatch(write -> write.draft() == null)) {
       log.append(writes, done);
     } else {
@@ -129,7 +130,7 @@ final class Editor {
   private final class Job {
     private final List<Write> writes;
     private final long beganMillis;
-    private final LongPosts.Log log;
+    private final FairShare.Log log;
     private final Consumer<List<Outcome>> done;
     private final List<Outcome> outcomes = new ArrayList<>();
     private List<Write> run = List.of();
@@ -141,7 +142,7 @@ final class Editor {
 
     private @Nullable String obstacle;
 
-    Job(List<Write> writes, long beganMillis, LongPosts.Log log, Consumer<List<Outcome>> done) {
+    Job(List<Write> writes, long beganMillis, FairShare.Log log, Consumer<List<Outcome>> done) {
       this.writes = writes;
       this.beganMillis = beganMillis;
       this.log = log;

@@ -41,6 +41,8 @@ import org.nearwatch.feed.FeedWriter;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.feed.Write;
+import org.nearwatch.gateway.share.FairShare;
+import org.nearwatch.gateway.share.Payer;
 import org.nearwatch.storage.Listing;
 import org.nearwatch.storage.StoreClient;
 import org.nearwatch.storage.Stored;
@@ -61,8 +63,10 @@ public final class GatewayNode implements Node {
   /** It leaves a write time for the log, before its client gives the gateway up. */
   private static final long STORE_PATIENCE_MILLIS = 3000;
 
-  /** Twice for each review of the copies' lag, so that a valve opens in small steps. */
-  private static final long THROTTLE_MILLIS = 50;
+  private static final long REVIEW_MILLIS = 50;
+
+  /** Writes that take less than this part of a node's time cannot make the store late. */
+  private static final double SLIGHT_USE = 0.05;
 
   /** Twice as often as the roster changes. */
   private static final long ROSTER_MILLIS = 250;
@@ -88,8 +92,8 @@ public final class GatewayNode implements Node {
   private final PlanChanger changer;
   private final WaitingReads defaultReads;
   private final Freshness freshness;
-  private final Throttle throttle;
-  private final LongPosts longPosts;
+  private final FairShare shares;
+  private final StoreProgress storeProgress;
   private final RoomGate room = new RoomGate();
   private final FullDisks fullDisks = new FullDisks();
   private final LostGroups lostGroups = new LostGroups();
@@ -137,10 +141,10 @@ public final class GatewayNode implements Node {
     freshness = new Freshness(loop, this::proofBarrier, this::served);
     changer = new PlanChanger(loop, plans, writer);
     singles = new WriteCoalescer(loop, writer::append);
-    longPosts = new LongPosts(writer::position, writer::mayBeAbandoned);
-    throttle = new Throttle(loop.nowMillis());
-    loop.every(THROTTLE_MILLIS, this::reviewLag);
-    loop.every(THROTTLE_MILLIS, this::vouchForPlan);
+    storeProgress = new StoreProgress(store);
+    shares = new FairShare(loop, this::isMatched, writer::mayBeAbandoned);
+    loop.every(REVIEW_MILLIS, this::reviewLag);
+    loop.every(REVIEW_MILLIS, this::vouchForPlan);
     loop.every(ROSTER_MILLIS, this::reviewGroups);
     loop.every(
         ROSTER_MILLIS,
@@ -223,12 +227,12 @@ public final class GatewayNode implements Node {
    * @return null, or why they are refused, with nothing stored and no callback to come
    */
   public @Nullable Problem write(List<Write> writes, Consumer<List<Outcome>> done) {
-    return write(writes, 0, done);
+    return write(Payer.ofToken(""), writes, 0, done);
   }
 
-  /** The same, for a part of a request that has taken so long already. */
+  /** The same, for one of several callers, whose request has taken so long already. */
   public @Nullable Problem write(
-      List<Write> writes, long takenMillis, Consumer<List<Outcome>> done) {
+      Payer payer, List<Write> writes, long takenMillis, Consumer<List<Outcome>> done) {
     int posts = count(writes, Records.POST);
     if (posts < writes.size() && !fitPlan(writes)) {
       // Whole, or its posts would stand before the subscribes that its sender must try again.
@@ -254,18 +258,15 @@ public final class GatewayNode implements Node {
     if (noRoom != null && !admits && (allNew || !room.isInformed())) {
       return Problem.busy(noRoom.reason());
     }
-    Problem refusal = longPosts.refusal(LongPosts.excessBytes(writes));
-    refusal = refusal == null ? throttle.admit(admits ? subscribes : 0, posts) : refusal;
-    if (refusal == null) {
-      long beganMillis = loop.nowMillis() - takenMillis;
-      LongPosts.Log log = (run, answered) -> send(run, noRoom, answered);
-      longPosts.send(
-          writes,
-          takenMillis,
-          (piece, answered) -> editor.send(piece, beganMillis, log, answered),
-          admits ? room.charge(price, writer::position, done) : done);
-    }
-    return refusal;
+    long beganMillis = loop.nowMillis() - takenMillis;
+    FairShare.Log log = (run, answered) -> send(run, noRoom, answered);
+    shares.send(
+        payer,
+        writes,
+        beganMillis,
+        (piece, answered) -> editor.send(piece, beganMillis, log, answered),
+        admits ? room.charge(price, writer::position, done) : done);
+    return null;
   }
 
   public HistoryGuard history() {
@@ -276,9 +277,9 @@ public final class GatewayNode implements Node {
     return lateWrites;
   }
 
-  /** What {@link #write} would refuse for lag just now. Safe on any thread. */
-  public Refusals refusals() {
-    return logIsBehind ? new Refusals(logRefusal, logRefusal, 0) : throttle.refusals();
+  /** Why {@link #write} would refuse anything just now, or null. Safe on any thread. */
+  public @Nullable Problem refusal() {
+    return logIsBehind ? logRefusal : null;
   }
 
   /** The log still answers the retries of stored subscribes that a refusal holds for. */
@@ -416,6 +417,7 @@ public final class GatewayNode implements Node {
     counts.forEach(status::figure);
     status.figure(
         "linger_millis", streamers.stream().mapToInt(Streamer::lingerMillis).max().orElse(0));
+    shares.report(status);
     history.report(status);
     room.report(status);
     fullDisks.report(status);
@@ -443,13 +445,13 @@ public final class GatewayNode implements Node {
   private void reviewLag() {
     logIsBehind = writer.isFull();
     delivery.committed(writer.position());
-    longPosts.review(delivery.position(), loop.nowMillis());
-    throttle.review(
-        delivery.slowestCopy(),
-        delivery.slowestGroup(),
-        delivery.medianGroup(),
-        position(),
-        loop.nowMillis());
+    storeProgress.review(
+        writer.position(), plans.plan().hasStore() && shares.demand() > SLIGHT_USE);
+    shares.review();
+  }
+
+  private boolean isMatched(long position) {
+    return position <= storeProgress.position() && delivery.hasMatched(position);
   }
 
   private void vouchForPlan() {
@@ -460,6 +462,7 @@ public final class GatewayNode implements Node {
 
   private void reviewGroups() {
     Roster heard = roster.roster();
+    shares.read(heard);
     fullDisks.review(plans.plan(), heard);
     storeLag.review(plans.plan(), heard, writer.position(), loop.nowMillis());
     if (delivery.reachesEveryGroup()) {

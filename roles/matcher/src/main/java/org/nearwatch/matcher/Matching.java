@@ -15,6 +15,7 @@ import org.nearwatch.changes.matcher.ChangeServer;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.TimeSheet;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Losses;
@@ -58,6 +59,11 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   /** A question is put again after this long, and a reader's wait for a body begins anew. */
   private static final long STORE_PATIENCE_MILLIS = 2000;
 
+  /** What a post's term costs, and any other record, in tests of a post against a subscription. */
+  private static final int TESTS_A_TERM = 4;
+
+  private static final int TESTS_A_CHANGE = 50;
+
   private final Loop loop;
   private final BodyStore bodies;
   private final Mender mender;
@@ -75,6 +81,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private final DeliveryServer delivery;
   private final ChangeServer changes;
   private final LoadMeter meter;
+  private final TimeSheet sheet;
   private final RoomMeter room;
   private final Lineage lineage;
   private final Unloader unloader;
@@ -117,6 +124,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       RoomMeter room,
       Runnable changed) {
     this.loop = env.loop();
+    sheet = new TimeSheet(loop);
     bodies = storage.bodies();
     feedMark = storage.feedMark();
     tips = storage.tips();
@@ -255,6 +263,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
 
   @Override
   public void onStep(RouteStep step) {
+    sheet.beginBatch();
     feedMark.saw(step.position(), step.checksum());
     leapt.accept(step.leaptTo());
     delivery.leapt(step.leaptTo());
@@ -271,14 +280,25 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
         postsReceived += batch.kind(i) == Records.POST ? 1 : 0;
       }
       storeBodies(batch);
+      weigh(batch);
     }
     for (int i = 0; i < step.copies(); i++) {
       delivery.advanced(step.group(i), step.tick(), step.position());
       changes.copies().advanced(step.group(i), step.tick(), step.position());
     }
     delivery.flush();
+    sheet.endBatch();
     reviewWants();
     unloader.afterStep(records);
+  }
+
+  private void weigh(RecordBatch batch) {
+    for (int i = 0; i < batch.size(); i++) {
+      int terms = batch.firstTerm(i + 1) - batch.firstTerm(i);
+      sheet.weigh(
+          batch.position(i),
+          batch.isPostOrRemove(i) ? TESTS_A_TERM * (1L + terms) + batch.tests(i) : TESTS_A_CHANGE);
+    }
   }
 
   /** Stores the records that engines may name, once they have applied the batch. */
@@ -441,6 +461,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
 
   /** It runs on a timer, since a route can catch up with a resting feed and take no step. */
   private void review() {
+    sheet.waited(isHeld() ? REVIEW_MILLIS : 0);
     boolean cannotStep = !routes.isServed() || isHeld();
     for (Copy copy : running()) {
       // Its router refuses it only with the next tick, which a resting feed does not make.
@@ -548,6 +569,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
         .figure("core_share", meter.core())
         .figure("expected_load", meter.expectedLoad())
         .figure("measured_load", meter.measuredLoad());
+    sheet.report(status);
     unloader.report(status);
     mender.report(status);
     if (refiller != null) {

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Room;
+import org.nearwatch.core.cluster.TimeSheet;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
@@ -57,6 +58,7 @@ final class Dispatcher implements TickFetcher.Listener {
   private final SummaryTable table;
   private final Outline outline;
   private final Coverage coverage;
+  private final TimeSheet sheet;
   private final TickFetcher fetcher;
   private final long maxKeptBytes;
   private final TickMessageWriter writer = new TickMessageWriter();
@@ -94,7 +96,9 @@ final class Dispatcher implements TickFetcher.Listener {
       SummaryTable table,
       Outline outline,
       Coverage coverage,
+      TimeSheet sheet,
       long maxKeptBytes) {
+    this.sheet = sheet;
     this.table = table;
     this.outline = outline;
     this.coverage = coverage;
@@ -273,11 +277,13 @@ final class Dispatcher implements TickFetcher.Listener {
     IntArrayList wanted = new IntArrayList();
     // A group that has asked for this tick is near it.
     coverage.sources.addGroupsNear(tick, wanted);
+    sheet.beginBatch();
     RoutedTick routed = table.route(tick, wanted);
     highestRouted = Math.max(highestRouted, number);
     postsRouted += routed.posts;
     var _ = answer(routed, /* fresh= */ true);
     kept.add(routed);
+    sheet.endBatch();
   }
 
   private void replay(Tick tick, List<Ask> asks) {
@@ -290,8 +296,10 @@ final class Dispatcher implements TickFetcher.Listener {
     }
     List<Holder> pack = coverage.sources.packBefore(tick.number());
     pack.forEach(holder -> wanted.add(holder.group));
+    sheet.beginBatch();
     RoutedTick routed = table.routeOnly(tick, wanted);
     var _ = answer(routed, /* fresh= */ true);
+    sheet.endBatch();
     if (!pack.stream().allMatch(holder -> askers.contains(holder.session))) {
       keptReplays.add(routed);
     }

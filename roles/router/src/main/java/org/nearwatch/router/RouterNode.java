@@ -11,6 +11,7 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Setting;
+import org.nearwatch.core.cluster.TimeSheet;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Link;
@@ -50,6 +51,7 @@ public final class RouterNode implements Node {
   private final List<Address> logs;
   private final long maxKeptBytes;
   private final Map<Link, Session> sessions = new LinkedHashMap<>();
+  private final TimeSheet sheet;
   private final long run;
   private Parts parts;
   private long heardAtMillis;
@@ -62,6 +64,7 @@ public final class RouterNode implements Node {
   public RouterNode(Env env, ClusterSpec cluster, NodeSpec self) {
     this.env = env;
     loop = env.loop();
+    sheet = new TimeSheet(loop);
     run = loop.random().nextLong();
     logs = new ArrayList<>(cluster.logAddresses());
     int index = cluster.withRole(Role.ROUTER).indexOf(self);
@@ -153,14 +156,16 @@ public final class RouterNode implements Node {
         .figure("route_boxes", parts.table.boxes());
     parts.coverage.sources.report(status);
     parts.dispatcher.report(status);
+    sheet.report(status);
   }
 
   /** All that rests on one history of the feed. */
   private final class Parts implements Outline.Listener {
-    final SummaryTable table = new SummaryTable();
+    final SummaryTable table = new SummaryTable(RouterHeap.OWN.mostPicks(), sheet::lap);
     final Outline outline = new Outline(env, logs, table, this);
     final Coverage coverage = new Coverage(table, outline);
-    final Dispatcher dispatcher = new Dispatcher(env, logs, table, outline, coverage, maxKeptBytes);
+    final Dispatcher dispatcher =
+        new Dispatcher(env, logs, table, outline, coverage, sheet, maxKeptBytes);
 
     @Override
     public void onNewest(Tick tick) {

@@ -51,7 +51,11 @@ public final class SummaryTable {
 
   /** A tick goes whole if it has more than {@code mostPicks} pairs of an item and a group. */
   SummaryTable(int mostPicks) {
-    router = new TickRouter(table, phrases, byGroup, mostPicks);
+    this(mostPicks, (_, _) -> {});
+  }
+
+  SummaryTable(int mostPicks, TickRouter.Laps laps) {
+    router = new TickRouter(table, phrases, byGroup, mostPicks, laps);
   }
 
   /** A summary that is still arriving. It must be installed or discarded. */

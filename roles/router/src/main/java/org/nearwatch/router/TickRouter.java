@@ -34,7 +34,13 @@ final class TickRouter {
   /** The batch is emptied once it has so many terms. */
   private static final int BATCH_TERMS = 1 << 16;
 
+  /** Hears of each record that has been worked on. */
+  interface Laps {
+    void lap(long position, int bytes);
+  }
+
   private final Phrases phrases;
+  private final Laps laps;
   private final int mostPicks;
 
   private final BoxTable table;
@@ -69,7 +75,9 @@ final class TickRouter {
   private int hitCount;
   private final IntArrayList hitEnds = new IntArrayList();
 
-  TickRouter(BoxTable table, Phrases phrases, Int2ObjectMap<Summary> summaries, int mostPicks) {
+  TickRouter(
+      BoxTable table, Phrases phrases, Int2ObjectMap<Summary> summaries, int mostPicks, Laps laps) {
+    this.laps = laps;
     this.phrases = phrases;
     this.mostPicks = mostPicks;
     this.table = table;
@@ -98,6 +106,7 @@ final class TickRouter {
             records.add(at);
             records.add(length);
             take(position, data, at, length);
+            laps.lap(position, length);
           });
     }
     emptyBatch();

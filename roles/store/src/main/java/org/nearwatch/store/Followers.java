@@ -11,6 +11,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.TimeSheet;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Losses;
@@ -30,7 +32,9 @@ final class Followers {
   private final List<Address> logs;
   private final IntSupplier shards;
   private final Runnable progress;
+  private final TimeSheet sheet;
   private final List<Follower> all = new ArrayList<>();
+  private long resumedAtMillis;
 
   /** {@code progress} runs after each tick. */
   Followers(Env env, List<Address> logs, IntSupplier shards, Runnable progress) {
@@ -38,6 +42,8 @@ final class Followers {
     this.logs = logs;
     this.shards = shards;
     this.progress = progress;
+    sheet = new TimeSheet(env.loop());
+    resumedAtMillis = env.loop().nowMillis();
   }
 
   void add(ShardCopy copy) {
@@ -67,6 +73,13 @@ final class Followers {
   /** Lets those go on whose copies no longer wait for the disk. */
   void resume() {
     all.stream().filter(each -> !each.waitsForDisk()).forEach(each -> each.reader.resume());
+    long now = env.loop().nowMillis();
+    sheet.waited(all.stream().anyMatch(Follower::waitsForDisk) ? now - resumedAtMillis : 0);
+    resumedAtMillis = now;
+  }
+
+  void report(NodeStatus.Builder status) {
+    sheet.report(status);
   }
 
   private interface Changes {
@@ -192,8 +205,13 @@ final class Followers {
     public void onTick(Tick tick) {
       List<ShardCopy> accepting =
           List.copyOf(copies.values()).stream().filter(copy -> copy.accepts(tick)).toList();
+      sheet.beginBatch();
       forEachChange(tick, this::change);
       accepting.forEach(copy -> copy.endTick(tick));
+      if (!tick.isPlan()) {
+        tick.forEach((position, _, _, length) -> sheet.weigh(position, length));
+      }
+      sheet.endBatch();
       hasTicked = true;
       if (waitsForDisk()) {
         reader.pause();

@@ -207,6 +207,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
   }
 
   void report(NodeStatus.Builder status) {
+    followers.report(status);
     List<ShardState> states = new ArrayList<>();
     long[] held = new long[3];
     for (ShardCopy copy : copies.values()) {

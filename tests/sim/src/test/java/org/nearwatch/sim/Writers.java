@@ -233,7 +233,7 @@ final class Writers {
       trace.count("write: " + outcome.status());
       switch (outcome.status()) {
         case STORED, DUPLICATE -> acknowledged(sent, outcome);
-        case REJECTED, DISK_FULL, STALE, NO_STORE -> refused(sent);
+        case REJECTED, DISK_FULL, STALE, NO_STORE, OVER_SHARE -> refused(sent);
         case UNSERVED, REFUSED -> {
           if (outcome.reason().contains("to lose a machine")) {
             trace.count("no room in " + cluster.scarce);

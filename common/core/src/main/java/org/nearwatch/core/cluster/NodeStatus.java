@@ -31,6 +31,9 @@ import org.nearwatch.core.wire.WireWriter;
  * @param shards the copies that a store node has, or is to have
  * @param unanswered the addresses that it has been calling in vain for some seconds
  * @param troubles what it knows to be wrong with itself; any makes the cluster unhealthy
+ * @param bills the last two of a router, a matcher or a store node, the newer last
+ * @param writer the one caller who has lately written through a gateway, {@link #NO_WRITER} or
+ *     {@link #SEVERAL_WRITERS}
  * @param figures numbers for operators; the names of running totals end in {@code _total}
  */
 public record NodeStatus(
@@ -51,7 +54,12 @@ public record NodeStatus(
     List<ShardState> shards,
     List<Address> unanswered,
     List<Trouble> troubles,
+    List<Bill> bills,
+    long writer,
     Figures figures) {
+  public static final long NO_WRITER = 0;
+  public static final long SEVERAL_WRITERS = Long.MAX_VALUE;
+
   private static final int KIB = 1024;
 
   /** Its copy of a shard, if it knows that it has held that since this plan record. */
@@ -92,7 +100,9 @@ public record NodeStatus(
     out.list(remnants, Remnant::write)
         .list(shards, ShardState::write)
         .list(unanswered, Address::write)
-        .list(troubles, Trouble::write);
+        .list(troubles, Trouble::write)
+        .list(bills, Bill::write)
+        .varint(writer);
   }
 
   static Builder readWithoutFigures(WireReader in) {
@@ -115,7 +125,7 @@ public record NodeStatus(
     status.missingBodies(in.list(WireReader::varlong)).remnants(in.list(Remnant::read));
     status.shards(in.list(ShardState::read)).unanswered(in.list(Address::read));
     status.troubles.addAll(in.list(Trouble::read));
-    return status;
+    return status.bills(in.list(Bill::read)).writer(in.varlong());
   }
 
   private static int readKib(WireReader in) {
@@ -141,6 +151,8 @@ public record NodeStatus(
         shards,
         unanswered,
         troubles,
+        bills,
+        writer,
         others);
   }
 
@@ -164,6 +176,8 @@ public record NodeStatus(
     private List<Long> missingBodies = List.of();
     private List<Remnant> remnants = List.of();
     private List<ShardState> shards = List.of();
+    private List<Bill> bills = List.of();
+    private long writer = NO_WRITER;
 
     public Builder(NodeSpec node) {
       this.node = node;
@@ -232,6 +246,16 @@ public record NodeStatus(
       return this;
     }
 
+    public Builder bills(List<Bill> value) {
+      bills = value;
+      return this;
+    }
+
+    public Builder writer(long value) {
+      writer = value;
+      return this;
+    }
+
     public Builder remnants(List<Remnant> value) {
       remnants = value;
       return this;
@@ -275,6 +299,8 @@ public record NodeStatus(
           shards,
           unanswered,
           List.copyOf(troubles),
+          bills,
+          writer,
           fixed);
     }
   }

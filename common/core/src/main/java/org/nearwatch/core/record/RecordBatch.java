@@ -31,6 +31,7 @@ public final class RecordBatch {
   /** 1 + the shard of a post that is left to the store, or else 0. */
   private byte[] shards = new byte[16];
 
+  private int[] tests = new int[16];
   private double[] vectors = new double[3 * 16];
   private int[] termStarts = new int[16 + 1];
   private int[] terms = new int[64];
@@ -223,6 +224,7 @@ public final class RecordBatch {
     hasSpares |= kinds[i] == Records.SUBSCRIBE && SubscribeFacts.spares(data, at) > 0;
     kept[i] = false;
     shards[i] = 0;
+    tests[i] = 0;
     termStarts[size] = termCount;
     return i;
   }
@@ -268,6 +270,7 @@ public final class RecordBatch {
     kinds = Arrays.copyOf(kinds, capacity);
     kept = Arrays.copyOf(kept, capacity);
     shards = Arrays.copyOf(shards, capacity);
+    tests = Arrays.copyOf(tests, capacity);
     vectors = Arrays.copyOf(vectors, 3 * capacity);
     termStarts = Arrays.copyOf(termStarts, capacity + 1);
   }
@@ -377,6 +380,16 @@ public final class RecordBatch {
   /** That shard, or -1. */
   public int shard(int i) {
     return Byte.toUnsignedInt(shards[i]) - 1;
+  }
+
+  /** Counts one test of a record against a subscription. */
+  public void noteTest(int i) {
+    tests[i]++;
+  }
+
+  /** How many such tests all engines have made. */
+  public int tests(int i) {
+    return tests[i];
   }
 
   public boolean isKept(int i) {

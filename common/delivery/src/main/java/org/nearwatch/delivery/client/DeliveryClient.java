@@ -11,8 +11,8 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.delivery.CopyLag;
 import org.nearwatch.delivery.EventSink;
+import org.nearwatch.delivery.Lags;
 import org.nearwatch.delivery.Limits;
 import org.nearwatch.delivery.ReadOutcome;
 import org.nearwatch.delivery.Watching;
@@ -117,22 +117,14 @@ public final class DeliveryClient {
     return streams.scheduler.linger.millis();
   }
 
-  /** The greatest lag of any live copy whose matcher is neither dead nor frozen. */
-  public CopyLag slowestCopy() {
-    return directory.slowestCopy();
+  /** How far the copies were behind the feed at the last review. */
+  public Lags lags() {
+    return directory.lags();
   }
 
-  /**
-   * The greatest lag that load has caused in any group's best copy. A copy that stands still, as
-   * without a router, has none.
-   */
-  public CopyLag slowestGroup() {
-    return directory.slowestGroup();
-  }
-
-  /** The same for the group in the middle, by positions behind. */
-  public CopyLag medianGroup() {
-    return directory.medianGroup();
+  /** Whether every group has a copy at or past a position, but for those long out of service. */
+  public boolean hasMatched(long position) {
+    return directory.hasMatched(position);
   }
 
   /** How many of the plan's groups have no copy on offer, and so cannot be read. */
@@ -206,9 +198,9 @@ public final class DeliveryClient {
   /** Adds the figures that are the same for all of a gateway's clients. */
   public void report(NodeStatus.Builder status) {
     status.figure("watches", tally.watches.get());
-    status.figure("slowest_copy_lag_millis", slowestCopy().ageMillis());
-    status.figure("slowest_group_lag_millis", slowestGroup().ageMillis());
-    status.figure("median_group_lag_millis", medianGroup().ageMillis());
+    status.figure("slowest_copy_lag_millis", lags().slowestCopy());
+    status.figure("slowest_group_lag_millis", lags().slowestGroup());
+    status.figure("median_group_lag_millis", lags().medianGroup());
     status.figure("groups_without_copy", directory.groupsWithoutCopy());
   }
 

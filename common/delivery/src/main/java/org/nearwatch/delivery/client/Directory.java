@@ -19,7 +19,7 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Member;
 import org.nearwatch.core.plan.Plan;
-import org.nearwatch.delivery.CopyLag;
+import org.nearwatch.delivery.Lags;
 import org.nearwatch.delivery.Protocol;
 
 /**
@@ -105,6 +105,10 @@ final class Directory implements Source.Attention {
 
   private long highest;
   private long highestTick;
+
+  /** A position that {@link #hasMatched} has found every group to have reached. */
+  private long matched;
+
   private Pace pace = new Pace(Protocol.QUIET_MILLIS, Protocol.LEAST_CREDIT_BYTES);
 
   /** How far the log has said that the feed goes. */
@@ -114,9 +118,7 @@ final class Directory implements Source.Attention {
   private long endAskedMillis = Long.MIN_VALUE;
 
   private long served;
-  private CopyLag slowestCopy = CopyLag.NONE;
-  private CopyLag slowestGroup = CopyLag.NONE;
-  private CopyLag medianGroup = CopyLag.NONE;
+  private Lags lags = new Lags(0, 0, 0);
 
   /** What {@link #highest} was at each pass. Its time stands still while the gateway does. */
   private final FeedClock passes = new FeedClock(0);
@@ -375,16 +377,32 @@ final class Directory implements Source.Attention {
     return restless.contains(source) ? source.served : Math.max(source.served, calmServed);
   }
 
-  CopyLag slowestCopy() {
-    return slowestCopy;
+  Lags lags() {
+    return lags;
   }
 
-  CopyLag slowestGroup() {
-    return slowestGroup;
+  boolean hasMatched(long position) {
+    if (position > matched && position <= highest) {
+      matched = highest;
+      restlessGroups().filter(Source::isBetweenCopies).forEach(source -> holdBack(source.served));
+      for (MatcherLink link : links.values()) {
+        if (matched >= position) {
+          link.offers.forEachBelow(matched, copy -> holdBack(copy.source));
+        }
+      }
+      matched = matched >= position ? matched : 0;
+    }
+    return position <= matched;
   }
 
-  CopyLag medianGroup() {
-    return medianGroup;
+  private void holdBack(Source source) {
+    if (planned.contains(source.group)) {
+      holdBack(Objects.requireNonNull(source.ahead()).position());
+    }
+  }
+
+  private void holdBack(long position) {
+    matched = Math.min(matched, position);
   }
 
   void review(FeedClock clock) {
@@ -396,27 +414,25 @@ final class Directory implements Source.Attention {
       lowest = link.isSilent() ? lowest : Math.min(lowest, link.offers.lowestFrom(mark));
     }
     calmServed = lowest;
-    slowestCopy = CopyLag.NONE;
-    slowestGroup = CopyLag.NONE;
-    List<CopyLag> lags = new ArrayList<>();
+    long slowestCopy = 0;
+    List<Long> ages = new ArrayList<>();
     for (Source source : restless) {
-      source.review(expected, clock);
-      slowestCopy = slowestCopy.worse(source.slowestCopy(clock));
+      source.review(expected);
+      slowestCopy = Math.max(slowestCopy, source.slowestCopyMillis(clock));
       RemoteCopy ahead = source.ahead();
-      CopyLag lag = ahead == null ? CopyLag.NONE : ahead.stride.whileMoving();
-      if (lag.ageMillis() > 0 && isNeeded(source)) {
-        slowestGroup = slowestGroup.worse(lag);
-        lags.add(lag);
+      if (ahead != null && isNeeded(source)) {
+        ages.add(clock.ageMillis(ahead.position()));
       }
     }
     served = restlessGroups().mapToLong(source -> source.served).reduce(calmServed, Math::min);
     restless.removeIf(source -> source.isCalm(mark));
     int middle = plan.groups().size() / 2;
-    medianGroup = CopyLag.NONE;
-    if (lags.size() > middle) {
-      lags.sort(Comparator.comparingLong(CopyLag::positions).reversed());
-      medianGroup = lags.get(middle);
-    }
+    ages.sort(Comparator.reverseOrder());
+    lags =
+        new Lags(
+            slowestCopy,
+            ages.isEmpty() ? 0 : ages.getFirst(),
+            ages.size() > middle ? ages.get(middle) : 0);
   }
 
   /** A retired group matters only while no matcher has come as far as its heirs. */

@@ -1,7 +1,5 @@
 package org.nearwatch.delivery.client;
 
-import org.nearwatch.delivery.CopyLag;
-
 /**
  * What a gateway knows of one matcher's copy of a group.
  *
@@ -15,7 +13,6 @@ final class RemoteCopy {
   final MatcherLink link;
   final int serial;
   final Source source;
-  final CopySpeed stride = new CopySpeed();
   Front front = new Front();
 
   private long mark;
@@ -57,14 +54,6 @@ final class RemoteCopy {
   /** It must keep up for some seconds from now to be preferred again. */
   void distrust() {
     soundReviews = 0;
-  }
-
-  /**
-   * Its lag, unless its matcher is dead or frozen. One that speaks and stands still counts, since a
-   * busy router may be starving it.
-   */
-  CopyLag lag(FeedClock clock) {
-    return link.isSilent() ? stride.whileMoving() : stride.now(clock);
   }
 
   boolean isSound() {

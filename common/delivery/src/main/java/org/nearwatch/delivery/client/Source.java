@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
-import org.nearwatch.delivery.CopyLag;
 
 /**
  * Where a gateway gets one group's results: the copies on offer, the one in use, and the reads and
@@ -37,6 +36,9 @@ final class Source {
 
   /** A split or a change of copies leaves a group without one for less than this. */
   private static final int OUT_OF_REACH_REVIEWS = 10;
+
+  /** Until then its matchers may be in one long step, which has closed their links. */
+  private static final int OUT_OF_SERVICE_REVIEWS = 150;
 
   /** Groups return at different reviews, so that a matcher does not get all its watches at once. */
   private static final int RETURN_SPREAD = 32;
@@ -153,12 +155,18 @@ final class Source {
     return ahead;
   }
 
-  CopyLag slowestCopy(FeedClock clock) {
-    CopyLag slowest = CopyLag.NONE;
+  /** The greatest lag of a copy whose matcher is neither dead nor frozen. */
+  long slowestCopyMillis(FeedClock clock) {
+    long slowest = 0;
     for (RemoteCopy each : copies) {
-      slowest = slowest.worse(each.lag(clock));
+      slowest = Math.max(slowest, each.link.isSilent() ? 0 : clock.ageMillis(each.position()));
     }
     return slowest;
+  }
+
+  /** Whether it has no copy, but not for so long that it must be out of service. */
+  boolean isBetweenCopies() {
+    return copies.isEmpty() && unservedReviews < OUT_OF_SERVICE_REVIEWS;
   }
 
   void add(Interest interest) {
@@ -224,14 +232,13 @@ final class Source {
     attention.offersChanged(this);
   }
 
-  void review(long expected, FeedClock clock) {
+  void review(long expected) {
     long best = 0;
     for (RemoteCopy each : copies) {
       best = Math.max(best, each.position());
     }
     for (RemoteCopy each : copies) {
       each.review(best, expected);
-      each.stride.review(each.position(), clock);
     }
     choose();
     reviewsOnCopy = Math.min(reviewsOnCopy + 1, SETTLING_REVIEWS);
@@ -242,7 +249,7 @@ final class Source {
       speaks = parents.stream().allMatch(Source::speaks);
     }
     served = Math.max(served, sent);
-    unservedReviews = speaks ? 0 : Math.min(unservedReviews + 1, OUT_OF_REACH_REVIEWS);
+    unservedReviews = speaks ? 0 : Math.min(unservedReviews + 1, OUT_OF_SERVICE_REVIEWS);
   }
 
   private boolean speaks() {
@@ -275,7 +282,7 @@ final class Source {
   }
 
   boolean isOutOfReach() {
-    return unservedReviews == OUT_OF_REACH_REVIEWS;
+    return unservedReviews >= OUT_OF_REACH_REVIEWS;
   }
 
   /** Moves each read that its copy cannot answer yet to one that can. */

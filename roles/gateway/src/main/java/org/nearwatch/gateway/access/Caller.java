@@ -10,6 +10,13 @@ import org.nearwatch.gateway.Problem;
  * @param issuer the digest of the bearer token that was shown, or that signed the read token
  */
 public record Caller(Set<Right> rights, String issuer, long expiresAtSeconds) {
+  /** The issuer of everybody, on a gateway without keys. */
+  static final String NO_TOKEN = "none";
+
+  public boolean hasToken() {
+    return !issuer.equals(NO_TOKEN);
+  }
+
   /** Refuses the caller unless it is an operator or has one of these rights. */
   public void require(Right... anyOf) {
     if (rights.contains(Right.OPERATE)) {

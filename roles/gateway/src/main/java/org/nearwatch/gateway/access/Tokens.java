@@ -46,7 +46,8 @@ public final class Tokens {
   private static final int MAC_BYTES = 18;
 
   private static final String BEARER = "Bearer ";
-  private static final Caller ANYONE = new Caller(Set.of(Right.OPERATE), "none", Long.MAX_VALUE);
+  private static final Caller ANYONE =
+      new Caller(Set.of(Right.OPERATE), Caller.NO_TOKEN, Long.MAX_VALUE);
 
   /** A token for one subscription. */
   public record ReadToken(String token, long expiresAtSeconds) {}

@@ -4,38 +4,29 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.gateway.Problem;
-import org.nearwatch.gateway.Refusals;
 import org.nearwatch.gateway.json.Op;
 
 /**
- * Refuses one batch as soon as its lines show that the gateway would. Each reason is looked at
- * once, or else a long batch would need the throttle to stay open for all the time that it arrives.
+ * Refuses one batch at its first post or subscribe, if the gateway would. That costs next to
+ * nothing, so retries do not feed an overload. It looks once, or else a long batch would need the
+ * way to stay open for all the time that it arrives.
  */
 final class EarlyRefusal implements Consumer<Op> {
-  private final Supplier<Refusals> refusals;
-  private boolean hasPost;
-  private boolean isBulkLoad;
-  private int subscribes;
+  private final Supplier<@Nullable Problem> refusal;
+  private boolean hasLooked;
 
-  EarlyRefusal(Supplier<Refusals> refusals) {
-    this.refusals = refusals;
+  EarlyRefusal(Supplier<@Nullable Problem> refusal) {
+    this.refusal = refusal;
   }
 
   @Override
   public void accept(Op op) {
-    if (op.addsPost() && !hasPost) {
-      hasPost = true;
-      raise(refusals.get().posts());
-    } else if (op == Op.SUBSCRIBE && !isBulkLoad) {
-      Refusals now = refusals.get();
-      isBulkLoad = ++subscribes > now.reserve();
-      raise(isBulkLoad ? now.bulkLoad() : null);
-    }
-  }
-
-  private static void raise(@Nullable Problem refusal) {
-    if (refusal != null) {
-      throw refusal;
+    if (!hasLooked && (op.addsPost() || op == Op.SUBSCRIBE)) {
+      hasLooked = true;
+      Problem problem = refusal.get();
+      if (problem != null) {
+        throw problem;
+      }
     }
   }
 }

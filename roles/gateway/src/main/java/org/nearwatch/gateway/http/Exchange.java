@@ -30,8 +30,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.gateway.HistoryGuard;
 import org.nearwatch.gateway.Problem;
+import org.nearwatch.gateway.access.Caller;
 import org.nearwatch.gateway.json.Answers;
 import org.nearwatch.gateway.json.JsonOut;
+import org.nearwatch.gateway.share.Payer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,6 +68,7 @@ final class Exchange {
   private long bodyBytes;
   private long reservedBytes;
   private long chargedBytes;
+  private Payer payer;
   private boolean answered;
 
   Exchange(Connection connection, Shared shared, HttpRequest request, long earliestNanos) {
@@ -73,6 +76,7 @@ final class Exchange {
     this.connection = connection;
     this.shared = shared;
     this.request = request;
+    payer = Payer.ofConnection(connection.channel().id().hashCode());
     headers.set(CACHE_CONTROL, "no-store").set("x-content-type-options", "nosniff");
   }
 
@@ -91,6 +95,14 @@ final class Exchange {
 
   void routed(Endpoint to) {
     endpoint = to;
+  }
+
+  void comesFrom(Caller who) {
+    payer = who.hasToken() ? Payer.ofToken(who.issuer()) : payer;
+  }
+
+  Payer payer() {
+    return payer;
   }
 
   boolean isHead() {
@@ -136,12 +148,28 @@ final class Exchange {
     if (answered) {
       return;
     }
+    if (isWrite() && !shared.holdings().allows(payer, chargedBytes, bytes)) {
+      throw Problem.busy(
+          "this caller's writes hold their share of this gateway's room for requests; nothing was"
+              + " stored");
+    }
     if (!shared.requestBytes().tryTake(bytes)) {
       throw Problem.busy(
           "this gateway holds its limit of %d bytes of requests; nothing was stored"
               .formatted(shared.requestBytes().capacity()));
     }
+    hold(bytes);
+  }
+
+  private void hold(long bytes) {
     chargedBytes += bytes;
+    if (isWrite()) {
+      shared.holdings().add(payer, bytes);
+    }
+  }
+
+  private boolean isWrite() {
+    return endpoint != Endpoint.WATCH;
   }
 
   /** Runs part of the request's work here, and answers with any problem that it meets. */
@@ -334,7 +362,7 @@ final class Exchange {
   /** Lets go of what the request holds, and tells whether it was still unanswered. */
   boolean finish() {
     shared.requestBytes().give(chargedBytes);
-    chargedBytes = 0;
+    hold(-chargedBytes);
     body = null;
     boolean first = !answered;
     answered = true;

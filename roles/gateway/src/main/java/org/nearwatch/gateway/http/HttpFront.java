@@ -140,6 +140,7 @@ public final class HttpFront implements AutoCloseable {
     }
     tls = keys == null ? null : ApiTls.load(keys);
     loops = new MultiThreadIoEventLoopGroup(LOOPS, threads("http"), NioIoHandler.newFactory());
+    Budget requestBytes = new Budget(capacity.requestBytes());
     shared =
         new Shared(
             node,
@@ -148,7 +149,8 @@ public final class HttpFront implements AutoCloseable {
             worker,
             streamThreads(node, envs),
             new Budget(capacity.connections()),
-            new Budget(capacity.requestBytes()),
+            requestBytes,
+            new Holdings(requestBytes),
             new Budget(capacity.unsentBytes()));
     shared.streamThreads().forEach(this::reviewOutlets);
     headBytes = new Budget(capacity.headBytes());

@@ -152,6 +152,7 @@ final class RequestDispatcher {
             ? shared.tokens().reader(readToken, variable)
             : shared.tokens().bearer(exchange.request.headers().get(AUTHORIZATION));
     caller.require(endpoint.rights);
+    exchange.comesFrom(caller);
     query.requireOnly(endpoint.parameters);
     switch (endpoint) {
       case POST -> writes.single(exchange, Op.POST);

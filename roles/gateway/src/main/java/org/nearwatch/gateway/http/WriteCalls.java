@@ -98,7 +98,7 @@ final class WriteCalls {
         new BatchParser(
             desk.parser(),
             op -> caller.require(op.concernsPost() ? Right.POST : Right.SUBSCRIBE),
-            new EarlyRefusal(shared.node()::refusals));
+            new EarlyRefusal(shared.node()::refusal));
     exchange.readBody(
         Limits.BODY_BYTES,
         got -> new Problem(413, "a batch must be at most 16 MiB, got " + got),

@@ -10,6 +10,7 @@ import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.gateway.LateWrites;
 import org.nearwatch.gateway.Problem;
+import org.nearwatch.gateway.json.Answers;
 import org.nearwatch.gateway.json.Limits;
 
 /**
@@ -53,7 +54,13 @@ final class WriteSender {
     send(
         writes,
         /* isRun= */ true,
-        outcomes -> SecondAsks.settle(writes, outcomes, again, then),
+        outcomes -> {
+          if (!outcomes.isEmpty() && outcomes.getFirst().status() == Outcome.Status.OVER_SHARE) {
+            refused.accept(Answers.overShare());
+          } else {
+            SecondAsks.settle(writes, outcomes, again, then);
+          }
+        },
         refused);
   }
 
@@ -95,6 +102,6 @@ final class WriteSender {
     }
     return isRun && takenMillis >= GatewayNode.PATIENCE_MILLIS
         ? Problem.busy(OUT_OF_TIME)
-        : node.write(writes, takenMillis, done);
+        : node.write(exchange.payer(), writes, takenMillis, done);
   }
 }

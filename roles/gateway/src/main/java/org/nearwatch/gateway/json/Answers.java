@@ -29,6 +29,7 @@ public final class Answers {
       case UNSERVED -> Problem.unavailable(outcome.reason());
       case DISK_FULL -> Problem.unavailable(outcome.reason() + "; nothing was stored");
       case NO_STORE -> Problem.unavailable(outcome.reason() + "; nothing was stored");
+      case OVER_SHARE -> overShare();
       case STALE ->
           Problem.unavailable(
               "the time ran out while this write waited for others to the same id, or for the store"
@@ -38,6 +39,12 @@ public final class Answers {
               "the log did not answer in time, so the write may or may not be stored; a retry is"
                   + " safe with the same id or key");
     };
+  }
+
+  public static Problem overShare() {
+    return Problem.busy(
+        "this caller's writes are coming faster than its share of the cluster can match them;"
+            + " nothing was stored");
   }
 
   /** The id of a write that is in the feed. */

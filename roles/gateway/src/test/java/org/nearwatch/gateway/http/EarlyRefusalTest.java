@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.gateway.Problem;
-import org.nearwatch.gateway.Refusals;
 import org.nearwatch.gateway.Seal;
 import org.nearwatch.gateway.json.BatchParser;
 import org.nearwatch.gateway.json.WriteParser;
@@ -18,32 +18,32 @@ class EarlyRefusalTest {
       "{\"op\":\"subscribe\",\"lat\":0,\"lon\":0,\"keywords\":[\"x\"],\"k\":1}\n";
 
   private final Problem busy = Problem.busy("lag");
-  private Refusals refusals = new Refusals(null, null, 0);
+  private @Nullable Problem refusal;
   private int parsed;
   private final BatchParser batch =
       new BatchParser(
           new WriteParser(new SplittableRandom(1), () -> new Seal(new byte[32])),
           _ -> parsed++,
-          new EarlyRefusal(() -> refusals));
+          new EarlyRefusal(() -> refusal));
 
   @Test
   void aBatchIsRefusedAtItsFirstPost() {
-    refusals = new Refusals(busy, null, 0);
-    assertThatThrownBy(() -> send(SUBSCRIBE + POST.repeat(100))).isSameAs(busy);
-    assertThat(parsed).isEqualTo(2);
+    refusal = busy;
+    assertThatThrownBy(() -> send(POST.repeat(100))).isSameAs(busy);
+    assertThat(parsed).isEqualTo(1);
   }
 
   @Test
-  void subscribesAreRefusedOncePastTheReserve() {
-    refusals = new Refusals(null, busy, 10);
-    send(POST + SUBSCRIBE.repeat(10));
-    assertThatThrownBy(() -> send(SUBSCRIBE)).isSameAs(busy);
+  void orAtItsFirstSubscribe() {
+    refusal = busy;
+    assertThatThrownBy(() -> send(SUBSCRIBE.repeat(100))).isSameAs(busy);
+    assertThat(parsed).isEqualTo(1);
   }
 
   @Test
   void aBatchThatWasLetInIsReadToItsEnd() {
     send(POST + SUBSCRIBE);
-    refusals = new Refusals(busy, busy, 0);
+    refusal = busy;
     send(POST + SUBSCRIBE);
     assertThat(batch.finish()).hasSize(4);
   }

@@ -1,0 +1,160 @@
+package org.nearwatch.gateway.share;
+
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Roster;
+
+/**
+ * How much unmatched work a gateway's callers may have, in milliseconds of the busiest nodes' time.
+ *
+ * <pre>
+ * budget = slack + lag × half the time that other writes leave those nodes
+ * </pre>
+ *
+ * <p>When the nodes are never idle, the lag is the unmatched work itself, and so settles at twice
+ * the slack. Callers who need under half of that time fit in the budget at any lag, so a stall or a
+ * distant link does not hold them up. When the budget is used up, those who owe most wait.
+ */
+final class Allowance {
+  /** It must cover the way through the log and back, or the nodes would run dry. */
+  private static final double AIM_MILLIS = 120;
+
+  private static final double SURE_SHARE = 0.5;
+
+  /**
+   * A caller who is alone delays nobody else, and gains from long steps and from riding out pauses.
+   */
+  private static final double AIM_ALONE_MILLIS = 800;
+
+  private static final double SURE_SHARE_ALONE = 0.75;
+
+  /** What is left for a gateway however busy the others keep the nodes. */
+  private static final double LEAST_PART = 0.05;
+
+  /** A longer lag, while writes are being matched, shows that some node has no time to spare. */
+  private static final double LONGEST_WAY_MILLIS = 500;
+
+  /** The estimate that a new caller may have under way: 40 posts of 900 bytes, or 900 of 40. */
+  private static final double FIRST_TRUST_MILLIS = 10;
+
+  /** By the time that the trust is large, a bill has come, or nobody is working. */
+  private static final double TRUST_DOUBLES_MILLIS = 500;
+
+  /** Writes beyond the usual rate may cost many times their price, until their bill comes. */
+  private static final double MOST_GROWTH = 1.5;
+
+  /** A lag that has grown so long while writes were matched is from a load that no bill shows. */
+  private static final double LONGEST_LAG_MILLIS = 20_000;
+
+  /** So one large batch is stored whole, also by a cluster that has just started. */
+  private static final double LONGEST_FINISH_MILLIS = 10_000;
+
+  /** Below this, a cluster has no use for refusals. */
+  private static final double IDLE = 1.0 / 3;
+
+  private final Ledger ledger;
+  private final Billing billing;
+  private long writerElsewhere = NodeStatus.NO_WRITER;
+  private double budget;
+  private double lagMillis;
+  private double trustMillis;
+  private long reviewedAtMillis;
+
+  /** A caller may owe this much, though the budget is used up. */
+  private double level;
+
+  private boolean overrun;
+
+  Allowance(Ledger ledger) {
+    this.ledger = ledger;
+    billing = new Billing(ledger);
+  }
+
+  void read(Roster roster) {
+    billing.read(roster);
+    writerElsewhere =
+        roster.sightings().values().stream()
+            .filter(Roster.Sighting::up)
+            .mapToLong(each -> each.status().writer())
+            .reduce(NodeStatus.NO_WRITER, Allowance::together);
+  }
+
+  private static long together(long one, long other) {
+    if (one == NodeStatus.NO_WRITER || one == other) {
+      return other;
+    }
+    return other == NodeStatus.NO_WRITER ? one : NodeStatus.SEVERAL_WRITERS;
+  }
+
+  private boolean hasOneWriter() {
+    return together(ledger.writer(reviewedAtMillis), writerElsewhere) != NodeStatus.SEVERAL_WRITERS;
+  }
+
+  /** The lag at which greedy callers settle. */
+  double aimMillis() {
+    return hasOneWriter() ? AIM_ALONE_MILLIS : AIM_MILLIS;
+  }
+
+  void review(long nowMillis) {
+    reviewedAtMillis = nowMillis;
+    lagMillis = ledger.lagMillis(nowMillis);
+    long standstill = ledger.standstillMillis(nowMillis);
+    overrun = lagMillis > LONGEST_LAG_MILLIS + standstill;
+    double ours = Math.clamp(ledger.use() + billing.spare(), LEAST_PART, 1);
+    double hadMillis =
+        ledger.use() * lagMillis
+            + billing.spare() * Math.min(lagMillis, LONGEST_WAY_MILLIS + standstill);
+    double sure = hasOneWriter() ? SURE_SHARE_ALONE : SURE_SHARE;
+    // With the root, the gateway that takes most of the time is the first to run out.
+    double slack = (1 - sure) * aimMillis() * (hasOneWriter() ? ours : Math.sqrt(ours));
+    budget =
+        slack
+            + Math.min(
+                sure * Math.min(hadMillis, lagMillis), MOST_GROWTH * ledger.demand() * lagMillis);
+    trustMillis =
+        FIRST_TRUST_MILLIS * (overrun ? 1 : StrictMath.pow(2, lagMillis / TRUST_DOUBLES_MILLIS));
+    level = fairLevel();
+  }
+
+  /** The largest debt, once the largest are cut to one size at which all fit in the budget. */
+  private double fairLevel() {
+    double[] debts = ledger.debtors().stream().mapToDouble(Account::debt).sorted().toArray();
+    double rest = budget;
+    for (int i = 0; i < debts.length; i++) {
+      if (debts[i] * (debts.length - i) >= rest) {
+        return rest / (debts.length - i);
+      }
+      rest -= debts[i];
+    }
+    return debts.length == 0 ? 0 : debts[debts.length - 1];
+  }
+
+  /** What a caller may add to its debt now, if so many callers in all are waiting to. */
+  double room(Account account, int rivals) {
+    double equalPart = budget / (ledger.debtors().size() + rivals);
+    double share =
+        Math.max((budget - ledger.debt()) / rivals, Math.max(level, equalPart) - account.debt());
+    return Math.min(share, (trust(account) - account.unmatched) * account.price());
+  }
+
+  /**
+   * A price is a second old. So a caller's load may grow only as fast as it is seen to be matched.
+   */
+  private double trust(Account account) {
+    return trustMillis
+        + account.matchedWithin(aimMillis(), reviewedAtMillis)
+        + MOST_GROWTH * account.billedRate() * (overrun ? LONGEST_LAG_MILLIS : lagMillis);
+  }
+
+  /**
+   * Whether a write that can wait no longer had better go than be refused. With one writer, a few
+   * overloaded nodes among many idle ones are left to the planner.
+   */
+  boolean isIdle() {
+    return !overrun && (hasOneWriter() ? billing.busiestRole() : billing.busiestNode()) < IDLE;
+  }
+
+  /** Whether a batch that has begun and can wait no longer may end, if that takes so long. */
+  boolean mayFinish(double millis) {
+    return hasOneWriter() && !overrun && ledger.debt() + millis <= LONGEST_FINISH_MILLIS;
+  }
+}

@@ -1,0 +1,266 @@
+package org.nearwatch.gateway.share;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.feed.Edit;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.Outcome.Status;
+import org.nearwatch.feed.Write;
+
+/**
+ * Lets each caller's writes into the feed as fast as its share of the cluster can match them. The
+ * log would take them all, and then everybody's results would wait behind them.
+ *
+ * <p>A caller owes the time that its unmatched writes will take. While that is over its {@link
+ * Allowance}, its requests wait here, and others go past. A large one goes in pieces, in order.
+ * What is still waiting when its time is up is refused. Confined to the node's loop.
+ */
+public final class FairShare {
+  /** It leaves the last piece a second of the time that a request may take. */
+  static final long PATIENCE_MILLIS = 4000;
+
+  /** While somebody waits. Positions come no more often. */
+  private static final long REVIEW_MILLIS = 10;
+
+  /** About one request to the log. */
+  private static final int PIECE_BYTES = 512 << 10;
+
+  /** The log sends no bills. One caller may fill half of what a gateway has under way to it. */
+  private static final int UNANSWERED_BYTES = 2 << 20;
+
+  /** So a caller's small request passes its bulk load, and a large one is not passed for ever. */
+  private static final double MILLIS_BEHIND_FOR_A_WRITE = 1;
+
+  private static final Outcome UNKNOWN = new Outcome(Status.UNKNOWN, 0, null);
+  private static final Outcome OVER_SHARE = new Outcome(Status.OVER_SHARE, 0, null);
+
+  /** Sends writes to the log. */
+  public interface Log {
+    void append(List<Write> writes, Consumer<List<Outcome>> done);
+  }
+
+  private record Request(
+      Account account,
+      List<Write> writes,
+      long beganMillis,
+      Log log,
+      Consumer<List<Outcome>> done,
+      List<Outcome> outcomes) {
+    double turn() {
+      return beganMillis + MILLIS_BEHIND_FOR_A_WRITE * writes.size();
+    }
+
+    void end(Outcome ofTheRest) {
+      outcomes.addAll(Collections.nCopies(writes.size() - outcomes.size(), ofTheRest));
+      done.accept(outcomes);
+    }
+  }
+
+  private final Loop loop;
+  private final LongPredicate isMatched;
+  private final LongPredicate mayBeAbandoned;
+  private final Ledger ledger;
+  private final Allowance allowance;
+
+  /** Bounded by the server's room for requests. */
+  private final Map<Account, Queue<Request>> waiting = new LinkedHashMap<>();
+
+  private boolean reviewIsDue;
+  private long reviewedAtMillis;
+  private long held;
+
+  /**
+   * Makes one that knows of no caller.
+   *
+   * @param isMatched says whether the cluster has worked through a position
+   * @param mayBeAbandoned says of a request of some age whether its caller may have given it up
+   */
+  public FairShare(Loop loop, LongPredicate isMatched, LongPredicate mayBeAbandoned) {
+    this.loop = loop;
+    this.isMatched = isMatched;
+    this.mayBeAbandoned = mayBeAbandoned;
+    ledger = new Ledger(loop.nowMillis());
+    allowance = new Allowance(ledger);
+    reviewedAtMillis = loop.nowMillis() - REVIEW_MILLIS;
+  }
+
+  /**
+   * Sends writes in their order, and gives an outcome for each. Removals that come alone never
+   * wait, since they take work away.
+   */
+  public void send(
+      Payer payer, List<Write> writes, long beganMillis, Log log, Consumer<List<Outcome>> done) {
+    if (writes.stream().allMatch(Estimate::isRemoval)) {
+      log.append(writes, done);
+      return;
+    }
+    Account account = ledger.accountOf(payer, loop.nowMillis());
+    offer(new Request(account, writes, beganMillis, log, done, new ArrayList<>(writes.size())));
+  }
+
+  /** To be called a few times a second. */
+  public void read(Roster roster) {
+    allowance.read(roster);
+    ledger.reprice(loop.nowMillis());
+    review();
+  }
+
+  /** To be called every few ticks. */
+  public void review() {
+    reviewedAtMillis = loop.nowMillis();
+    ledger.advance(isMatched, allowance.aimMillis(), reviewedAtMillis);
+    allowance.review(reviewedAtMillis);
+    if (!waiting.isEmpty()) {
+      serveWaiting();
+    }
+  }
+
+  /** The part of a node's time that the callers have lately asked for. */
+  public double demand() {
+    return ledger.demand();
+  }
+
+  public void report(NodeStatus.Builder status) {
+    status
+        .writer(ledger.writer(loop.nowMillis()))
+        .figure("callers_waiting", waiting.size())
+        .figure("requests_held_total", held)
+        .figure("unmatched_work_millis", Math.round(ledger.debt()));
+  }
+
+  private void offer(Request request) {
+    Account account = request.account();
+    if (loop.nowMillis() - reviewedAtMillis >= REVIEW_MILLIS) {
+      review();
+    }
+    double room = waiting.containsKey(account) ? 0 : room(account, waiting.size() + 1);
+    if (room > 0) {
+      sendPiece(request, room);
+      return;
+    }
+    held++;
+    waiting
+        .computeIfAbsent(
+            account, _ -> new PriorityQueue<>(Comparator.comparingDouble(Request::turn)))
+        .add(request);
+    reviewSoon();
+  }
+
+  private double room(Account account, int rivals) {
+    return account.unansweredBytes < UNANSWERED_BYTES ? allowance.room(account, rivals) : 0;
+  }
+
+  private void reviewSoon() {
+    if (!reviewIsDue && !waiting.isEmpty()) {
+      reviewIsDue = true;
+      loop.schedule(
+          REVIEW_MILLIS,
+          () -> {
+            reviewIsDue = false;
+            review();
+          });
+    }
+  }
+
+  private void serveWaiting() {
+    List<Map.Entry<Account, Queue<Request>>> callers = new ArrayList<>(waiting.entrySet());
+    callers.sort(Comparator.comparingDouble(each -> each.getKey().debt()));
+    List<Request> overdue = new ArrayList<>();
+    int rivals = callers.size();
+    for (Map.Entry<Account, Queue<Request>> caller : callers) {
+      Queue<Request> requests = caller.getValue();
+      requests.removeIf(request -> isOverdue(request) && overdue.add(request));
+      while (!requests.isEmpty() && room(caller.getKey(), rivals) > 0) {
+        sendPiece(requests.remove(), room(caller.getKey(), rivals));
+      }
+      rivals--;
+    }
+    waiting.values().removeIf(Queue::isEmpty);
+    overdue.forEach(this::settle);
+    reviewSoon();
+  }
+
+  private boolean isOverdue(Request request) {
+    long ageMillis = loop.nowMillis() - request.beganMillis();
+    return ageMillis >= PATIENCE_MILLIS || mayBeAbandoned.test(ageMillis);
+  }
+
+  private void settle(Request request) {
+    if (mayBeAbandoned.test(loop.nowMillis() - request.beganMillis())) {
+      request.end(UNKNOWN);
+    } else if ((allowance.isIdle() || mayFinish(request))
+        && request.account().unansweredBytes < UNANSWERED_BYTES) {
+      sendPiece(request, Double.POSITIVE_INFINITY);
+    } else {
+      request.end(OVER_SHARE);
+    }
+  }
+
+  private boolean mayFinish(Request request) {
+    List<Write> rest = request.writes().subList(request.outcomes().size(), request.writes().size());
+    return !request.outcomes().isEmpty()
+        && waiting.isEmpty()
+        && allowance.mayFinish(
+            request.account().price() * rest.stream().mapToDouble(Estimate::millis).sum());
+  }
+
+  /** At least one write goes, whatever it costs. */
+  private void sendPiece(Request request, double roomMillis) {
+    List<Write> writes = request.writes();
+    int from = request.outcomes().size();
+    int to = from;
+    int bytes = 0;
+    double estimate = 0;
+    double most = roomMillis / request.account().price();
+    while (to < writes.size() && estimate < most && bytes < PIECE_BYTES) {
+      bytes += writes.get(to).subject().length;
+      estimate += Estimate.millis(writes.get(to++));
+    }
+    Ledger.Piece piece = ledger.send(request.account(), estimate, bytes, loop.nowMillis());
+    request
+        .log()
+        .append(writes.subList(from, to), outcomes -> onAnswered(request, piece, outcomes));
+  }
+
+  private void onAnswered(Request request, Ledger.Piece piece, List<Outcome> outcomes) {
+    long first = 0;
+    long last = 0;
+    for (Outcome outcome : outcomes) {
+      if (outcome.status() == Status.STORED) {
+        first = first == 0 ? firstPosition(outcome) : first;
+        last = outcome.position();
+      }
+    }
+    ledger.answered(piece, first, last);
+    if (last == 0 && outcomes.getLast().isInFeed()) {
+      request.account().onMatched(piece.estimate, allowance.aimMillis(), loop.nowMillis());
+    }
+    request.outcomes().addAll(outcomes);
+    if (request.outcomes().size() == request.writes().size()
+        || outcomes.getLast().stopsLaterWrites()) {
+      request.end(outcomes.getLast());
+    } else if (isOverdue(request)) {
+      settle(request);
+    } else {
+      offer(request);
+    }
+  }
+
+  /** An edit's own position follows its post, and the removal of the one that this replaces. */
+  private static long firstPosition(Outcome outcome) {
+    Edit.Effect effect = outcome.effect();
+    return outcome.position()
+        - (effect == null || !effect.changed() ? 0 : effect.old() > 0 ? 2 : 1);
+  }
+}

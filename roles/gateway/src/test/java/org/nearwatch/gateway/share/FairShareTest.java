@@ -1,0 +1,271 @@
+package org.nearwatch.gateway.share;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.Outcome.Status;
+import org.nearwatch.feed.Write;
+import org.nearwatch.gateway.share.Pipeline.Poster;
+
+class FairShareTest {
+  private final List<Outcome> outcomes = new ArrayList<>();
+  private Pipeline pipeline = new Pipeline(1);
+
+  /** Takes 30% of the matcher's time. */
+  private Poster ordinary() {
+    return pipeline.poster(60, 0.015).steadily(20_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 2, 900, 0.2",
+    "1, 2, 900, 1",
+    "1, 64, 900, 1",
+    "2, 4, 900, 1",
+    "1, 8, 16000, 20",
+    "1, 8, 16000, 64",
+    "1, 8, 60, 0.1",
+    "1, 8, 60, 0.015"
+  })
+  void aFloodTakesTheSpareTimeAndDelaysNobody(
+      int gateways, int connections, int wordBytes, double millisEach) {
+    pipeline = new Pipeline(gateways);
+    Poster other = ordinary();
+    pipeline.run(10);
+    Poster flood = pipeline.poster(wordBytes, millisEach).greedily(connections, 500);
+    pipeline.run(8);
+    assertThat(other.worstMillis).as("before its price is known").isLessThan(2000);
+    other.forget();
+    flood.forget();
+    pipeline.run(20);
+    assertThat(other.worstMillis).isLessThan(300);
+    assertThat(other.refused).isZero();
+    assertThat(flood.usedMillis).isGreaterThan(0.5 * 20_000);
+  }
+
+  @Test
+  void aFloodThroughOneGatewayDelaysNobodyAtAnother() {
+    pipeline = new Pipeline(2);
+    Poster other = ordinary();
+    other.through = pipeline.gateways.subList(0, 1);
+    Poster flood = pipeline.poster(900, 1);
+    flood.through = pipeline.gateways.subList(1, 2);
+    pipeline.run(5);
+    flood.greedily(4, 500);
+    pipeline.run(8);
+    other.forget();
+    pipeline.run(20);
+    assertThat(other.worstMillis).isLessThan(300);
+    assertThat(other.refused).isZero();
+  }
+
+  @Test
+  void manyGreedyCallersGetEqualTimeWhateverTheirWritesCost() {
+    Poster small = pipeline.poster(60, 0.015).steadily(100);
+    List<Poster> greedy =
+        Stream.of(0.1, 0.2, 0.4, 0.8)
+            .map(each -> pipeline.poster(900, each).greedily(4, 200))
+            .toList();
+    pipeline.run(10);
+    greedy.forEach(Poster::forget);
+    small.forget();
+    pipeline.run(20);
+    assertThat(greedy).allMatch(each -> each.usedMillis > 0.2 * 20_000);
+    assertThat(small.worstMillis).isLessThan(300);
+  }
+
+  @Test
+  void aStreamThatTurnsDearIsSlowedToo() {
+    Poster other = ordinary();
+    Poster turncoat = pipeline.poster(16_000, 0.2).steadily(600);
+    pipeline.run(10);
+    turncoat.millisEach = 5;
+    pipeline.run(10);
+    other.forget();
+    pipeline.run(10);
+    assertThat(other.worstMillis).isLessThan(300);
+    assertThat(other.refused).isZero();
+    assertThat(turncoat.refused).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0.002", "1, 0.05", "8, 0.007"})
+  void aLoneBulkLoadGetsAllTheTimeAndItsSmallRequestsPassIt(int gateways, double millisEach) {
+    pipeline = new Pipeline(gateways);
+    Poster load = pipeline.poster(20, millisEach).greedily(16 + 4 * gateways, 1000);
+    Poster posts = pipeline.poster(20, millisEach).steadily(500);
+    posts.caller = load.caller;
+    pipeline.run(10);
+    load.forget();
+    posts.forget();
+    pipeline.run(10);
+    assertThat(load.usedMillis + posts.usedMillis).isGreaterThan(0.98 * 10_000);
+    assertThat(load.worstLagMillis).isLessThan(2000);
+    assertThat(posts.worstAnswerMillis).isLessThan(load.worstAnswerMillis / 2);
+    assertThat(load.refused + posts.refused).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12})
+  void postsAreSlowedBeforeResultsAreTwoSecondsBehind(int gateways) {
+    pipeline = new Pipeline(gateways);
+    Poster posts = pipeline.poster(60, 0.03).steadily(20_000);
+    pipeline.run(10);
+    pipeline.speed = 0.35;
+    posts.forget();
+    pipeline.run(30);
+    assertThat(posts.worstLagMillis).isLessThan(2000);
+    assertThat(posts.usedMillis).isGreaterThan(0.98 * 0.35 * 30_000);
+    assertThat(posts.refused).isPositive();
+    pipeline.speed = 1;
+    pipeline.run(15);
+    posts.forget();
+    pipeline.run(5);
+    assertThat(posts.worstMillis).isLessThan(100);
+  }
+
+  @Test
+  void aGroupThatIsSomeSecondsBehindAmongIdleOnesRefusesNothing() {
+    pipeline = new Pipeline(8);
+    pipeline.idleMatchers = 9;
+    Poster posts = pipeline.poster(60, 0.03).steadily(20_000);
+    pipeline.run(10);
+    for (double speed : new double[] {0.35, 0.35, 0.35, 0.35, 0.35, 0.625, 0.625, 0.625, 1, 1, 1}) {
+      pipeline.speed = speed;
+      pipeline.run(3);
+    }
+    assertThat(posts.worstMillis).isGreaterThan(6000);
+    assertThat(posts.refused).isZero();
+  }
+
+  @Test
+  void aStallAndTheCatchingUpHoldUpNobodyWhoNeedsUnderHalfTheTime() {
+    List<Poster> posters = List.of(ordinary(), pipeline.poster(16_000, 0.2).steadily(300));
+    pipeline.run(10);
+    posters.forEach(Poster::forget);
+    pipeline.speed = 0;
+    pipeline.run(20);
+    pipeline.speed = 1;
+    pipeline.run(30);
+    assertThat(posters).allMatch(each -> each.refused == 0 && each.worstAnswerMillis < 1000);
+  }
+
+  @Test
+  void catchingUpAfterAFaultRefusesNoPost() {
+    pipeline = new Pipeline(8);
+    pipeline.speed = 0;
+    Poster posts = pipeline.poster(60, 1.0 / 30).steadily(20_000);
+    pipeline.run(20);
+    pipeline.speed = 1;
+    pipeline.run(60);
+    assertThat(posts.refused).isZero();
+  }
+
+  @Test
+  void aLoadThatNoBillShowsIsBoundedToo() {
+    pipeline.billsShowTheLoad = false;
+    Poster posts = pipeline.poster(60, 5).steadily(800);
+    pipeline.run(300);
+    posts.forget();
+    pipeline.run(100);
+    assertThat(posts.worstLagMillis).isLessThan(45_000);
+    assertThat(posts.usedMillis).isGreaterThan(0.75 * 100_000);
+  }
+
+  @Test
+  void removalsGoPastTheirCallersWaitingPosts() {
+    Poster flood = pipeline.poster(900, 1).greedily(64, 500);
+    Poster removals =
+        pipeline.new Poster(Write.draft(new byte[] {1}, null, null, new byte[0]), 0.01);
+    removals.caller = flood.caller;
+    removals.steadily(100);
+    pipeline.run(10);
+    assertThat(flood.refused).isPositive();
+    assertThat(removals.worstAnswerMillis).isLessThan(30);
+  }
+
+  @Test
+  void oneCallerFillsOnlyPartOfTheWayToASlowLog() {
+    pipeline.logMillis = 1000;
+    Write bulky = new Write(Records.post(0, 0, new byte[1], new byte[16_000]), null);
+    Poster flood = pipeline.new Poster(bulky, 0).greedily(64, 100);
+    pipeline.run(30);
+    flood.sent = 0;
+    pipeline.run(1);
+    assertThat(flood.sent * 16_000).isBetween(1L << 20, 3L << 20);
+  }
+
+  @Test
+  void aBatchKeepsItsOrderAndIsAnsweredInTimeWithItsLastWritesRefused() {
+    pipeline.poster(60, 0.015).steadily(50);
+    pipeline.poster(16_000, 10).send(1000, outcomes::addAll);
+    pipeline.run(5);
+    assertThat(outcomes).hasSize(1000).extracting(Outcome::status).isSorted();
+    assertThat(outcomes.getLast().status()).isEqualTo(Status.OVER_SHARE);
+    assertThat(outcomes)
+        .filteredOn(Outcome::isInFeed)
+        .hasSizeGreaterThan(200)
+        .extracting(Outcome::position)
+        .isSorted();
+  }
+
+  @Test
+  void aLoneWritersOnlyBatchIsStoredWhole() {
+    pipeline.poster(16_000, 10).send(1000, outcomes::addAll);
+    pipeline.run(5);
+    assertThat(outcomes).hasSize(1000).allMatch(Outcome::isInFeed);
+  }
+
+  @Test
+  void aBatchIsStoredInTimeThoughNothingIsMatched() {
+    pipeline.speed = 0;
+    pipeline.poster(16_000, 5).send(1000, outcomes::addAll);
+    pipeline.run(5);
+    assertThat(outcomes).hasSize(1000).allMatch(Outcome::isInFeed);
+  }
+
+  @Test
+  void aLaterRunOfABatchWaitsOnlyForWhatIsLeftOfItsTime() {
+    pipeline.poster(16_000, 10).send(1000, pipeline.loop.nowMillis() - 3900, outcomes::addAll);
+    pipeline.run(1);
+    assertThat(outcomes).hasSize(1000);
+  }
+
+  @Test
+  void aRetryOfStoredPostsDoesNotWaitForAFeedThatRests() {
+    pipeline.status = Status.DUPLICATE;
+    pipeline.poster(16_000, 5).send(1000, outcomes::addAll);
+    pipeline.run(1);
+    assertThat(outcomes).hasSize(1000);
+  }
+
+  @Test
+  void nothingOfABatchIsSentAfterAPieceThatMayYetBeStored() {
+    pipeline.status = Status.UNKNOWN;
+    Poster poster = pipeline.poster(16_000, 5);
+    poster.send(1000, outcomes::addAll);
+    pipeline.run(1);
+    assertThat(poster.sent).isLessThan(50);
+    assertThat(outcomes).hasSize(1000).allMatch(each -> each.status() == Status.UNKNOWN);
+  }
+
+  @Test
+  void theRestOfABatchThatWaitedThroughAPauseIsNotSent() {
+    Poster poster = pipeline.poster(16_000, 5);
+    poster.send(1000, outcomes::addAll);
+    pipeline.run(1);
+    long before = poster.sent;
+    pipeline.gatewaysWerePaused = true;
+    pipeline.run(6);
+    assertThat(poster.sent).isEqualTo(before);
+    assertThat(outcomes).hasSize(1000).last().extracting(Outcome::status).isEqualTo(Status.UNKNOWN);
+  }
+}

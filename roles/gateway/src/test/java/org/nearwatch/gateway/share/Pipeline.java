@@ -1,0 +1,237 @@
+package org.nearwatch.gateway.share;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.nearwatch.core.cluster.Bill;
+import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Roster;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.feed.Outcome;
+import org.nearwatch.feed.Outcome.Status;
+import org.nearwatch.feed.Write;
+import org.nearwatch.testkit.SimWorld;
+
+/**
+ * Simulated gateways in front of a log and one matcher, on which writes take time. The gateways
+ * learn of its position and its bills as late as real ones do.
+ */
+final class Pipeline {
+  private static final int LOG_MILLIS = 25;
+  private static final int POSITION_MILLIS = 50;
+  private static final int REPORT_MILLIS = 500;
+
+  private static final class Work {
+    final long position;
+    final long ackedAtMillis;
+    final Consumer<Work> done;
+    double millis;
+
+    Work(long position, long ackedAtMillis, double millis, Consumer<Work> done) {
+      this.position = position;
+      this.ackedAtMillis = ackedAtMillis;
+      this.millis = millis;
+      this.done = done;
+    }
+  }
+
+  private record Report(NodeStatus status, long atMillis) {}
+
+  final SimWorld world = new SimWorld(1);
+  final Loop loop = world.node(new Address("gateways", 1)).boot().loop();
+  final List<FairShare> gateways = new ArrayList<>();
+
+  /** The matcher's speed. At 0 it has no router, and is idle. */
+  double speed = 1;
+
+  int idleMatchers;
+  boolean billsShowTheLoad = true;
+  boolean gatewaysWerePaused;
+  int logMillis = LOG_MILLIS;
+  Status status = Status.STORED;
+
+  private final ArrayDeque<Work> queue = new ArrayDeque<>();
+  private final List<Long> worked = new ArrayList<>();
+  private List<Bill> bills = List.of(new Bill(0, REPORT_MILLIS, 0, new long[0]));
+  private List<Report> heard = List.of();
+  private long end;
+  private long matched;
+  private long told;
+  private long callers;
+
+  Pipeline(int gatewayCount) {
+    for (int i = 0; i < gatewayCount; i++) {
+      FairShare gateway = new FairShare(loop, at -> at <= told, _ -> gatewaysWerePaused);
+      gateways.add(gateway);
+      loop.every(50, gateway::review);
+      loop.every(250, () -> gateway.read(roster()));
+    }
+    workOn();
+    loop.every(POSITION_MILLIS, () -> told = matched);
+    loop.every(REPORT_MILLIS, this::report);
+  }
+
+  void run(int seconds) {
+    world.runFor(1000L * seconds);
+  }
+
+  private void workOn() {
+    world.after(1, this::workOn);
+    if (speed > 0 && !queue.isEmpty() && billsShowTheLoad) {
+      worked.add(queue.getFirst().position);
+    }
+    for (double left = speed; left > 0 && !queue.isEmpty(); ) {
+      Work work = queue.getFirst();
+      double spent = Math.min(left, work.millis);
+      left -= spent;
+      work.millis -= spent;
+      if (work.millis <= 0) {
+        matched = queue.removeFirst().position;
+        work.done.accept(work);
+      }
+    }
+  }
+
+  private void report() {
+    int count = Math.min(40, worked.size());
+    long[] sample =
+        IntStream.range(0, count).mapToLong(i -> worked.get(i * worked.size() / count)).toArray();
+    Bill last = bills.getLast();
+    bills = List.of(last, new Bill(last.number() + 1, REPORT_MILLIS, 1000 * worked.size(), sample));
+    worked.clear();
+    List<NodeStatus.Builder> all = new ArrayList<>(List.of(node("m", Role.MATCHER).bills(bills)));
+    for (int i = 0; i < idleMatchers; i++) {
+      Bill none = new Bill(last.number(), REPORT_MILLIS, 0, new long[0]);
+      all.add(node("m" + i, Role.MATCHER).bills(List.of(none)));
+    }
+    for (FairShare gateway : gateways) {
+      all.add(node("g" + all.size(), Role.GATEWAY));
+      gateway.report(all.getLast());
+    }
+    List<Report> reports =
+        all.stream().map(each -> new Report(each.build(), loop.nowMillis())).toList();
+    loop.schedule(world.random().nextInt(REPORT_MILLIS), () -> heard = reports);
+  }
+
+  private static NodeStatus.Builder node(String name, Role role) {
+    return new NodeStatus.Builder(new NodeSpec(name, role, name, new Address(name, 1), 0));
+  }
+
+  private Roster roster() {
+    Roster roster = new Roster(new TreeMap<>());
+    for (Report each : heard) {
+      var sighting = new Roster.Sighting(each.status(), loop.nowMillis() - each.atMillis());
+      roster.sightings().put(each.status().node().name(), sighting);
+    }
+    return roster;
+  }
+
+  /** One whose posts have so many bytes of words, and take the matcher so long. */
+  Poster poster(int wordBytes, double millisEach) {
+    return new Poster(
+        new Write(Records.post(0, 0, new byte[wordBytes], new byte[0]), null), millisEach);
+  }
+
+  /** A caller, who takes the gateways in turn. */
+  final class Poster {
+    final Write write;
+    Payer caller = Payer.ofToken("token " + callers++);
+    List<FairShare> through = gateways;
+    double millisEach;
+    long sent;
+    long refused;
+    double usedMillis;
+
+    /** From sending to an answer. */
+    long worstAnswerMillis;
+
+    /** From sending to matching. */
+    long worstMillis;
+
+    /** From the log's acknowledgement to matching. */
+    long worstLagMillis;
+
+    private int turn;
+
+    Poster(Write write, double millisEach) {
+      this.write = write;
+      this.millisEach = millisEach;
+    }
+
+    void forget() {
+      usedMillis = 0;
+      worstMillis = 0;
+      worstLagMillis = 0;
+      worstAnswerMillis = 0;
+    }
+
+    Poster steadily(int aSecond) {
+      loop.every(20, () -> send(aSecond / 50, _ -> {}));
+      return this;
+    }
+
+    Poster greedily(int connections, int batch) {
+      for (int i = 0; i < connections; i++) {
+        send(batch, _ -> loop.schedule(1, () -> greedily(1, batch)));
+      }
+      return this;
+    }
+
+    void send(int count, Consumer<List<Outcome>> done) {
+      send(count, loop.nowMillis(), done);
+    }
+
+    void send(int count, long beganMillis, Consumer<List<Outcome>> done) {
+      FairShare.Log log =
+          (writes, answered) -> {
+            sent += writes.size();
+            loop.schedule(logMillis, () -> answered.accept(store(writes.size(), beganMillis)));
+          };
+      through
+          .get(turn++ % through.size())
+          .send(
+              caller,
+              Collections.nCopies(count, write),
+              beganMillis,
+              log,
+              outcomes -> {
+                refused += outcomes.stream().filter(each -> !each.isInFeed()).count();
+                worstAnswerMillis = Math.max(worstAnswerMillis, loop.nowMillis() - beganMillis);
+                done.accept(outcomes);
+              });
+    }
+
+    private List<Outcome> store(int count, long beganMillis) {
+      if (status != Status.STORED) {
+        return Collections.nCopies(count, new Outcome(status, 1, null));
+      }
+      double millis = millisEach;
+      Consumer<Work> done =
+          work -> {
+            usedMillis += millis;
+            worstMillis = Math.max(worstMillis, loop.nowMillis() - beganMillis);
+            worstLagMillis = Math.max(worstLagMillis, loop.nowMillis() - work.ackedAtMillis);
+          };
+      List<Outcome> outcomes = new ArrayList<>();
+      for (int i = 0; i < count; i++) {
+        queue.add(new Work(++end, loop.nowMillis(), millis, done));
+        outcomes.add(new Outcome(status, end, null));
+      }
+      return outcomes;
+    }
+
+    @Override
+    public String toString() {
+      return "used %.0f ms, worst %d, lag %d, answer %d, refused %d"
+          .formatted(usedMillis, worstMillis, worstLagMillis, worstAnswerMillis, refused);
+    }
+  }
+}
