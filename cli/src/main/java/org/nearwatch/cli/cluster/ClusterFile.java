@@ -80,11 +80,11 @@ record ClusterFile(
                  + " is not \"dns\" or \"unix\", got \"%s\"")
                 .formatted(name, at.host()));
       }
-      int http =
-          parsed == Role.GATEWAY ? Objects.requireNonNullElse(httpPort, DEFAULT_HTTP_PORT) : 0;
-      if (parsed == Role.GATEWAY && (http < 1 || http > 65_535)) {
-        throw new IllegalArgumentException("http_port must be from 1 to 65535, got " + http);
+      if (httpPort != null && (httpPort < 1 || httpPort > 65_535)) {
+        throw new IllegalArgumentException("http_port must be from 1 to 65535, got " + httpPort);
       }
+      int http =
+          Objects.requireNonNullElse(httpPort, parsed == Role.GATEWAY ? DEFAULT_HTTP_PORT : 0);
       return new NodeSpec(
           name,
           parsed,
@@ -243,13 +243,12 @@ record ClusterFile(
   }
 
   /** All the ports that are a node's own. */
-  private static List<Integer> ports(NodeSpec node) {
+  private static IntStream ports(NodeSpec node) {
     int first = node.address().port();
-    return switch (node.role()) {
-      case LOG -> IntStream.range(first, first + NodeSpec.LOG_PORTS).boxed().toList();
-      case GATEWAY -> List.of(first, node.httpPort());
-      case ROUTER, MATCHER, PLANNER, STORE -> List.of(first);
-    };
+    int count = node.role() == Role.LOG ? NodeSpec.LOG_PORTS : 1;
+    return IntStream.concat(
+        IntStream.range(first, first + count),
+        IntStream.of(node.httpPort()).filter(port -> port > 0));
   }
 
   private static void claim(Set<Address> taken, NodeSpec node, int port) {

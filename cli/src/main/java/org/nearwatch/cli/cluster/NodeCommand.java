@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.Keys;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.runtime.NodeRuntime;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -55,8 +57,16 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(names = "--host", description = "A label shared by the nodes of one machine.")
   @Nullable String host;
 
-  @Option(names = "--http-port", description = "A gateway's API port (7700).")
+  @Option(
+      names = "--http-port",
+      description = "A gateway's API port (7700), or another's for probes.")
   @Nullable Integer httpPort;
+
+  @Option(
+      names = "--await-address",
+      paramLabel = "SECONDS",
+      description = "Wait so long for its host name to mean this machine (0).")
+  int awaitAddressSeconds;
 
   @Option(
       names = "--log",
@@ -75,6 +85,7 @@ public final class NodeCommand implements Callable<Integer> {
           "`node` takes no --without: remove it. To go on without log nodes that are gone for good,"
               + " run `nearwatch recover` once on this node's folder");
     }
+    NodeRuntime.forgetAddressesSoon();
     ClusterFile file = describe();
     ClusterSpec cluster = file.toSpec();
     NodeSpec self =
@@ -86,6 +97,9 @@ public final class NodeCommand implements Callable<Integer> {
                     new IllegalArgumentException(
                         "the cluster has no node \"%s\"; give --role and --address to join"
                             .formatted(name)));
+    if (awaitAddressSeconds > 0) {
+      OwnAddress.HERE.await(self, Duration.ofSeconds(awaitAddressSeconds));
+    }
     OwnAddress.HERE.check(self, cluster.nodes());
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> stop(cause));
     new Wiring(cluster, self, dir, keys(keysDir, self), file.allowedOrigins())

@@ -1,9 +1,13 @@
 package org.nearwatch.cli.cluster;
 
+import java.io.IOException;
 import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.net.UnknownHostException;
+import java.time.Duration;
 import java.util.List;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.slf4j.LoggerFactory;
 
 /** Keeps a node from listening where nobody would call it. */
 final class OwnAddress {
@@ -13,6 +17,8 @@ final class OwnAddress {
   }
 
   static final OwnAddress HERE = new OwnAddress(InetAddress::getByName);
+
+  private static final long RETRY_MILLIS = 250;
 
   private final Resolver resolver;
 
@@ -29,6 +35,38 @@ final class OwnAddress {
           "%s cannot listen on %s: this machine finds no address for that name"
               .formatted(node.name(), node.address()),
           e);
+    }
+  }
+
+  /**
+   * Throws unless the node's host is an address of this machine, or becomes one in time. An
+   * orchestrator may start a node before its name has followed it.
+   */
+  void await(NodeSpec node, Duration patience) throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    for (boolean told = false; ; told = true) {
+      try {
+        requireOwn(node);
+        return;
+      } catch (IllegalArgumentException e) {
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          throw e;
+        }
+        if (!told) {
+          LoggerFactory.getLogger(OwnAddress.class)
+              .warn("{}. Waiting up to {} s", e.getMessage(), patience.toSeconds());
+        }
+      }
+      Thread.sleep(RETRY_MILLIS);
+    }
+  }
+
+  private void requireOwn(NodeSpec node) throws IOException {
+    InetAddress found = of(node);
+    if (!found.isLoopbackAddress() && NetworkInterface.getByInetAddress(found) == null) {
+      throw new IllegalArgumentException(
+          "%s cannot listen on %s: %s is not an address of this machine"
+              .formatted(node.name(), node.address(), found.getHostAddress()));
     }
   }
 

@@ -16,6 +16,7 @@ import org.nearwatch.core.cluster.LogAddresses;
 import org.nearwatch.core.cluster.NameClaim;
 import org.nearwatch.core.cluster.Node;
 import org.nearwatch.core.cluster.NodeSpec;
+import org.nearwatch.core.cluster.Readiness;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.engine.Rehearsal;
@@ -61,12 +62,29 @@ record Wiring(
       yieldCompiler();
       Runtime.getRuntime().addShutdownHook(new Thread(front::close));
     }
+    Node probed =
+        node instanceof GatewayNode || self.httpPort() == 0
+            ? node
+            : withProbes(node, runtime, logs);
     // Last, so that the cluster never counts as healthy with a gateway that does not listen yet.
-    runtime.start(env -> announce(node, runtime, env, claim, logs, certifiedUntil));
+    runtime.start(env -> announce(probed, runtime, env, claim, logs, certifiedUntil));
     LoggerFactory.getLogger(Wiring.class).info("{} listens on {}", self.name(), self.address());
   }
 
+<<<<<<< HEAD
   private void warmUp() throws IOException {
+=======
+  private Node withProbes(Node node, NodeRuntime runtime, LogAddresses logs) throws IOException {
+    Readiness readiness = runtime.start(env -> new Readiness(logs.followedIn(env), cluster));
+    ProbePort.open(self, runtime.start(Env::loop), readiness);
+    return status -> {
+      node.report(status);
+      readiness.observe(status.build());
+    };
+  }
+
+  private void warmUp() {
+>>>>>>> 11faf566 (node: add probes, and follow a node to a new IP address)
     switch (self.role()) {
       case MATCHER -> {
         WarmUp.run(new ThisThread());

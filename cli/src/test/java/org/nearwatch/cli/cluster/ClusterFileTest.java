@@ -39,6 +39,7 @@ class ClusterFileTest {
       value = {
         "\"version\": 1 | \"version\": 2 | cluster file version 2 is unknown",
         "one:7900 | one:7810 | g needs one:7810",
+        "one:7800\" | one:7800\", \"http_port\": 7700 | g needs one:7700",
         "one:7900 | one | an address must be host:port",
         "two:7800 | log_b:7800 | the address of the log node b needs",
         "two:7800 | rack.2b:7800 | got \"rack.2b\"",

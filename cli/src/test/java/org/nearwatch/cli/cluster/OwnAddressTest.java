@@ -1,10 +1,13 @@
 package org.nearwatch.cli.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -22,6 +25,9 @@ class OwnAddressTest {
           "127.0.1.1",
           "localhost",
           "127.0.0.1",
+          // A multicast address is no machine's own.
+          "stale",
+          "233.252.0.1",
           "sound",
           "192.0.2.1",
           "far",
@@ -38,6 +44,19 @@ class OwnAddressTest {
     assertThatThrownBy(() -> check("gone", "far"))
         .hasMessage(
             "on-gone cannot listen on gone:7000: this machine finds no address for that name");
+  }
+
+  @Test
+  void aNameThatStillMeansAnotherMachineIsRefusedOrAwaited() throws Exception {
+    var node = new NodeSpec("m", Role.MATCHER, "pod", new Address("pod", 7000), 0);
+    var answers = new ArrayDeque<>(List.of("stale", "stale", "gone", "localhost"));
+    var own = new OwnAddress(_ -> find(answers.remove()));
+
+    assertThatThrownBy(() -> own.await(node, Duration.ZERO))
+        .hasMessageStartingWith(
+            "m cannot listen on pod:7000: 233.252.0.1 is not an address of this machine");
+    own.await(node, Duration.ofMinutes(3));
+    assertThat(answers).isEmpty();
   }
 
   @ParameterizedTest

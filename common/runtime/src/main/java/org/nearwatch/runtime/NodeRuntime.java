@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -34,6 +35,17 @@ public final class NodeRuntime implements AutoCloseable {
     disk = new FolderDisk(folder);
     loop = new EventLoopAdapter(fatal);
     network = new TcpNetwork(loop, security, membership);
+  }
+
+  /**
+   * Has this process remember for a second what a name means, or that it means nothing. That is
+   * less than a node takes to start on a new address. Call it before the first lookup.
+   */
+  public static void forgetAddressesSoon() {
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    // Raft's transport, gRPC, has a cache of its own, and takes this for a system property.
+    System.setProperty("networkaddress.cache.ttl", "1");
   }
 
   /** Builds the node's logic on its loop. */

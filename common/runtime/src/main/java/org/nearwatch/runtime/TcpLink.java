@@ -189,6 +189,13 @@ final class TcpLink extends SimpleChannelInboundHandler<ByteBuf> implements Link
     return silentPulses;
   }
 
+  /**
+   * Whether the other end should have been heard by now. An idle one speaks in every second pulse.
+   */
+  boolean isOverdue() {
+    return silentPulses > (open ? 2 : 0);
+  }
+
   boolean isClosed() {
     return closed;
   }

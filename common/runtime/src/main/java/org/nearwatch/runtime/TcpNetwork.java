@@ -11,10 +11,12 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
+import java.net.UnknownHostException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,7 +49,10 @@ final class TcpNetwork implements Network {
   private final Warnings warnings;
   private final Calls calls = new Calls();
   private final Set<TcpLink> links = new HashSet<>();
-  private final Map<Address, List<TcpLink>> unresolved = new HashMap<>();
+  private final Map<Address, Set<TcpLink>> unresolved = new HashMap<>();
+  private final Map<TcpLink, Dialled> dialled = new HashMap<>();
+
+  private record Dialled(Address address, InetAddress found) {}
 
   TcpNetwork(EventLoopAdapter loop, @Nullable LinkSecurity security, Membership membership) {
     this.membership = membership;
@@ -60,6 +65,14 @@ final class TcpNetwork implements Network {
   private void pulse() {
     calls.pulse();
     List.copyOf(links).forEach(TcpLink::pulse);
+    dialled.keySet().removeIf(TcpLink::isClosed);
+    // Nothing refuses or resets a call to an address that its node has left.
+    dialled.forEach(
+        (link, call) -> {
+          if (link.isOverdue()) {
+            resolve(call.address(), link);
+          }
+        });
   }
 
   List<Address> unanswered() {
@@ -85,9 +98,13 @@ final class TcpNetwork implements Network {
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
+      String found = address.isUnresolved() ? "unknown" : address.getAddress().getHostAddress();
+      String meaning =
+          found.equals(address.getHostString()) ? "" : ", whose address here is " + found;
       throw new IOException(
-          "cannot listen on %s:%d: %s"
-              .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
+          "cannot listen on %s:%d%s: %s"
+              .formatted(
+                  address.getHostString(), address.getPort(), meaning, bound.cause().getMessage()),
           bound.cause());
     }
   }
@@ -96,32 +113,56 @@ final class TcpNetwork implements Network {
   public Link connect(Address address, Format service, LinkHandler handler) {
     TcpLink link = TcpLink.dialled(loop, warnings, membership, address, service, handler);
     calls.add(address, link);
-    List<TcpLink> waiting = unresolved.computeIfAbsent(address, this::lookUp);
-    waiting.removeIf(TcpLink::isClosed);
-    waiting.add(link);
+    resolve(address, link);
     return link;
   }
 
-  /** Gives the list of the links to dial once the name is known. */
-  private List<TcpLink> lookUp(Address address) {
-    List<TcpLink> waiting = new ArrayList<>();
+  private void resolve(Address address, TcpLink link) {
+    Set<TcpLink> waiting = unresolved.computeIfAbsent(address, this::lookUp);
+    waiting.removeIf(TcpLink::isClosed);
+    waiting.add(link);
+  }
+
+  /** Gives the set of the links that wait for the name. */
+  private Set<TcpLink> lookUp(Address address) {
+    Set<TcpLink> waiting = new LinkedHashSet<>();
     LOOKUPS.execute(
         () -> {
-          var resolved = new InetSocketAddress(address.host(), address.port());
+          List<InetAddress> found = find(address.host());
           loop.execute(
               () -> {
                 unresolved.remove(address);
-                waiting.forEach(link -> dial(resolved, link));
+                waiting.forEach(link -> onResolved(address, found, link));
               });
         });
     return waiting;
   }
 
-  private void dial(InetSocketAddress address, TcpLink link) {
-    if (address.isUnresolved() || link.isClosed()) {
-      link.fail();
+  private static List<InetAddress> find(String host) {
+    try {
+      return List.of(InetAddress.getAllByName(host));
+    } catch (UnknownHostException _) {
+      return List.of();
+    }
+  }
+
+  /** A name server that fails ends no link. */
+  private void onResolved(Address address, List<InetAddress> found, TcpLink link) {
+    Dialled before = dialled.get(link);
+    if (link.isClosed()) {
       return;
     }
+    if (before == null && found.isEmpty()) {
+      link.fail();
+    } else if (before == null) {
+      dialled.put(link, new Dialled(address, found.getFirst()));
+      dial(new InetSocketAddress(found.getFirst(), address.port()), link);
+    } else if (!found.isEmpty() && !found.contains(before.found())) {
+      link.fail();
+    }
+  }
+
+  private void dial(InetSocketAddress address, TcpLink link) {
     new Bootstrap()
         .group(loop.netty())
         .channel(NioSocketChannel.class)

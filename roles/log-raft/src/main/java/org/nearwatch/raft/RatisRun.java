@@ -268,6 +268,13 @@ final class RatisRun {
             division.getRaftLog().getLastCommittedIndex());
   }
 
+  /** Whether this node leads, and has lately had an answer from that follower. */
+  boolean isAnsweredBy(Peer follower) {
+    return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+        .filter(each -> each.getId().getId().toStringUtf8().equals(follower.id()))
+        .anyMatch(each -> each.getLastRpcElapsedTimeMs() < Elections.PATIENCE_MILLIS);
+  }
+
   private List<String> followers() {
     return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
         .map(ServerRpcProto::getId)
@@ -383,14 +390,27 @@ final class RatisRun {
 
   /**
    * Replaces the channel to a peer that is back. The old one may be waiting out a back-off of
-   * minutes, and would fail every vote meanwhile. Closing it takes seconds.
+   * minutes, and would fail every vote meanwhile. Or it may lead to an address that the peer has
+   * left, where nothing ever ends it.
    */
   void reconnect(Peer other) {
-    IOException why = new IOException(other.id() + " is back");
-    Thread.ofPlatform()
-        .daemon()
-        .name("raft-reconnect")
-        .start(() -> server.getServerRpc().handleException(other.raftId(), why, true));
+
+    Thread.ofPlatform().daemon().name("raft-reconnect").start(() -> replaceChannels(other));
+  }
+
+  private void replaceChannels(Peer other) {
+    try {
+      if (hasMember(other)) {
+        // Ratis would give the calls on each 3 s to end.
+        heartbeatChannel(other).shutdownNow();
+        channel(other, "channel").shutdownNow();
+      }
+    } catch (IOException closed) {
+      // They are being replaced already, or the server is stopping.
+    }
+    server
+        .getServerRpc()
+        .handleException(other.raftId(), new IOException(other.id() + " is back"), true);
   }
 
   /**
@@ -409,10 +429,14 @@ final class RatisRun {
     }
   }
 
-  /** Ratis gives no other way to it. */
   ManagedChannel heartbeatChannel(Peer other) throws IOException {
+    return channel(other, "hbChannel");
+  }
+
+  /** Ratis gives no other way to it. */
+  private ManagedChannel channel(Peer other, String field) throws IOException {
     var transport = (RaftServerRpcWithProxy<?, ?>) server.getServerRpc();
-    return (ManagedChannel) Reach.get(transport.getProxies().getProxy(other.raftId()), "hbChannel");
+    return (ManagedChannel) Reach.get(transport.getProxies().getProxy(other.raftId()), field);
   }
 
   void close() throws IOException {

@@ -215,9 +215,9 @@ final class Running {
     if (other == null || before == null || answer.run() == 0) {
       return;
     }
-    // A leader redials a restarted peer by itself, but not one whose connection has merely stalled.
+    // A leader's own tries find a restarted peer only if its old address has refused them.
     boolean restarted = answer.run() != before.run();
-    if (restarted ? !ratis.isLeading() : silenceMillis > Link.SILENCE_MILLIS) {
+    if (restarted ? !ratis.isAnsweredBy(other) : silenceMillis > Link.SILENCE_MILLIS) {
       ratis.reconnect(other);
     }
   }

@@ -215,6 +215,10 @@ public final class MatcherNode implements Node {
       reconciler.reportComing(status);
       long planPosition = reconciler.plan().position();
       List<Group> lacking = reconciler.lacking();
+      long awaited =
+          reconciler.plan().groups().values().stream()
+              .filter(group -> group.holder(self) != null && !matching.isLive(group.id()))
+              .count();
       List<Copy> live = copies.all().stream().filter(Copy::isLive).toList();
       status
           .ready(matching.keepsUp())
@@ -224,6 +228,7 @@ public final class MatcherNode implements Node {
               live.stream().mapToInt(copy -> copy.group).toArray(),
               room.heapShares(live),
               room.diskShares(live))
+          .figure(NodeStatus.COPIES_AWAITED, awaited)
           .figure("copies_lacking", lacking.size())
           .figure("copies_lending", reconciler.lending())
           .figure("copies_rebuilt_total", reconciler.rebuilder().rebuiltCount())

@@ -98,8 +98,12 @@ final class Cluster implements AutoCloseable {
 
   /** Starts the nodes of a cluster file, whose first port is given, and does not wait for them. */
   static Cluster described(Path dir, Path file, int port) throws Exception {
+    return described(dir, file, port, "-Xms64m -Xmx256m");
+  }
+
+  static Cluster described(Path dir, Path file, int port, String jvm) throws Exception {
     List<String> layout = List.of("--cluster=" + file, "--host=127.0.0.1");
-    return new Cluster(dir, port, layout, "started [", "-Xms64m -Xmx256m", null);
+    return new Cluster(dir, port, layout, "started [", jvm, null);
   }
 
   Cluster(Path dir, int port, String options, int heapMib, Path keys) throws Exception {

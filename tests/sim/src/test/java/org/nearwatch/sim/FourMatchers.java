@@ -170,6 +170,11 @@ abstract class FourMatchers {
           case MATCHER -> new MatcherNode(env, cluster, self, heap);
           default -> new PlannerNode(env, cluster, self);
         };
-    PresenceReporter.start(env, cluster, self, node);
+    PresenceReporter.start(env, cluster, self, reporting(self, node, env));
+  }
+
+  /** Lets a test add to what a node reports. */
+  Node reporting(NodeSpec self, Node node, Env env) {
+    return node;
   }
 }

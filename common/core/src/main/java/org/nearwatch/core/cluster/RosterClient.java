@@ -30,6 +30,7 @@ public final class RosterClient {
 
   private final Loop loop;
   private final List<Board> boards = new ArrayList<>();
+  private final Loop.Timer asking;
   private int turn;
 
   public RosterClient(Env env, ClusterSpec cluster) {
@@ -37,7 +38,12 @@ public final class RosterClient {
     for (NodeSpec log : cluster.withRole(Role.LOG)) {
       boards.add(new Board(env, log));
     }
-    loop.every(PERIOD_MILLIS, this::ask);
+    asking = loop.every(PERIOD_MILLIS, this::ask);
+  }
+
+  void close() {
+    asking.cancel();
+    boards.forEach(board -> board.link.close());
   }
 
   /** The roster as of now. While this node hears no log node, every node in it ages. */

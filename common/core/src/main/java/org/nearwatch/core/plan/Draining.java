@@ -11,7 +11,6 @@ import org.nearwatch.core.cluster.Domain;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.cluster.Roster;
-import org.nearwatch.core.cluster.Trouble;
 
 /**
  * Judges whether a member could be stopped without anyone having to fail over, and without leaving
@@ -108,15 +107,12 @@ public final class Draining {
     }
   }
 
-  /** A node that only refuses subscribes still does the rest of its work. */
   private static boolean canStandIn(Roster roster, Member other) {
     Roster.Sighting sighting = roster.get(other.name());
     return !other.draining()
         && sighting != null
         && sighting.up()
-        && sighting.status().ready()
-        && !roster.unreached().containsKey(other.name())
-        && sighting.status().troubles().stream()
-            .allMatch(trouble -> trouble.harm() == Trouble.Harm.NO_SUBSCRIBES);
+        && sighting.status().canStandIn()
+        && !roster.unreached().containsKey(other.name());
   }
 }
