@@ -71,9 +71,6 @@ record Wiring(
     LoggerFactory.getLogger(Wiring.class).info("{} listens on {}", self.name(), self.address());
   }
 
-<<<<<<< HEAD
-  private void warmUp() throws IOException {
-=======
   private Node withProbes(Node node, NodeRuntime runtime, LogAddresses logs) throws IOException {
     Readiness readiness = runtime.start(env -> new Readiness(logs.followedIn(env), cluster));
     ProbePort.open(self, runtime.start(Env::loop), readiness);
@@ -83,8 +80,7 @@ record Wiring(
     };
   }
 
-  private void warmUp() {
->>>>>>> 11faf566 (node: add probes, and follow a node to a new IP address)
+  private void warmUp() throws IOException {
     switch (self.role()) {
       case MATCHER -> {
         WarmUp.run(new ThisThread());

@@ -57,13 +57,12 @@ public record NodeStatus(
     List<Bill> bills,
     long writer,
     Figures figures) {
-<<<<<<< HEAD
+
   public static final long NO_WRITER = 0;
   public static final long SEVERAL_WRITERS = Long.MAX_VALUE;
-=======
+
   /** The figure of how many groups the plan gives to a matcher that are not live there. */
   public static final String COPIES_AWAITED = "copies_awaited";
->>>>>>> 11faf566 (node: add probes, and follow a node to a new IP address)
 
   private static final int KIB = 1024;
 
