@@ -16,9 +16,9 @@ import org.nearwatch.planner.PlannedGroup.Copy;
  * further behind than it. That holds for a dead matcher's copies too, so its disk stays wanted, and
  * the log behind it stays untrimmed, until nothing can depend on them.
  *
- * <p>Copies in one failure domain are as urgent as a missing copy, so a pause, a surge or lag does
- * not put off their parting. Two copies are put in one only in place of a copy that is gone: one
- * that is merely asked to leave stays until a matcher as far from the others has taken it.
+ * <p>Copies in one failure domain are as urgent as a missing copy, so only {@link SpareTime} puts
+ * off their parting. Two copies are put in one only in place of a copy that is gone: one that is
+ * merely asked to leave stays until a matcher as far from the others has taken it.
  */
 final class Repair {
   /** Past this share of its room a matcher is a last resort, and past the second it is none. */
