@@ -63,9 +63,12 @@ public final class WeakSpots {
    * are on loopback with no label show that there is one machine, whatever the other nodes' labels.
    */
   static List<String> problems(Plan plan) {
-    boolean oneMachine = plan.nodes(Role.LOG).stream().allMatch(NodeSpec::isOnLocalHost);
+    List<NodeSpec> logs = plan.nodes(Role.LOG);
+    boolean logsShareAHost =
+        Domain.HOST.of(logs).size() < logs.size()
+            && !logs.stream().allMatch(NodeSpec::isOnLocalHost);
     return find(plan, _ -> true).stream()
-        .filter(spot -> spot.domain() == Domain.ZONE || (spot.role() == Role.LOG && !oneMachine))
+        .filter(spot -> spot.domain() == Domain.ZONE || (spot.role() == Role.LOG && logsShareAHost))
         .map(Spot::problem)
         .toList();
   }

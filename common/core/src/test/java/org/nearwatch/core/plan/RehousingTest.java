@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.ClusterSpec;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
+import org.nearwatch.core.cluster.Setting;
 import org.nearwatch.core.cluster.Settings;
 import org.nearwatch.core.io.Address;
 
@@ -69,7 +70,8 @@ class RehousingTest {
       steps.add(new Step.AddLane(new Branch.Leaf(group), List.of(List.of("x", "y"))));
     }
     return Rehousing.onto(
-        new ClusterSpec(nodes, Settings.DEFAULTS), Plan.EMPTY.apply(new PlanChange(0, steps), 1));
+        new ClusterSpec(nodes, Settings.DEFAULTS.with(Setting.STORE_SHARDS, 8)),
+        Plan.EMPTY.apply(new PlanChange(0, steps), 1));
   }
 
   private static NodeSpec node(String name, Role role) {
