@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -227,12 +228,16 @@ public final class GatewayNode implements Node {
    * @return null, or why they are refused, with nothing stored and no callback to come
    */
   public @Nullable Problem write(List<Write> writes, Consumer<List<Outcome>> done) {
-    return write(Payer.ofToken(""), writes, 0, done);
+    return write(Payer.ofToken(""), writes, 0, () -> true, done);
   }
 
   /** The same, for one of several callers, whose request has taken so long already. */
   public @Nullable Problem write(
-      Payer payer, List<Write> writes, long takenMillis, Consumer<List<Outcome>> done) {
+      Payer payer,
+      List<Write> writes,
+      long takenMillis,
+      BooleanSupplier isAwaited,
+      Consumer<List<Outcome>> done) {
     int posts = count(writes, Records.POST);
     if (posts < writes.size() && !fitPlan(writes)) {
       // Whole, or its posts would stand before the subscribes that its sender must try again.
@@ -264,6 +269,7 @@ public final class GatewayNode implements Node {
         payer,
         writes,
         beganMillis,
+        isAwaited,
         (piece, answered) -> editor.send(piece, beganMillis, log, answered),
         admits ? room.charge(price, writer::position, done) : done);
     return null;

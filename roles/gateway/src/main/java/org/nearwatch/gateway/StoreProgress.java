@@ -11,6 +11,7 @@ final class StoreProgress implements StoreClient.Reply<Long> {
   private long position;
   private long asked;
   private boolean asking;
+  private boolean isDown;
 
   StoreProgress(StoreClient store) {
     this.store = store;
@@ -22,7 +23,7 @@ final class StoreProgress implements StoreClient.Reply<Long> {
       position = Long.MAX_VALUE;
       asked = feedEnd;
     } else if (!asking && feedEnd > asked) {
-      position = asked;
+      position = isDown ? position : asked;
       asked = feedEnd;
       asking = true;
       store.reach(feedEnd, this);
@@ -37,12 +38,15 @@ final class StoreProgress implements StoreClient.Reply<Long> {
   public void onAnswer(Long answer, long reached) {
     position = reached;
     asked = reached;
+    isDown = false;
     asking = false;
   }
 
   /** Posts go on without a shard that is down. */
   @Override
   public void onUnavailable(int shard) {
-    onAnswer(asked, asked);
+    position = Long.MAX_VALUE;
+    isDown = true;
+    asking = false;
   }
 }

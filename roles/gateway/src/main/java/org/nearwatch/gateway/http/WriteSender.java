@@ -102,6 +102,6 @@ final class WriteSender {
     }
     return isRun && takenMillis >= GatewayNode.PATIENCE_MILLIS
         ? Problem.busy(OUT_OF_TIME)
-        : node.write(exchange.payer(), writes, takenMillis, done);
+        : node.write(exchange.payer(), writes, takenMillis, exchange.channel()::isOpen, done);
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.nearwatch.core.cluster.NodeStatus;
@@ -54,6 +55,7 @@ public final class FairShare {
       Account account,
       List<Write> writes,
       long beganMillis,
+      BooleanSupplier isAwaited,
       Log log,
       Consumer<List<Outcome>> done,
       List<Outcome> outcomes) {
@@ -98,15 +100,24 @@ public final class FairShare {
   /**
    * Sends writes in their order, and gives an outcome for each. Removals that come alone never
    * wait, since they take work away.
+   *
+   * @param isAwaited says false once the server no longer counts the request against its room
    */
   public void send(
-      Payer payer, List<Write> writes, long beganMillis, Log log, Consumer<List<Outcome>> done) {
+      Payer payer,
+      List<Write> writes,
+      long beganMillis,
+      BooleanSupplier isAwaited,
+      Log log,
+      Consumer<List<Outcome>> done) {
     if (writes.stream().allMatch(Estimate::isRemoval)) {
       log.append(writes, done);
       return;
     }
     Account account = ledger.accountOf(payer, loop.nowMillis());
-    offer(new Request(account, writes, beganMillis, log, done, new ArrayList<>(writes.size())));
+    offer(
+        new Request(
+            account, writes, beganMillis, isAwaited, log, done, new ArrayList<>(writes.size())));
   }
 
   /** To be called a few times a second. */
@@ -192,12 +203,16 @@ public final class FairShare {
   }
 
   private boolean isOverdue(Request request) {
-    long ageMillis = loop.nowMillis() - request.beganMillis();
-    return ageMillis >= PATIENCE_MILLIS || mayBeAbandoned.test(ageMillis);
+    return loop.nowMillis() - request.beganMillis() >= PATIENCE_MILLIS || isAbandoned(request);
+  }
+
+  private boolean isAbandoned(Request request) {
+    return !request.isAwaited().getAsBoolean()
+        || mayBeAbandoned.test(loop.nowMillis() - request.beganMillis());
   }
 
   private void settle(Request request) {
-    if (mayBeAbandoned.test(loop.nowMillis() - request.beganMillis())) {
+    if (isAbandoned(request)) {
       request.end(UNKNOWN);
     } else if ((allowance.isIdle() || mayFinish(request))
         && request.account().unansweredBytes < UNANSWERED_BYTES) {

@@ -257,13 +257,16 @@ class FairShareTest {
     assertThat(outcomes).hasSize(1000).allMatch(each -> each.status() == Status.UNKNOWN);
   }
 
-  @Test
-  void theRestOfABatchThatWaitedThroughAPauseIsNotSent() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theRestOfABatchIsDroppedAfterAPauseOrOnceItsCallerHasLeft(boolean paused) {
     Poster poster = pipeline.poster(16_000, 5);
     poster.send(1000, outcomes::addAll);
     pipeline.run(1);
     long before = poster.sent;
-    pipeline.gatewaysWerePaused = true;
+    pipeline.gatewaysWerePaused = paused;
+    poster.hasLeft = !paused;
+    pipeline.world.await("its end", 100, () -> !outcomes.isEmpty());
     pipeline.run(6);
     assertThat(poster.sent).isEqualTo(before);
     assertThat(outcomes).hasSize(1000).last().extracting(Outcome::status).isEqualTo(Status.UNKNOWN);

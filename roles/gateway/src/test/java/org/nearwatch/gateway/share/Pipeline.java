@@ -146,6 +146,7 @@ final class Pipeline {
     Payer caller = Payer.ofToken("token " + callers++);
     List<FairShare> through = gateways;
     double millisEach;
+    boolean hasLeft;
     long sent;
     long refused;
     double usedMillis;
@@ -201,6 +202,7 @@ final class Pipeline {
               caller,
               Collections.nCopies(count, write),
               beganMillis,
+              () -> !hasLeft,
               log,
               outcomes -> {
                 refused += outcomes.stream().filter(each -> !each.isInFeed()).count();
