@@ -110,6 +110,7 @@ public final class GatewayNode implements Node {
 
   private volatile @Nullable Seal seal;
   private volatile boolean logIsBehind;
+  private volatile @Nullable Problem whileUninformed;
   private volatile Keeping.Store keeps = Keeping.Store.UNDECIDED;
 
   /** Starts a gateway whose reads and watches may fill part of this process's heap. */
@@ -147,15 +148,7 @@ public final class GatewayNode implements Node {
     loop.every(REVIEW_MILLIS, this::reviewLag);
     loop.every(REVIEW_MILLIS, this::vouchForPlan);
     loop.every(ROSTER_MILLIS, this::reviewGroups);
-    loop.every(
-        ROSTER_MILLIS,
-        () ->
-            room.review(
-                plans.plan(),
-                roster.roster(),
-                lostGroups.unserved(),
-                writer.position(),
-                loop.nowMillis()));
+    loop.every(ROSTER_MILLIS, this::reviewRoom);
   }
 
   public Loop loop() {
@@ -261,7 +254,9 @@ public final class GatewayNode implements Node {
     boolean allNew = subscribes == writes.size() && writes.stream().noneMatch(Write::isKeyed);
     // A subscribe that is refused singly loses its place in the order, which a start must not cost.
     if (noRoom != null && !admits && (allNew || !room.isInformed())) {
-      return Problem.busy(noRoom.reason());
+      Problem refusal = Problem.busy(noRoom.reason());
+      whileUninformed = room.isInformed() ? null : refusal;
+      return refusal;
     }
     long beganMillis = loop.nowMillis() - takenMillis;
     FairShare.Log log = (run, answered) -> send(run, noRoom, answered);
@@ -283,9 +278,11 @@ public final class GatewayNode implements Node {
     return lateWrites;
   }
 
-  /** Why {@link #write} would refuse anything just now, or null. Safe on any thread. */
-  public @Nullable Problem refusal() {
-    return logIsBehind ? logRefusal : null;
+  /**
+   * Why {@link #write} would refuse any subscribe, or else any post, or null. Safe on any thread.
+   */
+  public @Nullable Problem refusal(boolean ofSubscribe) {
+    return logIsBehind ? logRefusal : ofSubscribe ? whileUninformed : null;
   }
 
   /** The log still answers the retries of stored subscribes that a refusal holds for. */
@@ -463,6 +460,14 @@ public final class GatewayNode implements Node {
   private void vouchForPlan() {
     if (changeStreams.get() > 0) {
       streamers.forEach(streamer -> streamer.planIsComplete(plans.completeThrough()));
+    }
+  }
+
+  private void reviewRoom() {
+    room.review(
+        plans.plan(), roster.roster(), lostGroups.unserved(), writer.position(), loop.nowMillis());
+    if (room.isInformed()) {
+      whileUninformed = null;
     }
   }
 

@@ -19,12 +19,13 @@ class EarlyRefusalTest {
 
   private final Problem busy = Problem.busy("lag");
   private @Nullable Problem refusal;
+  private boolean ofPostsToo = true;
   private int parsed;
   private final BatchParser batch =
       new BatchParser(
           new WriteParser(new SplittableRandom(1), () -> new Seal(new byte[32])),
           _ -> parsed++,
-          new EarlyRefusal(() -> refusal));
+          new EarlyRefusal(ofSubscribe -> (ofSubscribe || ofPostsToo) ? refusal : null));
 
   @Test
   void aBatchIsRefusedAtItsFirstPost() {
@@ -36,8 +37,9 @@ class EarlyRefusalTest {
   @Test
   void orAtItsFirstSubscribe() {
     refusal = busy;
-    assertThatThrownBy(() -> send(SUBSCRIBE.repeat(100))).isSameAs(busy);
-    assertThat(parsed).isEqualTo(1);
+    ofPostsToo = false;
+    assertThatThrownBy(() -> send(POST + SUBSCRIBE.repeat(100))).isSameAs(busy);
+    assertThat(parsed).isEqualTo(2);
   }
 
   @Test
