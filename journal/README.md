@@ -120,6 +120,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [gateway-http](gateway-http.md): Chunked streams, gzip bodies, and the rest of RFC 9110 and 9112.
 - [gateway-surge-bytes](gateway-surge-bytes.md): The compact form against compression.
 - [gateway-bounded-memory](gateway-bounded-memory.md): Bounding the memory of requests and slow readers.
+- [fair-shares](fair-shares.md): Charging each caller for what its writes cost, so that a flood delays nobody else.
 - [gateway-back-pressure](gateway-back-pressure.md): Refusing writes that the matchers cannot take.
 - [gateway-ids-and-tokens](gateway-ids-and-tokens.md): How subscription ids and read tokens are made.
 - [gateway-reconnect-storm](gateway-reconnect-storm.md): Ten thousand TLS handshakes at once.

@@ -1,5 +1,7 @@
 # Refusing writes that the matchers cannot take
 
+These rules have been replaced by [fair shares](fair-shares.md).
+
 ## The problem
 
 The log takes writes however far behind the matchers are. [The full load](full-load.md) ended its loading with copies 140 s
