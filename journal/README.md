@@ -148,6 +148,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [placement-watches](placement-watches.md): Sorting a surge only if that pays, at the pace of its watches, and an allowance for each surge.
 - [placement-core-share](placement-core-share.md): Shares by the part of a core that each loop gets, and lag measured against the median.
 - [placement-hosts](placement-hosts.md): Keeping a group's copies on different hosts.
+- [zones](zones.md): Zones and hosts as one notion, and what the loss of a zone costs.
 
 ## Health and operating
 
@@ -155,6 +156,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [health-unanswered-calls](health-unanswered-calls.md): How a node that is up but takes no calls is noticed.
 - [health-causes-first](health-causes-first.md): Listing causes before their consequences in `problems`.
 - [operating](operating.md): Draining, replacing and restarting under load. **Partly superseded** by [caveats-reread](caveats-reread.md), for moving a log node.
+- [orchestrators](orchestrators.md): What a readiness probe asks, and why a return on a new IP address was slow.
 - [duplicate-names](duplicate-names.md): Two processes under one name.
 - [launcher-first-build](launcher-first-build.md): Why the first build could fail on a `.part` file.
 

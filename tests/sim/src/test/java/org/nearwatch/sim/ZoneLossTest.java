@@ -63,7 +63,7 @@ class ZoneLossTest {
       simulation.world.network().heal();
       lost.forEach(node -> cluster.machine(node).setPaused(false));
       lost.forEach(cluster::start);
-      calmUnderASupervisor(simulation, lost);
+      calmUnderASupervisor(simulation, loss == Loss.POWER_CUT ? List.of() : lost);
       Plan plan = simulation.feed.plan();
       for (Shard shard : plan.shards()) {
         assertThat(plan.nodes(shard.stores()).stream().map(NodeSpec::zone).distinct())
@@ -88,19 +88,20 @@ class ZoneLossTest {
     assertThat(simulation.trace.counts().keySet()).anyMatch(kind -> kind.startsWith("fault: "));
   }
 
-  /** It is a known issue that a matcher which was away from an election until a trim may stop. */
+  /**
+   * It is a known issue that a matcher which ran on, but was away from an election until a trim,
+   * may stop. Each may do so once.
+   */
   private static void calmUnderASupervisor(Simulation simulation, List<NodeSpec> returned) {
     try {
       simulation.calm();
     } catch (IllegalStateException stop) {
       assertThat(stop).hasMessageStartingWith("the log has had a new leader, and no longer has");
-      for (NodeSpec node : returned) {
-        if (node.role() == Role.MATCHER) {
-          simulation.cluster.machine(node).kill();
-          simulation.cluster.start(node);
-        }
-      }
-      simulation.calm();
+      NodeSpec stopped = simulation.cluster.named(simulation.trace.lastNode().host());
+      assertThat(returned).as("the nodes that may stop").contains(stopped);
+      simulation.cluster.machine(stopped).kill();
+      simulation.cluster.start(stopped);
+      calmUnderASupervisor(simulation, returned.stream().filter(n -> !n.equals(stopped)).toList());
     }
   }
 
