@@ -33,6 +33,7 @@ public final class EngineBench implements Callable<Integer> {
     million,
     surge,
     large,
+    removals,
     groups,
     upkeep,
     pull,
@@ -54,13 +55,14 @@ public final class EngineBench implements Callable<Integer> {
         "small, million: all contenders at 100,000 and 1 million subscriptions.",
         "surge: 300,000 at once and a second of posts, alone and beside a million.",
         "large: the engine at 10 million.",
+        "removals: 1 million with a remove for each post, beside Lucene asked again at each loss.",
         "groups: one matcher's share of 40 million, as they load and once the peak begins.",
         "upkeep: snapshot, split, merge and summary of 60,000.",
         "pull: a surge with each rule for switching from push to pull.",
         "spares, filters: what those cost at 1 million, and what removals do.",
-        "The default is the first four."
+        "The default is the first five."
       })
-  Set<Trial> chosen = EnumSet.range(Trial.small, Trial.large);
+  Set<Trial> chosen = EnumSet.range(Trial.small, Trial.removals);
 
   @Option(names = "--seed", description = "Fixes the workload (${DEFAULT-VALUE}).")
   long seed = 1;
@@ -80,6 +82,9 @@ public final class EngineBench implements Callable<Integer> {
       names = "--step-ticks",
       description = "Ticks in a step, for spares and filters (${DEFAULT-VALUE}).")
   int stepTicks = 1;
+
+  @Option(names = "--spare-scale", description = "Multiplies the number of spares (1).")
+  double spareScale = 1;
 
   @Option(names = "--rounds", description = "Timed rounds of 60,000 posts (${DEFAULT-VALUE}).")
   int rounds = 5;
@@ -116,6 +121,9 @@ public final class EngineBench implements Callable<Integer> {
     if (chosen.contains(Trial.large)) {
       race(trials, trials.warm(scaled(10_000_000), tuning), "10m", false);
     }
+    if (chosen.contains(Trial.removals)) {
+      removals(trials);
+    }
     if (chosen.contains(Trial.groups)) {
       double micros = new Groups(trials).run(scaled(40_000_000), scaled(POST_RATE));
       note("micros_per_delivery", micros);
@@ -141,10 +149,21 @@ public final class EngineBench implements Callable<Integer> {
     return 0;
   }
 
+  private void removals(Trials trials) {
+    trials.print("%,d subscriptions, and as many live posts".formatted(scaled(1_000_000)));
+    var features = new Features(trials, Variant.REMOVALS, stepTicks, spareScale);
+    double own = features.run(scaled(1_000_000), rounds, scaled(POST_RATE));
+    note("posts_per_second_with_removals", own);
+    if (!alone) {
+      note("vs_lucene_with_removals", own / features.runLucene(scaled(1_000_000), rounds));
+    }
+  }
+
   private void compare(Trials trials, Set<Variant> variants) {
     trials.print("%,d subscriptions".formatted(scaled(1_000_000)));
     for (Variant variant : variants) {
-      new Features(trials, variant, stepTicks).run(scaled(1_000_000), rounds, scaled(POST_RATE));
+      new Features(trials, variant, stepTicks, spareScale)
+          .run(scaled(1_000_000), rounds, scaled(POST_RATE));
     }
   }
 
@@ -201,6 +220,7 @@ public final class EngineBench implements Callable<Integer> {
       workload.validate();
       WorkloadOptions.require("--tick-posts", tickPosts, 1, POST_RATE);
       WorkloadOptions.require("--step-ticks", stepTicks, 1, Tick.LONGEST_STRIDE);
+      WorkloadOptions.require("--spare-scale", spareScale, 0, 4);
       WorkloadOptions.require("--rounds", rounds, 1, 1000);
       WorkloadOptions.require("--scale", scale, 0.001, 2);
       long heap = Runtime.getRuntime().maxMemory();

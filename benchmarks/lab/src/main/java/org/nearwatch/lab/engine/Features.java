@@ -2,12 +2,15 @@ package org.nearwatch.lab.engine;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.Reach;
 import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
 import org.nearwatch.core.record.Removal;
 import org.nearwatch.core.record.Widen;
 import org.nearwatch.engine.Engine;
@@ -27,6 +30,7 @@ final class Features {
   private final Trials trials;
   private final Variant variant;
   private final int stepTicks;
+  private final double spareScale;
   private final Tidewell tidewell;
   private final Engine engine = new Engine();
   private final Stock stock = new Stock();
@@ -36,18 +40,20 @@ final class Features {
   private double seconds;
 
   /** A step takes so many ticks. */
-  Features(Trials trials, Variant variant, int stepTicks) {
+  Features(Trials trials, Variant variant, int stepTicks, double spareScale) {
+    this.spareScale = spareScale;
     this.trials = trials;
     this.variant = variant;
     this.stepTicks = stepTicks;
     tidewell = new Tidewell(trials.workload());
   }
 
-  void run(int subscriptions, int rounds, int postsPerRound) {
+  /** Returns the median posts a second. */
+  double run(int subscriptions, int rounds, int postsPerRound) {
     for (int first = 0; first < subscriptions; first += Traffic.LOAD_BATCH) {
       RecordBatch batch = new RecordBatch();
       for (int i = first; i < Math.min(subscriptions, first + Traffic.LOAD_BATCH); i++) {
-        batch.add(++position, variant.encode(tidewell.subscription(i)));
+        batch.add(++position, subscribe(i));
       }
       engine.apply(batch);
     }
@@ -69,7 +75,53 @@ final class Features {
                 (double) (engine.candidates() - candidates) / measured,
                 (double) (engine.insertions() + engine.removals() - changes) / measured,
                 (double) fills / measured,
-                audit(subscriptions)));
+                audit(subscriptions, engine::result)));
+    return Trials.median(rates);
+  }
+
+  /** Lets a rival go on from the end of a run, and returns its median posts a second. */
+  double runLucene(int subscriptions, int ticks) {
+    LuceneGrid rival = new LuceneGrid(subscriptions, /* postsLeave= */ true);
+    while (engine.wantCount() > 0) {
+      engine.apply(meetWants());
+    }
+    Map<Long, double[]> vectors = new HashMap<>();
+    RecordBatch live = new RecordBatch();
+    for (Stock.Item item : stock.items()) {
+      vectors.put(item.position(), item.vector());
+      live.add(item.position(), item.record());
+    }
+    rival.adopt(
+        sink -> IntStream.range(0, subscriptions).forEach(i -> sink.accept(subscribe(i), i + 1L)),
+        (post, into) -> System.arraycopy(Objects.requireNonNull(vectors.get(post)), 0, into, 0, 3),
+        engine);
+    rival.stockUp(live);
+    double[] rates = new double[ticks];
+    for (int tick = -ticks; tick < ticks; tick++) {
+      RecordBatch batch = new RecordBatch();
+      addTick(batch);
+      batch.vectors();
+      rates[Math.max(0, tick)] = trials.tickPosts() / Trials.cpuSeconds(() -> rival.apply(batch));
+    }
+    trials.print(
+        "  %-34s %,9.0f posts/s; %d exact"
+            .formatted(
+                "Lucene, asked again at each loss",
+                Trials.median(rates),
+                audit(subscriptions, rival::result)));
+    return Trials.median(rates);
+  }
+
+  private byte[] subscribe(int number) {
+    return variant.encode(tidewell.subscription(number), spareScale);
+  }
+
+  private RecordBatch meetWants() {
+    List<Want> wants = new ArrayList<>();
+    seconds += Trials.cpuSeconds(() -> engine.drainWants(Integer.MAX_VALUE, wants::add));
+    RecordBatch batch = new RecordBatch();
+    wants.forEach(want -> batch.add(++position, meet(want)));
+    return batch;
   }
 
   /** Applies about so many posts, and returns how many that made a second. */
@@ -77,10 +129,7 @@ final class Features {
     long before = posts;
     seconds = 0;
     while (posts < before + count) {
-      List<Want> wants = new ArrayList<>();
-      seconds += Trials.cpuSeconds(() -> engine.drainWants(Integer.MAX_VALUE, wants::add));
-      RecordBatch batch = new RecordBatch();
-      wants.forEach(want -> batch.add(++position, meet(want)));
+      RecordBatch batch = meetWants();
       IntStream.range(0, stepTicks).forEach(_ -> addTick(batch));
       batch.vectors();
       seconds += Trials.cpuSeconds(() -> engine.apply(batch));
@@ -129,7 +178,8 @@ final class Features {
   }
 
   /** Returns how many results it compared, or throws at the first wrong one. */
-  private int audit(int subscriptions) {
+  private int audit(int subscriptions, Audit.Reader reader) {
+    long[] out = new long[Records.MAX_K];
     int checked = 0;
     for (int at = 1; at <= subscriptions; at += Math.ceilDiv(subscriptions, AUDITED)) {
       SubscriptionView view = Objects.requireNonNull(engine.view(at));
@@ -137,7 +187,7 @@ final class Features {
         continue;
       }
       checked++;
-      List<Long> own = view.result().matches().stream().map(match -> match.post()).toList();
+      List<Long> own = Arrays.stream(out, 0, reader.result(at, out)).boxed().toList();
       List<Stock.Hit> truth = nearest(at, variant.cap(), view.k());
       if (!own.equals(truth.stream().map(hit -> hit.item().position()).toList())) {
         throw new IllegalStateException(variant.label + ": subscription " + at + " is wrong");

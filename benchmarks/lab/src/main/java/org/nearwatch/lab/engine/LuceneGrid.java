@@ -12,9 +12,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.document.StringField;
+import org.apache.lucene.geo.GeoUtils;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
@@ -30,9 +32,11 @@ import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.Removal;
 
 /**
  * Lucene as the index: a subscription is a document, with a term for each pair of a keyword and a
@@ -41,6 +45,8 @@ import org.nearwatch.core.record.Records;
  * <p>A batch's terms are sought in sorted order, once for each segment, and only on the grids where
  * the word has been filed. A subscription is filed again when its radius has halved. The index lies
  * in memory, and merges run on the caller's thread so that they are counted.
+ *
+ * <p>Where posts leave, a result that loses one asks the {@link LucenePosts}, once in a batch.
  */
 final class LuceneGrid extends Rival {
   private static final String CELL = "cell";
@@ -51,6 +57,9 @@ final class LuceneGrid extends Rival {
 
   /** A box goes in the finest grid in which three cells by three could cover it. */
   private static final int MAX_CELLS = 9;
+
+  /** A result that has lost a post looks within so many of its radii first. */
+  private static final double GUESS = 2;
 
   private record Filed(int latE7, int lonE7, int[] words) {}
 
@@ -67,13 +76,25 @@ final class LuceneGrid extends Rival {
   private final float[] filters;
 
   private final IntLinkedOpenHashSet halved = new IntLinkedOpenHashSet();
+  private final IntLinkedOpenHashSet losers = new IntLinkedOpenHashSet();
+  private final @Nullable LucenePosts stock;
 
-  LuceneGrid(int capacity) {
+  LuceneGrid(int capacity, boolean postsLeave) {
     super(capacity);
     filed = new Filed[capacity];
     filedBound = new double[capacity];
     filters = new float[4 * capacity];
     wordNumbers.defaultReturnValue(-1);
+    try {
+      writer = newWriter();
+      reader = DirectoryReader.open(writer);
+      stock = postsLeave ? new LucenePosts(newWriter()) : null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static IndexWriter newWriter() throws IOException {
     var merges = new LogDocMergePolicy();
     merges.setMergeFactor(2);
     merges.setMinMergeDocs(1000);
@@ -83,12 +104,7 @@ final class LuceneGrid extends Rival {
             .setMergeScheduler(new SerialMergeScheduler())
             .setUseCompoundFile(false)
             .setRAMBufferSizeMB(512);
-    try {
-      writer = new IndexWriter(new ByteBuffersDirectory(), config);
-      reader = DirectoryReader.open(writer);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return new IndexWriter(new ByteBuffersDirectory(), config);
   }
 
   private interface Step {
@@ -179,7 +195,7 @@ final class LuceneGrid extends Rival {
     LongArrayList terms = new LongArrayList();
     LongArrayList posts = new LongArrayList();
     for (int post = 0; post < batch.size(); post++) {
-      if (batch.kind(post) != Records.POST) {
+      if (!batch.isPostOrRemove(post)) {
         continue;
       }
       int row = Box.row(batch.latE7(post));
@@ -201,11 +217,54 @@ final class LuceneGrid extends Rival {
           for (LeafReaderContext segment : reader.leaves()) {
             search(segment.reader(), sortedTerms, sortedPosts, batch);
           }
+          stockUp(batch);
+          askAgain();
           while (!halved.isEmpty()) {
             int slot = halved.removeFirstInt();
             writer.updateDocument(id(slot), document(slot));
           }
         });
+  }
+
+  /** Keeps a batch's posts, by the words that anyone wants, and drops those of its removes. */
+  void stockUp(RecordBatch batch) {
+    inMemory(
+        () -> {
+          for (int i = 0; stock != null && i < batch.size(); i++) {
+            int post = i;
+            if (batch.kind(i) == Records.POST) {
+              int[] words =
+                  IntStream.range(batch.firstTerm(i), batch.firstTerm(i + 1))
+                      .map(term -> wordNumbers.get(word(batch, post, term)))
+                      .filter(word -> word >= 0)
+                      .toArray();
+              stock.add(batch.position(i), batch.latE7(i), batch.lonE7(i), words);
+            } else if (batch.kind(i) == Records.REMOVE) {
+              stock.remove(Removal.post(batch.array(i), batch.offset(i)));
+            }
+          }
+        });
+  }
+
+  private void askAgain() throws IOException {
+    if (stock == null) {
+      return;
+    }
+    stock.refresh();
+    while (!losers.isEmpty()) {
+      int slot = losers.removeFirstInt();
+      Filed own = filed[slot];
+      double guess =
+          1 + GUESS * Math.sqrt(filters[4 * slot + 3]) * GeoUtils.EARTH_MEAN_RADIUS_METERS;
+      empty(slot);
+      for (var found : stock.nearest(own.latE7, own.lonE7, own.words, k(slot), guess)) {
+        offer(slot, found.vector(), 0, found.position());
+      }
+      filters[4 * slot + 3] = filterBound(slot);
+      if (bound(slot) > filedBound[slot]) {
+        writer.updateDocument(id(slot), document(slot));
+      }
+    }
   }
 
   private void refresh() throws IOException {
@@ -260,7 +319,14 @@ final class LuceneGrid extends Rival {
     float dx = filters[4 * slot] - (float) vector[3 * post];
     float dy = filters[4 * slot + 1] - (float) vector[3 * post + 1];
     float dz = filters[4 * slot + 2] - (float) vector[3 * post + 2];
-    if (dx * dx + dy * dy + dz * dz <= filters[4 * slot + 3]) {
+    if (dx * dx + dy * dy + dz * dz > filters[4 * slot + 3]) {
+      return;
+    }
+    if (batch.kind(post) == Records.REMOVE) {
+      if (holds(slot, Removal.post(batch.array(post), batch.offset(post)))) {
+        losers.add(slot);
+      }
+    } else {
       offer(slot, vector, 3 * post, batch.position(post));
       filters[4 * slot + 3] = filterBound(slot);
       if (4 * bound(slot) < filedBound[slot]) {

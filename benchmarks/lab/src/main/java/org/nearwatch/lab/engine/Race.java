@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.engine.Engine;
 
@@ -38,12 +39,15 @@ final class Race {
     int capacity = engine.size() + 1;
     enter(FLAT, new FlatList(capacity, false));
     enter(FLAT_BY_WORD, new FlatList(capacity, true));
-    enter(LUCENE, new LuceneGrid(capacity));
+    enter(LUCENE, new LuceneGrid(capacity, /* postsLeave= */ false));
     return this;
   }
 
   private void enter(String name, Rival rival) {
-    rival.adopt(traffic, engine);
+    rival.adopt(
+        traffic::forEachLive,
+        (post, vector) -> Sphere.unitVector(traffic.latE7(post), traffic.lonE7(post), vector, 0),
+        engine);
     contenders.add(new Contender(name, rival::apply, rival::result));
   }
 

@@ -3,6 +3,8 @@ package org.nearwatch.lab.engine;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.nearwatch.core.geo.Sphere;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
@@ -49,17 +51,22 @@ abstract class Rival {
   /** Called once, when {@link #adopt} has filed everything. */
   void settle() {}
 
+  /** Writes the unit vector of the post at a position. */
+  interface Places {
+    void locate(long post, double[] vector);
+  }
+
   /** Starts from a warm engine's results, which gives the rival a fresh and tight index. */
-  final void adopt(Traffic traffic, Engine engine) {
+  final void adopt(Consumer<ObjLongConsumer<byte[]>> subscribes, Places places, Engine engine) {
     RecordBatch batch = new RecordBatch();
     long[] result = new long[Records.MAX_K];
     double[] vector = new double[3];
-    traffic.forEachLive(
+    subscribes.accept(
         (record, position) -> {
           batch.clear();
           int slot = create(batch, batch.add(position, record));
           for (int i = engine.result(position, result) - 1; i >= 0; i--) {
-            Sphere.unitVector(traffic.latE7(result[i]), traffic.lonE7(result[i]), vector, 0);
+            places.locate(result[i], vector);
             offer(slot, vector, 0, result[i]);
           }
           file(slot, batch, 0);
@@ -86,8 +93,7 @@ abstract class Rival {
     System.arraycopy(batch.vectors(), 3 * i, slots, at, 3);
     slots[at + POSITION] = (double) batch.position(i);
     slots[at + K] = Records.k(batch.array(i), batch.offset(i));
-    slots[at + FILLED] = 0;
-    Arrays.fill(slots, at + MATCHES, at + STRIDE, Double.POSITIVE_INFINITY);
+    empty(slot);
     slotByPosition.put(batch.position(i), slot);
     return slot;
   }
@@ -124,6 +130,24 @@ abstract class Rival {
 
   private boolean isWorse(int match, double rank, double when) {
     return slots[match] > rank || (slots[match] == rank && slots[match + 1] > when);
+  }
+
+  final int k(int slot) {
+    return (int) slots[slot * STRIDE + K];
+  }
+
+  final boolean holds(int slot, long post) {
+    for (int i = 0; i < k(slot); i++) {
+      if (slots[slot * STRIDE + MATCHES + 2 * i + 1] == (double) post) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  final void empty(int slot) {
+    slots[slot * STRIDE + FILLED] = 0;
+    Arrays.fill(slots, slot * STRIDE + MATCHES, (slot + 1) * STRIDE, Double.POSITIVE_INFINITY);
   }
 
   final double bound(int slot) {

@@ -38,6 +38,10 @@ final class Stock {
     }
   }
 
+  List<Item> items() {
+    return List.copyOf(items);
+  }
+
   Item removeOldest() {
     Item item = items.remove();
     for (int word : item.post.words()) {

@@ -93,7 +93,8 @@ enum Variant {
         new byte[0]);
   }
 
-  byte[] encode(Subscription s) {
+  byte[] encode(Subscription s, double spareScale) {
+    long spares = Math.round(spareScale * SubscribeFacts.sparesFor(s.k()));
     Where where = new Where();
     if (mostPrice(s) < PRICES) {
       where.between("price", null, new Value(Integer.toString(mostPrice(s))));
@@ -102,7 +103,9 @@ enum Variant {
     int[] words = IntStream.concat(Arrays.stream(s.words()), extra).toArray();
     var facts =
         new SubscribeFacts(
-            this == SPARES || removes() ? SubscribeFacts.sparesFor(s.k()) : 0,
+            this == SPARES || removes()
+                ? Math.clamp(spares, 1, SubscribeFacts.MAX_PLACES - s.k())
+                : 0,
             false,
             cap(),
             s.words().length,

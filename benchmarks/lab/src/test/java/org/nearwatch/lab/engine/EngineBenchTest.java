@@ -49,6 +49,16 @@ class EngineBenchTest {
   }
 
   @Test
+  void theRivalThatAsksAgainIsExactToo() {
+    assertThat(run("--trials removals --scale 0.002 --rounds 2 --tick-posts 50 --json"))
+        .as("%s", text)
+        .isZero();
+    assertThat(text.toString())
+        .containsPattern("Lucene.* \\d{3} exact")
+        .contains("vs_lucene_with_removals");
+  }
+
+  @Test
   void theAuditCatchesAnEngineThatMissedATick() {
     Trials trials = new Trials(new WorkloadOptions(), 2000, 500, new PrintWriter(text));
     Trials.Warm warm = trials.warm(1000, Tuning.DEFAULT);
