@@ -3,6 +3,7 @@ package org.nearwatch.engine;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.SubscriptionKey;
 import org.nearwatch.core.record.Terms;
@@ -51,12 +52,14 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
     return tag & 0xffffffffL;
   }
 
-  /** The bytes that several engines' trails may take together, until they are taken. */
+  /**
+   * The bytes that several engines' trails may take together, on any threads, until they are taken.
+   */
   public static final class Room {
-    private long leftBytes;
+    private final AtomicLong leftBytes;
 
     public Room(long bytes) {
-      leftBytes = bytes;
+      leftBytes = new AtomicLong(bytes);
     }
   }
 
@@ -108,11 +111,11 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
     }
 
     private boolean takeRoom(int bytes) {
-      if (!givenUp && room.leftBytes < bytes) {
+      if (!givenUp && room.leftBytes.addAndGet(-bytes) < 0) {
+        room.leftBytes.addAndGet(bytes);
         clear();
         givenUp = true;
       }
-      room.leftBytes -= givenUp ? 0 : bytes;
       return !givenUp;
     }
 
@@ -150,7 +153,8 @@ public record Trail(long[] entries, List<SubscriptionKey> departed, List<Past> p
     }
 
     void clear() {
-      room.leftBytes += (long) Long.BYTES * entries.size() + (long) Past.BYTES * pasts.size();
+      room.leftBytes.addAndGet(
+          (long) Long.BYTES * entries.size() + (long) Past.BYTES * pasts.size());
       pasts.clear();
       pasts.trimToSize();
       entries.clear();

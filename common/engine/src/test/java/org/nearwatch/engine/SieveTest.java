@@ -3,6 +3,8 @@ package org.nearwatch.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,12 +16,15 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nearwatch.core.geo.Box;
 import org.nearwatch.core.geo.Sphere;
+import org.nearwatch.core.io.Hands;
 import org.nearwatch.core.record.Fill;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.core.record.Reach;
@@ -102,6 +107,41 @@ class SieveTest {
       engine.apply(batch);
     }
     check(engine);
+  }
+
+  @Test
+  void enginesOnACrewsThreadsGiveTheSameResultsAndNotes() {
+    List<Engine> engines = Stream.generate(Engine::new).limit(4).toList();
+    Crew crew =
+        new Crew(
+            new Hands() {
+              @Override
+              public int count() {
+                return 3;
+              }
+
+              // Hand 0 does nothing, so all the notes must come from twins.
+              @Override
+              public void run(int hands, IntConsumer work) {
+                IntStream.range(1, hands).parallel().forEach(work);
+              }
+            });
+    Engine alone = new Engine();
+    for (int tick = 0; tick < 30; tick++) {
+      writeTick(engines.getFirst());
+      crew.run(
+          batch, engines.size(), /* alone= */ false, (i, twin, _) -> engines.get(i).apply(twin));
+      LongSet named = new LongOpenHashSet(engines.getLast().referencedPositions());
+      for (int i = 0; i < batch.size(); i++) {
+        assertThat(batch.isKept(i) || !named.contains(batch.position(i))).isTrue();
+      }
+      long tests = IntStream.range(0, batch.size()).mapToLong(batch::tests).sum();
+      alone.apply(batch);
+      assertThat(IntStream.range(0, batch.size()).mapToLong(batch::tests).sum())
+          .isPositive()
+          .isEqualTo(tests + tests / engines.size());
+    }
+    engines.forEach(this::check);
   }
 
   private void writeTick(Engine engine) {

@@ -22,7 +22,6 @@ public final class RouteStep {
   /** A tick message, where its items lie in the batch, and each copy's share of it. */
   private record Part(TickMessage message, int[] placed, int[] shares) {}
 
-  private final Picks picks = new Picks();
   private final List<Part> parts = new ArrayList<>();
   private WholeTick.@Nullable Slices slices;
   private int batches;
@@ -106,8 +105,8 @@ public final class RouteStep {
     return routes.get(copy).group;
   }
 
-  /** The copy's picks from the present batch, which are valid until the next call. */
-  public Picks picks(int copy) {
+  /** Puts a copy's picks from the present batch in place of those given, on any thread. */
+  public Picks picks(int copy, Picks picks) {
     picks.clear();
     if (slices != null) {
       picks.addAll(batch, group(copy));

@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.nearwatch.core.io.Hands;
 import org.nearwatch.core.io.Loop;
 
 /** A {@link Loop} on one Netty event loop, with a few threads for the disk. */
@@ -25,11 +26,15 @@ final class EventLoopAdapter implements Loop {
   /** Few, since chores share a core with the loop; but a long one must not hold up all others. */
   private static final int CHORE_THREADS = 3;
 
+  /** With three, most of a matcher's step is the part that only its loop can do. */
+  private static final int MOST_HANDS = 3;
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final EventLoop loop;
   private final ExecutorService diskThreads;
   private final ExecutorService choreThreads;
+  private final ThreadHands hands;
   private final RandomGenerator random = new SecureRandom();
   private final long originNanos = System.nanoTime();
   private final Consumer<Throwable> fatal;
@@ -41,6 +46,7 @@ final class EventLoopAdapter implements Loop {
     diskThreads =
         Executors.newFixedThreadPool(DISK_THREADS, new DefaultThreadFactory("disk", true));
     choreThreads = Executors.newFixedThreadPool(CHORE_THREADS, new ChoreThreads());
+    hands = new ThreadHands(Math.min(MOST_HANDS, Runtime.getRuntime().availableProcessors()));
   }
 
   /** On a loop that someone else will close, with the node's own threads for slow work. */
@@ -49,6 +55,7 @@ final class EventLoopAdapter implements Loop {
     fatal = node.fatal;
     diskThreads = node.diskThreads;
     choreThreads = node.choreThreads;
+    hands = node.hands;
   }
 
   EventLoop netty() {
@@ -77,6 +84,11 @@ final class EventLoopAdapter implements Loop {
   @Override
   public RandomGenerator random() {
     return random;
+  }
+
+  @Override
+  public Hands hands() {
+    return hands;
   }
 
   @Override
@@ -127,6 +139,7 @@ final class EventLoopAdapter implements Loop {
     loop.parent().shutdownGracefully(0, 1000, MILLISECONDS).syncUninterruptibly();
     diskThreads.close();
     choreThreads.close();
+    hands.close();
   }
 
   /** Netty would log an exception and carry on, on top of a broken invariant. */

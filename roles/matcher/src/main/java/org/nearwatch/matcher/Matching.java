@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.delivery.server.DeliveryServer;
+import org.nearwatch.engine.Crew;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Match;
 import org.nearwatch.engine.Picks;
@@ -64,7 +66,11 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
 
   private static final int TESTS_A_CHANGE = 50;
 
+  /** Engines that took less than a quarter of a tick are not worth waking other threads for. */
+  private static final long CREW_NANOS = 5_000_000;
+
   private final Loop loop;
+  private final Crew crew;
   private final BodyStore bodies;
   private final Mender mender;
   private final StoreClient store;
@@ -106,6 +112,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private Losses losses = Plan.EMPTY.losses();
   private BooleanSupplier shortOfDisk = () -> false;
   private LongConsumer leapt = _ -> {};
+  private long lastEngineNanos;
   private long postsReceived;
   private long candidates;
   private long insertions;
@@ -124,6 +131,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
       RoomMeter room,
       Runnable changed) {
     this.loop = env.loop();
+    crew = new Crew(loop.hands());
     sheet = new TimeSheet(loop);
     bodies = storage.bodies();
     feedMark = storage.feedMark();
@@ -346,30 +354,41 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     long[] engineNanos = new long[step.copies()];
     long cpuNanos = -loop.cpuNanos();
     long nanos = -loop.nowNanos();
-    for (int i = 0; i < step.copies(); i++) {
-      Picks picks = step.picks(i);
-      if (picks.size() > 0) {
-        engineNanos[i] = apply(running(step.group(i)).engine(), step.batch(), picks);
-        stock.afterApply(step.group(i));
-      }
-      meter.observe(step.group(i), step.batch(), picks, step.position(), step.wallMillis());
-    }
+    crew.run(
+        step.batch(),
+        step.copies(),
+        /* alone= */ lastEngineNanos < CREW_NANOS,
+        (i, batch, picks) -> engineNanos[i] = apply(step, i, batch, step.picks(i, picks)));
     nanos += loop.nowNanos();
     cpuNanos += loop.cpuNanos();
     meter.ran(cpuNanos, nanos);
-    double share = (double) cpuNanos / (double) Math.max(1, nanos);
+    long sum = Arrays.stream(engineNanos).sum();
+    lastEngineNanos = (long) ((double) sum * (double) cpuNanos / (double) Math.max(1, nanos));
+    double share = (double) cpuNanos / (double) Math.max(1, Math.max(nanos, sum));
     for (int i = 0; i < step.copies(); i++) {
       meter.charge(step.group(i), (long) (share * (double) engineNanos[i]));
     }
   }
 
-  /** Returns the nanoseconds that it took. */
-  private long apply(Engine engine, RecordBatch batch, Picks picks) {
-    long began = loop.nowNanos();
-    countWork(engine, -1);
-    engine.apply(batch, picks);
-    countWork(engine, 1);
-    return loop.nowNanos() - began;
+  /** Runs on any of the crew's threads, and returns the nanoseconds that the engine took. */
+  private long apply(RouteStep step, int index, RecordBatch batch, Picks picks) {
+    int group = step.group(index);
+    Engine engine = running(group).engine();
+    synchronized (crew) {
+      countWork(engine, -1);
+    }
+    long nanos = 0;
+    if (picks.size() > 0) {
+      nanos = -loop.nowNanos();
+      engine.apply(batch, picks);
+      nanos += loop.nowNanos();
+    }
+    synchronized (crew) {
+      countWork(engine, 1);
+      stock.afterApply(group);
+      meter.observe(group, batch, picks, step.position(), step.wallMillis());
+    }
+    return nanos;
   }
 
   private void begin(RouteStep step, int index) {

@@ -30,6 +30,7 @@ import org.nearwatch.core.plan.Step;
 import org.nearwatch.core.record.RecordBatch;
 import org.nearwatch.core.record.Tick;
 import org.nearwatch.engine.Engine;
+import org.nearwatch.engine.Picks;
 import org.nearwatch.log.FeedServer;
 import org.nearwatch.log.TickSource;
 import org.nearwatch.routing.RouteClient;
@@ -284,7 +285,7 @@ final class RoutingCluster {
         for (int i = 0; i < step.copies(); i++) {
           Objects.requireNonNull(copies.get(step.group(i)))
               .engine
-              .apply(step.batch(), step.picks(i));
+              .apply(step.batch(), step.picks(i, new Picks()));
         }
       }
       for (int i = 0; i < step.copies(); i++) {

@@ -49,6 +49,11 @@ public interface Loop extends Executor {
    */
   Timer every(long periodMillis, Runnable task);
 
+  /** For work that gives the same on any number of threads. */
+  default Hands hands() {
+    return Hands.ONE;
+  }
+
   /** Runs work on another thread, in no set order with other work, then calls back on the loop. */
   <T> void offload(Work<T> work, Consumer<T> done, Consumer<IOException> failed);
 

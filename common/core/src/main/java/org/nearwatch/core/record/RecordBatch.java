@@ -80,6 +80,47 @@ public final class RecordBatch {
     finder = new TermFinder(this, phrases);
   }
 
+  /**
+   * The same records for another thread to apply, with notes of its own. Neither may be cleared or
+   * added to while the twin is in use.
+   */
+  public RecordBatch twin() {
+    RecordBatch twin = new RecordBatch(phrases);
+    twin.size = size;
+    twin.arrays = arrays;
+    twin.offsets = offsets;
+    twin.lengths = lengths;
+    twin.positions = positions;
+    twin.kinds = kinds;
+    twin.shards = shards;
+    twin.vectors = vectors();
+    twin.located = size;
+    twin.termStarts = termStarts;
+    twin.terms = terms;
+    twin.termFroms = termFroms;
+    twin.termTos = termTos;
+    twin.loose.addAll(loose);
+    twin.positionsRise = positionsRise;
+    twin.resumes = resumes;
+    twin.continuesTick = continuesTick;
+    twin.unfinished = unfinished;
+    twin.hasRemoves = hasRemoves;
+    twin.hasSpares = hasSpares;
+    twin.tickLimits.addAll(tickLimits);
+    twin.tickEnds.addAll(tickEnds);
+    twin.kept = new boolean[size];
+    twin.tests = new int[size];
+    return twin;
+  }
+
+  /** Adds what was {@linkplain #keep kept} and {@linkplain #noteTest tested} in a twin. */
+  public void takeNotesOf(RecordBatch twin) {
+    for (int i = 0; i < size; i++) {
+      kept[i] |= twin.kept[i];
+      tests[i] += twin.tests[i];
+    }
+  }
+
   public void clear() {
     Arrays.fill(arrays, 0, size, null);
     size = 0;
