@@ -39,6 +39,15 @@ public final class Runs {
     return longer;
   }
 
+  /** Those that began before a position. */
+  public Runs before(long position) {
+    int count = ids.length;
+    while (count > 1 && starts[count - 1] >= position) {
+      count--;
+    }
+    return new Runs(Arrays.copyOf(ids, count), Arrays.copyOf(starts, count));
+  }
+
   public long last() {
     return ids[ids.length - 1];
   }

@@ -16,6 +16,9 @@ import org.nearwatch.matcher.store.Tips;
  * shown the checksum of each of its {@link Tips} that has crossed into another run.
  */
 final class RunCheck {
+  /** In histories, of which about three come in a second. */
+  private static final int PATIENCE = 30;
+
   private final Env env;
   private final List<Address> logs;
   private final Provenance provenance;
@@ -78,13 +81,19 @@ final class RunCheck {
       onHistory(latest);
     }
 
-    /** A router may keep ticks of runs that are no news after the log has trimmed them. */
+    /** A router may keep ticks that the log has trimmed, so a tip is given time to move on. */
     @Override
     public void onGone(long oldestPosition) {
-      if (position > provenance.sharedWith(latest)) {
+      boolean outruns = oldestPosition > 0 && tip.outruns(latest);
+      if (position > provenance.sharedWith(latest) || (outruns && tip.refuse() == PATIENCE)) {
         throw stop("the log has had a new leader, and no longer has the feed");
       }
-      onCompared(true);
+      asking = false;
+      if (!outruns) {
+        onCompared(true);
+      } else if (hasRuns()) {
+        followed.run();
+      }
     }
 
     private IllegalStateException stop(String why) {

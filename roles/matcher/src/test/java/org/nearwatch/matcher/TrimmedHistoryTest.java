@@ -142,6 +142,10 @@ class TrimmedHistoryTest {
     cluster.await("the fetch", () -> cluster.figure("m3", "copies_fetched_total") > 0);
     cluster.cutFromLog("m3");
     useAgainAndTrim(cluster, images);
+    assertStopsAndLendsNoLostPost(cluster);
+  }
+
+  private static void assertStopsAndLendsNoLostPost(BackEnd cluster) {
     loseTheHoldersBodies(cluster);
 
     cluster.world.network().heal();
@@ -154,10 +158,31 @@ class TrimmedHistoryTest {
 
   @Test
   void aMatcherThatKnowsTheNewRunStopsIfARouterBringsItLostTicks() {
-    BackEnd cluster = withAThirdCopy(1);
+    BackEnd cluster = meetARouterOfTheLostHistory(1);
+
+    assertThatThrownBy(() -> cluster.world.runFor(15_000))
+        .hasStackTraceContaining("has lost acknowledged writes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 3})
+  void itLendsNoneOfThoseThoughTheyAreTrimmedBeforeItCanAsk(long seed) {
+    BackEnd cluster = meetARouterOfTheLostHistory(seed);
+    cluster.cutFromLog("m3");
+    long before = cluster.status("m3").position();
+    cluster.await("the lost ticks", () -> cluster.status("m3").position() > before);
+    cluster.world.runFor(2000);
+    cluster.node("r2").kill();
+    dropAndTrim(cluster);
+
+    assertStopsAndLendsNoLostPost(cluster);
+  }
+
+  private static BackEnd meetARouterOfTheLostHistory(long seed) {
+    BackEnd cluster = withAThirdCopy(seed);
     Images images = new Images(cluster, List.of("r1", "m1", "m2"));
     cutOff(cluster);
-    IntStream.range(0, 20).forEach(_ -> cluster.history.post());
+    IntStream.range(0, 100).forEach(_ -> cluster.history.post());
     rest(cluster);
     cluster.cutFromLog("r2");
     images.putBack();
@@ -170,9 +195,7 @@ class TrimmedHistoryTest {
     cluster.world.network().heal();
     cluster.cutFromLog("r2");
     cutFrom(cluster, "r1");
-
-    assertThatThrownBy(() -> cluster.world.runFor(15_000))
-        .hasStackTraceContaining("has lost acknowledged writes");
+    return cluster;
   }
 
   @Test

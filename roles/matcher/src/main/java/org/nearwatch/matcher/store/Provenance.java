@@ -39,6 +39,9 @@ public final class Provenance {
   /** How far the feed of those runs has been seen to go since the start. */
   private long end;
 
+  /** A stretch of the feed has gone on past this end of a run, and the log has yet to vouch. */
+  private long doubtedAfter = Long.MAX_VALUE;
+
   /** Reads the disk, and blocks. No name that the file has is given out again. */
   Provenance(Env env, FileNames names) throws IOException {
     file = new MarkFile(env, FILE, FORMAT);
@@ -57,13 +60,28 @@ public final class Provenance {
   private void write() {
     WireWriter out = new WireWriter().varint(cuts.size());
     cuts.forEach((name, through) -> out.string(name).varint(through));
-    runs.write(out);
+    vouched().write(out);
     file.write(out);
   }
 
   /** Those that the folder has followed, or {@link Runs#NONE} if it does not say. */
   public Runs runs() {
     return runs;
+  }
+
+  /**
+   * Those of them that the folder's bodies are known to be of, as lenders and a start must go by.
+   */
+  public Runs vouched() {
+    return runs.before(doubtedAfter);
+  }
+
+  /** Holds until the folder next follows a history. */
+  void doubtAfter(long position) {
+    if (position < doubtedAfter) {
+      doubtedAfter = position;
+      write();
+    }
   }
 
   /**
@@ -95,7 +113,8 @@ public final class Provenance {
 
   /** Call it only once the log has vouched for the folder, and with ends that never fall. */
   public void follow(History log) {
-    if (!log.runs().equals(runs)) {
+    if (!log.runs().equals(runs) || doubtedAfter != Long.MAX_VALUE) {
+      doubtedAfter = Long.MAX_VALUE;
       runs = log.runs();
       write();
     }

@@ -18,6 +18,8 @@ public final class Tips {
     /** The last run that the stretch is known to have been in. */
     private long run;
 
+    private int refusals;
+
     private Tip(FeedMark.Point point, long run) {
       this.point = point;
       this.run = run;
@@ -25,6 +27,19 @@ public final class Tips {
 
     public FeedMark.Point point() {
       return point;
+    }
+
+    /**
+     * Notes that the log has trimmed it, and returns how often it has said so since the last step.
+     */
+    public int refuse() {
+      return ++refusals;
+    }
+
+    /** Whether it goes on past the end that its run has in a history, and not just into a gap. */
+    public boolean outruns(History log) {
+      long end = log.runs().endOf(run);
+      return point.position() > end && !log.hasLeaptPast(end);
     }
 
     /** The log has shown the checksum that the stretch had in this run. */
@@ -41,7 +56,9 @@ public final class Tips {
   }
 
   public void begin(FeedMark.Point point, long run) {
-    tips.putIfAbsent(point, new Tip(point, run));
+    if (!tips.containsKey(point)) {
+      put(new Tip(point, run));
+    }
   }
 
   /** The feed went on from one point to another. Stretches that meet are one from there. */
@@ -50,7 +67,17 @@ public final class Tips {
     if (!tips.containsKey(to)) {
       tip = tip == null ? new Tip(from, provenance.runs().at(from.position())) : tip;
       tip.point = to;
-      tips.put(to, tip);
+      tip.refusals = 0;
+      put(tip);
+    }
+  }
+
+  private void put(Tip tip) {
+    tips.put(tip.point, tip);
+    long end = provenance.runs().endOf(tip.run);
+    // A backup follows no runs.
+    if (end >= 0 && tip.point.position() > end) {
+      provenance.doubtAfter(end);
     }
   }
 

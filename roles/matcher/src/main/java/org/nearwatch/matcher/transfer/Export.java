@@ -49,7 +49,7 @@ final class Export implements Lender.Upload {
     WireWriter begin = Message.BEGIN.start().varint(snapshot.position()).varint(snapshot.length());
     link.send(
         FeedMark.Point.writeIfKnown(snapshot.point(), begin)
-            .i64(storage.provenance().runs().last()));
+            .i64(storage.provenance().vouched().last()));
     loop.offloadChore(
         () -> PositionList.of(snapshot.bodies()).toArray(),
         sorted -> {

@@ -111,7 +111,7 @@ public final class TransferServer {
 
     private void lend(Link link, byte[] @Nullable [] records) {
       lending = false;
-      WireWriter answer = Message.LENT.start().i64(storage.provenance().runs().last());
+      WireWriter answer = Message.LENT.start().i64(storage.provenance().vouched().last());
       for (byte[] record : records) {
         answer.bytes(record == null ? new byte[0] : record);
       }
