@@ -70,6 +70,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [engine-spares](engine-spares.md): Where spares, reaches and filters lie in the engine, and what they cost.
 - [refill-pacing](refill-pacing.md): Which copy asks for widens and fills, and how they are shared and paced.
 - [rebuilding-from-the-store](rebuilding-from-the-store.md): How a group with no copy left is made again from a store that knows only its present, and how long that takes.
+- [bodies-in-the-store](bodies-in-the-store.md): Matchers write no long posts, but routers still send them.
 - [bodies-from-fills](bodies-from-fills.md): Why matchers keep the bodies of filled posts, as a cache that no checkpoint names.
 - [cold-vector-code](cold-vector-code.md): Why vector code is warmed up before a node takes work.
 - [matcher-floor](matcher-floor.md): A matcher's cost against its roofline. **Partly superseded** by [matcher-cold-blocks](matcher-cold-blocks.md), for the engine's floor.
@@ -82,6 +83,9 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [store-costly-questions](store-costly-questions.md): Columns make a rare filter 40 times cheaper, and a long search is made in steps.
 - [store-long-posts](store-long-posts.md): Removing long posts, or very many, filled the gateway and silenced the store.
 - [erasing-removed-posts](erasing-removed-posts.md): One setting bounds how long any disk keeps a removed post, also while nobody writes.
+- [engine-sieve](engine-sieve.md): Long posts and rare filters: words are sifted before they become probes.
+- [engine-how-many-spares](engine-how-many-spares.md): Eager against lazy trimming, six numbers of spares, and a rival with none.
+- [matcher-crew](matcher-crew.md): A heavy step's engines run on up to three threads.
 - [engine-gates](engine-gates.md): Subscriptions whose filters few posts pass get leaves of their own, and a gate.
 - [routing-kept-ticks](routing-kept-ticks.md): A router's kept ticks lie where the collector does not copy them.
 - [speed-one-core-matcher](speed-one-core-matcher.md): Profiles of a full matcher on one core: narrowing, background work and the collector.
