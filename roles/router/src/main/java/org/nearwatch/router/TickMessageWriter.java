@@ -111,27 +111,18 @@ public final class TickMessageWriter {
     for (int i = first; i < end; i++) {
       needed += routed.spanLength(chosen[i]);
     }
-    boolean usesWords = Records.bodyUsesWords(data, at, length);
-    boolean isBare =
-        Records.kind(data, at) == Records.POST && length - (usesWords ? 0 : body) > 320;
     boolean whole =
         needed >= body - words
-            || (usesWords && !isBare)
+            || Records.bodyUsesWords(data, at, length)
             || Records.isLong(data, at);
     if (whole) {
       out.bytes(data, at, length);
     } else {
-      WireWriter bare = new WireWriter(32);
-      if (isBare) {
-        bare.u8(Records.BODY_IS_BARE | Records.BODY_HAS_ID).bytes(Records.id(data, at, length));
-        length = Records.bodyFrom(data, at) - at;
-      }
-      out.varint(words + needed + length - body + bare.size());
-      out.raw(data, at, words - Short.BYTES).u16(needed);
+      out.varint(words + needed + length - body).raw(data, at, words - Short.BYTES).u16(needed);
       for (int i = first; i < end; i++) {
         out.raw(data, routed.termFrom(chosen[i]), routed.spanLength(chosen[i]));
       }
-      out.raw(data, at + body, length - body).raw(bare.array(), 0, bare.size());
+      out.raw(data, at + body, length - body);
     }
     out.varint(end - first);
     for (int i = first, packed = words; i < end; i++) {

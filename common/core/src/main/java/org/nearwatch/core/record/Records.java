@@ -63,9 +63,6 @@ public final class Records {
   /** Set in the first byte of a body that goes on with a varint length and the write's id. */
   public static final int BODY_HAS_ID = 1;
 
-  /** Set in the first byte of a body of which a router has sent only the id. */
-  public static final int BODY_IS_BARE = 0xe0;
-
   private static final int HAS_FACTS = 0x40;
   private static final int LAT = 1;
   private static final int GROUP_OF_MANY = 1;

@@ -33,12 +33,7 @@ public final class LongPosts {
   /** Words that the body does not use do not count, since routers leave most of them out. */
   static boolean isLong(byte[] data, int at, int length) {
     int unused = Records.bodyUsesWords(data, at, length) ? 0 : Records.wordsTo(data, at) - at;
-    return length - unused > MOST_KEPT_BYTES || isBare(data, at, length);
-  }
-
-  private static boolean isBare(byte[] data, int at, int length) {
-    int body = Records.bodyFrom(data, at);
-    return body < at + length && (data[body] & Records.BODY_IS_BARE) == Records.BODY_IS_BARE;
+    return length - unused > MOST_KEPT_BYTES;
   }
 
   /** Leaves a batch's long posts to a store of so many shards, if there are any. */
@@ -55,7 +50,7 @@ public final class LongPosts {
   /** Copies a record over the oldest. */
   public void put(long position, byte[] data, int from, int length) {
     int bytes = Integer.BYTES + length;
-    if (bytes > ringBytes || isBare(data, from, length)) {
+    if (bytes > ringBytes) {
       return;
     }
     long left = ringBytes - end % ringBytes;
