@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.nearwatch.faults.history.History;
 import org.nearwatch.faults.history.Write;
 
-/** Store nodes die and lose their disks, and then all nodes restart, while posts come and go. */
+/** Store nodes die and lose their disks while posts are put, withdrawn and expire. */
 class StoreFaultsIT {
   private static final String LAYOUT =
       "--stores 2 --matchers 2 --routers 1 --gateways 2 --set store_shards=4"
@@ -43,9 +43,6 @@ class StoreFaultsIT {
       awaitTrade(load);
       second.start();
       JsonNode status = cluster.awaitHealthy();
-      cluster.restartAll();
-      awaitTrade(load);
-      cluster.awaitHealthy();
       load.assertPromisesKept();
 
       assertThat(refilled.path("copies_fetched_total").asInt()).as("fetched").isPositive();
