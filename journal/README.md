@@ -151,6 +151,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [placement-annex](placement-annex.md): Sorting past surges by location again.
 - [placement-watches](placement-watches.md): Sorting a surge only if that pays, at the pace of its watches, and an allowance for each surge.
 - [placement-core-share](placement-core-share.md): Shares by the part of a core that each loop gets, and lag measured against the median.
+- [placement-many-matchers](placement-many-matchers.md): Why 300 matchers had unequal work, and part of why their fan-out was high.
 - [placement-hosts](placement-hosts.md): Keeping a group's copies on different hosts.
 - [zones](zones.md): Zones and hosts as one notion, and what the loss of a zone costs.
 
@@ -194,6 +195,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [progress-after-a-post-came-and-went](progress-after-a-post-came-and-went.md): A checker still assumed that a result never returns.
 - [listings-shape](listings-shape.md): A workload that looks like real listings.
 - [market-baseline](market-baseline.md): Measuring posts that leave: the generator, the gate, the first figures and the bottlenecks.
+- [full-size-0.4](full-size-0.4.md): 40 million subscriptions on eight machines, with lost machines and a power cut of all.
 - [speed-against-0.3.0](speed-against-0.3.0.md): Shorter waits for more CPU on one machine, and a quarter of `market` is carried.
 - [baseline](baseline.md): The first complete version, and comparisons with it.
 - [one-machine-against-release](one-machine-against-release.md): Every run on one idle machine against the release and the baseline, and of the engine on one core.
