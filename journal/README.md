@@ -92,6 +92,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [shared-wakeups](shared-wakeups.md): Timers that share wakeups, and messages that share a write.
 - [class-archive](class-archive.md): Quicker starts from an archive of classes.
 - [delivery-surge-wait](delivery-surge-wait.md): More loops and a shorter linger for a surge, what they cost, and fewer cache misses.
+- [delivery-cost](delivery-cost.md): The floor that `progress` sets, results as insertions, fewer wakings, and an earlier start for streams.
 - [ticks-follow-load](ticks-follow-load.md): A trial of cheaper and shorter ticks.
 - [cold-cluster](cold-cluster.md): Why a new cluster is late, and why it has no AOT cache.
 - [collector](collector.md): The collector's work between pauses, and why the launcher leaves it to the pauses.

@@ -40,9 +40,9 @@ The second attempt was right but incomplete. It is back, with three changes.
 |---|--:|
 | before | 4.6 |
 | trials alone, under a profiler | 4.4 |
-| all three | 3.1; 1.6; 2.2; 2.9; 1.9 |
+| all three | 3.1; 1.6; 2.2; 2.9; 1.9; 2.5 |
 
-The machine had a load of 150 to 200 on 32 cores, and the gateway's one loop got about a quarter of a core. Stamps show what is left: while the crowd arrives, a turn of the loop takes in 1,000 connections in 330 ms, and the stream needs four turns.
+**So four of six runs still passed 2 s**, and none was on a quiet machine. This one had a load of 110 to 200 on 32 cores, and the gateway's one loop got about a quarter of a core. Stamps show what is left: while the crowd arrives, a turn of the loop takes in 1,000 connections in 330 ms, and the stream needs four turns.
 No stream was closed, since the crowd no longer fills the matcher's places.
 
 ## A mass reconnect is the same bug
