@@ -79,6 +79,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [matcher-body-store](matcher-body-store.md): Storing post bodies and taking checkpoints off the loop.
 - [store-segments](store-segments.md): The store has checksummed segments of its own, and no plain Lucene index.
 - [store-searches-off-the-loop](store-searches-off-the-loop.md): Searches run on other threads, and postings of its own halve the cost of rewrites.
+- [store-for-a-market](store-for-a-market.md): Mapped segments, cheaper searches, surveys for crowds, and why a lagging matcher never came back.
 - [store-after-a-leap](store-after-a-leap.md): After a forced recovery, each shard settles on its furthest copy, in two plan records.
 - [store-costly-questions](store-costly-questions.md): Columns make a rare filter 40 times cheaper, and a long search is made in steps.
 - [store-long-posts](store-long-posts.md): Removing long posts, or very many, filled the gateway and silenced the store.
