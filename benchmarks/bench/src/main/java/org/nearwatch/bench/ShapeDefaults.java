@@ -53,7 +53,8 @@ final class ShapeDefaults implements IDefaultValueProvider {
     double size = given(command, "--scale", market ? 0.1 : 0.05);
     double rate = given(command, "--rate-scale", 1);
     return switch (option.longestName()) {
-      case "--stores" -> "3";
+      case "--matchers" -> market && rate >= 1 ? "14" : null;
+      case "--stores" -> market && rate >= 1 ? "4" : "3";
       case "--subscriptions" -> count(size * 40e6);
       case "--stock" -> count(size * (market ? 100e6 : 50e6));
       case "--watched" -> count(size * 1e6);
