@@ -264,6 +264,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-drained-router-stops-results](bug-drained-router-stops-results.md): Results stopped when the last undrained router died, though a drained one was up.
 - [bug-dropped-survivor-returns](bug-dropped-survivor-returns.md): An earlier survivor came back, and two sound log nodes erased themselves.
 - [bug-duplicate-at-reused-position](bug-duplicate-at-reused-position.md): A writer took a position that it had just refused, once it came back as a duplicate.
+- [bug-earlier-checkpoint-loses-shard](bug-earlier-checkpoint-loses-shard.md): A shard that was made again saved an early checkpoint over its good one, and the log trimmed.
 - [bug-empty-matcher-hides-bad-disk](bug-empty-matcher-hides-bad-disk.md): A matcher with no copies hid its failing disk.
 - [bug-ended-watches](bug-ended-watches.md): Watches that had ended stayed in the gateway's heap, uncounted.
 - [bug-failed-syncs-on-all](bug-failed-syncs-on-all.md): Failed syncs of the feed on all three log nodes stopped the log until a restart.

@@ -59,6 +59,19 @@ A crowd of 20,000 that lost 1,000 posts every 5 s got 7,700 fills a second from 
 
 Waiting for the log made the pace depend on the log's speed. Large batches are now paced by the clock.
 
+## At the size for one machine
+
+Commit 354e7408 on 32 idle cores of an AMD EPYC, three runs of each layout in turn: `bench --shape market --seed 7 --settle 15 --measure 40 --surge-at 35`. The first run with eight matchers had a busy host.
+
+| | 8 matchers, 3 stores | 14 matchers, 4 stores |
+|---|--:|--:|
+| Loading, for a planned 158 s | 159 to 178 s | 158 to 159 s |
+| p99 of each measured second before the surge | 136 to 240 ms; up to 6.2 s in the first | 122 to 180 ms |
+| p99 of the run | 18 to 22 s | 6.9 to 8.5 s |
+| CPU seconds of matchers, stores and gateways, in the second run | 361, 153, 138 | 452, 188, 157 |
+
+So the steady load is carried, and **the surge is not**. Every run failed the gate, for refusals alone. The surge has no profile at this size.
+
 ## Not built
 
 - **Lookups and sweeps off the loop.** They take a third of it, and it was under half busy at the full rates. It matters once a shard outgrows the page cache, which was not tried.

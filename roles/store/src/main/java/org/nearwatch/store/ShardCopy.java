@@ -81,6 +81,12 @@ final class ShardCopy {
   /** A copy before this position is of no use, since the feed does not lead on from it. */
   private long leastPosition;
 
+  /**
+   * The log may trim this far on its word, even after it has reported damage. So no earlier
+   * checkpoint may take the place of its own, whose damage may pass.
+   */
+  private long promisedPosition;
+
   /** Why it has no contents, for operators. */
   private String lack = "it is not on this disk";
 
@@ -107,7 +113,7 @@ final class ShardCopy {
   }
 
   long leastPosition() {
-    return leastPosition;
+    return Math.max(leastPosition, promisedPosition);
   }
 
   boolean isLive() {
@@ -184,6 +190,18 @@ final class ShardCopy {
         : null;
   }
 
+  /** Through where the log may trim the feed, for all this copy needs. */
+  long promise() {
+    Checkpoint sound = soundCheckpoint();
+    promisedPosition = sound == null ? promisedPosition : sound.position();
+    return sound == null ? 0 : promisedPosition;
+  }
+
+  /** Whether it has a checkpoint that it cannot read, and does not know where the feed ends. */
+  boolean hasUnknownPromise() {
+    return shelf.hasCheckpoint() && shelf.durable() == null && promisedPosition == 0;
+  }
+
   /** Makes a checkpoint soon, if that would be at or past a position. */
   void saveIfAt(long wanted) {
     if (open != null && position >= wanted) {
@@ -204,6 +222,9 @@ final class ShardCopy {
    */
   void review(long end, long oldEnd) {
     meetLeaps();
+    if (hasFailed && hasUnknownPromise() && end < Long.MAX_VALUE) {
+      promisedPosition = end;
+    }
     if (open != null && vouched) {
       live = position >= (live ? oldEnd : end) && mayAnswer();
       open.upkeep().run(position, checksum, trail, ancestry);
@@ -300,6 +321,7 @@ final class ShardCopy {
         };
     shelf.load(
         checkpoint -> {
+          promisedPosition = checkpoint.position();
           List<SegmentFile> files = checkpoint.image().files();
           shelf.hold(files);
           shop.env
@@ -323,7 +345,7 @@ final class ShardCopy {
   /** Takes these contents in place of any that it has, and follows the feed from them. */
   void begin(Checkpoint from, Contents contents) {
     close();
-    open = new Open(contents, new Upkeep(shop, shelf, from, contents));
+    open = new Open(contents, new Upkeep(shop, shelf, from, contents, promisedPosition));
     position = from.position();
     leastPosition = 0;
     checksum = from.checksum();
@@ -370,7 +392,9 @@ final class ShardCopy {
   private void strand(String why, long oldestPosition) {
     LOG.warn("shard {} cannot go on from position {}: {}", shard, position, why);
     Checkpoint durable = shelf.durable();
-    boolean mayGoBack = vouched && durable != null && durable.position() != position;
+    boolean mayGoBack =
+        (vouched || position == 0) && durable != null && durable.position() != position;
+    promisedPosition = why.equals(OTHER_FEED) ? 0 : promisedPosition;
     close();
     lack = why;
     leastPosition = oldestPosition;

@@ -172,7 +172,7 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     }
     if (oldest.getAsLong() > 0 || !copy(shard).wouldTakeTheFeed()) {
       sourceless.add(shard);
-    } else {
+    } else if (!copy(shard).hasUnknownPromise()) {
       copy(shard).begin(Checkpoint.atStart(shard), Contents.empty(shard));
       seekCopies();
     }
@@ -213,16 +213,10 @@ final class Shards implements Fetcher.Client, Handover.Listener, Lender.Holdings
     for (ShardCopy copy : copies.values()) {
       Shard.Holder holder = plan.shards().get(copy.shard).holder(self);
       if (holder != null || isSpare(copy) || !copy.isSettled()) {
-        Checkpoint sound = copy.soundCheckpoint();
         long since = holder == null ? 0 : holder.since();
         states.add(
             new ShardState(
-                copy.shard,
-                since,
-                copy.isLive(),
-                copy.position(),
-                sound == null ? 0 : sound.position(),
-                copy.claim()));
+                copy.shard, since, copy.isLive(), copy.position(), copy.promise(), copy.claim()));
         copy.read(
             contents -> {
               held[0] += contents.posts();

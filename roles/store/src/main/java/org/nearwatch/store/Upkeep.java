@@ -3,6 +3,7 @@ package org.nearwatch.store;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.store.index.Contents;
 import org.nearwatch.store.index.DamageException;
@@ -31,6 +32,7 @@ final class Upkeep {
   private final Shelf shelf;
   private final Contents contents;
   private final int shard;
+  private final long leastPosition;
   private long savedPosition;
   private Trail savedTrail;
   private long saveAtMillis;
@@ -51,8 +53,9 @@ final class Upkeep {
   /** Whether the pass under way began after the last damage was met. */
   private boolean passClears;
 
-  /** The contents are those of the checkpoint. */
-  Upkeep(Workshop shop, Shelf shelf, Checkpoint from, Contents contents) {
+  /** The contents are those of the checkpoint. It saves none before the least position. */
+  Upkeep(Workshop shop, Shelf shelf, Checkpoint from, Contents contents, long leastPosition) {
+    this.leastPosition = leastPosition;
     this.shop = shop;
     this.shelf = shelf;
     this.contents = contents;
@@ -108,6 +111,7 @@ final class Upkeep {
     boolean due =
         unsavedMerge
             || !trail.equals(savedTrail)
+            || (savedPosition < leastPosition && position >= leastPosition)
             || (position > savedPosition && now >= saveAtMillis)
             || contents.unwrittenBytes() >= shop.sizes.tailBytes();
     if (due && !saving && now >= retryAtMillis) {
@@ -135,20 +139,22 @@ final class Upkeep {
           shelf.release(named);
           shelf.release(name);
         };
-    shelf.save(
+    Loop.Work<Checkpoint> write =
         () -> {
           snapshot.rewrite().write(shop.env.disk(), name, salt, loop.wallMillis());
           return new Checkpoint(shard, position, checksum, trail, ancestry, snapshot.image());
-        },
+        };
+    Consumer<Checkpoint> written =
         _ -> {
-          savedPosition = position;
+          savedPosition = position < leastPosition ? 0 : position;
           savedTrail = trail;
           saveAtMillis = loop.nowMillis() + shop.checkpointMillis;
           shop.checkpoints++;
           shop.noteWrite(true);
           adopt(snapshot.rewrite());
           end.run();
-        },
+        };
+    Consumer<IOException> failed =
         cause -> {
           LOG.warn("cannot checkpoint shard {}: {}", shard, cause.toString());
           snapshot.rewrite().abandon();
@@ -156,7 +162,12 @@ final class Upkeep {
           unsavedMerge = true;
           retryAtMillis = loop.nowMillis() + RETRY_MILLIS;
           end.run();
-        });
+        };
+    if (position < leastPosition) {
+      shop.work.chore(write, written, failed);
+    } else {
+      shelf.save(write, written, failed);
+    }
   }
 
   private void merge() {

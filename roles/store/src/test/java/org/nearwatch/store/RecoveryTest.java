@@ -124,6 +124,29 @@ class RecoveryTest {
     rig.checkAlone("s0");
   }
 
+  /** The log may trim to the old one at any moment, on a report from before the damage. */
+  @Test
+  void aCopyThatIsMadeAgainSavesNoEarlierCheckpoint() throws IOException {
+    Rig rig = new Rig(1, "a");
+    rig.awaitWhole();
+    rig.churn(100);
+    rig.await("a checkpoint", () -> rig.status("s0").durablePosition() >= rig.end);
+    SimDisk disk = rig.machine("s0").disk();
+    List<String> old = rig.segments("s0");
+    disk.failReads("shard-1-");
+    rig.restartOn("s0", disk);
+    rig.world.await("the damage", 5000, () -> rig.figure("s0", "shard_damages_total") > 0);
+    disk.failReads(null);
+
+    for (int millis = 0; millis < 3000; millis++) {
+      rig.world.runFor(1);
+      assertThat(Checkpoint.load(1, disk, "shard-1").position()).isGreaterThanOrEqualTo(rig.end);
+    }
+
+    assertThat(rig.segments("s0").containsAll(old)).as("has its old files").isFalse();
+    rig.checkAlone("s0");
+  }
+
   @Test
   void theOnlyCopyOutlivesReadsThatFailForAWhile() {
     Rig rig = Rig.trimmed("a");
