@@ -17,6 +17,7 @@ final class Account {
   long unansweredBytes;
   long seenAtMillis;
   long presentUntilMillis;
+  private long overdrawnUntilMillis = Long.MIN_VALUE;
 
   /** The estimate of what has just been matched, fading from {@link #matchedAtMillis} on. */
   private double matched;
@@ -62,6 +63,14 @@ final class Account {
     return matched == 0
         ? 0
         : matched * StrictMath.exp((double) (matchedAtMillis - nowMillis) / millis);
+  }
+
+  boolean takeOverdraft(long nowMillis) {
+    if (nowMillis < overdrawnUntilMillis) {
+      return false;
+    }
+    overdrawnUntilMillis = nowMillis + FairShare.PATIENCE_MILLIS;
+    return true;
   }
 
   void open(double estimateMillis) {

@@ -31,6 +31,12 @@ public final class FairShare {
   /** It leaves the last piece a second of the time that a request may take. */
   static final long PATIENCE_MILLIS = 4000;
 
+  /**
+   * What a caller may add in place of a refusal, once in that time: 3% of a node. So a cluster that
+   * has just started, and is slow for all, refuses no small request.
+   */
+  private static final double OVERDRAFT_MILLIS = 120;
+
   /** While somebody waits. Positions come no more often. */
   private static final long REVIEW_MILLIS = 10;
 
@@ -224,10 +230,9 @@ public final class FairShare {
 
   private boolean mayFinish(Request request) {
     List<Write> rest = request.writes().subList(request.outcomes().size(), request.writes().size());
-    return !request.outcomes().isEmpty()
-        && waiting.isEmpty()
-        && allowance.mayFinish(
-            request.account().price() * rest.stream().mapToDouble(Estimate::millis).sum());
+    double millis = request.account().price() * rest.stream().mapToDouble(Estimate::millis).sum();
+    return (!request.outcomes().isEmpty() && waiting.isEmpty() && allowance.mayFinish(millis))
+        || (millis <= OVERDRAFT_MILLIS && request.account().takeOverdraft(loop.nowMillis()));
   }
 
   /** At least one write goes, whatever it costs. */

@@ -170,6 +170,20 @@ class FairShareTest {
   }
 
   @Test
+  void aClusterThatIsSlowForSomeSecondsRefusesNoSmallCaller() {
+    List<Poster> small =
+        Stream.generate(() -> pipeline.poster(60, 0.2).greedily(1, 2)).limit(300).toList();
+    pipeline.run(3);
+    pipeline.speed = 0.01;
+    pipeline.run(6);
+    pipeline.speed = 1;
+    pipeline.run(10);
+    assertThat(small)
+        .anyMatch(each -> each.worstAnswerMillis >= FairShare.PATIENCE_MILLIS)
+        .allMatch(each -> each.refused == 0);
+  }
+
+  @Test
   void aLoadThatNoBillShowsIsBoundedToo() {
     pipeline.billsShowTheLoad = false;
     Poster posts = pipeline.poster(60, 5).steadily(800);
