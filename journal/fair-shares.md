@@ -37,7 +37,8 @@ The second column also has the first two of these corrections.
 - **Other gateways' part, from their samples.** Twelve gateways get three samples each from a bill, and results were 11 s late. A gateway now goes by its own matched writes at its own prices, so that an error in those cancels.
 - **Demand at the price of its time.** When a price doubled after a stall, so did the debt but not the budget, and a catch-up refused 170,000 posts.
 - **No newcomer dearer than the estimate.** On a cold cluster each new connection came in at a quarter of the true price or less, and the lag reached 7.9 s. A newcomer now starts at the gateway's mean price. A later, larger cold load still reached 3.7 s.
-- **One aim for all.** 120 ms would hold up a lone writer at each split and pause, to protect nobody. This was argued, not measured.
+- **One aim for all.** 120 ms would hold up a lone writer at each split and pause, to protect nobody. See the bulk load below.
+- **Refusing whoever has waited 4 s.** A cold cluster on three crowded cores refused 38 small requests. Hence the overdraft, which only the simulation has tried.
 
 ## On real processes
 
@@ -60,8 +61,12 @@ Other floods, each on four connections for 12 s, one after another on four cores
 | subscribes with `existing` | 144,000 | 837 | 1,543 |
 | the same, for phrases that no post has | 94,000 | 623 | 1,886 |
 
+A load of a million subscriptions without keys, on 16 connections and four busy cores, gave its watchers their results after 40 and 53 s before, and after 54 and 73 s now, in alternating runs whose builds also differed otherwise.
+With a lone writer's aim of 0.8 s it took 45 s, in one run.
+
 ## Left
 
+- **A bulk load beside another writer takes about a third longer.** Without keys, a loader's own connections count as such writers. A longer aim would cost the others' freshness.
 - **Fills are not charged.** The last two floods left 150,000 results waiting, and `healthy` false. A read of a sampled subscription would not measure that queue, since being read puts it first. The roster could, but a second late,
   and then a flood looks like a surge, whose fills are shared and cheap. Stores would have to bill a question to its subscribe.
 - **Bytes are only capped.** The log and the gateway's parser send no bills.
