@@ -1,9 +1,11 @@
 package org.nearwatch.gateway.json;
 
+import io.netty.util.internal.SWARUtil;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.gateway.Problem;
 
@@ -50,10 +52,7 @@ public final class BatchParser {
    */
   public void accept(byte[] bytes, int from, int to) {
     int start = from;
-    for (int at = from; at < to; at++) {
-      if (bytes[at] != '\n') {
-        continue;
-      }
+    for (int at = lineEnd(bytes, from, to); at < to; at = lineEnd(bytes, start, to)) {
       if (heldLength == 0) {
         line(bytes, start, at);
       } else {
@@ -63,6 +62,18 @@ public final class BatchParser {
       start = at + 1;
     }
     hold(bytes, start, to);
+  }
+
+  private static int lineEnd(byte[] bytes, int from, int to) {
+    int at = from;
+    long pattern = SWARUtil.compilePattern((byte) '\n');
+    while (at + Long.BYTES <= to && SWARUtil.applyPattern(Bytes.getLong(bytes, at), pattern) == 0) {
+      at += Long.BYTES;
+    }
+    while (at < to && bytes[at] != '\n') {
+      at++;
+    }
+    return at;
   }
 
   /** The memory that the lines so far take, beyond what their length foretells. */

@@ -69,7 +69,16 @@ public final class JsonOut {
 
   /** A string's {@link #escaped} content. */
   static String escape(String text) {
-    return new JsonOut().escaped(text.toCharArray(), 0, text.length()).toString();
+    for (int at = 0; at < text.length(); at++) {
+      if (!isPlain(text.charAt(at))) {
+        return new JsonOut().escaped(text.toCharArray(), 0, text.length()).toString();
+      }
+    }
+    return text;
+  }
+
+  private static boolean isPlain(char c) {
+    return (char) (c - ' ') < 0x80 - ' ' && c != '"' && c != '\\';
   }
 
   public JsonOut number(long value) {
@@ -153,7 +162,7 @@ public final class JsonOut {
     int at = from;
     for (; at < to; at++) {
       char c = text[at];
-      if ((char) (c - ' ') >= 0x80 - ' ' || c == '"' || c == '\\') {
+      if (!isPlain(c)) {
         break;
       }
       out[at + shift] = (byte) c;

@@ -18,12 +18,14 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.record.Value;
+import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.gateway.Problem;
 
 /** Walks the fields of one JSON object, and turns whatever is wrong with it into a problem. */
@@ -56,6 +58,15 @@ final class ObjectReader {
 
   private static final String NAME_RULE = "1 to " + Limits.NAME_BYTES + " bytes long";
   private static final String HUGE = "a string of over " + Limits.WRITE_BYTES + " characters";
+
+  private record Scratch(CharsetDecoder decoder, CharBuffer text) {}
+
+  /** A thread reads one object at a time. */
+  private static final ThreadLocal<Scratch> SCRATCH =
+      ThreadLocal.withInitial(
+          () ->
+              new Scratch(
+                  StandardCharsets.UTF_8.newDecoder(), CharBuffer.allocate(Limits.WRITE_BYTES)));
 
   final JsonParser parser;
   private final byte[] bytes;
@@ -103,13 +114,18 @@ final class ObjectReader {
 
   /** A long body is decoded in pieces, so that neither it nor one of its values is ever copied. */
   private static JsonParser parserOf(byte[] bytes, int from, int to) throws IOException {
-    CharsetDecoder strict = StandardCharsets.UTF_8.newDecoder();
+    Scratch scratch = SCRATCH.get();
+    CharsetDecoder strict = scratch.decoder().reset();
     if (to - from > Limits.WRITE_BYTES) {
       return JSON.createParser(
           new InputStreamReader(new ByteArrayInputStream(bytes, from, to - from), strict));
     }
-    CharBuffer text = strict.decode(ByteBuffer.wrap(bytes, from, to - from));
-    return JSON.createParser(text.array(), 0, text.length());
+    CharBuffer text = scratch.text().clear();
+    CoderResult result = strict.decode(ByteBuffer.wrap(bytes, from, to - from), text, true);
+    if (!result.isUnderflow()) {
+      result.throwException();
+    }
+    return JSON.createParser(text.array(), 0, text.position());
   }
 
   private int walk(List<String> names, FieldHandler handler) throws IOException {
@@ -127,9 +143,10 @@ final class ObjectReader {
           throw Problem.invalid("field " + name + " must be given once, but is repeated");
         }
         seen |= 1 << index;
-        field = name;
+        // The list's own string has its hash already, and equals a constant at first sight.
+        field = names.get(index);
         parser.nextToken();
-        handler.field(name, this);
+        handler.field(field, this);
       }
       if (parser.nextToken() != null) {
         throw Problem.invalid("the body must be one JSON object, but goes on with " + shown());
@@ -311,9 +328,16 @@ final class ObjectReader {
   private int skip(int from, long chars) {
     int at = from;
     for (long left = chars; left > 0 && at < end; ) {
-      int length = Math.max(1, Integer.numberOfLeadingZeros(~(bytes[at] << 24)));
+      boolean eightOfAscii =
+          left >= Long.BYTES
+              && at + Long.BYTES <= end
+              && (Bytes.getLong(bytes, at) & 0x8080808080808080L) == 0;
+      int length =
+          eightOfAscii
+              ? Long.BYTES
+              : bytes[at] >= 0 ? 1 : Integer.numberOfLeadingZeros(~(bytes[at] << 24));
       at += length;
-      left -= length == 4 ? 2 : 1;
+      left -= eightOfAscii ? length : length == 4 ? 2 : 1;
     }
     return Math.min(at, end);
   }

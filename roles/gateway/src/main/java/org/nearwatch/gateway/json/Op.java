@@ -1,6 +1,7 @@
 package org.nearwatch.gateway.json;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A kind of write, and the fields of its body. */
@@ -30,11 +31,24 @@ public enum Op {
           .distinct()
           .toList();
 
+  private static final int[] FOREIGN = Stream.of(values()).mapToInt(Op::findForeign).toArray();
+
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   final List<String> fields;
 
   Op(String... fields) {
     this.fields = List.of(fields);
+  }
+
+  /** A bit for each of {@link #LINE_FIELDS} that a line of this kind may not have. */
+  int foreignLineFields() {
+    return FOREIGN[ordinal()];
+  }
+
+  private int findForeign() {
+    return IntStream.range(1, LINE_FIELDS.size())
+        .map(i -> fields.contains(LINE_FIELDS.get(i)) ? 0 : 1 << i)
+        .sum();
   }
 
   public boolean addsPost() {

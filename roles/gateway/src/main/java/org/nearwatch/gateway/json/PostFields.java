@@ -5,7 +5,7 @@ import java.time.DateTimeException;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -95,9 +95,11 @@ final class PostFields {
   static void writeSent(PostFacts facts, WireWriter out) {
     if (!facts.expiresAt().isEmpty() || !facts.attributes().isEmpty()) {
       out.string(facts.expiresAt());
-      facts.attributes().stream()
-          .sorted(Comparator.comparing(Attribute::name))
-          .forEach(each -> out.string(each.name()).string(each.value().json()));
+      Attribute[] sorted = facts.attributes().toArray(new Attribute[0]);
+      Arrays.sort(sorted, (one, other) -> one.name().compareTo(other.name()));
+      for (Attribute each : sorted) {
+        out.string(each.name()).string(each.value().json());
+      }
     }
   }
 

@@ -143,10 +143,10 @@ public final class WriteParser {
     if (to - from > Limits.WRITE_BYTES && to - from - addedBytes(kind) > Limits.WRITE_BYTES) {
       throw tooLong(to - from - addedBytes(kind) + " bytes");
     }
-    for (int i = 1; given == null && i < Op.LINE_FIELDS.size(); i++) {
-      if ((seen & (1 << i)) != 0 && !kind.fields.contains(Op.LINE_FIELDS.get(i))) {
-        throw ObjectReader.unknownField(Op.LINE_FIELDS.get(i), kind.fields);
-      }
+    int foreign = given == null ? seen & kind.foreignLineFields() : 0;
+    if (foreign != 0) {
+      String first = Op.LINE_FIELDS.get(Integer.numberOfTrailingZeros(foreign));
+      throw ObjectReader.unknownField(first, kind.fields);
     }
     return kind;
   }
