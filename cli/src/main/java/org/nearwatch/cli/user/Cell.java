@@ -30,7 +30,7 @@ record Cell(String text, Type type) {
   static Cell of(JsonParser parser) throws IOException {
     JsonToken token = parser.currentToken();
     if (token.isStructStart()) {
-      return new Cell(Json.verbatim(parser).toString(), Type.NESTED);
+      return new Cell(Json.line(Json.verbatim(parser)), Type.NESTED);
     }
     String text = parser.getText();
     boolean absent =

@@ -213,7 +213,7 @@ final class CsvRows {
   }
 
   private static void checkDegrees(String field, String cell, int most) {
-    if (!NO_VALUE.matcher(Typed.trim(cell)).matches()
+    if ((Typed.isBareDecimal(cell) || !NO_VALUE.matcher(Typed.trim(cell)).matches())
         && Math.abs(Typed.degrees(field, cell).doubleValue()) > most) {
       throw new IllegalArgumentException(
           "%s must be from -%d to %2$d, got %s%s"

@@ -83,7 +83,7 @@ sealed interface Destination {
     /** Throws the {@link Problem} with which a gateway would answer. */
     Line.Good check(WriteKind kind, ObjectNode fields) {
       ObjectNode write = Json.MAPPER.createObjectNode().put("op", kind.op());
-      byte[] line = write.setAll(fields).toString().getBytes(UTF_8);
+      byte[] line = Json.line(write.setAll(fields)).getBytes(UTF_8);
       return parser.parse(null, line, 0, line.length);
     }
   }

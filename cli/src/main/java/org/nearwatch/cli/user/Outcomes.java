@@ -205,7 +205,7 @@ final class Outcomes {
     if (!isDry) {
       printed.put("line", row.line()).put("id", receipt.id()).put("position", receipt.position());
     }
-    out.print(Json.escape(printed.setAll(row.label()).toString(), Typed.UNPRINTABLE) + "\n");
+    out.print(Json.escape(Json.line(printed.setAll(row.label())), Typed.UNPRINTABLE) + "\n");
   }
 
   private void countFailure(String place, Throwable cause) throws IOException {

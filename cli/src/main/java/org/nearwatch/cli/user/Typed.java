@@ -54,6 +54,9 @@ public final class Typed {
 
   /** Decimal degrees, with a point or a comma, and a sign or a compass letter on either side. */
   static BigDecimal degrees(String field, String text) {
+    if (isBareDecimal(text)) {
+      return new BigDecimal(text);
+    }
     Matcher parts = DEGREES.matcher(plain(text));
     if (!parts.matches() || !(parts.group(1).isEmpty() || parts.group(3).isEmpty())) {
       throw notDegrees(field, '"' + text + '"');
@@ -67,6 +70,20 @@ public final class Typed {
           "%s takes a sign or a compass letter, not both, got \"%s\"".formatted(field, text));
     }
     return isNegative(field, letter, text) ? value.negate() : value;
+  }
+
+  /** Such as -13.4. Nearly all degrees are, and the pattern would be a tenth of an import. */
+  static boolean isBareDecimal(String text) {
+    int point = text.indexOf('.');
+    int digits = 0;
+    for (int at = text.startsWith("-") ? 1 : 0; at < text.length(); at++) {
+      if (text.charAt(at) >= '0' && text.charAt(at) <= '9') {
+        digits++;
+      } else if (at != point) {
+        return false;
+      }
+    }
+    return digits > 0;
   }
 
   /** Degrees whose compass letter or word stands apart. A sign may say the same again. */

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -16,10 +17,13 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.POJONode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.regex.Pattern;
 
 /** The client's JSON. It reads and writes whatever a gateway accepts, and tolerates new fields. */
@@ -104,7 +108,9 @@ public final class Json {
       }
       return array;
     }
-    if (!parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)) {
+    if (parser.hasToken(JsonToken.VALUE_STRING)) {
+      return TextNode.valueOf(parser.getText());
+    } else if (!parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)) {
       return SCALAR.readTree(parser);
     }
     try {
@@ -114,8 +120,45 @@ public final class Json {
     }
   }
 
-  /** JSON on one line, with escapes for these characters, which must occur only in strings. */
+  /** What {@link JsonNode#toString} gives, without the generator that it sets up for each call. */
+  public static String line(JsonNode value) {
+    return append(value, new StringBuilder(256)).toString();
+  }
+
+  private static StringBuilder append(JsonNode value, StringBuilder out) {
+    if (value.isTextual()) {
+      return quote(value.textValue(), out);
+    } else if (value.isIntegralNumber() || value.isBigDecimal()) {
+      return out.append(value.asText());
+    } else if (value instanceof POJONode node
+        && node.getPojo() instanceof RawValue raw
+        && raw.rawValue() instanceof String json) {
+      return out.append(json);
+    } else if (!value.isObject() || value.isEmpty()) {
+      return out.append(value.isMissingNode() ? "null" : value.toString());
+    }
+    char before = '{';
+    for (Map.Entry<String, JsonNode> member : value.properties()) {
+      append(member.getValue(), quote(member.getKey(), out.append(before)).append(':'));
+      before = ',';
+    }
+    return out.append('}');
+  }
+
+  private static StringBuilder quote(String text, StringBuilder out) {
+    JsonStringEncoder.getInstance().quoteAsString(text, out.append('"'));
+    return out.append('"');
+  }
+
+  /** JSON on one line, with escapes for these characters, of which none may be printable ASCII. */
   public static String escape(String json, Pattern characters) {
+    int plain = 0;
+    while (plain < json.length() && json.charAt(plain) >= ' ' && json.charAt(plain) <= '~') {
+      plain++;
+    }
+    if (plain == json.length()) {
+      return json;
+    }
     return characters
         .matcher(json)
         .replaceAll(found -> "\\\\u" + HexFormat.of().toHexDigits(found.group().charAt(0)));

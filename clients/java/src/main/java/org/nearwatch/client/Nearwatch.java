@@ -127,7 +127,7 @@ public final class Nearwatch implements AutoCloseable {
     if (!line.hasNonNull(retryField)) {
       line.put(retryField, UUID.randomUUID().toString());
     }
-    return writes.add(Json.encodable(line.toString()).getBytes(UTF_8), op);
+    return writes.add(Json.encodable(Json.line(line)).getBytes(UTF_8), op);
   }
 
   /** The result as of a position at or past all that was acknowledged or shown before. */
