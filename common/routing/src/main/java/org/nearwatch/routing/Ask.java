@@ -48,7 +48,12 @@ final class Ask {
   }
 
   boolean isWanted() {
-    return routes.stream().anyMatch(route -> route.open);
+    for (int i = 0; i < routes.size(); i++) {
+      if (routes.get(i).open) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether some copy has yet to take its tick. */

@@ -111,13 +111,15 @@ final class Pool {
 
   /** The median of the longest recent waits for the routers that speak, but for one. */
   private double typicalWait(int kind, @Nullable RouterLink but) {
-    double[] waits =
-        links.stream()
-            .filter(link -> !link.equals(but) && link.isHeard(0))
-            .mapToDouble(link -> link.usualWaitMillis[kind])
-            .sorted()
-            .toArray();
-    return waits.length == 0 ? 0 : waits[(waits.length - 1) / 2];
+    double[] waits = new double[links.size()];
+    int count = 0;
+    for (RouterLink link : links) {
+      if (!link.equals(but) && link.isHeard(0)) {
+        waits[count++] = link.usualWaitMillis[kind];
+      }
+    }
+    Arrays.sort(waits, 0, count);
+    return count == 0 ? 0 : waits[(count - 1) / 2];
   }
 
   /** How many asks have been taken from a router that was late, silent or lost. */
