@@ -1,7 +1,11 @@
 package org.nearwatch.cli.user;
 
 import java.io.IOException;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Nearwatch;
 import picocli.CommandLine.Mixin;
@@ -37,7 +41,20 @@ final class Connection {
     }
     if (credentials.authority != null) {
       client.trust(credentials.authority);
+    } else if (Stream.of(urls).allMatch(url -> url.startsWith("http:"))) {
+      client.tls(trustingNobody());
     }
     return client.connect();
+  }
+
+  /** Reading the system's authorities would be an eighth of a short command. */
+  private static SSLContext trustingNobody() {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, new TrustManager[0], null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new AssertionError("every Java platform has TLS", e);
+    }
   }
 }
