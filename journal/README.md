@@ -96,6 +96,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [delivery-cost](delivery-cost.md): The floor that `progress` sets, results as insertions, fewer wakings, and an earlier start for streams.
 - [ticks-follow-load](ticks-follow-load.md): A trial of cheaper and shorter ticks.
 - [cold-cluster](cold-cluster.md): Why a new cluster is late, and why it has no AOT cache.
+- [write-path-trims](write-path-trims.md): What the parser, imports and `status` could shed.
 - [collector](collector.md): The collector's work between pauses, and why the launcher leaves it to the pauses.
 - [aged-state](aged-state.md): What changes when subscriptions are old.
 - [room](room.md): When to refuse subscribes so that matchers do not fill.
