@@ -186,8 +186,11 @@ final class Dispatcher implements TickFetcher.Listener {
     fetched.keySet().removeIf(tick -> !waiting.containsKey(tick));
     unkept.retainAll(waiting.keySet());
     prepare(frontStart(), outline.newestTick() + 1);
-    prepare(Long.MIN_VALUE, frontStart());
+    long awaited = oldestAwaited();
+    prepare(awaited, frontStart());
+    prepare(Long.MIN_VALUE, awaited);
     Map.Entry<Long, Tick> next = fetched.ceilingEntry(frontStart());
+    next = next == null ? fetched.ceilingEntry(awaited) : next;
     next = next == null ? fetched.firstEntry() : next;
     if (next != null) {
       Tick tick = next.getValue();
@@ -198,6 +201,21 @@ final class Dispatcher implements TickFetcher.Listener {
         wake();
       }
     }
+  }
+
+  /**
+   * Where the replays that readers wait for begin. Older ones are for second copies, and come last.
+   * A pass has only sources or none, so one group of an ask tells.
+   */
+  private long oldestAwaited() {
+    for (List<Ask> asks : waiting.headMap(frontStart()).values()) {
+      for (Ask ask : asks) {
+        if (ask.groups().length > 0 && coverage.sources.isSource(ask.session(), ask.groups()[0])) {
+          return ask.tick();
+        }
+      }
+    }
+    return frontStart();
   }
 
   /** Answers from the kept ticks of a range, and fetches the first few of the others. */

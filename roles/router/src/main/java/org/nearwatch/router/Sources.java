@@ -123,6 +123,11 @@ final class Sources {
     return copies == null ? List.of() : copies.holders;
   }
 
+  boolean isSource(Session session, int group) {
+    Copies copies = byGroup.get(group);
+    return copies != null && copies.source != null && copies.source.holder.session.equals(session);
+  }
+
   void add(Holder holder) {
     byGroup.computeIfAbsent(holder.group, _ -> new Copies()).holders.add(holder);
   }

@@ -194,6 +194,30 @@ class RoutesTest {
   }
 
   @Test
+  void aSourceReplaysBeforeAnOlderCopyThatNobodyWaitsFor() {
+    Matcher live = caughtUp(1);
+    Matcher older = caughtUp(1);
+    Matcher only = caughtUp(2);
+    older.client.close(1);
+    playPosts(cluster, 2000);
+    only.client.close(2);
+    playPosts(cluster, 500);
+    for (NodeSpec router : cluster.routers) {
+      cluster.node(router).kill();
+      cluster.startSlow(router, 10);
+    }
+    playPosts(cluster, 100);
+    live.awaitExact();
+
+    older.open(1);
+    only.open(2);
+    playPosts(cluster, 500);
+
+    assertThat(only.client.isCaughtUp(2)).isTrue();
+    cluster.awaitExact();
+  }
+
+  @Test
   void trapCopiesThatSkipTicksStillMeet() {
     Matcher matcher = caughtUp(1);
     cluster.play(3);
