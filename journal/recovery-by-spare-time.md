@@ -20,7 +20,7 @@ The price comes from [a drain](speed-one-core-matcher.md) of 66 copies in about 
 | **An account in the planner** | Chosen. It covers repairs, drains, balancing and merges, since all ask `canReceive` |
 
 In `SpareTimeTest`, six full machines lose a matcher of two million subscriptions. In the first 15 s the planner begins 15 copies, under a third of what was lost. The former planner fails that test.
-**The effect on waits has not been measured at full size.** The cost is a longer time with one copy: up to about two minutes at full size if no time is ever spare.
+On eight machines, in one run of commit 354e7408, the freeze in a surge cost open streams 2.2 s, reconnected ones 2.9 s, and writes 0.8 s, or 1.6 s at the return. Much else had changed too, so **this rule's own gain has not been measured.** The cost is a longer time with one copy: up to about two minutes at full size if no time is ever spare.
 
 A bulk load is exempt, since it takes all the time there is and must be spread. That exposed a fault: a planner that took over counted all subscriptions as growth. So for 45 s after losing the planner's machine, it
 parted towns as in a bulk load, and did not ride out a surge. It now starts from its first count.

@@ -40,6 +40,19 @@ AWAY=1 AT=80 bin/lose-machines DIR kill 4 "0-3 4-7 8-11 12-15" 16-19 --subscript
 
 Posts stopped at 79 s, which helped the first two. The first failed the gate, since the bench gave up waiting for its subscribes.
 
+**The aim of 30 s is still missed.** On eight machines with 42 million subscriptions, in one run of commit 354e7408, checkpoints were loaded after 35 to 45 s, routers had their tables after 55 s, and results came after 88 s.
+They were then 4 to 6 s late while the second copies replayed. Matchers' loops were a fifth busy, and gateways used 7 to 8 cores while they refused subscribes and took reconnections. Checkpoints load on threads of low priority, which may be why that was so slow.
+
+## With a store
+
+One run, with `STORES=3 AT=50` and `--shape market --scale 0.01 --rate-scale 0.25 --surge 0`, on the same crowded cores. The stores were ready after 26 s, and no group was rebuilt. Six matchers ended their first pass within 97 s, but the other two only after 150 and 165 s.
+The gate failed, for writes that were never acknowledged; no result was wrong. Two faults of my own showed:
+
+- Second passes are older, so oldest first gave them the routers, and the stragglers stood still. Routers now begin with the oldest tick that a source waits for. `RoutesTest` holds that; **the run was not repeated**.
+- Three matchers had a front from the start. Probably their older copies had not been located yet, and so did not count as sources. That is not fixed.
+
+Each matcher that became live also had some 15,000 short results or more, since nobody asks for fills during a replay.
+
 ## Not built
 
 | option | why not |
