@@ -45,3 +45,4 @@ Three alternating runs on a quiet machine of the same kind, with the nodes and t
 | `up --stores 0` on two cores, s until ready | 28.6, 23.8, 24.7 | 23.5, 22.0, 21.3 |
 
 **On four cores a new cluster is still late**, and `up` is far from half its time. Fifteen JVMs there need more processor time in their first seconds than there is.
+Later, with fair shares among writers, one run on the crowded cores was 5.6 s late and had 38 subscribes refused. The runs on nine cores were not repeated.

@@ -29,4 +29,4 @@ For plain HTTP it no longer reads the system's authorities. In the mean of eleve
 ## An idle matcher
 
 `Pool.review` no longer builds streams, which was not timed. Moving it from 20 ms to 25, where it would share the other timers' wakeups, was tried together with a cheaper source for the ballast's bytes, and left out:
-`RebuildsTest.aResultThatIsWaitedForIsFilledBeforeTheRest` and `TrimmedHistoryTest.aMatcherThatKnowsTheNewRunStopsIfARouterBringsItLostTicks` failed in that build, for causes that were not found.
+`RebuildsTest.aResultThatIsWaitedForIsFilledBeforeTheRest` and `TrimmedHistoryTest.aMatcherThatKnowsTheNewRunStopsIfARouterBringsItLostTicks` failed in that build. In the second the lost ticks never reached the matcher, which stayed exact. The cause of the first was not found.
