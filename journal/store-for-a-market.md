@@ -57,7 +57,7 @@ A crowd of 20,000 that lost 1,000 posts every 5 s got 7,700 fills a second from 
 | With the cheaper store | 3.6 s | 2.3 s | 100 |
 | One large batch at a time in each gateway | 11.4 s, and 40 got 503 | 0.6 s | 150 |
 
-Waiting for the log made the pace depend on the log's speed. Large batches are now paced by the clock.
+Waiting for the log made the pace depend on the log's speed. Large batches are now paced by the clock, which has not been timed.
 
 ## At the size for one machine
 
@@ -71,6 +71,17 @@ Commit 354e7408 on 32 idle cores of an AMD EPYC, three runs of each layout in tu
 | CPU seconds of matchers, stores and gateways, in the second run | 361, 153, 138 | 452, 188, 157 |
 
 So the steady load is carried, and **the surge is not**. Every run failed the gate, for refusals alone. The surge has no profile at this size.
+
+## A soak
+
+`--scale 0.002 --rate-scale 0.02` ran for 21 minutes, which is six mean lifetimes, on two matchers and two stores, with a retention of 64 MiB and a retry window of 500,000. These are the ten samples from the fifth minute on, of one node of each role.
+
+| MB | log | gateway | router | matcher | store |
+|---|--:|--:|--:|--:|--:|
+| Live heap | 51 to 64 | 33 to 35 | 222 to 225 | 112 to 115 | 32 to 85 |
+| Disk | 141 to 150 | | | 158 to 173 | 102 to 129 |
+
+The heaps of the gateway and the matcher each crept up by 2 or 3 MB, while the generator's open streams more than doubled. That this is the cause was not checked.
 
 ## Not built
 
