@@ -208,12 +208,16 @@ final class Outcomes {
     out.print(Json.escape(Json.line(printed.setAll(row.label())), Typed.UNPRINTABLE) + "\n");
   }
 
+  /** Whether a refusal is no fault of its write. */
+  static boolean isGeneral(NearwatchException refusal) {
+    return refusal.isPassing() || NO_ACCESS.contains(refusal.status());
+  }
+
   private void countFailure(String place, Throwable cause) throws IOException {
     if (cause instanceof IOException unrecorded) {
       throw unrecorded;
     }
-    if (cause instanceof NearwatchException refusal
-        && (refusal.isPassing() || NO_ACCESS.contains(refusal.status()))) {
+    if (cause instanceof NearwatchException refusal && isGeneral(refusal)) {
       inDoubt = refusal.isPassing();
       err.println("stopped at " + place + "; it and later lines may not be stored");
       throw refusal;

@@ -4,10 +4,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.client.Nearwatch;
-import org.nearwatch.client.Receipt;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -38,14 +36,7 @@ public final class UnsubscribeCommand implements Callable<Integer> {
         SubscriptionsCommand.forEach(client, owner, (id, _) -> ids.add(id));
         spec.commandLine().getErr().println("subscriptions of this owner: " + ids.size());
       }
-      List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
-      for (String id : ids) {
-        receipts.add(client.unsubscribe(id));
-      }
-      for (CompletableFuture<Receipt> each : receipts) {
-        spec.commandLine().getOut().println("unsubscribed, at position " + each.join().position());
-      }
+      return Receipts.print(spec.commandLine(), ids, client::unsubscribe, _ -> "unsubscribed");
     }
-    return 0;
   }
 }

@@ -1,19 +1,19 @@
 package org.nearwatch.cli.user;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import org.nearwatch.client.Nearwatch;
-import org.nearwatch.client.Receipt;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code nearwatch withdraw}. */
 @Command(name = "withdraw", description = "Take posts down. The cluster needs a store.")
 public final class WithdrawCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
   @Mixin Connection connection;
 
   @Parameters(paramLabel = "ID", arity = "1..*")
@@ -22,16 +22,11 @@ public final class WithdrawCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Nearwatch client = connection.open()) {
-      List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
-      for (String id : ids) {
-        receipts.add(client.withdraw(id));
-      }
-      for (CompletableFuture<Receipt> each : receipts) {
-        Receipt receipt = each.join();
-        String outcome = receipt.removed() ? " was withdrawn" : " was not live";
-        System.out.println(receipt.id() + outcome + ", at position " + receipt.position());
-      }
+      return Receipts.print(
+          spec.commandLine(),
+          ids,
+          client::withdraw,
+          receipt -> receipt.id() + (receipt.removed() ? " was withdrawn" : " was not live"));
     }
-    return 0;
   }
 }
