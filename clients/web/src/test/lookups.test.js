@@ -18,6 +18,18 @@ test("the list goes on over an empty page and a failed one, to the page without 
   );
 });
 
+test("the caller's limit holds for every page", async (t) => {
+  const { client, requests } = await scripted(t, [
+    answer(200, { subscriptions: [], cursor: "1" }),
+    answer(200, { subscriptions: [] }),
+  ]);
+  await client.subscriptions({ limit: 7 }).next();
+  assert.deepEqual(
+    requests.map(({ url }) => url.split("?")[1]),
+    ["limit=7", "limit=7&cursor=1"],
+  );
+});
+
 test("an owner that is missing by mistake does not list everyone", async (t) => {
   const { client } = await scripted(t, [answer(200, { subscriptions: [{ id: "a stranger's" }] })]);
   for (const query of [{ owner: undefined }, { owner: null }, "ann", 7]) {
