@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class ThreadHandsTest {
@@ -36,7 +37,7 @@ class ThreadHandsTest {
         hands.run(
             3,
             _ -> {
-              Thread.yield();
+              LockSupport.parkNanos(1);
               late.addAndGet(returned.get() ? 1 : 0);
             });
         returned.set(true);
