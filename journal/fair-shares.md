@@ -64,6 +64,20 @@ Other floods, each on four connections for 12 s, one after another on four cores
 A load of a million subscriptions without keys, on 16 connections and four busy cores, gave its watchers their results after 40 and 53 s before, and after 54 and 73 s now, in alternating runs whose builds also differed otherwise.
 With a lone writer's aim of 0.8 s it took 45 s, in one run.
 
+## Against the throttle's bounds
+
+Five of the throttle's checks went without a successor as strict. `FairShareTest` has them again, at the old rates and bounds. Subscribes and posts come from two callers.
+
+| case | bound | now |
+|---|---|---|
+| A flood of twice the capacity through twelve gateways | under 400,000 positions behind | 84,316 |
+| Another caller's subscribes meanwhile | none refused | none, and answered in 26 ms |
+| A surge while one copy lags | nothing refused | nothing, with that copy 140 s behind |
+| A bulk load of 200,000 a second, and copies that match 280,000 and 140,000 | the slow one 3 s behind | **51 s** after 160 s: a known issue |
+| A load that no bill shows | 15 s behind | **34.6 s**: a known issue |
+
+Pacing by the slowest copy alone is no cure. In the simulation it kept the bulk load's slow copy within 0.32 s, but the surge's case then had 118,000 subscribes and 8.6 million posts refused.
+
 ## Left
 
 - **A bulk load beside another writer takes about a third longer.** Without keys, a loader's own connections count as such writers. A longer aim would cost the others' freshness.

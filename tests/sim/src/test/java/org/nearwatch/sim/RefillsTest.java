@@ -8,7 +8,11 @@ import static org.nearwatch.sim.Bazaar.withdrawal;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.Role;
@@ -248,6 +252,47 @@ class RefillsTest {
     bazaar.world.runFor(2000);
 
     assertThat(bazaar.cluster.total("subscriptions_short")).as("short after 2 s").isZero();
+  }
+
+  /** The fills are held back until the subscribes' own records have left the bills. */
+  @Test
+  @KnownBug(
+      value = "no node bills a fill to the subscribe that needed it",
+      failsWith = "[subscribes in the bills]")
+  void fillsAreBilledToTheirSubscribes() {
+    Bazaar bazaar = new Bazaar();
+    bazaar.write(each(1, 4, Bazaar::lamp));
+    List<NodeSpec> matchers = bazaar.cluster.all(Role.MATCHER);
+    bazaar.cut(matchers, Role.STORE);
+    Set<Long> subscribes = new HashSet<>();
+    for (int first = 0; first < 3000; first += 150) {
+      subscribes.addAll(
+          bazaar.write(each(first, first + 149, north -> search(north * 140_000, true))));
+      bazaar.world.runFor(200);
+    }
+    bazaar.world.runFor(3000);
+    assertThat(billedPositions(bazaar)).noneMatch(subscribes::contains);
+
+    bazaar.join(matchers, Role.STORE);
+    Set<Long> billed = new HashSet<>();
+    for (int step = 0;
+        step < 200 && bazaar.cluster.total("fills_total") < subscribes.size();
+        step++) {
+      bazaar.world.runFor(100);
+      billed.addAll(billedPositions(bazaar));
+    }
+
+    assertThat(bazaar.cluster.total("fills_total")).isGreaterThanOrEqualTo(subscribes.size());
+    assertThat(billed).isNotEmpty();
+    assertThat(billed).as("subscribes in the bills").anyMatch(subscribes::contains);
+  }
+
+  private static List<Long> billedPositions(Bazaar bazaar) {
+    return Stream.of(Role.MATCHER, Role.STORE)
+        .flatMap(role -> bazaar.cluster.all(role).stream())
+        .flatMap(node -> bazaar.cluster.status(node).bills().stream())
+        .flatMap(bill -> Arrays.stream(bill.positions()).boxed())
+        .toList();
   }
 
   @Test

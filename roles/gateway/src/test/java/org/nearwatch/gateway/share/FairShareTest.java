@@ -13,7 +13,9 @@ import org.nearwatch.core.record.Records;
 import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Outcome.Status;
 import org.nearwatch.feed.Write;
+import org.nearwatch.gateway.share.Pipeline.Copy;
 import org.nearwatch.gateway.share.Pipeline.Poster;
+import org.nearwatch.testkit.KnownBug;
 
 class FairShareTest {
   private final List<Outcome> outcomes = new ArrayList<>();
@@ -183,15 +185,88 @@ class FairShareTest {
         .allMatch(each -> each.refused == 0);
   }
 
-  @Test
-  void aLoadThatNoBillShowsIsBoundedToo() {
+  /** 800 posts a second for a matcher of 200, in the 100 s after it has settled. */
+  private Poster unbilledLoad() {
     pipeline.billsShowTheLoad = false;
     Poster posts = pipeline.poster(60, 5).steadily(800);
     pipeline.run(300);
     posts.forget();
     pipeline.run(100);
+    return posts;
+  }
+
+  @Test
+  void aLoadThatNoBillShowsIsBoundedToo() {
+    Poster posts = unbilledLoad();
     assertThat(posts.worstLagMillis).isLessThan(45_000);
     assertThat(posts.usedMillis).isGreaterThan(0.75 * 100_000);
+  }
+
+  @Test
+  @KnownBug(
+      value = "a load that no bill shows is slowed only once it is 20 s behind",
+      failsWith = "to be less than: 15000L")
+  void aLoadThatNoBillShowsIsUnderFifteenSecondsBehind() {
+    assertThat(unbilledLoad().worstLagMillis).isLessThan(15_000);
+  }
+
+  /** The copies match 280,000 and 140,000 writes a second. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  @KnownBug(
+      value = "writes are paced by each group's best copy alone",
+      failsWith = "[the slow copy's lag]")
+  void aBulkLoadGoesAtTheSpeedOfTheSlowestCopyAndPostsPass(int gateways) {
+    pipeline = new Pipeline(gateways);
+    Copy slow = pipeline.slowerCopy(0.5);
+    Poster load = pipeline.subscriber(1.0 / 280).steadily(200_000);
+    Poster posts = pipeline.poster(60, 1.0 / 280).steadily(6000);
+    pipeline.run(60);
+    slow.worstLagMillis = 0;
+    load.sent = 0;
+    pipeline.run(100);
+    assertThat(load.sent).isGreaterThan(100 * 130_000);
+    assertThat(posts.refused).isZero();
+    assertThat(slow.worstLagMillis).as("the slow copy's lag").isLessThanOrEqualTo(3000);
+  }
+
+  /** The copies match 120,000 and 30,000 writes a second. */
+  @Test
+  void churnAndAWholeSurgeOnOneGatewayPassThoughACopyLags() {
+    Copy slow = pipeline.slowerCopy(0.25);
+    Poster subscribes = pipeline.subscriber(1.0 / 120).steadily(2500);
+    Poster posts = pipeline.poster(60, 1.0 / 120).steadily(60_000);
+    pipeline.run(200);
+    subscribes.aSecond = 32_500;
+    pipeline.run(10);
+    subscribes.aSecond = 2500;
+    pipeline.run(60);
+    assertThat(subscribes.refused + posts.refused).isZero();
+    assertThat(slow.worstLagMillis).isGreaterThan(60_000);
+  }
+
+  /** The matcher takes 200,000 writes a second. */
+  @Test
+  void aFloodIsMetBeforeItOutrunsARoutersMemoryAndNoSubscribeIsRefused() {
+    pipeline = new Pipeline(12);
+    Poster subscribes = pipeline.subscriber(1.0 / 200).steadily(2400);
+    Poster posts = pipeline.poster(60, 1.0 / 200).steadily(60_000);
+    pipeline.run(10);
+    posts.forget();
+    posts.aSecond = 400_000;
+    pipeline.run(30);
+    assertThat(pipeline.best.worstLagPositions).isLessThan(400_000);
+    assertThat(posts.usedMillis).isGreaterThan(0.75 * 30_000);
+    posts.aSecond = 60_000;
+    pipeline.run(10);
+    assertThat(posts.refused).isPositive();
+    posts.refused = 0;
+    posts.aSecond = 150_000;
+    pipeline.run(10);
+    posts.aSecond = 0;
+    pipeline.run(5);
+    assertThat(posts.refused).as("posts refused after the flood").isZero();
+    assertThat(subscribes.refused).as("subscribes refused").isZero();
   }
 
   @Test

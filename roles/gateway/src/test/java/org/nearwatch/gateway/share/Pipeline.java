@@ -21,25 +21,77 @@ import org.nearwatch.feed.Write;
 import org.nearwatch.testkit.SimWorld;
 
 /**
- * Simulated gateways in front of a log and one matcher, on which writes take time. The gateways
- * learn of its position and its bills as late as real ones do.
+ * Simulated gateways in front of a log and one group, on whose copies writes take time. The
+ * gateways learn of the best copy's position and of all bills as late as real ones do.
  */
 final class Pipeline {
   private static final int LOG_MILLIS = 25;
   private static final int POSITION_MILLIS = 50;
   private static final int REPORT_MILLIS = 500;
+  private static final int LARGEST_BATCH = 1000;
 
-  private static final class Work {
-    final long position;
-    final long ackedAtMillis;
-    final Consumer<Work> done;
-    double millis;
+  /** Writes in a row. {@code done} runs for each, as the best copy matches it. */
+  private record Work(long last, double millisEach, long ackedAtMillis, Consumer<Work> done) {}
 
-    Work(long position, long ackedAtMillis, double millis, Consumer<Work> done) {
-      this.position = position;
-      this.ackedAtMillis = ackedAtMillis;
-      this.millis = millis;
-      this.done = done;
+  /** A matcher that works through the whole feed. */
+  final class Copy {
+    private final ArrayDeque<Work> queue = new ArrayDeque<>();
+    private final List<Long> worked = new ArrayList<>();
+    private final double partOfSpeed;
+    private List<Bill> bills = List.of(new Bill(0, REPORT_MILLIS, 0, new long[0]));
+    private long matched;
+
+    /** Of a write that it has begun. */
+    private double restMillis;
+
+    /** The age of its oldest unmatched write. */
+    long worstLagMillis;
+
+    long worstLagPositions;
+
+    private Copy(double partOfSpeed) {
+      this.partOfSpeed = partOfSpeed;
+    }
+
+    private void workOn() {
+      if (queue.isEmpty()) {
+        return;
+      }
+      worstLagMillis =
+          Math.max(worstLagMillis, loop.nowMillis() - queue.getFirst().ackedAtMillis());
+      worstLagPositions = Math.max(worstLagPositions, end - matched);
+      if (speed > 0 && billsShowTheLoad) {
+        worked.add(matched + 1);
+      }
+      for (double left = speed * partOfSpeed; left > 0 && !queue.isEmpty(); ) {
+        Work work = queue.getFirst();
+        double needed = restMillis > 0 ? restMillis : work.millisEach();
+        restMillis = needed - left;
+        left -= needed;
+        if (restMillis <= 0) {
+          finishOneOf(work);
+        }
+      }
+    }
+
+    private void finishOneOf(Work work) {
+      if (++matched == work.last()) {
+        queue.removeFirst();
+      }
+      if (this == best) {
+        work.done().accept(work);
+      }
+    }
+
+    private List<Bill> closeBill() {
+      int count = Math.min(40, worked.size());
+      long[] sample =
+          IntStream.range(0, count).mapToLong(i -> worked.get(i * worked.size() / count)).toArray();
+      Bill last = bills.getLast();
+      bills =
+          List.of(last, new Bill(last.number() + 1, REPORT_MILLIS, 1000 * worked.size(), sample));
+      worked.clear();
+      return bills;
     }
   }
 
@@ -48,6 +100,7 @@ final class Pipeline {
   final SimWorld world = new SimWorld(1);
   final Loop loop = world.node(new Address("gateways", 1)).boot().loop();
   final List<FairShare> gateways = new ArrayList<>();
+  final Copy best = new Copy(1);
 
   /** The matcher's speed. At 0 it has no router, and is idle. */
   double speed = 1;
@@ -58,12 +111,9 @@ final class Pipeline {
   int logMillis = LOG_MILLIS;
   Status status = Status.STORED;
 
-  private final ArrayDeque<Work> queue = new ArrayDeque<>();
-  private final List<Long> worked = new ArrayList<>();
-  private List<Bill> bills = List.of(new Bill(0, REPORT_MILLIS, 0, new long[0]));
+  private final List<Copy> copies = new ArrayList<>(List.of(best));
   private List<Report> heard = List.of();
   private long end;
-  private long matched;
   private long told;
   private long callers;
 
@@ -75,7 +125,7 @@ final class Pipeline {
       loop.every(250, () -> gateway.read(roster()));
     }
     workOn();
-    loop.every(POSITION_MILLIS, () -> told = matched);
+    loop.every(POSITION_MILLIS, () -> told = best.matched);
     loop.every(REPORT_MILLIS, this::report);
   }
 
@@ -83,31 +133,23 @@ final class Pipeline {
     world.runFor(1000L * seconds);
   }
 
+  /** Adds a matcher of the same group. To be called before the first write. */
+  Copy slowerCopy(double partOfSpeed) {
+    copies.add(new Copy(partOfSpeed));
+    return copies.getLast();
+  }
+
   private void workOn() {
     world.after(1, this::workOn);
-    if (speed > 0 && !queue.isEmpty() && billsShowTheLoad) {
-      worked.add(queue.getFirst().position);
-    }
-    for (double left = speed; left > 0 && !queue.isEmpty(); ) {
-      Work work = queue.getFirst();
-      double spent = Math.min(left, work.millis);
-      left -= spent;
-      work.millis -= spent;
-      if (work.millis <= 0) {
-        matched = queue.removeFirst().position;
-        work.done.accept(work);
-      }
-    }
+    copies.forEach(Copy::workOn);
   }
 
   private void report() {
-    int count = Math.min(40, worked.size());
-    long[] sample =
-        IntStream.range(0, count).mapToLong(i -> worked.get(i * worked.size() / count)).toArray();
-    Bill last = bills.getLast();
-    bills = List.of(last, new Bill(last.number() + 1, REPORT_MILLIS, 1000 * worked.size(), sample));
-    worked.clear();
-    List<NodeStatus.Builder> all = new ArrayList<>(List.of(node("m", Role.MATCHER).bills(bills)));
+    Bill last = best.bills.getLast();
+    List<NodeStatus.Builder> all = new ArrayList<>();
+    for (Copy copy : copies) {
+      all.add(node("copy" + all.size(), Role.MATCHER).bills(copy.closeBill()));
+    }
     for (int i = 0; i < idleMatchers; i++) {
       Bill none = new Bill(last.number(), REPORT_MILLIS, 0, new long[0]);
       all.add(node("m" + i, Role.MATCHER).bills(List.of(none)));
@@ -140,12 +182,19 @@ final class Pipeline {
         new Write(Records.post(0, 0, new byte[wordBytes], new byte[0]), null), millisEach);
   }
 
+  /** One whose subscribes take the matcher so long. */
+  Poster subscriber(double millisEach) {
+    return new Poster(
+        new Write(Records.subscribe(0, 0, 1, new byte[20], new byte[0]), null), millisEach);
+  }
+
   /** A caller, who takes the gateways in turn. */
   final class Poster {
     final Write write;
     Payer caller = Payer.ofToken("token " + callers++);
     List<FairShare> through = gateways;
     double millisEach;
+    int aSecond;
     boolean hasLeft;
     long sent;
     long refused;
@@ -174,8 +223,15 @@ final class Pipeline {
       worstAnswerMillis = 0;
     }
 
-    Poster steadily(int aSecond) {
-      loop.every(20, () -> send(aSecond / 50, _ -> {}));
+    Poster steadily(int firstRate) {
+      aSecond = firstRate;
+      loop.every(
+          20,
+          () -> {
+            for (int left = aSecond / 50; left > 0; left -= LARGEST_BATCH) {
+              send(Math.min(left, LARGEST_BATCH), _ -> {});
+            }
+          });
       return this;
     }
 
@@ -220,13 +276,14 @@ final class Pipeline {
           work -> {
             usedMillis += millis;
             worstMillis = Math.max(worstMillis, loop.nowMillis() - beganMillis);
-            worstLagMillis = Math.max(worstLagMillis, loop.nowMillis() - work.ackedAtMillis);
+            worstLagMillis = Math.max(worstLagMillis, loop.nowMillis() - work.ackedAtMillis());
           };
       List<Outcome> outcomes = new ArrayList<>();
       for (int i = 0; i < count; i++) {
-        queue.add(new Work(++end, loop.nowMillis(), millis, done));
-        outcomes.add(new Outcome(status, end, null));
+        outcomes.add(new Outcome(status, ++end, null));
       }
+      Work stored = new Work(end, millis, loop.nowMillis(), done);
+      copies.forEach(copy -> copy.queue.add(stored));
       return outcomes;
     }
 
