@@ -15,9 +15,9 @@ The cluster became healthy with none of the 50, with a post of Tuesday, and with
 | Refuse any other backup, an earlier one too | The feed's checksums already decide those: the copy either follows the feed to the same end, or is fetched |
 
 **The same kind.** When an old cluster gets its store, each machine makes the shards from its own cluster file. With `store_shards` at 16 on one and 8 on the others, the cluster was healthy, and a result had 16 of its 20 matches.
-So the mark has that number too. Machines that are given different `--lifetime` are not noticed: by reading, the posts then leave at the earliest of the times.
+So the mark has that number too. A cluster whose machines were given different `--lifetime` was healthy as well, and by reading its posts would leave at the earliest of the times. The log knew nothing of that option, so the plan's shards now carry it, and so does the mark.
 
-**Tests.** `MixedRestoreIT`, `ClusterMarkTest`.
+**Tests.** `MixedRestoreIT`, `StoreFoundingIT`, `ClusterMarkTest`.
 
 **Cost.** `nearwatch-cluster` 3; the earlier versions are read.
 

@@ -146,7 +146,11 @@ public final class RestoreCommand implements Callable<Integer> {
       } else if (hasStore && cluster.withRole(Role.MATCHER).isEmpty()) {
         throw new IllegalArgumentException("the new cluster needs a matcher");
       }
-      plan = hasStore ? Rehousing.onto(cluster, origin.plan()) : origin.plan();
+      long lifetime =
+          lifetimeSeconds != null
+              ? lifetimeSeconds
+              : cluster.settings().get(Setting.POST_LIFETIME_SECONDS);
+      plan = hasStore ? Rehousing.onto(cluster, origin.plan(), lifetime) : origin.plan();
     }
 
     void restore() throws IOException {
@@ -205,7 +209,7 @@ public final class RestoreCommand implements Callable<Integer> {
       Map<String, byte[]> made =
           Map.ofEntries(
               ClusterMark.ofBackup(
-                  origin.cluster(), new ClusterMark.Source(origin.end(), plan.shards().size())));
+                  origin.cluster(), ClusterMark.Source.of(origin.end(), plan.shards())));
       if (node.role() == Role.LOG) {
         copied.keySet().retainAll(Set.copyOf(manifest.logFiles()));
         copied.remove(FeedBackup.Origin.FILE);
@@ -241,10 +245,7 @@ public final class RestoreCommand implements Callable<Integer> {
     private Stock found() throws IOException {
       SortedSet<String> names = new TreeSet<>(manifest.checksums().keySet());
       manifest.verify(files, names);
-      long seconds =
-          lifetimeSeconds != null
-              ? lifetimeSeconds
-              : cluster.settings().get(Setting.POST_LIFETIME_SECONDS);
+      long seconds = plan.shards().getFirst().foundingLifetime();
       long expiry = seconds == 0 ? PostFacts.NEVER : manifest.takenAtMillis() + 1000 * seconds;
       if (expiry < System.currentTimeMillis()) {
         throw new IllegalArgumentException(

@@ -2,10 +2,12 @@ package org.nearwatch.replica;
 
 import java.io.IOException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Losses;
+import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.core.wire.WireReader;
@@ -30,10 +32,15 @@ public final class ClusterMark {
   /** Fits whichever cluster with the same secret it next meets, as a restored folder must. */
   private static final long ANY_RESTORE = -1;
 
-  /** What a folder was restored from: a backup's end, and the number of its store's shards. */
-  public record Source(long end, int shards) {
+  /** What a folder was restored from: a backup's end, and how its store was made. */
+  public record Source(long end, int shards, long lifetimeSeconds) {
     /** For a folder that has met its cluster. */
-    private static final Source NONE = new Source(0, 0);
+    private static final Source NONE = new Source(0, 0, 0);
+
+    public static Source of(long end, List<Shard> shards) {
+      return new Source(
+          end, shards.size(), shards.isEmpty() ? 0 : shards.getFirst().foundingLifetime());
+    }
   }
 
   private record Mark(String digest, long restoredAt, Source source) {
@@ -48,14 +55,15 @@ public final class ClusterMark {
 
     WireWriter fields() {
       WireWriter out = new WireWriter().bytes(HexFormat.of().parseHex(digest));
-      return out.i64(restoredAt).varint(source.end()).varint(source.shards());
+      out.i64(restoredAt).varint(source.end());
+      return out.varint(source.shards()).varint(source.lifetimeSeconds());
     }
 
     static Mark read(WireReader in) {
       return new Mark(
           HexFormat.of().formatHex(in.bytes()),
           in.hasMore() ? in.i64() : ANY_RESTORE,
-          in.hasMore() ? new Source(in.varlong(), in.varint()) : Source.NONE);
+          in.hasMore() ? new Source(in.varlong(), in.varint(), in.varlong()) : Source.NONE);
     }
   }
 
@@ -88,16 +96,22 @@ public final class ClusterMark {
    * The same for a store node, whose files must also be those that the log's restore meant. Of a
    * later backup it would keep the lost writes, as it does after a forced recovery.
    */
-  public void require(ClusterKey cluster, Losses losses, int shards) {
+  public void require(ClusterKey cluster, Losses losses, List<Shard> shards) {
     check(cluster);
     Source source = mark == null ? Source.NONE : mark.source();
+    Source meant = Source.of(source.end(), shards);
     if (losses.isLost(source.end())) {
       throw misrestored(
           "from a later backup than the log nodes', through position %d and not %d"
               .formatted(source.end(), losses.lastKept(source.end())));
-    } else if (source.shards() > 0 && source.shards() != shards) {
+    } else if (source.shards() > 0 && source.shards() != meant.shards()) {
       throw misrestored(
-          "with store_shards at %d, and the log nodes' with %d".formatted(source.shards(), shards));
+          "with store_shards at %d, and the log nodes' with %d"
+              .formatted(source.shards(), meant.shards()));
+    } else if (source.shards() > 0 && source.lifetimeSeconds() != meant.lifetimeSeconds()) {
+      throw misrestored(
+          "with --lifetime %d, and the log nodes' with %d"
+              .formatted(source.lifetimeSeconds(), meant.lifetimeSeconds()));
     }
     require(cluster);
   }

@@ -95,7 +95,7 @@ public final class StoreNode implements Node {
               + " nodes; restore its backup into a cluster that lists them");
     }
     ClusterKey key = Objects.requireNonNull(follower.cluster());
-    found.mark().require(key, plan.losses(), plan.shards().size());
+    found.mark().require(key, plan.losses(), plan.shards());
     found.folders().follow(plan.losses(), key.restoredAt());
     if (plan.hasStore()) {
       parts = parts == null ? new Parts(follower, found) : parts;

@@ -91,6 +91,23 @@ class StoreFoundingIT {
     }
   }
 
+  @Test
+  void aStoreNodeThatWasGivenAnotherLifetimeThanTheLogStops() throws Exception {
+    Path dir = unpack("backup-words-0.3.0");
+    run(nearwatch(restore(dir, "--lifetime=2000000000")));
+    Files.move(dir.resolve("store-2"), dir.resolve("other"));
+    run("sh", "-c", "cd \"$0\" && rm -r log-* matcher-* store-*", dir);
+    run(nearwatch(restore(dir)));
+    run("rm", "-r", dir.resolve("store-2"));
+    Files.move(dir.resolve("other"), dir.resolve("store-2"));
+
+    try (var cluster = start(dir)) {
+      NodeProcess store = cluster.node("store-2");
+      cluster.awaitStatus("an outcome", now -> !store.isAlive() || now.path("healthy").asBoolean());
+      assertThat(store.log).content().contains("--lifetime 2000000000, and the log nodes' with 0");
+    }
+  }
+
   private static List<JsonNode> results(Path dir) throws IOException {
     return Files.readAllLines(dir.resolve("results.ndjson")).stream().map(Json::parse).toList();
   }

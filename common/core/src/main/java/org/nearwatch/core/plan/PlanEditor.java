@@ -181,7 +181,7 @@ final class PlanEditor {
     Shard shard = shard(step.shard());
     require(!shard.isSettled(losses), "shard " + shard.number() + " is settled");
     var choice = new Shard.Choice(position, step.trail(), step.settled(), step.lostWrites());
-    shards.set(shard.number(), new Shard(shard.number(), shard.holders(), choice));
+    shards.set(shard.number(), shard.withChoice(choice));
     if (step.settled()) {
       note(
           "settle shard " + shard.number(),

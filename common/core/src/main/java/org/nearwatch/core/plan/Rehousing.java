@@ -32,12 +32,15 @@ public final class Rehousing {
         .forEach(node -> members.put(node.name(), Member.unplaced(node)));
   }
 
-  /** A plan that has no store gets one. The cluster must have matchers and store nodes. */
-  public static Plan onto(ClusterSpec cluster, Plan old) {
-    return new Rehousing(cluster.nodes()).move(old, cluster.settings());
+  /**
+   * A plan that has no store gets one, whose first posts have this lifetime. The cluster must have
+   * matchers and store nodes.
+   */
+  public static Plan onto(ClusterSpec cluster, Plan old, long lifetimeSeconds) {
+    return new Rehousing(cluster.nodes()).move(old, cluster.settings(), lifetimeSeconds);
   }
 
-  private Plan move(Plan old, Settings settings) {
+  private Plan move(Plan old, Settings settings, long lifetimeSeconds) {
     int copies = Math.min(settings.getInt(Setting.COPIES), names(Role.MATCHER).size());
     SortedMap<Integer, Group> groups = groups(old, copies);
     int shardCopies =
@@ -45,7 +48,10 @@ public final class Rehousing {
     int count = old.hasStore() ? old.shards().size() : settings.getInt(Setting.STORE_SHARDS);
     List<Shard> shards = new ArrayList<>();
     for (int number = 0; number < count; number++) {
-      Shard shard = old.hasStore() ? old.shards().get(number) : new Shard(number, List.of());
+      Shard shard =
+          old.hasStore()
+              ? old.shards().get(number)
+              : new Shard(number, List.of(), Shard.Choice.FIRST, lifetimeSeconds);
       shards.add(
           shard.withHolders(
               topUp(List.of(), Role.STORE, shardCopies).stream()

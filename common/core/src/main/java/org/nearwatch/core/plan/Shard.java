@@ -10,8 +10,9 @@ import org.nearwatch.core.wire.WireWriter;
  * subscribes whose positions do, from the very start of the feed.
  *
  * @param number from 0
+ * @param foundingLifetime the seconds that a restore gave the posts from before the store, or 0
  */
-public record Shard(int number, List<Holder> holders, Choice choice) {
+public record Shard(int number, List<Holder> holders, Choice choice, long foundingLifetime) {
   /** A store node that is to have a copy, and the position of the plan record that said so. */
   public record Holder(String store, long since) {}
 
@@ -29,7 +30,7 @@ public record Shard(int number, List<Holder> holders, Choice choice) {
   }
 
   public Shard(int number, List<Holder> holders) {
-    this(number, holders, Choice.FIRST);
+    this(number, holders, Choice.FIRST, 0);
   }
 
   /** Whether its copies may answer. After a leap they wait for the planner's choice. */
@@ -38,7 +39,11 @@ public record Shard(int number, List<Holder> holders, Choice choice) {
   }
 
   Shard withHolders(List<Holder> changed) {
-    return new Shard(number, List.copyOf(changed), choice);
+    return new Shard(number, List.copyOf(changed), choice, foundingLifetime);
+  }
+
+  Shard withChoice(Choice changed) {
+    return new Shard(number, holders, changed, foundingLifetime);
   }
 
   /** The shard, of so many, for a hash whose bits are well scattered. It is part of the formats. */
@@ -57,12 +62,14 @@ public record Shard(int number, List<Holder> holders, Choice choice) {
   void write(WireWriter out) {
     out.list(holders, (holder, _) -> out.string(holder.store()).varint(holder.since()));
     out.varint(choice.at()).i64(choice.trail()).bool(choice.settled()).varint(choice.lostWrites());
+    out.varint(foundingLifetime);
   }
 
   static Shard read(int number, WireReader in) {
     return new Shard(
         number,
         in.list(_ -> new Holder(in.string(), in.varlong())),
-        new Choice(in.varlong(), in.i64(), in.bool(), in.varlong()));
+        new Choice(in.varlong(), in.i64(), in.bool(), in.varlong()),
+        in.varlong());
   }
 }

@@ -71,7 +71,8 @@ class RehousingTest {
     }
     return Rehousing.onto(
         new ClusterSpec(nodes, Settings.DEFAULTS.with(Setting.STORE_SHARDS, 8)),
-        Plan.EMPTY.apply(new PlanChange(0, steps), 1));
+        Plan.EMPTY.apply(new PlanChange(0, steps), 1),
+        0);
   }
 
   private static NodeSpec node(String name, Role role) {

@@ -63,7 +63,7 @@ public final class FeedMark {
   /** The files that tie a folder to the backup of a cluster, whose feed ends at {@code end}. */
   public static Map<String, byte[]> ofBackup(ClusterKey cluster, Point end) {
     return Map.ofEntries(
-        ClusterMark.ofBackup(cluster, new ClusterMark.Source(end.position(), 0)),
+        ClusterMark.ofBackup(cluster, new ClusterMark.Source(end.position(), 0, 0)),
         Map.entry(FILE, MarkFile.frame(FORMAT, end.write(new WireWriter())).toBytes()));
   }
 

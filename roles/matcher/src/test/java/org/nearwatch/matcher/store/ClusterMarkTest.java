@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Losses;
+import org.nearwatch.core.plan.Shard;
 import org.nearwatch.feed.ClusterKey;
 import org.nearwatch.replica.ClusterMark;
 import org.nearwatch.testkit.SimWorld;
@@ -38,14 +41,20 @@ class ClusterMarkTest {
   }
 
   @Test
-  void aStoreThatWasMadeForAnotherNumberOfShardsIsRefused() throws IOException {
-    var file = ClusterMark.ofBackup(ORIGIN, new ClusterMark.Source(70, 16));
+  void aStoreThatWasMadeForAnotherNumberOfShardsOrLifetimeIsRefused() throws IOException {
+    var file = ClusterMark.ofBackup(ORIGIN, new ClusterMark.Source(70, 16, 600));
     env.disk().writeAtomically(file.getKey(), file.getValue(), file.getValue().length);
     ClusterKey restored = ORIGIN.restoredAt(1000);
 
-    assertThatThrownBy(() -> new ClusterMark(env).require(restored, Losses.NONE, 8))
+    assertThatThrownBy(() -> new ClusterMark(env).require(restored, Losses.NONE, shards(8, 600)))
         .hasMessageContaining("store_shards at 16, and the log nodes' with 8");
-    new ClusterMark(env).require(restored, Losses.NONE, 16);
+    assertThatThrownBy(() -> new ClusterMark(env).require(restored, Losses.NONE, shards(16, 0)))
+        .hasMessageContaining("--lifetime 600, and the log nodes' with 0");
+    new ClusterMark(env).require(restored, Losses.NONE, shards(16, 600));
+  }
+
+  private static List<Shard> shards(int count, long lifetime) {
+    return Collections.nCopies(count, new Shard(0, List.of(), Shard.Choice.FIRST, lifetime));
   }
 
   private void assertRefuses(ClusterKey cluster) {
