@@ -32,6 +32,7 @@ import org.nearwatch.log.SimLog;
 import org.nearwatch.storage.Lookup;
 import org.nearwatch.storage.StoreClient;
 import org.nearwatch.storage.Stored;
+import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimWorld;
 
 /** Puts and withdrawals against a real log, and a store whose answers take a while to arrive. */
@@ -149,6 +150,19 @@ class EditorTest {
     assertThat(stored).isPositive();
     assertThat(answers.subList(stored, lines.length)).containsOnly("503");
     assertThat(end).isEqualTo(3L * stored);
+  }
+
+  @Test
+  @KnownBug(
+      value = "each repeat of an id in a batch waits for the log once more",
+      failsWith = "lines refused")
+  void aBatchThatNamesEachIdTwiceIsStoredWhole() {
+    String[] lines =
+        IntStream.range(0, 2000).mapToObj(i -> put("p" + i / 2, "v" + i)).toArray(String[]::new);
+
+    List<String> answers = new Gateway(1).run(lines);
+
+    assertThat(Collections.frequency(answers, "503")).as("lines refused").isZero();
   }
 
   @Test
