@@ -62,3 +62,21 @@ The aims were a p50 of 8 ms and a p99 of 25, on no more CPU. **All three are mis
 Fills now keep up with the surge, so 878 a second is what was asked for, and no limit.
 
 **`market` at its size for one machine, four times this, has never been carried.** The baseline fell behind at it, and the one later try was cut off at the end of loading. No size in between has run, and `catalogue` was not run again here.
+
+## Again, with short ticks and fair shares
+
+Commit fbb14852 took turns with 0.3.0, with seed 7. Every gate passed, and nothing was refused. The first pair had a busy host.
+
+| run | surge: p50, p99, max | its acknowledgements' p99 | its CPU seconds | light: p50, p99, max | its CPU seconds |
+|---|--:|--:|--:|--:|--:|
+| 0.3.0 | 104, 592, 1,064 | 188 | 373 | 25, 39, 49 | 41 |
+| new | 49, 460, 1,180 | 355 | 327 | 16, 44, 104 | 75 |
+| 0.3.0 | 75, 254, 376 | 90 | 325 | 27, 43, 64 | 49 |
+| new | 54, 132, 415 | 67 | 366 | 16, 35, 65 | 70 |
+| 0.3.0 | 78, 276, 456 | 68 | 341 | 27, 48, 60 | 52 |
+| new | 55, 1,477, 2,235 | 1,175 | 403 | 16, 27, 37 | 68 |
+
+**The tail got worse**, from 97 to 112 ms above, though 0.3.0 was slower on this host too. In the two bad runs it follows the acknowledgements, which never paused for more than 0.2 s. So some writes waited while others passed, which points at
+[fair shares](fair-shares.md): without keys each connection is a rival, and the gateway holds writes back from a lag of 120 ms. That was not confirmed. A run with one token would tell.
+
+The savings that `bench delivery` showed do not show here: gateways took 126 to 149 s, against 110 to 120.
