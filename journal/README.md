@@ -348,6 +348,7 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-repair-goes-to-failing-disk](bug-repair-goes-to-failing-disk.md): Repairs were sent to a matcher whose disk took no writes.
 - [bug-replace-beside-rot](bug-replace-beside-rot.md): A replaced log node fetched for ever from a rotten follower.
 - [bug-replaced-node-wins](bug-replaced-node-wins.md): A replaced node that woke stopped its replacement.
+- [bug-sieve-misses-a-remove](bug-sieve-misses-a-remove.md): A post that came into a result by a word of `all` could stay after its removal.
 - [bug-replacement-restarted](bug-replacement-restarted.md): A log node that was restarted while it was being filled never joined.
 - [bug-replay-fills-router](bug-replay-fills-router.md): A replay of a long feed of subscribes ran a router out of heap.
 - [bug-replay-outgrows-heap](bug-replay-outgrows-heap.md): A copy stayed unloaded, since its group had once been larger than the heap.

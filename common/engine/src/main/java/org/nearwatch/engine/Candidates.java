@@ -140,7 +140,12 @@ final class Candidates {
   int offer(byte[] page, int record, int post, int term, boolean hasListWord) {
     int verdict = judge.offer(page, Arena.at(record), batch, post, hasListWord);
     if (verdict == Judge.TAKEN) {
-      store.sieve.holdings.took(batch.position(post), term);
+      // The other index may have led here by a word of `all`, which no remove need follow.
+      long terms =
+          index.equals(store.index)
+              ? TermMarks.of(term)
+              : Subscriptions.termMarks(page, Arena.at(record));
+      store.sieve.holdings.took(batch.position(post), terms);
     }
     noteRefusal(verdict, record, post);
     return verdict;

@@ -29,9 +29,10 @@ final class Holdings {
     return marks == null ? -1 : marks.get(post);
   }
 
-  void took(long post, int term) {
+  /** Takes the {@link TermMarks} of some keywords of the holder, of which the post has one. */
+  void took(long post, long terms) {
     if (marks != null) {
-      marks.add(post, TermMarks.of(term));
+      marks.add(post, terms);
     }
   }
 

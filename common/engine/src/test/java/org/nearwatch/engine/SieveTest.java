@@ -45,7 +45,8 @@ class SieveTest {
 
   private record Post(long position, int lat, Set<String> words, int brand, byte[] record) {}
 
-  private record Search(long position, int lat, Set<String> words, List<Integer> brands) {}
+  private record Search(
+      long position, int lat, Set<String> words, Set<String> all, List<Integer> brands) {}
 
   private final Random random = new Random(1);
   private final List<Post> live = new ArrayList<>();
@@ -55,6 +56,8 @@ class SieveTest {
   private long position;
   private int fills;
   private int mostLat = 100_000_000;
+  private int requiredWords;
+  private int departures = 1;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -74,6 +77,22 @@ class SieveTest {
       }
     }
     assertThat(fills).isGreaterThan(SUBSCRIPTIONS);
+  }
+
+  /** A word of {@code all} may be a rare one's keyword, and so lead to both until that one goes. */
+  @Test
+  void aPostThatCameByARequiredWordStillLeaves() {
+    requiredWords = 1;
+    departures = 10;
+    Engine engine = new Engine();
+    for (int tick = 0; tick < 300; tick++) {
+      writeTick(engine);
+      engine.apply(batch, route());
+      engine.drainNarrowings(boxes::put);
+      if (tick % 3 == 0) {
+        check(engine);
+      }
+    }
   }
 
   @ParameterizedTest
@@ -147,7 +166,7 @@ class SieveTest {
   private void writeTick(Engine engine) {
     batch.clear();
     engine.drainWants(Integer.MAX_VALUE, this::meet);
-    if (!searches.isEmpty()) {
+    for (int i = 0; i < departures && !searches.isEmpty(); i++) {
       batch.add(++position, Records.unsubscribe(engine.key(searches.pollFirstEntry().getKey())));
     }
     while (searches.size() < SUBSCRIPTIONS) {
@@ -200,6 +219,7 @@ class SieveTest {
         .filter(post -> post.position > search.position)
         .filter(post -> search.brands.isEmpty() || search.brands.contains(post.brand))
         .filter(post -> !Collections.disjoint(post.words, search.words))
+        .filter(post -> post.words.containsAll(search.all))
         .map(post -> Map.entry(Sphere.rank(search.lat, 0, post.lat, 0), post))
         .sorted(Comparator.comparingDouble(Map.Entry::getKey))
         .map(Map.Entry::getValue)
@@ -220,6 +240,8 @@ class SieveTest {
 
   private void subscribe(List<Integer> brands) {
     Set<String> words = words(2);
+    Set<String> all = words(requiredWords);
+    int[] sizes = all.stream().mapToInt(_ -> 1).toArray();
     Where where = new Where();
     if (!brands.isEmpty()) {
       where.anyOf("brand", brands.stream().map(brand -> new Value(brand.toString())).toList());
@@ -227,11 +249,12 @@ class SieveTest {
     byte[] none = {};
     var facts =
         new SubscribeFacts(
-            2, false, Double.POSITIVE_INFINITY, words.size(), new int[0], none, where.toBytes());
+            2, false, Double.POSITIVE_INFINITY, words.size(), sizes, none, where.toBytes());
     int lat = random.nextInt(mostLat);
-    byte[] keywords = String.join("\n", words).getBytes(UTF_8);
+    byte[] keywords =
+        String.join("\n", Stream.concat(words.stream(), all.stream()).toList()).getBytes(UTF_8);
     batch.add(++position, Records.subscribe(lat, 0, 2, keywords, facts, none));
-    searches.put(position, new Search(position, lat, words, brands));
+    searches.put(position, new Search(position, lat, words, all, brands));
   }
 
   private void post() {
