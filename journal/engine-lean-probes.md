@@ -98,3 +98,17 @@ the keyword's hash. So it names every word with that hash.
 Narrowing was a chain of five misses for each term. It is now warmed 32 terms at a time, and a stale ball that fits the box once
 tightened needs no trigonometry. Short lists are also due sooner, which cut fan-out from 10.5 to 9.3 in the placement simulator.
 Together that is 1.8 to 1.9 times as many narrowings in the same time.
+
+## A matcher's share of 40 million
+
+`bin/nearwatch bench engine --trials groups --seed 2`, one run on a busy Zen 5 machine: 2.7 million subscriptions in 69 groups, at 314 bytes each. They are
+loaded in 200 s of feed beside 6,000 posts a second, which takes 49 s of processor time and 10 s for narrowing. Then the feed
+steps to 60,000 posts a second. An arrival is one post sent to one group.
+
+| seconds after the step | arrivals/s | insertions/s | cores to apply | cores for every box that is due |
+|---|--:|--:|--:|--:|
+| 0 to 2 | 2,040,000 | 4,470,000 | 0.97 | 0.15 |
+| 2 to 10 | 1,140,000 | 2,140,000 | 0.50 | 0.07 |
+| 10 to 30 | 643,000 | 1,030,000 | 0.25 | 0.04 |
+
+A real matcher rations narrowing to about 8% of its time, so its boxes lag and it gets more arrivals than this.
