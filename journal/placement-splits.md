@@ -35,7 +35,19 @@ My first mending charged a post to the subscriptions whose sampled boxes let it 
 pass no *sampled* box. A post is now charged by word alone, to the sampled subscriptions that have it.
 
 We expected long posts to favour a cut by keyword, since it halves the terms of each post where a cut by area in a small town does nothing. They do not. Both sides are still sent every post, and a subscription
-brings its other keywords along. On listings the pricer chose a keyword only with one keyword a subscription, and gained nothing by it. [The manual](../docs/placement.md#when-it-splits-by-keyword) has the table.
+brings its other keywords along. On listings the pricer chose a keyword only with one keyword a subscription, and gained nothing by it.
+
+| 16 simulated matchers | splits by keyword | fan-out: with them, by area alone | busiest, cores: with them, by area alone |
+|---|--:|--:|--:|
+| two spots of 15 m; posts of one word, one keyword each | 69 | **2.6**, 3.0 | **0.002**, 0.004 |
+| five towns of 100 m; the same | 37 | 2.2, 2.1 | 0.004, 0.005 |
+| five towns; listings, one keyword each | 11 | 6.2, 6.1 | 0.011, 0.011 |
+| two spots; the default words | 0 | 6.5, 6.4 | 0.008, 0.008 |
+| two spots; listings | 0 | 6.9, 6.6 | 0.010, 0.011 |
+| the whole map; listings | 0 | 7.0, 7.0 | 0.016, 0.017 |
+
+These are single runs of `bin/nearwatch bench placement --strategies nearwatch,area-cost`, with 100,000 to 200,000 subscriptions. The first row adds
+`--cities 2 --city-spread 0.001 --anywhere-share 0 --hotspot-share 0 --max-keywords 1 --min-post-words 1 --max-post-words 1 --post-rate 5000`.
 
 On six real matchers, with five small towns and posts of one word, the planner made one cut by keyword under load, and the gate passed.
 
