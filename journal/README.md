@@ -1,46 +1,86 @@
 # Journal
 
 Each entry records one decision or investigation: the problem, the options with their numbers, the choice, and the wrong guesses. An entry describes the
-code as it was when it was written, so its class names, paths and figures may have changed since. The [manual](../README.md#manual) describes the present.
+code as it was when it was written, so its class names, paths and figures may have changed since. Some use terms of their own, which the manual has since dropped. The [manual](../README.md#manual) describes the present.
 
 **Superseded** marks an entry whose design or figures have been replaced. [reports/](reports) has the raw output of the runs on separate machines.
+
+## Where to start
+
+Read the [architecture](../docs/architecture.md) first. These entries then give the reasons for the main parts of the design:
+
+1. [log-forks](log-forks.md) and [log-start-gate](log-start-gate.md): why Raft alone does not keep the feed safe.
+2. [routing-summaries-or-broadcast](routing-summaries-or-broadcast.md) and [routing-pool](routing-pool.md): why there are routers, and how they share the work.
+3. [engine-index](engine-index.md) and [engine-how-many-spares](engine-how-many-spares.md): how posts are matched, and what happens when one leaves.
+4. [delivery-cuts-and-credit](delivery-cuts-and-credit.md): how one stream stays in order across many groups.
+5. [placement-machines](placement-machines.md) and [placement-surges](placement-surges.md): how the load is spread.
+6. [bench-method](bench-method.md) and [promises-checked](promises-checked.md): how the figures and the promises were checked.
+
+The rest is by subject: [the whole system](#the-whole-system),
+[the log's safety](#the-log-safety),
+[the log's speed](#the-log-speed),
+[backups, forced recovery and upgrades](#backups-forced-recovery-and-upgrades),
+[routing](#routing),
+[the engine](#the-engine),
+[the matcher](#the-matcher),
+[the store](#the-store),
+[delivery](#delivery),
+[the gateway](#the-gateway),
+[words and posts](#words-and-posts),
+[placement](#placement),
+[the JVM](#the-jvm),
+[health and operating](#health-and-operating),
+[clients, files and the live page](#clients-files-and-the-live-page),
+[testing](#testing),
+[measuring](#measuring), and
+[bugs](#bugs-one-by-one).
 
 ## The whole system
 
 - [architecture-presence](architecture-presence.md): Why liveness and checkpoints are soft state, and not records in the feed.
 - [ten-times-tidewell](ten-times-tidewell.md): What would break at ten times the load, on paper. **Partly superseded** by [routing-pool](routing-pool.md), for the routers.
 - [caveats-reread](caveats-reread.md): Every limit in the manual, checked for whether it could lose data or mislead.
-- [upgrade-from-first-release](upgrade-from-first-release.md): Exact tests in place of guesses at what 0.1.0 left.
 - [beyond-the-fault-model](beyond-the-fault-model.md): Why lost disks can cost old subscriptions, and the knowledge that an id had ended.
 - [review-findings](review-findings.md): Six faults found by reading the safety-critical code.
 
-## The log
+## The log: safety
 
 - [log-storage](log-storage.md): Why the feed has its own files beside Raft's, and how retries are recognised.
 - [log-acknowledgements](log-acknowledgements.md): How Ratis could acknowledge entries that were not on disk, and the cure.
 - [log-forks](log-forks.md): Why two log nodes must agree on a checksum before anything leaves them.
-- [kept-folders](kept-folders.md): A node keeps its folder from before a forced recovery.
-- [log-recover-command](log-recover-command.md): Forced recovery is a command, and no disk gives up a write.
 - [log-five-nodes](log-five-nodes.md): How one of five log nodes starts while another is silent, and how three grow to five.
 - [log-start-gate](log-start-gate.md): Why a log node that starts waits for both others.
-- [runs-of-the-log](runs-of-the-log.md): Knowing a position or an id from a lost history, with no clock and no witness.
-- [undated-tries](undated-tries.md): Why a late try without a date cannot be told from a new write, and the setting that refuses it.
-- [log-cluster-id](log-cluster-id.md): Detecting a disk from another cluster.
 - [log-bad-disk](log-bad-disk.md): Going on when the leader's disk is lost or full.
 - [log-keeps-every-copy](log-keeps-every-copy.md): Why a full log refuses posts and does not trim past an absent holder.
 - [log-stuck-ratis](log-stuck-ratis.md): Three ways in which Ratis stalls, and the watchdog.
-- [log-faults](log-faults.md): How long a slow disk or a partition stops the log. **Partly superseded** by [log-write-pauses](log-write-pauses.md), for elections.
-- [log-write-pauses](log-write-pauses.md): Shortening the pause when the leader is lost.
-- [log-failover](log-failover.md): Losing the leader at the full rate of writes, and coming back sooner.
-- [log-headroom](log-headroom.md): The log at 240,000 posts a second, and with 1,000 matchers. **Partly superseded** by [lost-groups](lost-groups.md), for lost groups.
+- [log-vanished-segment](log-vanished-segment.md): How a look at the Raft log could delete its newest file.
+- [log-mending](log-mending.md): Mending the feed's files frame by frame.
+
+## The log: speed
+
 - [log-roofline](log-roofline.md): The log's cost against its roofline, longer ticks, and compression.
 - [log-cost](log-cost.md): Fewer messages for each tick, the size of an entry, and the most that one log holds.
+- [ticks-follow-load](ticks-follow-load.md): Cheaper ticks, whose length follows the load.
+- [log-write-pauses](log-write-pauses.md): Shortening the pause when the leader is lost.
+- [log-failover](log-failover.md): Losing the leader at the full rate of writes, and coming back sooner.
 - [log-slow-leader](log-slow-leader.md): Telling a starved leader from an overloaded one, and handing over.
-- [log-vanished-segment](log-vanished-segment.md): How a look at the Raft log could delete its newest file.
+- [log-faults](log-faults.md): How long a slow disk or a partition stops the log. **Partly superseded** by [log-write-pauses](log-write-pauses.md), for elections.
+- [log-headroom](log-headroom.md): The log at 240,000 posts a second, and with 1,000 matchers. **Partly superseded** by [lost-groups](lost-groups.md), for lost groups.
 - [log-tick-length](log-tick-length.md): What the length of a tick costs the log alone. **Partly superseded** by [log-roofline](log-roofline.md), for the default.
-- [store-lookups-in-the-log](store-lookups-in-the-log.md): How the log knows that the store's answer is still true, and the records of edits and filters.
+- [speed-tick-length](speed-tick-length.md): What the length of a tick costs from end to end. **Partly superseded** by [log-roofline](log-roofline.md), for the default.
+
+## Backups, forced recovery and upgrades
+
+- [log-recover-command](log-recover-command.md): Forced recovery is a command, and no disk gives up a write.
+- [leaps-by-the-clock](leaps-by-the-clock.md): One kind of leap, and one way to know of it.
+- [runs-of-the-log](runs-of-the-log.md): Knowing a position or an id from a lost history, with no clock and no witness.
+- [kept-folders](kept-folders.md): A node keeps its folder from before a forced recovery.
+- [store-after-a-leap](store-after-a-leap.md): After a forced recovery, each shard settles on its furthest copy, in two plan records.
 - [log-backup](log-backup.md): Backup of a running cluster, and how a restore keeps positions unique.
 - [store-backup](store-backup.md): Backing up a store, restoring it onto other nodes, and giving an old cluster one with no result changed.
+- [log-cluster-id](log-cluster-id.md): Detecting a disk from another cluster.
+- [cluster-names-on-links](cluster-names-on-links.md): A cluster's name on every link.
+- [upgrade-from-first-release](upgrade-from-first-release.md): Exact tests in place of guesses at what 0.1.0 left.
 
 ## Routing
 
@@ -56,55 +96,54 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [routing-repeated-words](routing-repeated-words.md): A post that repeats one word thousands of times.
 - [pool-on-thirty-matchers](pool-on-thirty-matchers.md): The pool on real machines, and four faults that showed there.
 - [testing-the-pool](testing-the-pool.md): Planted bugs and simulation findings for the pool.
+- [routing-kept-ticks](routing-kept-ticks.md): A router's kept ticks lie where the collector does not copy them.
+- [whole-ticks](whole-ticks.md): A tick that is too heavy to route goes whole.
 - [routing-table-and-catch-up](routing-table-and-catch-up.md): The first routing table and its speed. **Superseded** by [routing-table-floor](routing-table-floor.md).
 - [routing-narrowing](routing-narrowing.md): Whether routers or matchers narrow a new subscription's boxes. **Superseded** by [routing-pool](routing-pool.md).
 - [routing-lagging-routes](routing-lagging-routes.md): Five reasons why copies did not catch up behind dedicated routers. **Superseded** by [routing-pool](routing-pool.md).
 - [router-loss](router-loss.md): Failing over from a dedicated router. **Superseded** by [routing-pool](routing-pool.md).
 
-## The engine and the matcher
+## The engine
 
 - [engine-index](engine-index.md): The layout of the index, and the variants that lost.
 - [engine-push-or-pull](engine-push-or-pull.md): Going from posts to subscriptions, or the other way in a surge.
-- [engine-against-rivals](engine-against-rivals.md): The method of comparing the engine with a flat list and Lucene. **Partly superseded** by [engine-lean-probes](engine-lean-probes.md), for the figures.
 - [engine-lean-probes](engine-lean-probes.md): Fewer cache lines and instructions for each look-up.
 - [engine-spares](engine-spares.md): Where spares, reaches and filters lie in the engine, and what they cost.
-- [refill-pacing](refill-pacing.md): Which copy asks for widens and fills, and how they are shared and paced.
-- [rebuilding-from-the-store](rebuilding-from-the-store.md): How a group with no copy left is made again from a store that knows only its present, and how long that takes.
-- [bodies-in-the-store](bodies-in-the-store.md): Matchers write no long posts, but routers still send them.
-- [bodies-from-fills](bodies-from-fills.md): Why matchers keep the bodies of filled posts, as a cache that no checkpoint names.
-- [cold-vector-code](cold-vector-code.md): Why vector code is warmed up before a node takes work.
+- [engine-how-many-spares](engine-how-many-spares.md): Eager against lazy trimming, six numbers of spares, and a rival with none.
+- [engine-gates](engine-gates.md): Subscriptions whose filters few posts pass get leaves of their own, and a gate.
+- [engine-sieve](engine-sieve.md): Long posts and rare filters: words are sifted before they become probes.
+- [engine-against-rivals](engine-against-rivals.md): The method of comparing the engine with a flat list and Lucene. **Partly superseded** by [engine-lean-probes](engine-lean-probes.md), for the figures.
+- [aged-state](aged-state.md): What changes when subscriptions are old.
+
+## The matcher
+
 - [matcher-floor](matcher-floor.md): A matcher's cost against its roofline. **Partly superseded** by [matcher-cold-blocks](matcher-cold-blocks.md), for the engine's floor.
 - [matcher-cold-blocks](matcher-cold-blocks.md): Where a full matcher's engine waits for memory, and work that was repeated for each copy.
 - [matcher-copies](matcher-copies.md): How a matcher gets copies and lets go of them without losing the last one.
 - [matcher-body-store](matcher-body-store.md): Storing post bodies and taking checkpoints off the loop.
-- [store-segments](store-segments.md): The store has checksummed segments of its own, and no plain Lucene index.
-- [store-searches-off-the-loop](store-searches-off-the-loop.md): Searches run on other threads, and postings of its own halve the cost of rewrites.
-- [store-for-a-market](store-for-a-market.md): Mapped segments, cheaper searches, surveys for crowds, and why a lagging matcher never came back.
-- [store-after-a-leap](store-after-a-leap.md): After a forced recovery, each shard settles on its furthest copy, in two plan records.
-- [store-costly-questions](store-costly-questions.md): Columns make a rare filter 40 times cheaper, and a long search is made in steps.
-- [store-long-posts](store-long-posts.md): Removing long posts, or very many, filled the gateway and silenced the store.
-- [erasing-removed-posts](erasing-removed-posts.md): One setting bounds how long any disk keeps a removed post, also while nobody writes.
-- [engine-sieve](engine-sieve.md): Long posts and rare filters: words are sifted before they become probes.
-- [engine-how-many-spares](engine-how-many-spares.md): Eager against lazy trimming, six numbers of spares, and a rival with none.
 - [matcher-crew](matcher-crew.md): A heavy step's engines run on up to three threads.
-- [engine-gates](engine-gates.md): Subscriptions whose filters few posts pass get leaves of their own, and a gate.
-- [routing-kept-ticks](routing-kept-ticks.md): A router's kept ticks lie where the collector does not copy them.
 - [speed-one-core-matcher](speed-one-core-matcher.md): Profiles of a full matcher on one core: narrowing, background work and the collector.
-- [shared-wakeups](shared-wakeups.md): Timers that share wakeups, and messages that share a write.
-- [class-archive](class-archive.md): Quicker starts from an archive of classes.
-- [delivery-surge-wait](delivery-surge-wait.md): More loops and a shorter linger for a surge, what they cost, and fewer cache misses.
-- [delivery-cost](delivery-cost.md): The floor that `progress` sets, results as insertions, fewer wakings, and an earlier start for streams.
-- [ticks-follow-load](ticks-follow-load.md): A trial of cheaper and shorter ticks.
-- [cold-cluster](cold-cluster.md): Why a new cluster is late, and why it has no AOT cache.
-- [write-path-trims](write-path-trims.md): What the parser, imports and `status` could shed.
-- [collector](collector.md): The collector's work between pauses, and why the launcher leaves it to the pauses.
-- [aged-state](aged-state.md): What changes when subscriptions are old.
 - [room](room.md): When to refuse subscribes so that matchers do not fill.
 - [full-disk](full-disk.md): Keeping garbage from filling a matcher's disk, and getting out of a full one.
 - [restart-in-one-pass](restart-in-one-pass.md): After a restart of everything, matchers share one replay, of half the length and half the copies.
 - [recovery-by-spare-time](recovery-by-spare-time.md): Pacing repairs and moves, waiting for frozen holders, and serving from a split's parents.
 - [restart-and-checkpoints](restart-and-checkpoints.md): What checkpoints cost, why they are not paced by work, and where a restart's time goes.
 - [lost-groups](lost-groups.md): Rebuilding, refusing and giving up groups whose copies are all gone.
+- [missing-bodies](missing-bodies.md): A body that cannot be read is looked for, and costs no copy.
+
+## The store
+
+- [store-segments](store-segments.md): The store has checksummed segments of its own, and no plain Lucene index.
+- [store-lookups-in-the-log](store-lookups-in-the-log.md): How the log knows that the store's answer is still true, and the records of edits and filters.
+- [store-searches-off-the-loop](store-searches-off-the-loop.md): Searches run on other threads, and postings of its own halve the cost of rewrites.
+- [store-for-a-market](store-for-a-market.md): Mapped segments, cheaper searches, surveys for crowds, and why a lagging matcher never came back.
+- [store-costly-questions](store-costly-questions.md): Columns make a rare filter 40 times cheaper, and a long search is made in steps.
+- [store-long-posts](store-long-posts.md): Removing long posts, or very many, filled the gateway and silenced the store.
+- [erasing-removed-posts](erasing-removed-posts.md): One setting bounds how long any disk keeps a removed post, also while nobody writes.
+- [refill-pacing](refill-pacing.md): Which copy asks for widens and fills, and how they are shared and paced. **Partly superseded** by [bodies-from-fills](bodies-from-fills.md) and [rebuilding-from-the-store](rebuilding-from-the-store.md).
+- [rebuilding-from-the-store](rebuilding-from-the-store.md): How a group with no copy left is made again from a store that knows only its present, and how long that takes.
+- [bodies-in-the-store](bodies-in-the-store.md): Matchers write no long posts, but routers still send them.
+- [bodies-from-fills](bodies-from-fills.md): Why matchers keep the bodies of filled posts, as a cache that no checkpoint names.
 
 ## Delivery
 
@@ -115,6 +154,8 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [all-changes](all-changes.md): How `/v1/changes` gives a true `progress` over all subscriptions.
 - [delivery-when-posts-leave](delivery-when-posts-leave.md): Streams and `/v1/changes` with removals, and what `progress` does about a result that waits for the store.
 - [changes-pages](changes-pages.md): Why readers of `/v1/changes` fell behind, and where a page waits.
+- [delivery-surge-wait](delivery-surge-wait.md): More loops and a shorter linger for a surge, what they cost, and fewer cache misses.
+- [delivery-cost](delivery-cost.md): The floor that `progress` sets, results as insertions, fewer wakings, and an earlier start for streams.
 - [delivery-gaps-and-progress](delivery-gaps-and-progress.md): The first way of knowing where `progress` is true. **Superseded** by [delivery-cuts-and-credit](delivery-cuts-and-credit.md).
 - [delivery-crowds](delivery-crowds.md): Pacing a surge's results in rounds. **Superseded** by [delivery-cuts-and-credit](delivery-cuts-and-credit.md).
 - [delivery-lagging-groups](delivery-lagging-groups.md): Streams and reads behind a lagging group. **Superseded** by [delivery-cuts-and-credit](delivery-cuts-and-credit.md).
@@ -128,11 +169,14 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [gateway-surge-bytes](gateway-surge-bytes.md): The compact form against compression.
 - [gateway-bounded-memory](gateway-bounded-memory.md): Bounding the memory of requests and slow readers.
 - [fair-shares](fair-shares.md): Charging each caller for what its writes cost, so that a flood delays nobody else.
-- [gateway-back-pressure](gateway-back-pressure.md): Refusing writes that the matchers cannot take.
+- [gateway-back-pressure](gateway-back-pressure.md): Refusing writes that the matchers cannot take. **Superseded** by [fair-shares](fair-shares.md).
 - [gateway-ids-and-tokens](gateway-ids-and-tokens.md): How subscription ids and read tokens are made.
 - [gateway-reconnect-storm](gateway-reconnect-storm.md): Ten thousand TLS handshakes at once.
 - [gateway-second-long-writes](gateway-second-long-writes.md): Why single writes waited a second when a gateway was lost.
 - [gateway-takeover](gateway-takeover.md): Taking over from a lost gateway, and returning cold. **Partly superseded** by [delivery-cuts-and-credit](delivery-cuts-and-credit.md), for pacing first results.
+- [unread-budget](unread-budget.md): Past the budget for unread events, close rather than wait.
+- [write-path-trims](write-path-trims.md): What the parser, imports and `status` could do without.
+- [undated-tries](undated-tries.md): Why a late try without a date cannot be told from a new write, and the setting that refuses it.
 - [gateway-warm-up](gateway-warm-up.md): The first try at warming up a restarted gateway. **Superseded** by [gateway-takeover](gateway-takeover.md).
 
 ## Words and posts
@@ -158,6 +202,14 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [placement-hosts](placement-hosts.md): Keeping a group's copies on different hosts.
 - [zones](zones.md): Zones and hosts as one notion, and what the loss of a zone costs.
 
+## The JVM
+
+- [collector](collector.md): The collector's work between pauses, and why the launcher leaves it to the pauses.
+- [shared-wakeups](shared-wakeups.md): Timers that share wakeups, and messages that share a write.
+- [class-archive](class-archive.md): Quicker starts from an archive of classes.
+- [cold-cluster](cold-cluster.md): Why a new cluster is late, and why it has no AOT cache.
+- [cold-vector-code](cold-vector-code.md): Why vector code is warmed up before a node takes work.
+
 ## Health and operating
 
 - [health-late-feed](health-late-feed.md): Proving freshness before saying `healthy`.
@@ -167,6 +219,7 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [orchestrators](orchestrators.md): What a readiness probe asks, and why a return on a new IP address was slow.
 - [duplicate-names](duplicate-names.md): Two processes under one name.
 - [launcher-first-build](launcher-first-build.md): Why the first build could fail on a `.part` file.
+- [alerts-on-a-real-cluster](alerts-on-a-real-cluster.md): Every alert, with a real Prometheus.
 
 ## Clients, files and the live page
 
@@ -180,6 +233,9 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [web-demo-and-clients](web-demo-and-clients.md): The demo's buttons, and faults found by writing a second client.
 - [web-listings](web-listings.md): Showing posts that leave, the demo with a store, and what an alert is keyed by.
 - [web-live-and-steady](web-live-and-steady.md): A page that says "live" only when it is.
+- [refused-writes-aside](refused-writes-aside.md): Which refused writes lose their place.
+- [resuming-by-place](resuming-by-place.md): Resuming an import by its rows' locations. **Superseded** by [resuming-by-record](resuming-by-record.md).
+- [resuming-by-record](resuming-by-record.md): Resuming an import from a record of the run.
 
 ## Testing
 
@@ -190,170 +246,103 @@ code as it was when it was written, so its class names, paths and figures may ha
 - [host-faults](host-faults.md): Faults between hosts, in network namespaces.
 - [promises-checked](promises-checked.md): Each promise held against a record of faults, on six machines, on seven and on one.
 - [soak](soak.md): A 45-minute check that memory and disk level off.
+- [simulated-recoveries](simulated-recoveries.md): Restores and forced recoveries in the simulation.
+- [loosened-checks](loosened-checks.md): Checks that had been loosened, and failures that had no cause.
+- [progress-after-a-post-came-and-went](progress-after-a-post-came-and-went.md): A checker still assumed that a result never returns.
 
 ## Measuring
 
 - [bench-method](bench-method.md): Why the load generator's figures can be believed.
 - [cost-of-the-store-formats](cost-of-the-store-formats.md): No cost shows without a store; a new cluster with one is late at first.
-- [progress-after-a-post-came-and-went](progress-after-a-post-came-and-went.md): A checker still assumed that a result never returns.
 - [listings-shape](listings-shape.md): A workload that looks like real listings.
 - [market-baseline](market-baseline.md): Measuring posts that leave: the generator, the gate, the first figures and the bottlenecks.
 - [full-size-0.4](full-size-0.4.md): 40 million subscriptions on eight machines, with lost machines and a power cut of all.
 - [speed-against-0.3.0](speed-against-0.3.0.md): Shorter waits for more CPU on one machine, and a quarter of `market` is carried.
 - [baseline](baseline.md): The first complete version, and comparisons with it.
 - [one-machine-against-release](one-machine-against-release.md): Every run on one idle machine against the release and the baseline, and of the engine on one core.
-- [speed-tick-length](speed-tick-length.md): What the length of a tick costs from end to end. **Partly superseded** by [log-roofline](log-roofline.md), for the default.
-- [full-load](full-load.md): The first run with 40 million subscriptions, which fell behind. **Superseded** by [large-runs](large-runs.md).
 - [large-runs](large-runs.md): Runs of release 0.1.0's design on 30, 300 and 1,000 matchers, with faults. **Partly superseded** by [pool-on-thirty-matchers](pool-on-thirty-matchers.md), for 30 matchers.
-- [thirty-matchers-and-eight-machines](thirty-matchers-and-eight-machines.md): The new delivery at full size, with faults in a surge, and the aims that it misses. **Superseded** by [eight-machines-hold](eight-machines-hold.md), for the figures.
 - [eight-machines-hold](eight-machines-hold.md): Eight machines take the whole load, 30 matchers hold 240,000 posts a second, and the pool meets 300 matchers.
+- [cost-of-the-fixes](cost-of-the-fixes.md): What the first correctness fixes after release 8cd0e2e cost in speed.
+- [cost-of-the-later-fixes](cost-of-the-later-fixes.md): The same for the second set of fixes.
+- [cost-of-the-last-fixes](cost-of-the-last-fixes.md): The same for the third set, and for all three together.
+- [cost-of-the-closing-fixes](cost-of-the-closing-fixes.md): What the fourth set cost, and what it taught.
+- [speed-work-kept](speed-work-kept.md): Keeping the speed work that came with the fixes for full disks.
+- [full-load](full-load.md): The first run with 40 million subscriptions, which fell behind. **Superseded** by [large-runs](large-runs.md).
+- [thirty-matchers-and-eight-machines](thirty-matchers-and-eight-machines.md): The new delivery at full size, with faults in a surge, and the aims that it misses. **Superseded** by [eight-machines-hold](eight-machines-hold.md), for the figures.
 
 ## Bugs, one by one
 
-Each entry says who found the bug, its cause, the fix, its test and what it cost. The decisions that the fixes needed come first.
+Each entry says how the bug was found, its cause, the fix, its test and what it cost. `--without` was the option that `nearwatch recover` has replaced.
 
-- [alerts-on-a-real-cluster](alerts-on-a-real-cluster.md): Every alert, with a real Prometheus.
-- [cluster-names-on-links](cluster-names-on-links.md): A cluster's name on every link.
-- [cost-of-the-closing-fixes](cost-of-the-closing-fixes.md): What the closing fixes cost, and what they taught.
-- [cost-of-the-fixes](cost-of-the-fixes.md): What the correctness fixes cost.
-- [cost-of-the-last-fixes](cost-of-the-last-fixes.md): What all the fixes cost, and the last ones beside.
-- [cost-of-the-later-fixes](cost-of-the-later-fixes.md): What the later fixes cost.
-- [leaps-by-the-clock](leaps-by-the-clock.md): One kind of leap, and one way to know of it.
-- [log-mending](log-mending.md): Mending the feed's files frame by frame.
-- [loosened-checks](loosened-checks.md): Checks that had been loosened, and failures that had no cause.
-- [missing-bodies](missing-bodies.md): A body that cannot be read is looked for, and costs no copy.
-- [refused-writes-aside](refused-writes-aside.md): Which refused writes lose their place.
-- [resuming-by-place](resuming-by-place.md): Resuming an import by place.
-- [resuming-by-record](resuming-by-record.md): Resuming an import from a record of the run.
-- [simulated-recoveries](simulated-recoveries.md): Restores and forced recoveries in the simulation.
-- [unlanded-work-kept](unlanded-work-kept.md): Keeping the speed work that came with the fixes for full disks.
-- [unread-budget](unread-budget.md): Past the budget for unread events, close rather than wait.
-- [whole-ticks](whole-ticks.md): A tick that is too heavy to route goes whole.
-- [bug-alert-false-lag](bug-alert-false-lag.md): `NearwatchNodeLagging` stayed on for a matcher that had caught up.
-- [bug-alert-short-disk](bug-alert-short-disk.md): `NearwatchDiskFailing` never fired for a log node below its reserve.
-- [bug-alert-stalled-results](bug-alert-stalled-results.md): Nothing paged when results stopped altogether.
-- [bug-backup-stale-follower](bug-backup-stale-follower.md): A backup stayed with a log node that was out of the log.
-- [bug-bad-row-stops-import](bug-bad-row-stops-import.md): One bad row could end an import.
-- [bug-batch-overtakes-after-full-log](bug-batch-overtakes-after-full-log.md): The rest of a swollen batch overtook the lines that a full log had refused.
-- [bug-buffers-outgrow-small-heap](bug-buffers-outgrow-small-heap.md): Long posts ended matchers whose copies took a seventh of the heap.
-- [bug-bulk-load-kills-router](bug-bulk-load-kills-router.md): A bulk load ended a router that still reported room.
-- [bug-busy-stream-keeps-cut-gateway](bug-busy-stream-keeps-cut-gateway.md): A busy watch stayed on a gateway that could not serve all of it.
-- [bug-catching-up-trims-for-lost-group](bug-catching-up-trims-for-lost-group.md): A log node that was not ready trimmed the feed that a lost group needed.
-- [bug-changes-id-before-a-loss](bug-changes-id-before-a-loss.md): A reader of changes could miss a match after a restore.
-- [bug-changes-last-event-id](bug-changes-last-event-id.md): A generic client that reconnected to the changes skipped matches.
-- [bug-changes-progress-without-copy](bug-changes-progress-without-copy.md): A resting stream of changes repeated `progress` while groups had no copy.
-- [bug-changes-rest-silent](bug-changes-rest-silent.md): A resting `/v1/changes` repeated no `progress` until `every_ms` had passed.
-- [bug-changes-slow-reader](bug-changes-slow-reader.md): A slow reader of changes had no position to resume from.
-- [bug-changes-stalled-copy](bug-changes-stalled-copy.md): One stalled copy stopped the changes of all groups.
-- [bug-close-before-futures](bug-close-before-futures.md): Java's close returned before the writes' futures were done.
+### Log nodes: starts, elections and forks
+
 - [bug-copied-fork-outvotes](bug-copied-fork-outvotes.md): A fork that an emptied node had copied outvoted the sound node.
-- [bug-costly-posts-delay-all](bug-costly-posts-delay-all.md): One client's long posts made everybody's results late.
-- [bug-cut-gateway-misses-splits](bug-cut-gateway-misses-splits.md): A gateway that reached no log node could not read a group that had since been split.
-- [bug-cut-gzip-passes](bug-cut-gzip-passes.md): A gzip file that was cut in a later member's header imported with status 0.
-- [bug-cut-off-changes](bug-cut-off-changes.md): A stream of changes on a machine that was cut off looked idle.
-- [bug-cut-off-gateway-keeps-writers](bug-cut-off-gateway-keeps-writers.md): Writers never left a gateway that was cut off from the log.
-- [bug-cut-row-stores-its-tail](bug-cut-row-stores-its-tail.md): An import stored the tail of a cut row at a wrong place.
-- [bug-damaged-head-called-unreadable](bug-damaged-head-called-unreadable.md): A matcher did not call a checkpoint with a damaged head damaged.
-- [bug-damaged-index-deletes-bodies](bug-damaged-index-deletes-bodies.md): One flipped bit in an index deleted a whole file of bodies.
 - [bug-damaged-members-file](bug-damaged-members-file.md): One flipped bit in the record of the members stopped a log node, or spread.
-- [bug-data-keys](bug-data-keys.md): The names in earlier posts' data made valid posts fail.
-- [bug-dead-holders-not-rebuilt](bug-dead-holders-not-rebuilt.md): A group whose holders were all down was not rebuilt, though the feed was whole.
-- [bug-dead-matcher-disk-stops-reads](bug-dead-matcher-disk-stops-reads.md): One dead disk gave 503 beside a sound copy, while the feed rested.
-- [bug-declined-ask-waits-on-slow-router](bug-declined-ask-waits-on-slow-router.md): One slow router stopped two matchers, though two other routers were well.
-- [bug-deep-plan-stops-repairs](bug-deep-plan-stops-repairs.md): A split that the log rejected took all repairs with it.
-- [bug-drain-safe-before-posts-copied](bug-drain-safe-before-posts-copied.md): `drain` said "safe to stop" while the matcher had the only copy of its posts.
-- [bug-drained-router-stops-results](bug-drained-router-stops-results.md): Results stopped when the last undrained router died, though a drained one was up.
-- [bug-dropped-survivor-returns](bug-dropped-survivor-returns.md): An earlier survivor came back, and two sound log nodes erased themselves.
-- [bug-duplicate-at-reused-position](bug-duplicate-at-reused-position.md): A writer took a position that it had just refused, once it came back as a duplicate.
-- [bug-earlier-checkpoint-loses-shard](bug-earlier-checkpoint-loses-shard.md): A shard that was made again saved an early checkpoint over its good one, and the log trimmed.
-- [bug-empty-matcher-hides-bad-disk](bug-empty-matcher-hides-bad-disk.md): A matcher with no copies hid its failing disk.
-- [bug-ended-watches](bug-ended-watches.md): Watches that had ended stayed in the gateway's heap, uncounted.
-- [bug-failed-syncs-on-all](bug-failed-syncs-on-all.md): Failed syncs of the feed on all three log nodes stopped the log until a restart.
-- [bug-feed-ahead-of-raft-log](bug-feed-ahead-of-raft-log.md): A survivor whose feed was ahead of its Raft log counted for less than it had.
-- [bug-feed-inside-a-leap](bug-feed-inside-a-leap.md): `/v1/feed` inside a leap named the wrong cause, and a spent `--without` said nothing.
-- [bug-finished-streams](bug-finished-streams.md): Stuck streams that had finished were never closed.
 - [bug-flaky-log-disks](bug-flaky-log-disks.md): Flaky log disks: exits at start, and writes that stopped for 16 to 19 s.
-- [bug-footer-rejects-last-row](bug-footer-rejects-last-row.md): An import rejected the row above `(200 rows)`.
-- [bug-fork-alert-misses](bug-fork-alert-misses.md): The alert for a forked feed misses a fork soon after a start.
+- [bug-gone-folder-blocks-gate](bug-gone-folder-blocks-gate.md): A log node whose folder was gone kept the others from starting.
+- [bug-hung-sync-floor](bug-hung-sync-floor.md): A follower whose sync hung could set a floor that no other node met.
+- [bug-members-lost-with-raft-log](bug-members-lost-with-raft-log.md): A survivor of 0.1.0 forgot that it was alone, and the log never started.
+- [bug-moved-log-node](bug-moved-log-node.md): A log node that was moved with its folder never started.
+- [bug-moved-log-not-followed](bug-moved-log-not-followed.md): A log node at another's old address was taken for that one.
+- [bug-moved-log-stale-hosts](bug-moved-log-stale-hosts.md): Running log nodes kept the host labels of before a move.
+- [bug-newcomer-sets-the-floor](bug-newcomer-sets-the-floor.md): The log elected nobody if the old nodes crashed just as a replacement joined.
+- [bug-one-full-disk-blocks-election](bug-one-full-disk-blocks-election.md): One full disk kept two sound log nodes from electing a leader.
+- [bug-passing-eio-erases-log-disk](bug-passing-eio-erases-log-disk.md): A passing I/O error made a log node erase its sound disk.
+- [bug-replacement-restarted](bug-replacement-restarted.md): A log node that was restarted while it was being filled never joined.
+- [bug-returning-disk-answers-empty](bug-returning-disk-answers-empty.md): A log disk that came back whole answered as empty.
+- [bug-slow-disk-answers-as-empty](bug-slow-disk-answers-as-empty.md): A whole but slow log disk answered as empty, and writes were lost.
+- [bug-two-damaged-peer-files](bug-two-damaged-peer-files.md): Rot in `raft.peer` on two log nodes kept the log down.
+- [bug-two-logs-one-host](bug-two-logs-one-host.md): A cluster was healthy while one host could lose acknowledged writes.
+- [bug-window-changed-at-upgrade](bug-window-changed-at-upgrade.md): A retry window that changed with the upgrade from 0.1.0 forked the feed. **Superseded** by [upgrade-from-first-release](upgrade-from-first-release.md).
+
+### Log nodes: damaged and full disks
+
+- [bug-catching-up-trims-for-lost-group](bug-catching-up-trims-for-lost-group.md): A log node that was not ready trimmed the feed that a lost group needed.
+- [bug-failed-syncs-on-all](bug-failed-syncs-on-all.md): Failed syncs of the feed on all three log nodes stopped the log until a restart.
 - [bug-frame-damaged-on-all](bug-frame-damaged-on-all.md): One old frame that was damaged on every log disk kept the whole log down.
 - [bug-full-disk-refusal-names-no-node](bug-full-disk-refusal-names-no-node.md): A refusal for a full log disk did not say whose.
 - [bug-full-trim-destroys-log](bug-full-trim-destroys-log.md): Trimming full log disks could leave a log that never started.
-- [bug-give-up-ends-too-much](bug-give-up-ends-too-much.md): Giving a group up ended subscriptions that could have been kept.
-- [bug-gone-after-restore](bug-gone-after-restore.md): A 410 no longer said whether an id was unsubscribed or lost.
-- [bug-gone-folder-blocks-gate](bug-gone-folder-blocks-gate.md): A log node whose folder was gone kept the others from starting.
-- [bug-hanging-name-server](bug-hanging-name-server.md): A name server that hung stopped a node's disk.
-- [bug-healthy-flaps-for-log-node](bug-healthy-flaps-for-log-node.md): `healthy` could be false for half a second with no fault.
-- [bug-held-matcher-never-catches-up](bug-held-matcher-never-catches-up.md): A matcher with one outsized file did not catch up after its disk had been slow.
-- [bug-hole-blocks-give-up](bug-hole-blocks-give-up.md): A group that waited at a hole in the feed could not be given up.
-- [bug-hung-matcher-disk-stops-reads](bug-hung-matcher-disk-stops-reads.md): One matcher's hanging disk stopped half of all reads.
-- [bug-hung-sync-floor](bug-hung-sync-floor.md): A follower whose sync hung could set a floor that no other node met.
-- [bug-hyphen-chain](bug-hyphen-chain.md): Keywords missed chains of hyphens, sizes, and spellings past 64 KiB.
-- [bug-import-wrong-data](bug-import-wrong-data.md): Untidy tables were stored at wrong places, or lost rows.
-- [bug-interrupted-pipe-stores-half-row](bug-interrupted-pipe-stores-half-row.md): Half a row was stored when a pipe's writer died.
-- [bug-known-loses-data-json](bug-known-loses-data-json.md): A watch resumed from saved results lost the text of their data.
-- [bug-lanes-pile-up](bug-lanes-pile-up.md): Empty lanes stayed piled up on a few matchers.
-- [bug-large-summary](bug-large-summary.md): A summary past 96 MiB closed its link every time.
-- [bug-largest-post-through-clients](bug-largest-post-through-clients.md): The clients refused a post within 60 bytes of the limit.
 - [bug-late-disk-is-useless](bug-late-disk-is-useless.md): The log trimmed what a lost group's disk needed, and kept what a dead matcher did not.
-- [bug-late-revocation](bug-late-revocation.md): A revoked token's streams stayed open for up to 6 s.
+- [bug-rejoin-deletes-only-frame](bug-rejoin-deletes-only-frame.md): A log node that rejoined deleted the only sound copy of a frame.
+- [bug-replace-beside-rot](bug-replace-beside-rot.md): A replaced log node fetched for ever from a rotten follower.
+- [bug-return-needs-double-disk](bug-return-needs-double-disk.md): A log node that returned needed room for two feeds.
+- [bug-scan-never-returns](bug-scan-never-returns.md): The log's background scan followed the tail for ever.
+- [bug-segment-boundaries](bug-segment-boundaries.md): Log nodes whose files ended at other places could not mend each other.
+- [bug-three-rotten-logs](bug-three-rotten-logs.md): One flipped bit on each log node destroyed the log.
+- [bug-tight-log-leaves-one-copy](bug-tight-log-leaves-one-copy.md): A log that was short of room trimmed what a sound second holder needed. **Superseded** by [log-keeps-every-copy](log-keeps-every-copy.md).
+- [bug-unreadable-sector](bug-unreadable-sector.md): One unreadable sector took a log node out for good.
+
+### Forced recoveries and rollbacks
+
+- [bug-dropped-survivor-returns](bug-dropped-survivor-returns.md): An earlier survivor came back, and two sound log nodes erased themselves.
+- [bug-duplicate-at-reused-position](bug-duplicate-at-reused-position.md): A writer took a position that it had just refused, once it came back as a duplicate.
+- [bug-feed-ahead-of-raft-log](bug-feed-ahead-of-raft-log.md): A survivor whose feed was ahead of its Raft log counted for less than it had.
+- [bug-feed-inside-a-leap](bug-feed-inside-a-leap.md): `/v1/feed` inside a leap named the wrong cause, and a spent `--without` said nothing.
 - [bug-leap-by-slow-clock](bug-leap-by-slow-clock.md): A leap by a clock that was set back landed below an earlier one.
-- [bug-listeners](bug-listeners.md): Three faults in how watches call their listeners.
-- [bug-live-page](bug-live-page.md): The live page claimed what had not happened, and lost subscriptions.
-- [bug-log-queues-outgrow-small-heap](bug-log-queues-outgrow-small-heap.md): Long posts ended a log node of 128 MiB.
-- [bug-long-batch-reordered](bug-long-batch-reordered.md): A 429 inside a long batch let later writes go ahead.
-- [bug-long-keyword-misses](bug-long-keyword-misses.md): A keyword missed another spelling if either had more than six words.
-- [bug-long-keywords](bug-long-keywords.md): Keywords of many words filled the routers before any subscribe was refused.
-- [bug-long-posts-fill-disk](bug-long-posts-fill-disk.md): Long posts filled the matchers' disks, and unsubscribes did not free them.
-- [bug-long-watch-id](bug-long-watch-id.md): One watch with an overlong id killed a gateway of 128 MiB.
 - [bug-lost-history-leftovers](bug-lost-history-leftovers.md): Four ways in which a lost history outlived its leap.
 - [bug-lost-narrowing](bug-lost-narrowing.md): After a forced recovery, a router kept boxes from the lost history.
 - [bug-lost-plan-holds-matcher](bug-lost-plan-holds-matcher.md): After a forced recovery, a matcher could wait for ever for a plan that was lost.
 - [bug-lost-post-is-lent](bug-lost-post-is-lent.md): After a rollback, a matcher lent a lost post for a position that was used again.
 - [bug-lost-split-ends-all](bug-lost-split-ends-all.md): After `--without`, a lost split or merge ended all of a group's old subscriptions.
-- [bug-many-headers](bug-many-headers.md): About 230 connections with no token killed a gateway.
 - [bug-matcher-history-holes](bug-matcher-history-holes.md): A matcher could load a checkpoint from a history that the log had forgotten.
-- [bug-members-lost-with-raft-log](bug-members-lost-with-raft-log.md): A survivor of 0.1.0 forgot that it was alone, and the log never started.
-- [bug-mended-matcher-never-used](bug-mended-matcher-never-used.md): A matcher that was drained with a bad disk was never used again.
+- [bug-second-without-reuses-positions](bug-second-without-reuses-positions.md): A second forced recovery from another disk used the same positions.
+- [bug-sole-survivor-image](bug-sole-survivor-image.md): An old image of a sole survivor made two sound log nodes erase themselves.
+- [bug-two-logs-go-on](bug-two-logs-go-on.md): A forced recovery beside nodes that still ran, or a copied cluster, left two logs that both took writes.
+- [bug-two-old-logs](bug-two-old-logs.md): A log that had forgotten writes gave their positions out again.
+- [bug-without-known-at](bug-without-known-at.md): After a forced recovery, a resumed stream kept a lost post.
+- [bug-without-on-both](bug-without-on-both.md): `--without` on both survivors started two logs.
+- [bug-without-running-matchers](bug-without-running-matchers.md): A forced recovery that lost one post lost every group.
+- [bug-without-skips-leap](bug-without-skips-leap.md): A forced recovery did not leap if the Raft log was shorter than the feed.
+
+### Backups and restores
+
+- [bug-backup-stale-follower](bug-backup-stale-follower.md): A backup stayed with a log node that was out of the log.
+- [bug-gone-after-restore](bug-gone-after-restore.md): A 410 no longer said whether an id was unsubscribed or lost.
 - [bug-moved-log-disks](bug-moved-log-disks.md): A log disk of another restore was taken for this log, and nodes outlived their log.
-- [bug-moved-log-node](bug-moved-log-node.md): A log node that was moved with its folder never started.
-- [bug-moved-log-not-followed](bug-moved-log-not-followed.md): A log node at another's old address was taken for that one.
-- [bug-moved-log-stale-hosts](bug-moved-log-stale-hosts.md): Running log nodes kept the host labels of before a move.
-- [bug-newcomer-sets-the-floor](bug-newcomer-sets-the-floor.md): The log elected nobody if the old nodes crashed just as a replacement joined.
 - [bug-old-restores-share-a-name](bug-old-restores-share-a-name.md): Clusters that an earlier release restored had the original's name.
-- [bug-old-resume-name-shifts-rows](bug-old-resume-name-shifts-rows.md): Resuming an earlier release's run stored a row twice.
 - [bug-older-backup-after-forced](bug-older-backup-after-forced.md): A restore after a forced recovery gave out lower positions.
-- [bug-one-bad-certificate](bug-one-bad-certificate.md): One gateway's bad certificate failed the Java clients that drew it.
-- [bug-one-full-disk-blocks-election](bug-one-full-disk-blocks-election.md): One full disk kept two sound log nodes from electing a leader.
-- [bug-one-full-matcher](bug-one-full-matcher.md): One full matcher stopped all subscribes.
-- [bug-other-content-is-duplicate](bug-other-content-is-duplicate.md): Other content under a used id could pass for a retry.
-- [bug-outage-holds-writes-past-patience](bug-outage-holds-writes-past-patience.md): Queued writes waited many times the client's patience.
-- [bug-oversized-group](bug-oversized-group.md): A group of half the heap ended its matchers.
-- [bug-page-live-after-clock-change](bug-page-live-after-clock-change.md): The live page said "live" while it was held up, after the clock was set back.
-- [bug-passing-eio-erases-log-disk](bug-passing-eio-erases-log-disk.md): A passing I/O error made a log node erase its sound disk.
-- [bug-passing-read-error-loses-group](bug-passing-read-error-loses-group.md): Two seconds of read errors lost a group.
-- [bug-patience-ends-before-last-gateway](bug-patience-ends-before-last-gateway.md): A command gave up before it had tried the sound gateway.
-- [bug-paused-planner-kills-matchers](bug-paused-planner-kills-matchers.md): Subscribes with the planner paused ended both holders.
-- [bug-poison-tick](bug-poison-tick.md): One legal batch stopped every router.
-- [bug-post-damaged-everywhere](bug-post-damaged-everywhere.md): A post that no node had held up streams and backups, and the remedy ended its whole group.
-- [bug-progress-late-while-healthy](bug-progress-late-while-healthy.md): `progress` was over 2 s late while `healthy` was true.
-- [bug-read-error-at-load-loses-group](bug-read-error-at-load-loses-group.md): A read error while loading checkpoints lost their groups.
-- [bug-read-error-deletes-bodies](bug-read-error-deletes-bodies.md): A passing read error at a matcher's start deleted a sound file of bodies.
-- [bug-rebuild-misses-bodies](bug-rebuild-misses-bodies.md): A rebuild said that a sound disk could not read its bodies.
-- [bug-rebuild-stalls-survivors](bug-rebuild-stalls-survivors.md): A short pause during a repair stalled the surviving matchers.
-- [bug-refusal-hides-stored-write](bug-refusal-hides-stored-write.md): The clients reported a stored write as finally refused.
-- [bug-refused-subscribe-blocks-writes](bug-refused-subscribe-blocks-writes.md): One refused subscribe held up all of a client's writes.
 - [bug-rehearsal-kills-live-gateways](bug-rehearsal-kills-live-gateways.md): A rehearsal's log nodes could stop the live cluster's gateways.
 - [bug-rehearsal-on-dead-address](bug-rehearsal-on-dead-address.md): A rehearsal on a dead node's address misled the live cluster.
-- [bug-rejoin-deletes-only-frame](bug-rejoin-deletes-only-frame.md): A log node that rejoined deleted the only sound copy of a frame.
-- [bug-repair-goes-to-failing-disk](bug-repair-goes-to-failing-disk.md): Repairs were sent to a matcher whose disk took no writes.
-- [bug-replace-beside-rot](bug-replace-beside-rot.md): A replaced log node fetched for ever from a rotten follower.
-- [bug-replaced-node-wins](bug-replaced-node-wins.md): A replaced node that woke stopped its replacement.
-- [bug-sieve-misses-a-remove](bug-sieve-misses-a-remove.md): A post that came into a result by a word of `all` could stay after its removal.
-- [bug-replacement-restarted](bug-replacement-restarted.md): A log node that was restarted while it was being filled never joined.
-- [bug-replay-fills-router](bug-replay-fills-router.md): A replay of a long feed of subscribes ran a router out of heap.
-- [bug-replay-outgrows-heap](bug-replay-outgrows-heap.md): A copy stayed unloaded, since its group had once been larger than the heap.
-- [bug-resident-memory](bug-resident-memory.md): Resident memory rises to the heap's limit.
-- [bug-restart-undoes-repair](bug-restart-undoes-repair.md): A matcher's start deleted the mended copy of a post, and kept the damaged one.
 - [bug-restore-after-forced](bug-restore-after-forced.md): Positions went back between two restores.
 - [bug-restore-cut-at-the-end](bug-restore-cut-at-the-end.md): A restore that was cut short at its end could not be run again.
 - [bug-restore-keeps-idle-matcher](bug-restore-keeps-idle-matcher.md): A restored cluster waited for a matcher that the backup did not name.
@@ -362,71 +351,165 @@ Each entry says who found the bug, its cause, the fix, its test and what it cost
 - [bug-restored-matcher-joins-any-log](bug-restored-matcher-joins-any-log.md): A restored matcher folder was adopted by any cluster.
 - [bug-restored-planners-duel](bug-restored-planners-duel.md): After a restore, two planners deposed each other for ever.
 - [bug-restores-share-peers](bug-restores-share-peers.md): Two restores of one backup had the same Raft peers.
+- [bug-store-of-a-later-backup](bug-store-of-a-later-backup.md): One machine that was restored from a later backup decided what was live.
+
+### The disks of matchers and store nodes
+
+- [bug-damaged-head-called-unreadable](bug-damaged-head-called-unreadable.md): A matcher did not call a checkpoint with a damaged head damaged.
+- [bug-damaged-index-deletes-bodies](bug-damaged-index-deletes-bodies.md): One flipped bit in an index deleted a whole file of bodies.
+- [bug-dead-matcher-disk-stops-reads](bug-dead-matcher-disk-stops-reads.md): One dead disk gave 503 beside a sound copy, while the feed rested.
+- [bug-earlier-checkpoint-loses-shard](bug-earlier-checkpoint-loses-shard.md): A shard that was made again saved an early checkpoint over its good one, and the log trimmed.
+- [bug-empty-matcher-hides-bad-disk](bug-empty-matcher-hides-bad-disk.md): A matcher with no copies hid its failing disk.
+- [bug-held-matcher-never-catches-up](bug-held-matcher-never-catches-up.md): A matcher with one outsized file did not catch up after its disk had been slow.
+- [bug-hung-matcher-disk-stops-reads](bug-hung-matcher-disk-stops-reads.md): One matcher's hanging disk stopped half of all reads.
+- [bug-long-posts-fill-disk](bug-long-posts-fill-disk.md): Long posts filled the matchers' disks, and unsubscribes did not free them.
+- [bug-passing-read-error-loses-group](bug-passing-read-error-loses-group.md): Two seconds of read errors lost a group.
+- [bug-post-damaged-everywhere](bug-post-damaged-everywhere.md): A post that no node had held up streams and backups, and the remedy ended its whole group.
+- [bug-read-error-at-load-loses-group](bug-read-error-at-load-loses-group.md): A read error while loading checkpoints lost their groups.
+- [bug-read-error-deletes-bodies](bug-read-error-deletes-bodies.md): A passing read error at a matcher's start deleted a sound file of bodies.
+- [bug-restart-undoes-repair](bug-restart-undoes-repair.md): A matcher's start deleted the mended copy of a post, and kept the damaged one.
+- [bug-returning-matcher-deletes-last-posts](bug-returning-matcher-deletes-last-posts.md): A matcher that returned deleted the last copy of posts while the holders were borrowing them.
+- [bug-two-damaged-bodies](bug-two-damaged-bodies.md): One flipped bit on each holder lost the group.
+- [bug-unreadable-bodies-never-repaired](bug-unreadable-bodies-never-repaired.md): A file of bodies that could not be read was never repaired.
+- [bug-unreadable-checkpoint-stops-matcher](bug-unreadable-checkpoint-stops-matcher.md): A matcher did not start while the head of one checkpoint could not be read.
+
+### Placement, repairs and lost groups
+
+- [bug-dead-holders-not-rebuilt](bug-dead-holders-not-rebuilt.md): A group whose holders were all down was not rebuilt, though the feed was whole.
+- [bug-deep-plan-stops-repairs](bug-deep-plan-stops-repairs.md): A split that the log rejected took all repairs with it.
+- [bug-drain-safe-before-posts-copied](bug-drain-safe-before-posts-copied.md): `drain` said "safe to stop" while the matcher had the only copy of its posts.
+- [bug-give-up-ends-too-much](bug-give-up-ends-too-much.md): Giving a group up ended subscriptions that could have been kept.
+- [bug-hole-blocks-give-up](bug-hole-blocks-give-up.md): A group that waited at a hole in the feed could not be given up.
+- [bug-lanes-pile-up](bug-lanes-pile-up.md): Empty lanes stayed piled up on a few matchers.
+- [bug-mended-matcher-never-used](bug-mended-matcher-never-used.md): A matcher that was drained with a bad disk was never used again.
+- [bug-one-full-matcher](bug-one-full-matcher.md): One full matcher stopped all subscribes.
+- [bug-rebuild-misses-bodies](bug-rebuild-misses-bodies.md): A rebuild said that a sound disk could not read its bodies.
+- [bug-rebuild-stalls-survivors](bug-rebuild-stalls-survivors.md): A short pause during a repair stalled the surviving matchers.
+- [bug-repair-goes-to-failing-disk](bug-repair-goes-to-failing-disk.md): Repairs were sent to a matcher whose disk took no writes.
+- [bug-shed-restart-advises-give-up](bug-shed-restart-advises-give-up.md): After a restart on full disks, `problems` advised giving up sound groups.
+- [bug-surge-after-allowance](bug-surge-after-allowance.md): After a million newcomers, a surge landed on one matcher.
+- [bug-unsubscribed-reads-lost](bug-unsubscribed-reads-lost.md): After `give-up`, ids that had been unsubscribed were told to subscribe again.
+
+### Nodes that ran out of memory
+
+- [bug-buffers-outgrow-small-heap](bug-buffers-outgrow-small-heap.md): Long posts ended matchers whose copies took a seventh of the heap.
+- [bug-bulk-load-kills-router](bug-bulk-load-kills-router.md): A bulk load ended a router that still reported room.
+- [bug-ended-watches](bug-ended-watches.md): Watches that had ended stayed in the gateway's heap, uncounted.
+- [bug-log-queues-outgrow-small-heap](bug-log-queues-outgrow-small-heap.md): Long posts ended a log node of 128 MiB.
+- [bug-long-keywords](bug-long-keywords.md): Keywords of many words filled the routers before any subscribe was refused.
+- [bug-long-watch-id](bug-long-watch-id.md): One watch with an overlong id killed a gateway of 128 MiB.
+- [bug-many-headers](bug-many-headers.md): About 230 connections with no token killed a gateway.
+- [bug-oversized-group](bug-oversized-group.md): A group of half the heap ended its matchers.
+- [bug-paused-planner-kills-matchers](bug-paused-planner-kills-matchers.md): Subscribes with the planner paused ended both holders.
+- [bug-replay-fills-router](bug-replay-fills-router.md): A replay of a long feed of subscribes ran a router out of heap.
+- [bug-replay-outgrows-heap](bug-replay-outgrows-heap.md): A copy stayed unloaded, since its group had once been larger than the heap.
+- [bug-resident-memory](bug-resident-memory.md): Resident memory rises to the heap's limit.
+- [bug-router-room](bug-router-room.md): The routers' room was lost with them, and blamed on the matchers.
+- [bug-slow-readers](bug-slow-readers.md): Slow readers of large results killed the gateway.
+- [bug-sorted-batch-kills-matchers](bug-sorted-batch-kills-matchers.md): One sorted batch ended the matchers while `/v1/changes` was open.
+- [bug-tiny-router](bug-tiny-router.md): A router of 32 MiB was filled past what it could route beside.
+- [bug-unsubscribes-under-changes](bug-unsubscribes-under-changes.md): A bulk unsubscribe during a catch-up of `/v1/changes` ended both holders.
+- [bug-waiting-reads](bug-waiting-reads.md): Reads that were answered together killed the gateway.
+- [bug-wordy-posts-kill-nodes](bug-wordy-posts-kill-nodes.md): Long posts ended matchers that were far from full.
+
+### Writes, routing and overload
+
+- [bug-batch-overtakes-after-full-log](bug-batch-overtakes-after-full-log.md): The rest of a swollen batch overtook the lines that a full log had refused.
+- [bug-costly-posts-delay-all](bug-costly-posts-delay-all.md): One client's long posts made everybody's results late.
+- [bug-data-keys](bug-data-keys.md): The names in earlier posts' data made valid posts fail.
+- [bug-declined-ask-waits-on-slow-router](bug-declined-ask-waits-on-slow-router.md): One slow router stopped two matchers, though two other routers were well.
+- [bug-drained-router-stops-results](bug-drained-router-stops-results.md): Results stopped when the last undrained router died, though a drained one was up.
+- [bug-large-summary](bug-large-summary.md): A summary past 96 MiB closed its link every time.
+- [bug-long-batch-reordered](bug-long-batch-reordered.md): A 429 inside a long batch let later writes go ahead.
+- [bug-other-content-is-duplicate](bug-other-content-is-duplicate.md): Other content under a used id could pass for a retry.
+- [bug-poison-tick](bug-poison-tick.md): One legal batch stopped every router.
+- [bug-retried-long-posts-stall](bug-retried-long-posts-stall.md): A retry of stored long posts waited for a feed that rested.
+- [bug-retry-poisons-gateway](bug-retry-poisons-gateway.md): One retry at a change of leader made a gateway refuse it for good.
+- [bug-slow-steps-never-throttled](bug-slow-steps-never-throttled.md): Posts that were dear enough were never slowed.
+- [bug-starting-gateway-reorders](bug-starting-gateway-reorders.md): A gateway that had just started let posts overtake a subscribe.
+- [bug-swollen-batch-test-flaky](bug-swollen-batch-test-flaky.md): A test of swollen batches failed on a loaded machine.
+- [bug-thawed-gateway-stores-again](bug-thawed-gateway-stores-again.md): A gateway that woke from a long pause stored abandoned writes again.
+
+### Streams and changes
+
+- [bug-changes-id-before-a-loss](bug-changes-id-before-a-loss.md): A reader of changes could miss a match after a restore.
+- [bug-changes-last-event-id](bug-changes-last-event-id.md): A generic client that reconnected to the changes skipped matches.
+- [bug-changes-progress-without-copy](bug-changes-progress-without-copy.md): A resting stream of changes repeated `progress` while groups had no copy.
+- [bug-changes-rest-silent](bug-changes-rest-silent.md): A resting `/v1/changes` repeated no `progress` until `every_ms` had passed.
+- [bug-changes-slow-reader](bug-changes-slow-reader.md): A slow reader of changes had no position to resume from.
+- [bug-changes-stalled-copy](bug-changes-stalled-copy.md): One stalled copy stopped the changes of all groups.
+- [bug-cut-gateway-misses-splits](bug-cut-gateway-misses-splits.md): A gateway that reached no log node could not read a group that had since been split.
+- [bug-cut-off-changes](bug-cut-off-changes.md): A stream of changes on a machine that was cut off looked idle.
+- [bug-finished-streams](bug-finished-streams.md): Stuck streams that had finished were never closed.
+- [bug-late-revocation](bug-late-revocation.md): A revoked token's streams stayed open for up to 6 s.
+- [bug-progress-late-while-healthy](bug-progress-late-while-healthy.md): `progress` was over 2 s late while `healthy` was true.
+- [bug-slow-uploads-push-each-other-out](bug-slow-uploads-push-each-other-out.md): Slow uploads of wide watches pushed each other out.
+- [bug-stalled-readers-delay-new-stream](bug-stalled-readers-delay-new-stream.md): A stream that opens amid 10,000 stalled readers waited over 2 s.
+- [bug-watch-failover](bug-watch-failover.md): After one matcher's loss, the survivor refused every read and new stream.
+
+### Matching
+
+- [bug-hyphen-chain](bug-hyphen-chain.md): Keywords missed chains of hyphens, sizes, and spellings past 64 KiB.
+- [bug-long-keyword-misses](bug-long-keyword-misses.md): A keyword missed another spelling if either had more than six words.
+- [bug-short-keyword-counted-as-long](bug-short-keyword-counted-as-long.md): A keyword of four words was treated as one of more than six.
+- [bug-sieve-misses-a-remove](bug-sieve-misses-a-remove.md): A post that came into a result by a word of `all` could stay after its removal.
+- [bug-size-read-as-model](bug-size-read-as-model.md): `x4` found "2m x 4m", and `r17` missed "225/45R17,91W".
+- [bug-spaced-model-barred](bug-spaced-model-barred.md): `x3` missed "BMW 2.0T X 3".
+- [bug-spellings-cut](bug-spellings-cut.md): Posts full of hyphens lost spellings, or were refused.
+- [bug-word-history](bug-word-history.md): One text changed how later Japanese was split.
+
+### Imports
+
+- [bug-bad-row-stops-import](bug-bad-row-stops-import.md): One bad row could end an import.
+- [bug-cut-gzip-passes](bug-cut-gzip-passes.md): A gzip file that was cut in a later member's header imported with status 0.
+- [bug-cut-row-stores-its-tail](bug-cut-row-stores-its-tail.md): An import stored the tail of a cut row at a wrong place.
+- [bug-footer-rejects-last-row](bug-footer-rejects-last-row.md): An import rejected the row above `(200 rows)`.
+- [bug-import-wrong-data](bug-import-wrong-data.md): Untidy tables were stored at wrong places, or lost rows.
+- [bug-interrupted-pipe-stores-half-row](bug-interrupted-pipe-stores-half-row.md): Half a row was stored when a pipe's writer died.
+- [bug-old-resume-name-shifts-rows](bug-old-resume-name-shifts-rows.md): Resuming an earlier release's run stored a row twice.
 - [bug-resume-after-mended-rows](bug-resume-after-mended-rows.md): Resuming doubled and skipped rows after a row was deleted or split.
 - [bug-resume-edited-row](bug-resume-edited-row.md): Resuming stored an edited row a second time.
 - [bug-resume-swaps-users-ids](bug-resume-swaps-users-ids.md): A resumed import gave one user another user's subscription.
-- [bug-retried-long-posts-stall](bug-retried-long-posts-stall.md): A retry of stored long posts waited for a feed that rested.
-- [bug-retry-poisons-gateway](bug-retry-poisons-gateway.md): One retry at a change of leader made a gateway refuse it for good.
-- [bug-return-needs-double-disk](bug-return-needs-double-disk.md): A log node that returned needed room for two feeds.
-- [bug-returning-disk-answers-empty](bug-returning-disk-answers-empty.md): A log disk that came back whole answered as empty.
-- [bug-returning-matcher-deletes-last-posts](bug-returning-matcher-deletes-last-posts.md): A matcher that returned deleted the last copy of posts while the holders were borrowing them.
-- [bug-router-room](bug-router-room.md): The routers' room was lost with them, and blamed on the matchers.
-- [bug-scan-never-returns](bug-scan-never-returns.md): The log's background scan followed the tail for ever.
+- [bug-wrapped-header-shifts-columns](bug-wrapped-header-shifts-columns.md): A heading with a line break shifted the columns.
+
+### Clients and the live page
+
+- [bug-busy-stream-keeps-cut-gateway](bug-busy-stream-keeps-cut-gateway.md): A busy watch stayed on a gateway that could not serve all of it.
+- [bug-close-before-futures](bug-close-before-futures.md): Java's close returned before the writes' futures were done.
+- [bug-cut-off-gateway-keeps-writers](bug-cut-off-gateway-keeps-writers.md): Writers never left a gateway that was cut off from the log.
+- [bug-known-loses-data-json](bug-known-loses-data-json.md): A watch resumed from saved results lost the text of their data.
+- [bug-largest-post-through-clients](bug-largest-post-through-clients.md): The clients refused a post within 60 bytes of the limit.
+- [bug-listeners](bug-listeners.md): Three faults in how watches call their listeners.
+- [bug-live-page](bug-live-page.md): The live page claimed what had not happened, and lost subscriptions.
+- [bug-one-bad-certificate](bug-one-bad-certificate.md): One gateway's bad certificate failed the Java clients that drew it.
+- [bug-outage-holds-writes-past-patience](bug-outage-holds-writes-past-patience.md): Queued writes waited many times the client's patience.
+- [bug-page-live-after-clock-change](bug-page-live-after-clock-change.md): The live page said "live" while it was held up, after the clock was set back.
+- [bug-patience-ends-before-last-gateway](bug-patience-ends-before-last-gateway.md): A command gave up before it had tried the sound gateway.
+- [bug-refusal-hides-stored-write](bug-refusal-hides-stored-write.md): The clients reported a stored write as finally refused.
+- [bug-refused-subscribe-blocks-writes](bug-refused-subscribe-blocks-writes.md): One refused subscribe held up all of a client's writes.
 - [bug-second-tab-loses-subscription](bug-second-tab-loses-subscription.md): A slow second tab made the live page forget its new subscription.
-- [bug-second-without-reuses-positions](bug-second-without-reuses-positions.md): A second forced recovery from another disk used the same positions.
-- [bug-segment-boundaries](bug-segment-boundaries.md): Log nodes whose files ended at other places could not mend each other.
 - [bug-seventh-browser-watch](bug-seventh-browser-watch.md): A browser's seventh watch never started.
-- [bug-shed-restart-advises-give-up](bug-shed-restart-advises-give-up.md): After a restart on full disks, `problems` advised giving up sound groups.
-- [bug-short-keyword-counted-as-long](bug-short-keyword-counted-as-long.md): A keyword of four words was treated as one of more than six.
-- [bug-silent-exit](bug-silent-exit.md): A thawed matcher exited with no message.
-- [bug-size-read-as-model](bug-size-read-as-model.md): `x4` found "2m x 4m", and `r17` missed "225/45R17,91W".
-- [bug-slow-disk-answers-as-empty](bug-slow-disk-answers-as-empty.md): A whole but slow log disk answered as empty, and writes were lost.
 - [bug-slow-link](bug-slow-link.md): On a slow link, imports failed and a Java watch never showed its result.
 - [bug-slow-progress-keeps-dead-gateway](bug-slow-progress-keeps-dead-gateway.md): A long progressMs kept a JavaScript watch on a dead gateway.
-- [bug-slow-readers](bug-slow-readers.md): Slow readers of large results killed the gateway.
-- [bug-slow-steps-never-throttled](bug-slow-steps-never-throttled.md): Posts that were dear enough were never slowed.
 - [bug-slow-upload-gets-412](bug-slow-upload-gets-412.md): A slow upload got 412 until its patience ended.
-- [bug-slow-uploads-push-each-other-out](bug-slow-uploads-push-each-other-out.md): Slow uploads of wide watches pushed each other out.
-- [bug-sole-survivor-image](bug-sole-survivor-image.md): An old image of a sole survivor made two sound log nodes erase themselves.
-- [bug-sorted-batch-kills-matchers](bug-sorted-batch-kills-matchers.md): One sorted batch ended the matchers while `/v1/changes` was open.
-- [bug-spaced-model-barred](bug-spaced-model-barred.md): `x3` missed "BMW 2.0T X 3".
-- [bug-spellings-cut](bug-spellings-cut.md): Posts full of hyphens lost spellings, or were refused.
-- [bug-stalled-readers-delay-new-stream](bug-stalled-readers-delay-new-stream.md): A stream that opens amid 10,000 stalled readers waited over 2 s.
-- [bug-start-misnames-disk-error](bug-start-misnames-disk-error.md): A disk's error at a node's start read as another node's folder.
-- [bug-starting-gateway-reorders](bug-starting-gateway-reorders.md): A gateway that had just started let posts overtake a subscribe.
-- [bug-store-of-a-later-backup](bug-store-of-a-later-backup.md): One machine that was restored from a later backup decided what was live.
-- [bug-stuck-token-files](bug-stuck-token-files.md): One unreadable token file stopped all revocation.
-- [bug-surge-after-allowance](bug-surge-after-allowance.md): After a million newcomers, a surge landed on one matcher.
-- [bug-swollen-batch-test-flaky](bug-swollen-batch-test-flaky.md): A test of swollen batches failed on a loaded machine.
-- [bug-thawed-gateway-stores-again](bug-thawed-gateway-stores-again.md): A gateway that woke from a long pause stored abandoned writes again.
-- [bug-three-rotten-logs](bug-three-rotten-logs.md): One flipped bit on each log node destroyed the log.
-- [bug-tight-log-leaves-one-copy](bug-tight-log-leaves-one-copy.md): A log that was short of room trimmed what a sound second holder needed. **Superseded** by [log-keeps-every-copy](log-keeps-every-copy.md).
-- [bug-tiny-router](bug-tiny-router.md): A router of 32 MiB was filled past what it could route beside.
 - [bug-token-server-blip-ends-watch](bug-token-server-blip-ends-watch.md): One error page from the token server ended a watch.
-- [bug-two-damaged-bodies](bug-two-damaged-bodies.md): One flipped bit on each holder lost the group.
-- [bug-two-damaged-peer-files](bug-two-damaged-peer-files.md): Rot in `raft.peer` on two log nodes kept the log down.
-- [bug-two-logs-go-on](bug-two-logs-go-on.md): Two logs go on.
-- [bug-two-logs-one-host](bug-two-logs-one-host.md): A cluster was healthy while one host could lose acknowledged writes.
-- [bug-two-old-logs](bug-two-old-logs.md): A log that had forgotten writes gave their positions out again.
-- [bug-unreadable-bodies-never-repaired](bug-unreadable-bodies-never-repaired.md): A file of bodies that could not be read was never repaired.
-- [bug-unreadable-checkpoint-stops-matcher](bug-unreadable-checkpoint-stops-matcher.md): A matcher did not start while the head of one checkpoint could not be read.
-- [bug-unreadable-sector](bug-unreadable-sector.md): One unreadable sector took a log node out for good.
-- [bug-unsubscribed-reads-lost](bug-unsubscribed-reads-lost.md): After `give-up`, ids that had been unsubscribed were told to subscribe again.
 - [bug-unsubscribes-behind-posts](bug-unsubscribes-behind-posts.md): A client's unsubscribes waited behind its refused posts.
-- [bug-unsubscribes-under-changes](bug-unsubscribes-under-changes.md): A bulk unsubscribe during a catch-up of `/v1/changes` ended both holders.
+- [bug-wide-watch-behind-nginx](bug-wide-watch-behind-nginx.md): A wide watch failed behind a default nginx.
+- [bug-wide-watch-on-slow-link](bug-wide-watch-on-slow-link.md): A wide watch never begins on a slow uplink.
+
+### Alerts and running nodes
+
+- [bug-alert-false-lag](bug-alert-false-lag.md): `NearwatchNodeLagging` stayed on for a matcher that had caught up.
+- [bug-alert-short-disk](bug-alert-short-disk.md): `NearwatchDiskFailing` never fired for a log node below its reserve.
+- [bug-alert-stalled-results](bug-alert-stalled-results.md): Nothing paged when results stopped altogether.
+- [bug-fork-alert-misses](bug-fork-alert-misses.md): The alert for a forked feed misses a fork soon after a start.
+- [bug-hanging-name-server](bug-hanging-name-server.md): A name server that hung stopped a node's disk.
+- [bug-healthy-flaps-for-log-node](bug-healthy-flaps-for-log-node.md): `healthy` could be false for half a second with no fault.
+- [bug-replaced-node-wins](bug-replaced-node-wins.md): A replaced node that woke stopped its replacement.
+- [bug-silent-exit](bug-silent-exit.md): A thawed matcher exited with no message.
+- [bug-start-misnames-disk-error](bug-start-misnames-disk-error.md): A disk's error at a node's start read as another node's folder.
+- [bug-stuck-token-files](bug-stuck-token-files.md): One unreadable token file stopped all revocation.
 - [bug-up-after-power-cut](bug-up-after-power-cut.md): After a power cut, `up` no longer started on its folder.
 - [bug-up-overwrites-cluster-file](bug-up-overwrites-cluster-file.md): `up` overwrote the operator's cluster file.
 - [bug-up-with-drained-gateway](bug-up-with-drained-gateway.md): `up` never said `ready` beside a drained gateway or an absent node.
 - [bug-up-with-own-settings](bug-up-with-own-settings.md): `up` failed with a certificate or a heap of the user's choice.
-- [bug-waiting-reads](bug-waiting-reads.md): Reads that were answered together killed the gateway.
-- [bug-watch-failover](bug-watch-failover.md): After one matcher's loss, the survivor refused every read and new stream.
-- [bug-wide-watch-behind-nginx](bug-wide-watch-behind-nginx.md): A wide watch failed behind a default nginx.
-- [bug-wide-watch-on-slow-link](bug-wide-watch-on-slow-link.md): A wide watch never begins on a slow uplink.
-- [bug-window-changed-at-upgrade](bug-window-changed-at-upgrade.md): A retry window that changed with the upgrade from 0.1.0 forked the feed. **Superseded** by [upgrade-from-first-release](upgrade-from-first-release.md).
-- [bug-without-known-at](bug-without-known-at.md): After a forced recovery, a resumed stream kept a lost post.
-- [bug-without-on-both](bug-without-on-both.md): `--without` on both survivors started two logs.
-- [bug-without-running-matchers](bug-without-running-matchers.md): A forced recovery that lost one post lost every group.
-- [bug-without-skips-leap](bug-without-skips-leap.md): A forced recovery did not leap if the Raft log was shorter than the feed.
-- [bug-word-history](bug-word-history.md): One text changed how later Japanese was split.
-- [bug-wordy-posts-kill-nodes](bug-wordy-posts-kill-nodes.md): Long posts ended matchers that were far from full.
-- [bug-wrapped-header-shifts-columns](bug-wrapped-header-shifts-columns.md): A heading with a line break shifted the columns.

@@ -13,5 +13,5 @@ first heard it, and a disk that takes writes. The read that decides is then made
 
 **Cost.** A node with unreadable Raft files rejoins only after the other two have caught up.
 
-The same tester saw by reading that an error could still cut the Raft log, if it began between two readings of a segment: Ratis's reader takes it for the end. Segments are now read by `SoundRuns` alone.
+The same model saw by reading that an error could still cut the Raft log, if it began between two readings of a segment: Ratis's reader takes it for the end. Segments are now read by `SoundRuns` alone.
 `RatisFilesTest.trapASegmentThatCannotBeReadDoesNotPassForOneThatEnds` shows that an error is thrown; no test makes one between two reads.

@@ -12,7 +12,7 @@
 
 ## A batch of swollen posts had no limit at all
 
-The same tester timed 1,000 hyphenated posts of 15 KB at 23.8 s, against 9.0 s before the pacing, on a busy machine.
+The same model timed 1,000 hyphenated posts of 15 KB at 23.8 s, against 9.0 s before the pacing, on a busy machine.
 
 **Cause.** Their spellings make them many times their text, so they are stored in runs of a megabyte, one after another. The 5 s began anew with each run, and nothing limited the number of runs.
 

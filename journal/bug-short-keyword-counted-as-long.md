@@ -18,7 +18,7 @@ within the 16 spellings that a keyword may have.
 |---|---|
 | `x4` finds "2m x 4m" | The post needs the word `x4` for `2m x4m` to find it, as it did in the last release. Matchers compare words, so both go or both stay |
 | `r17` misses "225/45R17,91W" | It has the shape of the cable "3G1,5", where `5` must not match |
-| A post that spreads a keyword over seven words or more, and joins some of its pieces; a later tester met 7 such in 2,500. A known bug in `SpellingsTest` | It needs longer stretches in every post, or matchers that compare across gaps |
+| A post that spreads a keyword over seven words or more, and joins some of its pieces; a later model met 7 such in 2,500. A known bug in `SpellingsTest` | It needs longer stretches in every post, or matchers that compare across gaps |
 
 I first reworded the manual to allow all three. That only weakened its promise, so it was put back, and they are known issues.
 

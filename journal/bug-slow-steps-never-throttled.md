@@ -21,7 +21,7 @@ but has a floor, since no matcher can be sent more than every post, and the valv
 
 **Wrong guesses.** The router that had been killed: it happens with no fault too. And the known delay from [long posts](bug-costly-posts-delay-all.md): these are 0.5 MB a burst, well inside that window, and dear for the matchers.
 
-**Cause.** Two things met. The tester ran the nodes with `-XX:TieredStopAtLevel=1`, under which the engine's vector code is not compiled to vector instructions; stack dumps showed the matchers there. So one step took 10 s or more.
+**Cause.** Two things met. The model ran the nodes with `-XX:TieredStopAtLevel=1`, under which the engine's vector code is not compiled to vector instructions; stack dumps showed the matchers there. So one step took 10 s or more.
 That is the case left above: the links closed, `slowest_group_lag_millis` was 0 in most samples while matchers were 30 s behind, and nearly all posts were taken.
 
 | 13 nodes on three cores, no fault, one run each | worst wait | afterwards |

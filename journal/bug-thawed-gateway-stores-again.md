@@ -3,7 +3,7 @@
 **Found by** a model testing the clients, on real processes.
 
 **How it showed.** One gateway was stopped with SIGSTOP. Clients posted through it, gave up after 10 s, and stored their posts through the other. The feed moved past the retry window. The gateway woke, read the
-first tries from its sockets, and stored them: 13 matches for 10 posts. At the brief's load that takes a pause of four minutes. The same tester showed that 15 s is enough for an abandoned `undrain` or `planner resume` to undo a later `drain` or `planner pause`.
+first tries from its sockets, and stored them: 13 matches for 10 posts. At the full load that takes a pause of four minutes. The same model showed that 15 s is enough for an abandoned `undrain` or `planner resume` to undo a later `drain` or `planner pause`.
 
 **Cause.** The window is reckoned from the retry, but here the first try came late. A write may take 4 s, but that time began only when the gateway read it.
 

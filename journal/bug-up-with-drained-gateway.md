@@ -8,10 +8,10 @@
 
 **Fix.** `up` waits for `healthy` alone. That already needs every gateway to have a leader, a plan and the figures of room, which is all else that `/readyz` asks.
 
-A second tester then showed the same hang when a node that had joined by its own options is not running, since the cluster is then not healthy. `up` now also says `ready` when every node is ready but for
+A second model then showed the same hang when a node that had joined by its own options is not running, since the cluster is then not healthy. `up` now also says `ready` when every node is ready but for
 such ones that are down. It still waits, and says why, while a group is lost.
 
-**Test.** `RollingRestartIT.upSaysReadyThoughAGatewayIsDrainedAndANodeThatJoinedIsAway`. The tester's script failed before the fix; the test was not run without it.
+**Test.** `RollingRestartIT.upSaysReadyThoughAGatewayIsDrainedAndANodeThatJoinedIsAway`. The model's script failed before the fix; the test was not run without it.
 
 **Left.** By the code, `up` on loopback trusts only the cluster's authority, so it also waits for ever if the API has a certificate from another.
 
