@@ -28,7 +28,7 @@ import org.nearwatch.core.plan.Rehousing;
 import org.nearwatch.core.plan.Shard;
 import org.nearwatch.core.record.PostFacts;
 import org.nearwatch.log.FeedBackup;
-import org.nearwatch.matcher.store.FeedMark;
+import org.nearwatch.matcher.disk.FeedMark;
 import org.nearwatch.replica.ClusterMark;
 import org.nearwatch.runtime.FolderDisk;
 import org.nearwatch.store.ShardDraft;

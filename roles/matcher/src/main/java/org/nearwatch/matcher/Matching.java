@@ -30,14 +30,22 @@ import org.nearwatch.engine.Engine;
 import org.nearwatch.engine.Match;
 import org.nearwatch.engine.Picks;
 import org.nearwatch.feed.FeedWriter;
+import org.nearwatch.matcher.copy.Copies;
+import org.nearwatch.matcher.copy.Copy;
+import org.nearwatch.matcher.copy.Lineage;
+import org.nearwatch.matcher.copy.Stalls;
+import org.nearwatch.matcher.disk.BodyStore;
+import org.nearwatch.matcher.disk.FeedMark;
+import org.nearwatch.matcher.disk.Storage;
+import org.nearwatch.matcher.disk.Tips;
+import org.nearwatch.matcher.mending.Mender;
 import org.nearwatch.matcher.refill.Borrower;
 import org.nearwatch.matcher.refill.LongPosts;
 import org.nearwatch.matcher.refill.Refiller;
 import org.nearwatch.matcher.refill.Stock;
-import org.nearwatch.matcher.store.BodyStore;
-import org.nearwatch.matcher.store.FeedMark;
-import org.nearwatch.matcher.store.Storage;
-import org.nearwatch.matcher.store.Tips;
+import org.nearwatch.matcher.room.RoomMeter;
+import org.nearwatch.matcher.room.Unloader;
+import org.nearwatch.matcher.storeless.Revival;
 import org.nearwatch.placement.LoadMeter;
 import org.nearwatch.routing.RouteClient;
 import org.nearwatch.routing.RouteStep;
@@ -46,7 +54,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs the copies: each step of the feed goes to the engines, the body store and the watchers. */
-final class Matching implements RouteClient.Listener, LoadMeter.Copies {
+public final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   private static final Logger LOG = LoggerFactory.getLogger(Matching.class);
 
   /** A copy that has caught up is served this much later at most: small beside the 2 s promised. */
@@ -310,7 +318,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
   }
 
   /** Stores the records that engines may name, once they have applied the batch. */
-  void storeBodies(RecordBatch batch) {
+  public void storeBodies(RecordBatch batch) {
     for (int i = 0; i < batch.size(); i++) {
       if (batch.isKept(i) && Records.isLong(batch.array(i), batch.offset(i))) {
         byte[] post = Records.shortened(batch.array(i), batch.offset(i), batch.length(i));
@@ -466,7 +474,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     return retiredAt.containsKey(group);
   }
 
-  Tips tips() {
+  public Tips tips() {
     return tips;
   }
 
@@ -521,7 +529,7 @@ final class Matching implements RouteClient.Listener, LoadMeter.Copies {
     return room.hasHeapLeft();
   }
 
-  boolean isOverfull() {
+  public boolean isOverfull() {
     return room.spareBytes() < 0;
   }
 

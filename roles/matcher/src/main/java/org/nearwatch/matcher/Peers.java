@@ -7,8 +7,12 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.wire.WireWriter;
-import org.nearwatch.matcher.store.Checkpoint;
-import org.nearwatch.matcher.store.Snapshot;
+import org.nearwatch.matcher.copy.Copies;
+import org.nearwatch.matcher.copy.Copy;
+import org.nearwatch.matcher.disk.Checkpoint;
+import org.nearwatch.matcher.disk.Snapshot;
+import org.nearwatch.matcher.mending.Mender;
+import org.nearwatch.matcher.storeless.Remnants;
 import org.nearwatch.matcher.transfer.TransferServer;
 
 /** What this matcher tells other matchers about its copies. */

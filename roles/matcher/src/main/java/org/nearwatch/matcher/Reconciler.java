@@ -14,11 +14,17 @@ import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.core.plan.Rescue;
 import org.nearwatch.engine.Engine;
-import org.nearwatch.matcher.store.Checkpoint;
-import org.nearwatch.matcher.store.Claims;
-import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.matcher.copy.Copies;
+import org.nearwatch.matcher.copy.Copy;
+import org.nearwatch.matcher.copy.Forebears;
+import org.nearwatch.matcher.disk.Checkpoint;
+import org.nearwatch.matcher.disk.Claims;
+import org.nearwatch.matcher.disk.Storage;
+import org.nearwatch.matcher.rebuild.Rebuilder;
+import org.nearwatch.matcher.storeless.RemnantFetcher;
+import org.nearwatch.matcher.storeless.Remnants;
+import org.nearwatch.matcher.storeless.Seeds;
 import org.nearwatch.matcher.transfer.GroupFetcher;
-import org.nearwatch.matcher.transfer.RemnantFetcher;
 import org.nearwatch.replica.Handover;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +47,7 @@ import org.slf4j.LoggerFactory;
  * <p>With a store, a copy is only a cache. One that is in any doubt is dropped at once. If no
  * matcher has the group then, the planner has it rebuilt.
  */
-final class Reconciler implements GroupFetcher.Listener, Handover.Listener {
+public final class Reconciler implements GroupFetcher.Listener, Handover.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
 
   /** As often as a matcher reports, so a pass that finds something is soon known. */
@@ -121,11 +127,11 @@ final class Reconciler implements GroupFetcher.Listener, Handover.Listener {
                     && !heard.losses().isLost(each.planPosition()));
   }
 
-  boolean hasPlan() {
+  public boolean hasPlan() {
     return hasPlan;
   }
 
-  Plan plan() {
+  public Plan plan() {
     return plan;
   }
 
@@ -169,7 +175,7 @@ final class Reconciler implements GroupFetcher.Listener, Handover.Listener {
   }
 
   /** The bodies that copies and rebuilds need beyond those that checkpoints name. */
-  Claims claims() {
+  public Claims claims() {
     return new Claims(
         copies.aheadOfBasis().stream()
             .map(copy -> new Claims.Span(copy.durablePosition, copy.position))

@@ -42,6 +42,7 @@ import org.nearwatch.feed.PlanFollower;
 import org.nearwatch.log.ModelConsensus;
 import org.nearwatch.log.Samples;
 import org.nearwatch.log.SimLog;
+import org.nearwatch.matcher.room.HeapShares;
 import org.nearwatch.router.RouterNode;
 import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimNode;

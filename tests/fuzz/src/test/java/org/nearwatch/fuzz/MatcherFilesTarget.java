@@ -8,11 +8,11 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.wire.Bytes;
 import org.nearwatch.core.wire.Format;
 import org.nearwatch.engine.Engine;
-import org.nearwatch.matcher.store.Checkpoint;
-import org.nearwatch.matcher.store.Claims;
-import org.nearwatch.matcher.store.Snapshot;
-import org.nearwatch.matcher.store.Storage;
-import org.nearwatch.matcher.store.Thoroughness;
+import org.nearwatch.matcher.disk.Checkpoint;
+import org.nearwatch.matcher.disk.Claims;
+import org.nearwatch.matcher.disk.Snapshot;
+import org.nearwatch.matcher.disk.Storage;
+import org.nearwatch.matcher.disk.Thoroughness;
 import org.nearwatch.testkit.SimWorld;
 
 /** A file of bodies and a checkpoint, with their frames' checksums made good, and a restart. */

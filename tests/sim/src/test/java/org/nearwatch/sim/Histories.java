@@ -28,7 +28,7 @@ import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.GatewayNode;
 import org.nearwatch.log.FeedBackup;
 import org.nearwatch.log.ModelConsensus;
-import org.nearwatch.matcher.store.FeedMark;
+import org.nearwatch.matcher.disk.FeedMark;
 import org.nearwatch.matcher.transfer.GroupBackup;
 import org.nearwatch.testkit.SimDisk;
 import org.nearwatch.testkit.SimWorld;

@@ -22,7 +22,7 @@ import org.nearwatch.feed.Outcome;
 import org.nearwatch.feed.Write;
 import org.nearwatch.gateway.Problem;
 import org.nearwatch.log.Samples;
-import org.nearwatch.matcher.HeapShares;
+import org.nearwatch.matcher.room.HeapShares;
 import org.nearwatch.testkit.KnownBug;
 import org.nearwatch.testkit.SimDisk;
 

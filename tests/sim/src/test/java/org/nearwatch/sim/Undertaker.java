@@ -10,7 +10,7 @@ import org.nearwatch.core.cluster.NodeSpec;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.cluster.Role;
 import org.nearwatch.core.plan.Step;
-import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.matcher.disk.Storage;
 import org.nearwatch.testkit.SimNode;
 import org.nearwatch.testkit.SimWorld;
 

@@ -18,7 +18,7 @@ import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.record.Records;
 import org.nearwatch.delivery.Bodies;
 import org.nearwatch.engine.Match;
-import org.nearwatch.matcher.store.BodyStore;
+import org.nearwatch.matcher.disk.BodyStore;
 import org.nearwatch.storage.StoreClient;
 
 /**

@@ -16,8 +16,8 @@ import java.util.function.LongSupplier;
 import org.nearwatch.core.cluster.NodeStatus;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.engine.Engine;
-import org.nearwatch.matcher.store.BodyStore;
-import org.nearwatch.matcher.store.PositionList;
+import org.nearwatch.matcher.disk.BodyStore;
+import org.nearwatch.matcher.disk.PositionList;
 import org.nearwatch.storage.StoreClient;
 
 /**

@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 import org.nearwatch.core.io.Link;
 import org.nearwatch.core.io.Loop;
 import org.nearwatch.core.wire.WireWriter;
-import org.nearwatch.matcher.store.BodyStore;
-import org.nearwatch.matcher.store.FeedMark;
-import org.nearwatch.matcher.store.PositionList;
-import org.nearwatch.matcher.store.Snapshot;
-import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.matcher.disk.BodyStore;
+import org.nearwatch.matcher.disk.FeedMark;
+import org.nearwatch.matcher.disk.PositionList;
+import org.nearwatch.matcher.disk.Snapshot;
+import org.nearwatch.matcher.disk.Storage;
 import org.nearwatch.replica.Lender;
 import org.nearwatch.replica.Message;
 

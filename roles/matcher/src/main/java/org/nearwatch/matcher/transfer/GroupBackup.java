@@ -13,7 +13,7 @@ import org.nearwatch.core.io.Address;
 import org.nearwatch.core.io.Disk;
 import org.nearwatch.core.io.DiskFile;
 import org.nearwatch.core.io.Env;
-import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.matcher.disk.Storage;
 import org.nearwatch.replica.Download;
 
 /**

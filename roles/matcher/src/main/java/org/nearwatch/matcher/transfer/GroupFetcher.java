@@ -8,8 +8,8 @@ import org.nearwatch.core.io.Env;
 import org.nearwatch.core.plan.Group;
 import org.nearwatch.core.plan.Plan;
 import org.nearwatch.engine.Engine;
-import org.nearwatch.matcher.store.Checkpoint;
-import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.matcher.disk.Checkpoint;
+import org.nearwatch.matcher.disk.Storage;
 import org.nearwatch.replica.Download;
 import org.nearwatch.replica.Fetcher;
 

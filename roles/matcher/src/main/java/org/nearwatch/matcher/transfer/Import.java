@@ -16,30 +16,31 @@ import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
 import org.nearwatch.engine.Engine;
 import org.nearwatch.feed.FeedCheck;
-import org.nearwatch.matcher.store.BodyBuffer;
-import org.nearwatch.matcher.store.Checkpoint;
-import org.nearwatch.matcher.store.FeedMark;
-import org.nearwatch.matcher.store.PositionList;
-import org.nearwatch.matcher.store.Segment;
-import org.nearwatch.matcher.store.Snapshot;
-import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.matcher.disk.BodyBuffer;
+import org.nearwatch.matcher.disk.Checkpoint;
+import org.nearwatch.matcher.disk.FeedMark;
+import org.nearwatch.matcher.disk.PositionList;
+import org.nearwatch.matcher.disk.Segment;
+import org.nearwatch.matcher.disk.Snapshot;
+import org.nearwatch.matcher.disk.Storage;
 import org.nearwatch.replica.Download;
 import org.nearwatch.replica.Message;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One try to take a group's snapshot from one matcher, and to make it a checkpoint here. */
-final class Import extends Download implements FeedCheck.Listener {
+public final class Import extends Download implements FeedCheck.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Import.class);
 
   /** While this many files of bodies wait for the disk, the source gets no credit. */
   private static final int MAX_WRITES = 2;
 
   /** {@code lacking} are bodies that the checkpoint names, and that the source could not give. */
-  record Fetched(Engine engine, Checkpoint checkpoint, PositionList lacking) implements Outcome {}
+  public record Fetched(Engine engine, Checkpoint checkpoint, PositionList lacking)
+      implements Outcome {}
 
   /** The source may have slept while the log forgot writes, so {@code logs} must vouch for it. */
-  record Request(
+  public record Request(
       Message kind, int group, long leastPosition, long planPosition, List<Address> logs) {
     Request(int group, long leastPosition, long planPosition, List<Address> logs) {
       this(Message.FETCH, group, leastPosition, planPosition, logs);
@@ -67,7 +68,7 @@ final class Import extends Download implements FeedCheck.Listener {
   private boolean received;
   private boolean trimmed;
 
-  Import(Env env, Storage storage, Address source, Request request, Consumer<Outcome> done) {
+  public Import(Env env, Storage storage, Address source, Request request, Consumer<Outcome> done) {
     super(
         env,
         source,

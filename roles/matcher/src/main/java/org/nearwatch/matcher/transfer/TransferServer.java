@@ -8,8 +8,8 @@ import org.nearwatch.core.io.Link;
 import org.nearwatch.core.wire.MalformedException;
 import org.nearwatch.core.wire.WireReader;
 import org.nearwatch.core.wire.WireWriter;
-import org.nearwatch.matcher.store.Snapshot;
-import org.nearwatch.matcher.store.Storage;
+import org.nearwatch.matcher.disk.Snapshot;
+import org.nearwatch.matcher.disk.Storage;
 import org.nearwatch.replica.Lender;
 import org.nearwatch.replica.Message;
 

@@ -1,0 +1,239 @@
+package org.nearwatch.matcher.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.matcher.disk.Census.Usage;
+import org.nearwatch.replica.Space;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the body files in proportion to what results name. A round takes a {@link Census}, deletes
+ * the files with nothing needed, and rewrites those that are mostly garbage, small or short of an
+ * index, one new file at a time. All of the work is off the loop. A round can be spread over some
+ * time, so that the matcher's use of the processor and the disk stays even.
+ *
+ * <p>A round is safe beside anything that starts during it. A copy that replays stores again the
+ * bodies that the round may drop, and a fetched one brings its own, in files that the round does
+ * not know.
+ *
+ * <p>A file from which a needed body cannot be read stays, and the body is noted as missing. Once
+ * that is stored again, the newer file's counts, and the old one is like any other.
+ */
+final class Compactor {
+  private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+
+  /** The last new file's victims may not be gone yet, and new bodies need space too. */
+  private static final int FREE_PART = 3;
+
+  /** Each round also verifies one file in this many, to find damage while a good copy exists. */
+  private static final int SCRUB_ROUNDS = 64;
+
+  private final Env env;
+  private final BodyStore bodies;
+  private final ArrayDeque<Usage> victims = new ArrayDeque<>();
+
+  /** Null unless a round is under way. */
+  private @Nullable Runnable done;
+
+  /** The rest that the round takes after a file, for each byte that went into it. */
+  private double restMillisAByte;
+
+  private Loop.@Nullable Timer rest;
+  private boolean hurried;
+  private long rounds;
+  private long rewrittenBytes;
+
+  /** The most that a new file may take. */
+  private long spareBytes;
+
+  Compactor(Env env, BodyStore bodies) {
+    this.env = env;
+    this.bodies = bodies;
+  }
+
+  boolean isRunning() {
+    return done != null;
+  }
+
+  long rewrittenBytes() {
+    return rewrittenBytes;
+  }
+
+  /** Starts a round, which also notes the bodies that it finds missing. */
+  void start(
+      List<Checkpoint> checkpoints,
+      Claims claims,
+      Thoroughness thoroughness,
+      long spreadMillis,
+      Runnable ended) {
+    record Survey(Census census, List<PositionList> missed, List<Usage> victims, long freeBytes) {}
+    done = ended;
+    hurried = spreadMillis == 0;
+    bodies.setSpared(claims);
+    int fileBytes = bodies.fileBytes();
+    List<Segment> segments = bodies.segments();
+    long round = rounds++;
+    env.loop()
+        .offloadChore(
+            () -> {
+              Census census = Census.take(segments, checkpoints, claims);
+              return new Survey(
+                  census,
+                  Stream.concat(absent(census, checkpoints), scrub(census, round).stream())
+                      .toList(),
+                  choose(census, claims, thoroughness.leastNeeded, fileBytes),
+                  env.disk().freeBytes());
+            },
+            survey -> {
+              bodies.replace(survey.census().unneeded(), List.of());
+              spareBytes = survey.freeBytes() / FREE_PART;
+              victims.addAll(survey.victims());
+              restMillisAByte =
+                  (double) spreadMillis / (double) Math.max(1, neededBytes(survey.victims()));
+              bodies.missing().recount();
+              survey.missed().forEach(bodies.missing()::addAll);
+              rewriteNext();
+            },
+            this::giveUp);
+  }
+
+  /** A checkpoint's bodies must be in files. Those that a rebuild names may still be in memory. */
+  private static Stream<PositionList> absent(Census census, List<Checkpoint> checkpoints) {
+    return checkpoints.stream().map(each -> each.bodies().within(census.absent()));
+  }
+
+  /** Verifies the files whose turn it is, and those that have failed a read. */
+  private static List<PositionList> scrub(Census census, long round) {
+    return census.segments().stream()
+        .filter(usage -> !usage.needed().isEmpty())
+        .filter(
+            usage ->
+                usage.segment().hasFailed()
+                    || Math.floorMod(usage.segment().name().hashCode() + round, SCRUB_ROUNDS) == 0)
+        .map(
+            usage -> {
+              usage.segment().verifyIndexes();
+              return usage.segment().copy(usage.needed(), (_, _, _, _) -> {});
+            })
+        .toList();
+  }
+
+  /** The files to rewrite, by position, so that neighbours end up together. */
+  private static List<Usage> choose(
+      Census census, Claims claims, double leastNeeded, int fileBytes) {
+    List<Usage> chosen = new ArrayList<>();
+    List<Usage> small = new ArrayList<>();
+    for (Usage usage : census.segments()) {
+      Segment segment = usage.segment();
+      if (usage.needed().isEmpty() || segment.hasFailed()) {
+        continue;
+      }
+      if (usage.neededBytes() < leastNeeded * segment.recordBytes() || segment.lacksAnIndex()) {
+        chosen.add(usage);
+      } else if (segment.fileBytes() < fileBytes / 4 && !claims.spans(segment.lastPosition())) {
+        small.add(usage);
+      }
+    }
+    if (chosen.size() + small.size() > 1) {
+      chosen.addAll(small);
+    }
+    chosen.sort(Comparator.comparingLong(usage -> usage.segment().firstPosition()));
+    return chosen;
+  }
+
+  private void rewriteNext() {
+    rest = null;
+    List<Usage> batch = new ArrayList<>();
+    for (long bytes = 0; bytes < bodies.fileBytes() && !victims.isEmpty(); ) {
+      if (bytes + victims.getFirst().neededBytes() <= spareBytes) {
+        batch.add(victims.removeFirst());
+        bytes += batch.getLast().neededBytes();
+      } else if (batch.isEmpty()) {
+        victims.removeFirst();
+      } else {
+        break;
+      }
+    }
+    if (batch.isEmpty()) {
+      end();
+      return;
+    }
+    String name = bodies.nextName();
+    env.loop()
+        .offloadChore(
+            () -> rewrite(batch, name),
+            rewrite -> {
+              rewrittenBytes += rewrite.written().stream().mapToLong(Segment::fileBytes).sum();
+              bodies.replace(rewrite.copied(), rewrite.written());
+              rewrite.unread().forEach(bodies.missing()::addAll);
+              restAfter(batch);
+            },
+            this::giveUp);
+  }
+
+  private void restAfter(List<Usage> batch) {
+    if (hurried || victims.isEmpty()) {
+      rewriteNext();
+    } else {
+      rest =
+          env.loop()
+              .schedule((long) (restMillisAByte * (double) neededBytes(batch)), this::rewriteNext);
+    }
+  }
+
+  /** The round that is under way, if any, takes no more rests. */
+  void hurry() {
+    hurried = true;
+    if (rest != null) {
+      rest.cancel();
+      rewriteNext();
+    }
+  }
+
+  private static long neededBytes(List<Usage> files) {
+    return files.stream().mapToLong(Usage::neededBytes).sum();
+  }
+
+  private record Rewrite(List<Segment> copied, List<Segment> written, List<PositionList> unread) {}
+
+  private Rewrite rewrite(List<Usage> batch, String name) throws IOException {
+    BodyBuffer kept = new BodyBuffer((int) neededBytes(batch));
+    Rewrite rewrite = new Rewrite(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (Usage usage : batch) {
+      PositionList unread = usage.segment().copy(usage.needed(), kept::put);
+      if (unread.size() == 0) {
+        rewrite.copied().add(usage.segment());
+      } else {
+        rewrite.unread().add(unread);
+      }
+    }
+    if (!kept.isEmpty()) {
+      Space.Margin margin = Space.Margin.ofOptional(kept.bytes() / 2);
+      rewrite.written().add(Segment.writeLeaving(margin, env.disk(), name, kept));
+    }
+    return rewrite;
+  }
+
+  private void end() {
+    Runnable ended = requireNonNull(done);
+    done = null;
+    bodies.setSpared(Claims.ALL);
+    ended.run();
+  }
+
+  private void giveUp(IOException cause) {
+    LOG.warn("compaction is put off: {}", cause.toString());
+    victims.clear();
+    end();
+  }
+}

@@ -1,0 +1,95 @@
+package org.nearwatch.matcher.disk;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.nearwatch.feed.History;
+
+/**
+ * Where each stretch of the feed ends from which a folder has bodies: a copy's steps, a fetched
+ * snapshot, a rebuild, or what was found at the start. A checksum speaks for all before it, but not
+ * for another stretch, which may be of another history. A tip is kept until the log has passed it.
+ */
+public final class Tips {
+  /** The end of one stretch. */
+  public static final class Tip {
+    private FeedMark.Point point;
+
+    /** The last run that the stretch is known to have been in. */
+    private long run;
+
+    private int refusals;
+
+    private Tip(FeedMark.Point point, long run) {
+      this.point = point;
+      this.run = run;
+    }
+
+    public FeedMark.Point point() {
+      return point;
+    }
+
+    /**
+     * Notes that the log has trimmed it, and returns how often it has said so since the last step.
+     */
+    public int refuse() {
+      return ++refusals;
+    }
+
+    /** Whether it goes on past the end that its run has in a history, and not just into a gap. */
+    public boolean outruns(History log) {
+      long end = log.runs().endOf(run);
+      return point.position() > end && !log.hasLeaptPast(end);
+    }
+
+    /** The log has shown the checksum that the stretch had in this run. */
+    public void confirm(long itsRun) {
+      run = itsRun;
+    }
+  }
+
+  private final Map<FeedMark.Point, Tip> tips = new LinkedHashMap<>();
+  private final Provenance provenance;
+
+  Tips(Provenance provenance) {
+    this.provenance = provenance;
+  }
+
+  public void begin(FeedMark.Point point, long run) {
+    if (!tips.containsKey(point)) {
+      put(new Tip(point, run));
+    }
+  }
+
+  /** The feed went on from one point to another. Stretches that meet are one from there. */
+  public void step(FeedMark.Point from, FeedMark.Point to) {
+    Tip tip = tips.remove(from);
+    if (!tips.containsKey(to)) {
+      tip = tip == null ? new Tip(from, provenance.runs().at(from.position())) : tip;
+      tip.point = to;
+      tip.refusals = 0;
+      put(tip);
+    }
+  }
+
+  private void put(Tip tip) {
+    tips.put(tip.point, tip);
+    long end = provenance.runs().endOf(tip.run);
+    // A backup follows no runs.
+    if (end >= 0 && tip.point.position() > end) {
+      provenance.doubtAfter(end);
+    }
+  }
+
+  /** One that lies in another of this log's runs than it was last known in, if there is any. */
+  public @Nullable Tip inDoubt(History log) {
+    return tips.values().stream()
+        .filter(tip -> log.runs().at(tip.point.position()) != tip.run)
+        .findFirst()
+        .orElse(null);
+  }
+
+  public void forgetThrough(long position) {
+    tips.keySet().removeIf(point -> point.position() <= position);
+  }
+}

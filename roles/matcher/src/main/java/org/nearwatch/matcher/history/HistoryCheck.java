@@ -1,0 +1,184 @@
+package org.nearwatch.matcher.history;
+
+import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import org.nearwatch.core.cluster.NodeStatus;
+import org.nearwatch.core.cluster.Trouble;
+import org.nearwatch.core.io.Address;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.feed.FeedCheck;
+import org.nearwatch.feed.PlanFollower;
+import org.nearwatch.matcher.disk.BodyStore;
+import org.nearwatch.matcher.disk.Checkpoint;
+import org.nearwatch.matcher.disk.Claims;
+import org.nearwatch.matcher.disk.FeedMark;
+import org.nearwatch.matcher.disk.Provenance;
+import org.nearwatch.matcher.disk.Storage;
+import org.nearwatch.matcher.disk.Tips;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks the log, before any checkpoint is loaded, whether its feed is the one that this disk has
+ * seen. It is not if two log disks forgot writes at once, or the folder is from a copy of the
+ * cluster. The matcher then serves nothing and deletes nothing, since its disk may be the right
+ * one.
+ *
+ * <p>The newest checksum that the log can judge speaks for all before it. What the disk has seen
+ * since is judged by a {@link BodyCheck}.
+ */
+public final class HistoryCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryCheck.class);
+
+  /** A log that has the position answers within a reader's round of all its nodes. */
+  private static final long ANSWER_MILLIS = 5000;
+
+  private static final String REMEDY =
+      ", so it serves nothing: the log has lost acknowledged writes, or the folder is from a copy"
+          + " of the cluster. Put the right folders back, or start it on an empty one";
+
+  private final Env env;
+  private final List<Address> logs;
+  private final BodyStore bodies;
+  private final Provenance provenance;
+  private final Tips tips;
+  private final PlanFollower plans;
+  private final LongConsumer passed;
+  private final long reached;
+  private final long seen;
+  private final long askedAtMillis;
+  private final Deque<FeedMark.Point> marks;
+  private boolean differs;
+
+  /**
+   * Begins to ask.
+   *
+   * @param leaptTo where the last leap that the folder has seen landed
+   * @param passed is given the position through which the folder's bodies are the log's
+   */
+  public HistoryCheck(
+      Env env,
+      List<Address> logs,
+      Storage storage,
+      long leaptTo,
+      PlanFollower plans,
+      LongConsumer passed) {
+    this.env = env;
+    this.logs = logs;
+    this.plans = plans;
+    provenance = storage.provenance();
+    tips = storage.tips();
+    this.passed = passed;
+    bodies = storage.bodies();
+    marks = new ArrayDeque<>(storage.feedMark().atStart());
+    reached = reached(storage);
+    seen = Math.max(reached, leaptTo);
+    askedAtMillis = env.loop().nowMillis();
+    if (!marks.isEmpty() && marks.getLast().position() == seen) {
+      askNext(0);
+    } else {
+      // A checkpoint may have no checksum, but the log must at least have come as far.
+      ask(new FeedMark.Point(seen, 0), _ -> askNext(0));
+    }
+  }
+
+  /** The last position that a checkpoint or a mark has, or 0 if there is none. */
+  public static long reached(Storage storage) {
+    return LongStream.concat(
+            storage.checkpoints().stream().mapToLong(Checkpoint::position),
+            storage.feedMark().atStart().stream().mapToLong(FeedMark.Point::position))
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * A point may be trimmed or leapt over. A route will say the same of each checkpoint that this
+   * concerns, but an older one may be from before the leap, and must be checked by its own point.
+   */
+  private void askNext(long oldestPosition) {
+    FeedMark.Point mark = marks.pollLast();
+    if (mark == null || mark.position() < oldestPosition) {
+      checkBodiesAfter(oldestPosition, () -> passByRuns(oldestPosition));
+      return;
+    }
+    ask(
+        mark,
+        same -> {
+          if (same) {
+            tips.begin(mark, provenance.runs().at(mark.position()));
+            // A checksum of 0 shows only that 0.1.0 made both feeds this far.
+            checkBodiesAfter(
+                mark.checksum() == 0 ? oldestPosition : mark.position(),
+                () -> passed.accept(reached));
+          } else {
+            LOG.error("the log's feed differs from this folder's at position {}", mark.position());
+            differs = true;
+          }
+        });
+  }
+
+  private void ask(FeedMark.Point point, BooleanConsumer compared) {
+    FeedCheck.Listener listener =
+        new FeedCheck.Listener() {
+          @Override
+          public void onCompared(boolean same) {
+            compared.accept(same);
+          }
+
+          @Override
+          public void onGone(long oldestPosition) {
+            askNext(oldestPosition);
+          }
+        };
+    var _ = new FeedCheck(env, logs, point.position(), point.checksum(), listener);
+  }
+
+  /** Of what the log has trimmed, only its runs can tell whether it is what the folder has seen. */
+  private void passByRuns(long oldestPosition) {
+    plans.onHistory(
+        log -> {
+          plans.onHistory(_ -> {});
+          provenance.heard(log);
+          long shared = provenance.sharedWith(log);
+          passed.accept(shared < oldestPosition ? shared : Math.max(reached, oldestPosition));
+        });
+  }
+
+  private void checkBodiesAfter(long position, Runnable agreed) {
+    if (position >= reached) {
+      agreed.run();
+      return;
+    }
+    new BodyCheck(
+        env,
+        logs,
+        bodies,
+        new Claims.Span(position, reached),
+        plans.plan().losses(),
+        same -> {
+          differs = !same;
+          if (same) {
+            agreed.run();
+          }
+        });
+  }
+
+  /**
+   * Call it only until the check has passed. The position keeps a shorter log from using it again.
+   */
+  public void report(NodeStatus.Builder status) {
+    status.position(seen);
+    if (differs) {
+      status.trouble(Trouble.Harm.LOST, "its folder has seen another feed than the log's" + REMEDY);
+    } else if (env.loop().nowMillis() - askedAtMillis > ANSWER_MILLIS) {
+      status.trouble(
+          Trouble.Harm.NO_READS,
+          "no log node has shown the last position that its folder has seen. If the log stays up"
+              + " and this stays so, the log has lost acknowledged writes");
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package org.nearwatch.matcher.rebuild;
+
+import java.util.List;
+import org.nearwatch.core.io.Env;
+import org.nearwatch.core.io.Loop;
+import org.nearwatch.core.plan.Extent;
+import org.nearwatch.core.plan.Group;
+import org.nearwatch.core.plan.Plan;
+import org.nearwatch.core.record.Phrases;
+import org.nearwatch.core.record.RecordBatch;
+import org.nearwatch.core.record.Records;
+import org.nearwatch.core.record.SubscriptionKey;
+import org.nearwatch.engine.Engine;
+import org.nearwatch.matcher.Matching;
+import org.nearwatch.storage.Pins;
+import org.nearwatch.storage.StoreClient;
+import org.nearwatch.storage.Stored;
+
+/**
+ * Gives an engine the subscriptions with which a rebuilt group begins, from all shards at once.
+ *
+ * <p>The store answers about its present, which is at or past the group's birth. So each subscribe
+ * that it gives was live at the birth, and any that it leaves out has ended by {@link #exactAt}.
+ * Subscriptions do not affect each other, so all copies are equal from there on.
+ */
+final class Adoption {
+  /** A page is asked for again after this long. */
+  private static final long PATIENCE_MILLIS = 2000;
+
+  /** Its links are its own, so no fill and no reader waits behind a page. */
+  private final StoreClient store;
+
+  private final Loop loop;
+  private final Matching matching;
+  private final Plan plan;
+  private final Group group;
+  private final Engine engine;
+  private final Runnable progressed;
+  private final List<Extent> extents;
+  private int shardsLeft;
+  private long exactAt;
+  private boolean closed;
+
+  /** {@code progressed} is run after each page. */
+  Adoption(Env env, Matching matching, Plan plan, Group group, Engine engine, Runnable progressed) {
+    loop = env.loop();
+    store = new StoreClient(env, PATIENCE_MILLIS);
+    store.onPlan(plan);
+    this.matching = matching;
+    this.plan = plan;
+    this.group = group;
+    this.engine = engine;
+    this.progressed = progressed;
+    extents = Extent.of(plan, group);
+    exactAt = group.bornAt();
+    shardsLeft = extents.isEmpty() ? 0 : plan.shards().size();
+    for (int shard = 0; shard < shardsLeft; shard++) {
+      new Scan(shard).ask();
+    }
+  }
+
+  int group() {
+    return group.id();
+  }
+
+  boolean isDone() {
+    return shardsLeft == 0;
+  }
+
+  /** The position of the latest answer. */
+  long exactAt() {
+    return exactAt;
+  }
+
+  void follow(Plan latest) {
+    store.onPlan(latest);
+  }
+
+  void close() {
+    closed = true;
+    store.close();
+  }
+
+  private void adopt(List<Stored> subscribes) {
+    RecordBatch batch = new RecordBatch(new Phrases());
+    for (Stored each : subscribes) {
+      SubscriptionKey key = Records.key(each.record(), 0, each.position());
+      Group home = plan.locate(key);
+      if (home != null && home.id() == group.id() && !plan.losses().isLost(key.position())) {
+        batch.add(each.position(), each.record());
+      }
+    }
+    engine.adopt(batch, group.bornAt());
+    matching.storeBodies(batch);
+  }
+
+  /** Goes through the extents in one shard, and never gives up. */
+  private final class Scan implements StoreClient.Reply<Pins> {
+    private final int shard;
+    private int extent;
+    private Pins.Cursor cursor = Pins.Cursor.START;
+
+    Scan(int shard) {
+      this.shard = shard;
+    }
+
+    void ask() {
+      if (closed) {
+        return;
+      }
+      if (matching.isHeld()) {
+        loop.schedule(Rebuilder.DISK_POLL_MILLIS, this::ask);
+      } else {
+        store.pins(shard, extents.get(extent), cursor, this);
+      }
+    }
+
+    @Override
+    public void onAnswer(Pins page, long position) {
+      adopt(page.subscribes());
+      exactAt = Math.max(exactAt, position);
+      Pins.Cursor next = page.next();
+      cursor = next == null ? Pins.Cursor.START : next;
+      if (next == null && ++extent == extents.size()) {
+        shardsLeft--;
+      } else {
+        ask();
+      }
+      progressed.run();
+    }
+
+    @Override
+    public void onUnavailable(int silent) {
+      ask();
+    }
+  }
+}
