@@ -1,4 +1,4 @@
-# Prometheus rules for one cluster. docs/operations.md has a runbook entry for each.
+# Prometheus rules for one cluster. docs/monitoring.md has a runbook entry for each.
 # Every gateway exports every node's figures, so each rule first takes the max over gateways.
 groups:
   - name: nearwatch

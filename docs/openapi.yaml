@@ -190,7 +190,7 @@ paths:
         - { $ref: "#/components/parameters/Id" }
       responses:
         "200":
-          description: Ended, now or before.
+          description: Ended, now or before. A repeat gets a later position.
           content: { application/json: { schema: { $ref: "#/components/schemas/Receipt" } } }
         "400": { $ref: "#/components/responses/Invalid" }
         "401": { $ref: "#/components/responses/NoCredential" }
@@ -246,7 +246,7 @@ paths:
     post:
       operationId: batch
       summary: Make up to 10,000 writes
-      description: The schemas describe one line. Each line needs the token of its own kind.
+      description: The schemas describe one line. Each line needs the token of its own kind. Blank lines, CRLF and a byte-order mark are accepted.
       security: [{ post: [] }, { subscribe: [] }, { operate: [] }]
       parameters:
         - { $ref: "#/components/parameters/Seen" }
@@ -273,6 +273,20 @@ paths:
     post:
       operationId: watch
       summary: Watch many subscriptions
+      description: |
+        A body that is too long for a proxy can be cut, at any bytes, into pieces of at most 1 MiB. Send each with
+        `upload`, `piece` and `pieces`. The piece that completes the body is answered with the stream, and any other
+        with 202, the pieces that this gateway lacks, and a name that is new at each of its starts.
+
+        Behind a balancer, go on with a piece from the shortest such list, also after a 429, until one gateway has
+        them all. If one gateway answers twice with no shorter list in between, go on with its list, since the one
+        that was ahead may be gone. A refusal with the header Nearwatch-Whole is for the whole watch: wait, and begin
+        again under the same name.
+
+        A gateway keeps an unfinished body for 2 minutes after its latest piece, in half of its room for requests.
+        Past that, a new body takes the place of one that has rested for 5 s, or gets 429. The next piece of a body
+        that has lost its place gets 429 with Nearwatch-Whole. Bodies that then begin again keep their place, in up to
+        half of that space, so slow senders get through in turn.
       security: [{ subscribe: [] }, { operate: [] }]
       parameters:
         - { $ref: "#/components/parameters/ProgressMs" }
@@ -473,6 +487,7 @@ paths:
     delete:
       operationId: forget
       summary: Forget a stopped node that holds nothing
+      description: A log node cannot be forgotten.
       security: [{ operate: [] }]
       parameters:
         - { $ref: "#/components/parameters/Name" }
@@ -493,7 +508,7 @@ paths:
     post:
       operationId: giveUp
       summary: End for good what cannot be rescued of lost groups, so that their areas work again
-      description: It gives up all the groups or none, and answers 409 unless each of them is lost.
+      description: It gives up all the groups or none, and answers 409 unless each of them is lost, or needs posts that no node has.
       security: [{ operate: [] }]
       parameters:
         - name: groups
@@ -584,7 +599,7 @@ components:
     LastEventId:
       name: Last-Event-ID
       in: header
-      description: Like min_position, and the later of the two counts. For /v1/changes it is the default of after.
+      description: Like min_position, and the later of the two counts. For /v1/changes it takes the place of after.
       schema: { $ref: "#/components/schemas/Position" }
     Seen:
       name: Nearwatch-Seen
@@ -987,7 +1002,7 @@ components:
           description: Why it is not healthy, the worst first. The words are for people, and may change.
         warnings:
           $ref: "#/components/schemas/Strings"
-          description: Hosts that are single points of failure. They do not make it unhealthy.
+          description: Hosts and zones that are single points of failure. They do not make it unhealthy.
         moves: { type: integer }
         groups: { type: integer }
         copies: { type: integer }
